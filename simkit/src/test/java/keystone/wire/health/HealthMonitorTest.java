@@ -1,0 +1,175 @@
+package keystone.wire.health;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import keystone.simkit.SimProcess;
+import keystone.simkit.Simulation;
+import org.junit.jupiter.api.Test;
+
+/** It is here, and not beside its subject, because it needs the simulated clock. */
+class HealthMonitorTest {
+  private final Simulation simulation = new Simulation(1);
+  private final SimProcess asker = simulation.newProcess("asker");
+  private int overdueReviews;
+  private final HealthMonitor monitor =
+      new HealthMonitor(asker, MILLISECONDS.toNanos(6), () -> overdueReviews++);
+  private final List<Answerer> peers = new ArrayList<>();
+
+  /** A peer that is asked every millisecond. */
+  private final class Answerer {
+    final SimProcess process = simulation.newProcess("peer");
+    final PeerHealth health;
+    long delayMillis = 2;
+    private long number;
+
+    Answerer(String zone) {
+      health = monitor.add(zone);
+      ask();
+    }
+
+    private void ask() {
+      long asked = ++number;
+      health.sent(asked, asker.nowNanos());
+      process.schedule(
+          MILLISECONDS.toNanos(delayMillis),
+          () -> asker.execute(() -> health.answered(asked, asker.nowNanos())));
+      asker.schedule(MILLISECONDS.toNanos(1), this::ask);
+    }
+  }
+
+  @Test
+  void aPeerThatStreamsItsAnswersLateIsLateAndThenSlow() {
+    Answerer peer = start(3).getFirst();
+
+    peer.delayMillis = 60;
+    simulation.runFor(ofMillis(15));
+    assertThat(peer.health.isLate()).isTrue();
+    assertThat(peer.health.isSlow()).isFalse();
+    simulation.runFor(ofMillis(45));
+    assertThat(peer.health.isSlow()).isTrue();
+
+    assertThat(simulation.tryRunUntil(() -> !peer.health.isLate(), ofSeconds(5))).isFalse();
+    assertThat(unhealthy()).containsExactly(peer);
+  }
+
+  @Test
+  void oneShortPauseMakesAPeerLateButNotSlow() {
+    Answerer peer = start(3).getFirst();
+
+    peer.process.pause();
+    simulation.runFor(ofMillis(30));
+    assertThat(peer.health.isLate()).isTrue();
+    peer.process.resume();
+    simulation.runFor(ofMillis(5));
+
+    assertThat(unhealthy()).isEmpty();
+  }
+
+  @Test
+  void aPeerThatKeepsStandingStillStaysSlowBetweenItsPauses() {
+    Answerer peer = start(3).getFirst();
+
+    for (int round = 0; round < 100; round++) {
+      peer.process.pause();
+      simulation.runFor(ofMillis(60));
+      peer.process.resume();
+      simulation.runFor(ofMillis(20));
+      assertThat(peer.health.isSlow()).isTrue();
+    }
+  }
+
+  @Test
+  void eachRelapseKeepsAPeerOutForLongerUntilItHasBeenWellForAWhile() {
+    Answerer peer = start(3).getFirst();
+
+    assertThat(millisOutAfterAPause(peer)).isBetween(490L, 510L);
+    assertThat(millisOutAfterAPause(peer)).isBetween(990L, 1010L);
+    assertThat(millisOutAfterAPause(peer)).isBetween(1990L, 2010L);
+    simulation.runFor(ofSeconds(10));
+    assertThat(millisOutAfterAPause(peer)).isBetween(490L, 510L);
+  }
+
+  @Test
+  void aClusterThatIsSlowEverywhereHasNoLatePeer() {
+    start(12).forEach(peer -> peer.delayMillis = 200);
+
+    simulation.runFor(ofSeconds(2));
+
+    assertThat(overdueReviews).isZero();
+    assertThat(unhealthy()).isEmpty();
+  }
+
+  @Test
+  void aProcessThatStoodStillAccusesNobody() {
+    start(3);
+    // Only this one owes an answer, so the others' delays cannot excuse it.
+    PeerHealth asked = monitor.add("");
+    asked.sent(1, asker.nowNanos());
+
+    asker.pause();
+    simulation.runFor(ofMillis(500));
+    asker.resume();
+    simulation.runFor(ofMillis(1));
+    asked.answered(1, asker.nowNanos());
+    simulation.runFor(ofMillis(50));
+
+    assertThat(overdueReviews).isZero();
+    assertThat(asked.isHealthy()).isTrue();
+  }
+
+  @Test
+  void onlyAFewPeersAreSlowAtOnceUnlessTheyShareAZone() {
+    start(12);
+    List<Answerer> zone = List.of(peers.get(0), peers.get(3), peers.get(6), peers.get(9));
+    zone.forEach(peer -> peer.process.pause());
+    simulation.runFor(ofMillis(100));
+    peers.get(1).process.pause();
+    simulation.runFor(ofSeconds(1));
+
+    assertThat(zone).allMatch(peer -> peer.health.isSlow());
+    assertThat(peers.get(1).health.isLate()).isTrue();
+    assertThat(peers.get(1).health.isSlow()).isFalse();
+  }
+
+  @Test
+  void aBrokenPeerIsLateUntilItAnswersAndIsLeftOutOfTheMedian() {
+    start(3);
+    PeerHealth peer = monitor.add("");
+    peer.sent(1, asker.nowNanos());
+    peer.broke();
+    simulation.runFor(ofSeconds(1));
+    assertThat(peer.isLate()).isTrue();
+    assertThat(monitor.usualDelayNanos()).isEqualTo(MILLISECONDS.toNanos(2));
+
+    peer.sent(2, asker.nowNanos());
+    peer.answered(2, asker.nowNanos());
+
+    assertThat(peer.isHealthy()).isTrue();
+  }
+
+  private long millisOutAfterAPause(Answerer peer) {
+    peer.process.pause();
+    simulation.runFor(ofMillis(100));
+    peer.process.resume();
+    long resumedNanos = simulation.nowNanos();
+    simulation.runUntil(peer.health::isHealthy, ofSeconds(30));
+    return (simulation.nowNanos() - resumedNanos) / 1_000_000;
+  }
+
+  private List<Answerer> start(int count) {
+    for (int i = 0; i < count; i++) {
+      peers.add(new Answerer("zone-" + i % 3));
+    }
+    simulation.runFor(ofMillis(100));
+    return peers;
+  }
+
+  private List<Answerer> unhealthy() {
+    return peers.stream().filter(peer -> !peer.health.isHealthy()).toList();
+  }
+}

@@ -1,0 +1,159 @@
+package keystone.wire.health;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import keystone.runtime.Loop;
+
+/**
+ * Judges a group of peers that do the same work, each beside the others. For one loop.
+ *
+ * <p>An answer is owed too long once that exceeds twice the median peer's delay by a margin. So a
+ * cluster that is slow everywhere has no late peer. Ages count only time in which this loop was
+ * running, so a process that stood still accuses nobody. Only a few peers are slow at once, or else
+ * all of them are in one zone.
+ */
+public final class HealthMonitor {
+  private static final int REVIEWS_PER_MARGIN = 3;
+
+  /** One peer in this many may be slow, and always one. */
+  private static final int PEERS_PER_SLOW_ONE = 8;
+
+  /** A peer that is sent nothing more cannot change its verdict by staying silent. */
+  private static final long UNWATCH_AFTER_NANOS = SECONDS.toNanos(2);
+
+  private final Loop loop;
+  private final long marginNanos;
+  private final long reviewNanos;
+  private final Runnable whileOverdue;
+  private final Runnable review = this::review;
+  private final List<PeerHealth> peers = new ArrayList<>();
+  private final List<PeerHealth> watched = new ArrayList<>();
+  private boolean reviewScheduled;
+  private long seenAtNanos;
+  private long attentiveNanos;
+  private long reviewedAtAttentiveNanos;
+
+  /** The median delay as of this review, or -1 if nobody has needed it yet. */
+  private long usualNanos = -1;
+
+  /**
+   * Makes a monitor with no peers.
+   *
+   * @param marginNanos the lateness that is not worth acting on. Choose it by what acting costs
+   * @param whileOverdue runs after each review that finds an answer owed too long, which is three
+   *     times a margin for as long as that lasts
+   */
+  public HealthMonitor(Loop loop, long marginNanos, Runnable whileOverdue) {
+    this.loop = loop;
+    this.marginNanos = marginNanos;
+    this.reviewNanos = marginNanos / REVIEWS_PER_MARGIN;
+    this.whileOverdue = whileOverdue;
+    this.seenAtNanos = loop.nowNanos();
+  }
+
+  /** Adds a healthy peer. Its zone is empty if it names none. */
+  public PeerHealth add(String zone) {
+    PeerHealth peer = new PeerHealth(this, zone, loop.nowNanos());
+    peers.add(peer);
+    return peer;
+  }
+
+  public void remove(PeerHealth peer) {
+    peer.broke();
+    peers.remove(peer);
+  }
+
+  /** The median of the peers' delays, or 0 if none has one. Of two, it is the shorter. */
+  public long usualDelayNanos() {
+    if (usualNanos < 0) {
+      long[] delays =
+          peers.stream()
+              .filter(peer -> !peer.isBroken())
+              .mapToLong(PeerHealth::delayNanos)
+              .filter(delay -> delay >= 0)
+              .sorted()
+              .toArray();
+      usualNanos = delays.length == 0 ? 0 : delays[(delays.length - 1) / 2];
+    }
+    return usualNanos;
+  }
+
+  /** Whether a peer that is late may be counted as slow too, given those that are already. */
+  public boolean mayHoldOut(PeerHealth candidate) {
+    if (candidate.isSlow()) {
+      return true;
+    }
+    long nowNanos = loop.nowNanos();
+    List<PeerHealth> out = peers.stream().filter(peer -> peer.isStillSlow(nowNanos)).toList();
+    return out.size() < Math.max(1, peers.size() / PEERS_PER_SLOW_ONE)
+        || (!candidate.zone.isEmpty()
+            && out.stream().allMatch(peer -> peer.zone.equals(candidate.zone)));
+  }
+
+  boolean isTooLong(long delayNanos) {
+    return delayNanos > marginNanos && delayNanos > marginNanos + 2 * usualDelayNanos();
+  }
+
+  /**
+   * A clock that stops while this loop does. Reviews keep it going whenever an answer is owed, so a
+   * longer gap than two of theirs was a pause, after which answers may be waiting unread.
+   */
+  long attentiveNanos(long nowNanos) {
+    if (nowNanos - seenAtNanos > 0) {
+      attentiveNanos += Math.min(nowNanos - seenAtNanos, 2 * reviewNanos);
+      seenAtNanos = nowNanos;
+    }
+    return attentiveNanos;
+  }
+
+  long lastAttentiveNanos() {
+    return attentiveNanos;
+  }
+
+  void watch(PeerHealth peer) {
+    if (!peer.watched) {
+      peer.watched = true;
+      watched.add(peer);
+      scheduleReview();
+    }
+  }
+
+  private void scheduleReview() {
+    if (!reviewScheduled) {
+      reviewScheduled = true;
+      reviewedAtAttentiveNanos = attentiveNanos;
+      loop.schedule(reviewNanos, review);
+    }
+  }
+
+  private void review() {
+    long nowNanos = loop.nowNanos();
+    long elapsedNanos = attentiveNanos(nowNanos) - reviewedAtAttentiveNanos;
+    usualNanos = -1;
+    boolean anyOverdue = false;
+    int kept = 0;
+    for (int i = 0; i < watched.size(); i++) {
+      PeerHealth peer = watched.get(i);
+      if (isTooLong(peer.owedNanos())) {
+        anyOverdue = true;
+        if (peer.addLateness(elapsedNanos, nowNanos) && mayHoldOut(peer)) {
+          peer.holdOut(nowNanos);
+        }
+      }
+      peer.watched = peer.owesAnswer() && peer.idleNanos(nowNanos) < UNWATCH_AFTER_NANOS;
+      if (peer.watched) {
+        watched.set(kept++, peer);
+      }
+    }
+    watched.subList(kept, watched.size()).clear();
+    reviewScheduled = false;
+    if (kept > 0) {
+      scheduleReview();
+    }
+    if (anyOverdue) {
+      whileOverdue.run();
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package keystone.wire.health;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * What a {@link HealthMonitor} knows of one peer. Requests carry rising numbers, and the peer takes
+ * them in order, so an answer settles every request before it too.
+ *
+ * <p>A peer is <em>late</em> from when it owes an answer for too long until it gives one in time.
+ * That may be a single pause. It is <em>slow</em> once lateness has added up, and then stays so
+ * until it has answered in time for a while, which doubles with each relapse.
+ */
+public final class PeerHealth {
+  /** Longer than a young collection, so that one of those does not make a peer slow. */
+  private static final long SLOW_AFTER_LATE_NANOS = MILLISECONDS.toNanos(40);
+
+  /** Lateness is forgotten at this fraction of the time, so rarer lateness never adds up. */
+  private static final int FORGETTING_DIVISOR = 8;
+
+  private static final long FIRST_HOLD_NANOS = MILLISECONDS.toNanos(500);
+  private static final long LONGEST_HOLD_NANOS = SECONDS.toNanos(16);
+
+  /** Slowness is a relapse if it returns within this many of the last hold's lengths. */
+  private static final int RELAPSE_HOLDS = 4;
+
+  /** Short enough that a peer which stands still for 60 ms at a time is caught in most of them. */
+  private static final long PROBE_GAP_NANOS = MILLISECONDS.toNanos(20);
+
+  final String zone;
+
+  /** Whether the monitor is reviewing it. */
+  boolean watched;
+
+  private final HealthMonitor monitor;
+  private final Unanswered unanswered = new Unanswered();
+  private long roundTripNanos = -1;
+  private boolean late;
+  private boolean broken;
+  private boolean slow;
+
+  // On the loop's own clock, and not the monitor's.
+  private long lastSentNanos;
+  private long latenessNanos;
+  private long latenessAsOfNanos;
+  private long holdNanos;
+  private long slowUntilNanos;
+
+  PeerHealth(HealthMonitor monitor, String zone, long nowNanos) {
+    this.monitor = monitor;
+    this.zone = zone;
+    lastSentNanos = nowNanos - PROBE_GAP_NANOS;
+    latenessAsOfNanos = nowNanos;
+    slowUntilNanos = nowNanos;
+  }
+
+  /** Notes a request that the peer should answer at once. */
+  public void sent(long number, long nowNanos) {
+    lastSentNanos = nowNanos;
+    unanswered.add(number, monitor.attentiveNanos(nowNanos));
+    monitor.watch(this);
+  }
+
+  public void answered(long number, long nowNanos) {
+    broken = false;
+    if (!unanswered.isOldestSettledBy(number)) {
+      return;
+    }
+    long attentiveNanos = monitor.attentiveNanos(nowNanos);
+    while (unanswered.isOldestSettledBy(number)) {
+      roundTripNanos = attentiveNanos - unanswered.removeOldest();
+    }
+    late = late && monitor.isTooLong(delayNanos());
+    slow = slow && (late || nowNanos - slowUntilNanos < 0);
+  }
+
+  /** The connection failed, so what was sent will not be answered. It is late until it answers. */
+  public void broke() {
+    unanswered.clear();
+    broken = true;
+    late = true;
+  }
+
+  /** Counts the peer as slow from now, for a caller that has acted on its lateness already. */
+  public void holdOut(long nowNanos) {
+    if (!slow) {
+      boolean relapse = nowNanos - slowUntilNanos < RELAPSE_HOLDS * holdNanos;
+      holdNanos = relapse ? Math.min(2 * holdNanos, LONGEST_HOLD_NANOS) : FIRST_HOLD_NANOS;
+      slow = true;
+    }
+    slowUntilNanos = nowNanos + holdNanos;
+  }
+
+  public boolean isLate() {
+    return late;
+  }
+
+  public boolean isSlow() {
+    return slow;
+  }
+
+  /** Whether the connection has failed, and the peer has not answered since. */
+  public boolean isBroken() {
+    return broken;
+  }
+
+  public boolean isHealthy() {
+    return !late && !slow;
+  }
+
+  public boolean owesAnswer() {
+    return !unanswered.isEmpty();
+  }
+
+  /** Whether a peer that is being given no work is due an empty request, to show how it is. */
+  public boolean isDueProbe(long nowNanos) {
+    return nowNanos - lastSentNanos >= PROBE_GAP_NANOS;
+  }
+
+  /** Its latest round trip or the age of its oldest request, whichever is longer; -1 if neither. */
+  public long delayNanos() {
+    return Math.max(roundTripNanos, owesAnswer() ? owedNanos() : -1);
+  }
+
+  long owedNanos() {
+    return owesAnswer() ? monitor.lastAttentiveNanos() - unanswered.oldestSentAtNanos() : 0;
+  }
+
+  long idleNanos(long nowNanos) {
+    return nowNanos - lastSentNanos;
+  }
+
+  /** Whether it is slow and still gives cause, and is not merely waiting out its hold. */
+  boolean isStillSlow(long nowNanos) {
+    return slow && !broken && (late || remainingLatenessNanos(nowNanos) > 0);
+  }
+
+  /** Counts more time for which it has owed too long, and returns whether that makes it slow. */
+  boolean addLateness(long nanos, long nowNanos) {
+    late = true;
+    long earlierNanos = remainingLatenessNanos(nowNanos - nanos);
+    latenessNanos = Math.min(earlierNanos + nanos, SLOW_AFTER_LATE_NANOS);
+    latenessAsOfNanos = nowNanos;
+    return latenessNanos == SLOW_AFTER_LATE_NANOS;
+  }
+
+  private long remainingLatenessNanos(long nowNanos) {
+    long sinceNanos = Math.max(0, nowNanos - latenessAsOfNanos);
+    return Math.max(0, latenessNanos - sinceNanos / FORGETTING_DIVISOR);
+  }
+}
