@@ -3,6 +3,7 @@ package keystone.wire.netty;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import keystone.runtime.Loop;
@@ -20,11 +21,20 @@ final class Dialled extends Connection implements Network.Link {
 
   private final NettyLoop loop;
   private final Address address;
+  private final HostNames names;
+
+  /** Starts the next dial, or gives up on the lookup with which the current one began. */
   private Loop.@Nullable Timer nextDial;
+
   private long lastDialNanos;
 
   Dialled(NettyLoop loop, WritePacer pacer, Receiver receiver, Address address) {
+    this(loop, pacer, receiver, address, HostNames.SYSTEM);
+  }
+
+  Dialled(NettyLoop loop, WritePacer pacer, Receiver receiver, Address address, HostNames names) {
     super(loop, pacer, receiver);
+    this.names = names;
     this.loop = loop;
     this.address = address;
     this.lastDialNanos = loop.nowNanos() - DIAL_GAP_NANOS;
@@ -57,14 +67,36 @@ final class Dialled extends Connection implements Network.Link {
   }
 
   private void dial() {
-    nextDial = null;
     lastDialNanos = loop.nowNanos();
+    Loop.Timer timeout =
+        loop.schedule(TimeUnit.MILLISECONDS.toNanos(DIAL_TIMEOUT_MILLIS), () -> connect(null));
+    nextDial = timeout;
+    var _ =
+        names
+            .lookUp(address.host())
+            .whenComplete(
+                (host, _) -> {
+                  loop.execute(() -> {
+                    if (timeout.equals(nextDial) && !loop.eventLoop().isShuttingDown()) {
+                      timeout.cancel();
+                      connect(host);
+                    }
+                  });
+                });
+  }
+
+  /** A host that was not found fails like one that refuses the connection. */
+  private void connect(@Nullable InetAddress host) {
+    nextDial = null;
     Channel channel = Sockets.newClient();
     channel.config().setOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, DIAL_TIMEOUT_MILLIS);
     attach(channel);
     loop.eventLoop().register(channel);
-    ChannelFuture connected =
-        channel.connect(new InetSocketAddress(address.host(), address.port()));
+    if (host == null) {
+      channel.close();
+      return;
+    }
+    ChannelFuture connected = channel.connect(new InetSocketAddress(host, address.port()));
     connected.addListener(_ -> {
       if (!connected.isSuccess()) {
         channel.close();

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.UnknownHostException;
+import java.util.List;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +33,17 @@ final class NettyNetworkTest {
   private final NettyLoop server = new NettyLoop("server");
   private final NettyLoop client = new NettyLoop("client");
   private final BlockingQueue<String> heard = new LinkedBlockingQueue<>();
+  private final Receiver listener = new Receiver() {
+                  @Override
+                  public void receive(Peer from, int tag, ByteReader body) {
+                    heard.add(body.readString());
+                  }
+
+                  @Override
+                  public void disconnected(Peer peer) {
+                    heard.add("disconnected");
+                  }
+                };
   private final Address address;
   private final Network.Link link;
 
@@ -50,21 +63,7 @@ final class NettyNetworkTest {
     try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       address = Address.loopback(probe.getLocalPort());
     }
-    link =
-        new NettyNetwork(client)
-            .connect(
-                address,
-                new Receiver() {
-                  @Override
-                  public void receive(Peer from, int tag, ByteReader body) {
-                    heard.add(body.readString());
-                  }
-
-                  @Override
-                  public void disconnected(Peer peer) {
-                    heard.add("disconnected");
-                  }
-                });
+    link = new NettyNetwork(client).connect(address, listener);
   }
 
   @AfterEach
@@ -82,6 +81,48 @@ final class NettyNetworkTest {
     for (int i = 0; i < 2000; i++) {
       assertThat(heard.take()).isEqualTo(text(i));
     }
+  }
+
+  @Test
+  void aNameThatIsSlowToResolveDelaysOnlyItsOwnLink() throws InterruptedException {
+    new NettyNetwork(server).listen(address, ECHO);
+    CompletableFuture<InetAddress> answer = new CompletableFuture<>();
+    BlockingQueue<String> asked = new LinkedBlockingQueue<>();
+    Network.Link named =
+        dial(host -> {
+          asked.add(host);
+          return answer.join();
+        });
+    client.execute(() -> named.send(new Text("lost")));
+    assertThat(asked.take()).isEqualTo("member");
+    send("other");
+    assertThat(List.of(heard.take(), heard.take()))
+        .containsExactlyInAnyOrder("other", "disconnected");
+
+    answer.complete(InetAddress.getLoopbackAddress());
+    client.execute(() -> named.send(new Text("found")));
+    assertThat(heard.take()).isEqualTo("found");
+  }
+
+  @Test
+  void anUnknownNameBreaksItsLink() throws InterruptedException {
+    Network.Link named =
+        dial(host -> {
+          throw new UnknownHostException(host);
+        });
+    for (int i = 0; i < 2; i++) {
+      client.execute(() -> named.send(new Text("lost")));
+      assertThat(heard.take()).isEqualTo("disconnected");
+    }
+  }
+
+  private Network.Link dial(HostNames.Resolver resolver) {
+    return new Dialled(
+        client,
+        new WritePacer(client, false),
+        listener,
+        new Address("member", address.port()),
+        new HostNames(resolver));
   }
 
   @Test

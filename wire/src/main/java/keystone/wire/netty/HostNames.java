@@ -1,0 +1,59 @@
+package keystone.wire.netty;
+
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+
+/**
+ * Looks host names up away from the event loops, since the system's resolver blocks. Each name has
+ * at most one lookup under way, on a thread of its own, so a slow name delays no other.
+ * Thread-safe.
+ */
+final class HostNames {
+  static final HostNames SYSTEM = new HostNames(InetAddress::getByName);
+
+  private static final Executor THREADS =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
+
+  private final Resolver resolver;
+  private final Map<String, CompletableFuture<InetAddress>> underWay = new ConcurrentHashMap<>();
+
+  /** A lookup that may block. */
+  interface Resolver {
+    InetAddress resolve(String host) throws UnknownHostException;
+  }
+
+  HostNames(Resolver resolver) {
+    this.resolver = resolver;
+  }
+
+  /** The result is already complete for an IP address. */
+  CompletableFuture<InetAddress> lookUp(String host) {
+    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
+    if (literal != null) {
+      return CompletableFuture.completedFuture(literal);
+    }
+    CompletableFuture<InetAddress> lookup = new CompletableFuture<>();
+    CompletableFuture<InetAddress> earlier = underWay.putIfAbsent(host, lookup);
+    if (earlier != null) {
+      return earlier;
+    }
+    THREADS.execute(() -> {
+      try {
+        InetAddress found = resolver.resolve(host);
+        underWay.remove(host);
+        lookup.complete(found);
+      } catch (UnknownHostException e) {
+        underWay.remove(host);
+        lookup.completeExceptionally(e);
+      }
+    });
+    return lookup;
+  }
+}
