@@ -71,7 +71,6 @@ public final class StorageNode {
 
   private final NodeParts parts;
   private final Network network;
-  private final NodeProfile profile;
   private final Consumer<Exception> onFailure;
   private final NodeAgent agent;
   private final Primaries primaries;
@@ -116,7 +115,6 @@ public final class StorageNode {
   public StorageNode(Host host, NodeProfile profile, List<Address> directory, NodeSettings settings)
       throws IOException {
     this.network = host.network;
-    this.profile = profile;
     this.onFailure = host.onFailure;
     heatFile = new HeatFile(host.store, host.disk, host.diskExecutor);
     parts = recover(host, settings, this::fail);
@@ -141,9 +139,12 @@ public final class StorageNode {
     readiness = new Readiness(agent);
   }
 
-  /** Listens on the core address, and registers. The caller serves the read address. */
-  public void start() {
-    network.listen(profile.coreAddress(), this::receive);
+  /**
+   * Listens for what is sent to the core address, and registers. The caller serves the read
+   * address.
+   */
+  public void start(Address listen) {
+    network.listen(listen, this::receive);
     parts
         .loop()
         .execute(() -> {

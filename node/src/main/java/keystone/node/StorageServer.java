@@ -73,10 +73,8 @@ public final class StorageServer implements Server, Monitored {
             .mapToObj(index -> own(new NettyLoop("read-" + index)))
             .toList();
     NettyNetwork.listen(
-        settings.profile().readAddress(),
-        readLoops,
-        readLoops.stream().map(node::newReadService).toList());
-    node.start();
+        settings.readListen(), readLoops, readLoops.stream().map(node::newReadService).toList());
+    node.start(settings.listen());
   }
 
   /** Returns once the log is replayed and the ports are open. It registers in the background. */

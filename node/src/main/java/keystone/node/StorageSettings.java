@@ -9,6 +9,7 @@ import keystone.wire.directory.NodeProfile;
 /**
  * What a storage process is started with.
  *
+ * @param profile has the addresses at which others reach {@code listen} and {@code readListen}
  * @param readThreads how many loops serve reads, beside the one that takes writes
  * @param blobBytesPerSecond this node's share of a budget for the blob store; 0 for no fixed one
  * @param memoryBytes the budget for data: unflushed writes and cached segments together
@@ -17,6 +18,8 @@ import keystone.wire.directory.NodeProfile;
 public record StorageSettings(
     Path folder,
     NodeProfile profile,
+    Address listen,
+    Address readListen,
     List<Address> directory,
     S3Settings blobs,
     int readThreads,

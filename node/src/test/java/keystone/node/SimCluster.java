@@ -93,7 +93,7 @@ final class SimCluster {
       try {
         StorageNode started = new StorageNode(host, profile, DIRECTORY, settings);
         run.listen(profile.readAddress(), started.newReadService(run));
-        started.start();
+        started.start(profile.coreAddress());
         return started;
       } catch (IOException e) {
         throw new UncheckedIOException(e);

@@ -1,5 +1,7 @@
 package keystone.wire;
 
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
@@ -24,6 +26,12 @@ public record Address(String host, int port) {
   public boolean isLoopback() {
     InetSocketAddress resolved = new InetSocketAddress(host, port);
     return !resolved.isUnresolved() && resolved.getAddress().isLoopbackAddress();
+  }
+
+  /** Whether it stands for every interface, as 0.0.0.0 does. It looks nothing up. */
+  public boolean isWildcard() {
+    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
+    return literal != null && literal.isAnyLocalAddress();
   }
 
   public static Address read(ByteReader in) {

@@ -38,7 +38,8 @@ public final class ProxyCommand implements Callable<Integer> {
       names = "--advertise",
       paramLabel = "HOST:PORT",
       converter = Units.HostAndPort.class,
-      description = "The address that drivers are sent to (default: that of --listen).")
+      description =
+          "The address that drivers are sent to (default: --listen, with this machine's name for 0.0.0.0).")
   private @Nullable Address advertised;
 
   @Option(
@@ -106,7 +107,7 @@ public final class ProxyCommand implements Callable<Integer> {
     ProxySettings settings =
         new ProxySettings(
             listen,
-            advertised == null ? listen : advertised,
+            Advertising.of(listen, advertised, "--advertise"),
             directory,
             threads,
             new TransactionLimits(memoryBytes, timeout.toMillis(), runningPerLoop),

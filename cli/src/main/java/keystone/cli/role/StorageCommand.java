@@ -12,6 +12,7 @@ import keystone.runtime.Loop;
 import keystone.store.Store;
 import keystone.wire.Address;
 import keystone.wire.directory.NodeProfile;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -55,6 +56,21 @@ public final class StorageCommand implements Callable<Integer> {
       converter = Units.HostAndPort.class,
       description = "For reads. Default: ${DEFAULT-VALUE}.")
   private Address readListen;
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST:PORT",
+      converter = Units.HostAndPort.class,
+      description =
+          "Where others reach --listen. Default: the same, with this machine's name for 0.0.0.0.")
+  private @Nullable Address advertised;
+
+  @Option(
+      names = "--read-advertise",
+      paramLabel = "HOST:PORT",
+      converter = Units.HostAndPort.class,
+      description = "Where others reach --read-listen. Default: likewise.")
+  private @Nullable Address readAdvertised;
 
   @Option(
       names = "--directory",
@@ -102,7 +118,13 @@ public final class StorageCommand implements Callable<Integer> {
     StorageSettings settings =
         new StorageSettings(
             folder,
-            new NodeProfile(name, zone, listen, readListen),
+            new NodeProfile(
+                name,
+                zone,
+                Advertising.of(listen, advertised, "--advertise"),
+                Advertising.of(readListen, readAdvertised, "--read-advertise")),
+            listen,
+            readListen,
             directory,
             blobs.settings(),
             threads,

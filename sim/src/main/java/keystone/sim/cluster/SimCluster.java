@@ -207,7 +207,7 @@ public final class SimCluster {
     try {
       StorageNode node = new StorageNode(host, profile, directory, NodeSettings.tiny());
       process.listen(profile.readAddress(), node.newReadService(process));
-      node.start();
+      node.start(profile.coreAddress());
       machine.onStop(node::handOver);
       booted.put(machine.name(), new Booted(process, node));
       observer.nodes().started(process, node, machine.disk());

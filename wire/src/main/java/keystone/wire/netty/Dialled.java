@@ -74,15 +74,14 @@ final class Dialled extends Connection implements Network.Link {
     var _ =
         names
             .lookUp(address.host())
-            .whenComplete(
-                (host, _) -> {
-                  loop.execute(() -> {
-                    if (timeout.equals(nextDial) && !loop.eventLoop().isShuttingDown()) {
-                      timeout.cancel();
-                      connect(host);
-                    }
-                  });
-                });
+            .whenComplete((host, _) -> {
+              loop.execute(() -> {
+                if (timeout.equals(nextDial) && !loop.eventLoop().isShuttingDown()) {
+                  timeout.cancel();
+                  connect(host);
+                }
+              });
+            });
   }
 
   /** A host that was not found fails like one that refuses the connection. */

@@ -9,8 +9,8 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.UnknownHostException;
-import java.util.List;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -33,17 +33,18 @@ final class NettyNetworkTest {
   private final NettyLoop server = new NettyLoop("server");
   private final NettyLoop client = new NettyLoop("client");
   private final BlockingQueue<String> heard = new LinkedBlockingQueue<>();
-  private final Receiver listener = new Receiver() {
-                  @Override
-                  public void receive(Peer from, int tag, ByteReader body) {
-                    heard.add(body.readString());
-                  }
+  private final Receiver listener =
+      new Receiver() {
+        @Override
+        public void receive(Peer from, int tag, ByteReader body) {
+          heard.add(body.readString());
+        }
 
-                  @Override
-                  public void disconnected(Peer peer) {
-                    heard.add("disconnected");
-                  }
-                };
+        @Override
+        public void disconnected(Peer peer) {
+          heard.add("disconnected");
+        }
+      };
   private final Address address;
   private final Network.Link link;
 
