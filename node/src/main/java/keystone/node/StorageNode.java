@@ -157,7 +157,7 @@ public final class StorageNode {
 
   /** Makes what serves the read address on one loop, which may be the node's own. */
   public Receiver newReadService(Loop readLoop) {
-    return new ReadService(readLoop, parts.replicas(), parts.store().newReader(), warmUp);
+    return new ReadService(readLoop, parts, warmUp);
   }
 
   /** For looking at copies, logs and promises. */

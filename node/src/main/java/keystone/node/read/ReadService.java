@@ -10,6 +10,7 @@ import keystone.model.column.VertexColumn;
 import keystone.model.io.ByteReader;
 import keystone.model.io.FormatException;
 import keystone.model.read.Rows;
+import keystone.node.replica.NodeParts;
 import keystone.node.replica.Replica;
 import keystone.node.replica.Replicas;
 import keystone.runtime.Loop;
@@ -45,6 +46,8 @@ public final class ReadService implements Receiver {
   private final WarmUp warmUp;
   private final TeamTurns turns;
   private final Map<Request, Waiting> waiting = new HashMap<>();
+  private final int maxRequestBytes;
+  private long waitingBytes;
   private long readCount;
 
   private record Request(Peer from, long id) {}
@@ -55,9 +58,11 @@ public final class ReadService implements Receiver {
     final ReadTask task;
     final TeamTurns.Account team;
     final long deadlineNanos;
+    final int requestBytes;
     long workNanos;
 
-    Waiting(Read read, ReadTask task, TeamTurns.Account team, long nowNanos) {
+    Waiting(Read read, int requestBytes, ReadTask task, TeamTurns.Account team, long nowNanos) {
+      this.requestBytes = requestBytes;
       this.read = read;
       this.task = task;
       this.team = team;
@@ -65,18 +70,19 @@ public final class ReadService implements Receiver {
     }
   }
 
-  public ReadService(Loop loop, Replicas replicas, PartitionReader reader, WarmUp warmUp) {
+  public ReadService(Loop loop, NodeParts node, WarmUp warmUp) {
     this.warmUp = warmUp;
     this.loop = loop;
-    this.replicas = replicas;
-    this.reader = reader;
+    this.replicas = node.replicas();
+    this.reader = node.store().newReader();
+    this.maxRequestBytes = node.settings().requestBytes();
     this.turns = new TeamTurns(loop);
   }
 
   @Override
   public void receive(Peer from, int tag, ByteReader body) {
     switch (tag) {
-      case StorageTags.READ -> serve(from, Read.read(body));
+      case StorageTags.READ -> serve(from, body.remaining(), Read.read(body));
       case StorageTags.CANCEL_READ -> cancel(new Request(from, CancelRead.read(body).requestId()));
       default -> throw new FormatException("the read address takes no message of the tag " + tag);
     }
@@ -84,20 +90,28 @@ public final class ReadService implements Receiver {
 
   @Override
   public void disconnected(Peer peer) {
-    waiting.keySet().removeIf(request -> request.from.equals(peer));
+    waiting.keySet().stream()
+        .filter(request -> request.from.equals(peer))
+        .toList()
+        .forEach(request -> stopWaiting(request, waiting.get(request)));
   }
 
   private void cancel(Request request) {
-    Waiting missed = waiting.remove(request);
-    if (missed != null) {
+    Waiting missed = waiting.get(request);
+    if (missed != null && stopWaiting(request, missed)) {
       missed.task.cancel();
     }
   }
 
-  private void serve(Peer from, Read read) {
+  private void serve(Peer from, int requestBytes, Read read) {
+    if (requestBytes > maxRequestBytes) {
+      from.send(refusal(read, ReadReply.Reason.TOO_LARGE));
+      return;
+    }
     long nowNanos = loop.nowNanos();
     TeamTurns.Account team = turns.account(read.team(), nowNanos);
-    Waiting job = new Waiting(read, new ReadTask(read, copiesFor(read)), team, nowNanos);
+    Waiting job =
+        new Waiting(read, requestBytes, new ReadTask(read, copiesFor(read)), team, nowNanos);
     // A probe asks whether the loop is alive, and has no targets.
     if (turns.mayRunNow(team) || read.serials().length == 0) {
       run(from, job, nowNanos);
@@ -113,14 +127,14 @@ public final class ReadService implements Receiver {
     }
     // Half of the room is kept for teams that are within their share.
     int room = turns.isOverColdShare(job.team, nowNanos) ? MAX_WAITING / 2 : MAX_WAITING;
-    if (waiting.size() >= room || !turns.mayFetchMore(job.team, nowNanos)) {
+    if (waiting.size() >= room || !hasRoomFor(job) || !turns.mayFetchMore(job.team, nowNanos)) {
       job.task.cancel();
       from.send(refusal(job.read, ReadReply.Reason.OVERLOADED));
       return;
     }
     Request request = new Request(from, job.read.requestId());
     long bytes = job.task.wantedBytes();
-    waiting.put(request, job);
+    startWaiting(request, job);
     job.team.addColdBytes(bytes);
     job.task
         .loaded()
@@ -129,22 +143,40 @@ public final class ReadService implements Receiver {
               job.team.addColdBytes(-bytes);
               if (turns.mayRunNow(job.team)) {
                 resume(request, job);
-              } else if (waiting.remove(request, job)) {
+              } else if (stopWaiting(request, job)) {
                 awaitTurn(request, job);
               }
             }));
   }
 
   private void awaitTurn(Request request, Waiting job) {
-    if (turns.defer(job.team, () -> resume(request, job))) {
-      waiting.put(request, job);
+    if (hasRoomFor(job) && turns.defer(job.team, () -> resume(request, job))) {
+      startWaiting(request, job);
     } else {
       request.from.send(refusal(job.read, ReadReply.Reason.OVERLOADED));
     }
   }
 
+  /** The requests that wait may take as much as the largest one. */
+  private boolean hasRoomFor(Waiting job) {
+    return waitingBytes + job.requestBytes <= maxRequestBytes;
+  }
+
+  private void startWaiting(Request request, Waiting job) {
+    Waiting repeated = waiting.put(request, job);
+    waitingBytes += job.requestBytes - (repeated == null ? 0 : repeated.requestBytes);
+  }
+
+  private boolean stopWaiting(Request request, @Nullable Waiting job) {
+    if (job == null || !waiting.remove(request, job)) {
+      return false;
+    }
+    waitingBytes -= job.requestBytes;
+    return true;
+  }
+
   private void resume(Request request, Waiting job) {
-    if (!waiting.remove(request, job)) {
+    if (!stopWaiting(request, job)) {
       return;
     }
     long nowNanos = loop.nowNanos();
@@ -164,9 +196,9 @@ public final class ReadService implements Receiver {
     ReadReply reply;
     try {
       reply = reader.read(job.task);
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | StackOverflowError e) {
       LOG.error("A read failed, and is refused: {}", read.spec(), e);
-      reply = refusal(read, ReadReply.Reason.UNAVAILABLE);
+      reply = refusal(read, ReadReply.Reason.FAILED);
     }
     long nowNanos = loop.nowNanos();
     job.workNanos += nowNanos - startNanos;
@@ -210,12 +242,13 @@ public final class ReadService implements Receiver {
     return copies;
   }
 
-  private static ReadReply refusal(Read read, ReadReply.Reason reason) {
+  private ReadReply refusal(Read read, ReadReply.Reason reason) {
     List<ReadReply.Refusal> refused = new ArrayList<>();
     for (int target = read.cursor().target(); target < read.serials().length; target++) {
       refused.add(new ReadReply.Refusal(target, reason));
     }
     Rows none = new Rows(read.spec().projection(), 0);
-    return new ReadReply(read.requestId(), none, List.of(), refused, null, false, 0);
+    return new ReadReply(
+        read.requestId(), none, List.of(), refused, null, reader.holdsEverything(), 0);
   }
 }

@@ -1,6 +1,7 @@
 package keystone.node.replica;
 
 import java.time.Duration;
+import keystone.wire.storage.Prepare;
 
 /**
  * How a storage node paces and bounds its own work. No value here affects an answer.
@@ -40,6 +41,14 @@ public record NodeSettings(
         Duration.ofMillis(500),
         Duration.ofSeconds(30),
         Duration.ofSeconds(30));
+  }
+
+  /**
+   * The most that one prepare or read may take, encoded. It is copied several times on its way
+   * through the node, so it follows the memory; but the largest row always fits.
+   */
+  public int requestBytes() {
+    return Math.clamp(unflushedBytes / 4, 17 << 20, Prepare.MAX_BYTES);
   }
 
   /** Bounds so small that a few transactions cause flushes, new log files and chunked joins. */

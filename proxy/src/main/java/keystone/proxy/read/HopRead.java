@@ -361,7 +361,15 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
           new KeystoneException(
               ErrorCode.UNAVAILABLE,
               "No replica can read the data from the blob store. Nothing was applied; retry");
-      case TOO_OLD, STALE_CURSOR ->
+      case TOO_LARGE ->
+          new KeystoneException(
+              ErrorCode.LIMIT_EXCEEDED,
+              "A read, with the transaction's own changes that it must see, is too large for a storage node. Nothing was applied; split the transaction, or raise --memory");
+      case FAILED ->
+          new KeystoneException(
+              ErrorCode.INTERNAL,
+              "A read failed on every replica. Nothing was applied; the storage nodes' logs have the cause");
+      case TOO_OLD ->
           new StaleSnapshot(ErrorCode.CONFLICT, "The transaction's version is no longer stored");
       case WRONG_COPY ->
           new StaleSnapshot(ErrorCode.UNAVAILABLE, "No replica of a partition can be reached");

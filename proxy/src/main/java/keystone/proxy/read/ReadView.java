@@ -39,7 +39,7 @@ public final class ReadView {
   boolean waitsOut(ReadReply.Reason refusal) {
     return switch (refusal) {
       case WRONG_COPY, UNAVAILABLE, OVERLOADED -> snapshot.isLasting() || snapshot.isPinned();
-      case TOO_OLD, STALE_CURSOR -> false;
+      case TOO_OLD, TOO_LARGE, FAILED -> false;
     };
   }
 

@@ -116,6 +116,11 @@ public final class PartitionReader {
     return reply;
   }
 
+  /** Whether the node keeps all its data in memory. */
+  public boolean holdsEverything() {
+    return tiers.holdsEverything();
+  }
+
   private static Urgency urgencyOf(ReadTask task, int wantedPieces) {
     Read request = task.request;
     long timeoutMillis = request.timeoutMillis() + (task.goesLast ? LAST_MILLIS : 0);

@@ -8,7 +8,7 @@ import keystone.model.io.ByteWriter;
  *
  * @param target the first target that is not finished; all before it were answered or refused
  * @param within empty if none of that target's rows has been sent, so that any replica can go on;
- *     otherwise an opaque position, which a replica refuses unless it has the same segments
+ *     otherwise an opaque position, which holds on any replica at the same version
  */
 public record ReadCursor(int target, byte[] within) {
   public static final ReadCursor START = new ReadCursor(0, new byte[0]);

@@ -60,12 +60,15 @@ public record ReadReply(
     WRONG_COPY,
     /** The replica has been flushed past the version. Another may not have been yet. */
     TOO_OLD,
-    /** The cursor names a position in segments that have been replaced. Start the target again. */
-    STALE_CURSOR,
+
     /** An object is missing or corrupt, or the blob store failed. Ask another replica. */
     UNAVAILABLE,
     /** It could not be answered in time. Ask another replica, or give up as retryable. */
-    OVERLOADED
+    OVERLOADED,
+    /** The request is larger than this node has the memory for. Asking again will not help. */
+    TOO_LARGE,
+    /** The read met an error, which the node has logged. Another replica may not. */
+    FAILED
   }
 
   /** One target that was not answered. */
