@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -16,6 +17,7 @@ import keystone.sim.check.Observer;
 import keystone.sim.cluster.Machine;
 import keystone.sim.cluster.SimCluster;
 import keystone.sim.fault.Nemesis;
+import keystone.sim.fault.Slowness;
 import keystone.sim.workload.Client;
 import keystone.sim.workload.History;
 import keystone.simkit.SimProcess;
@@ -28,6 +30,8 @@ public final class Run {
   private static final int CLIENTS_PER_PROXY = 3;
   private static final long MAX_THINK_NANOS = MILLISECONDS.toNanos(120);
   private static final int CLOSING_WRITES = 10;
+  private static final int MOST_NODES_ROLLED = 5;
+  private static final Duration SLOW_SPELL = Duration.ofSeconds(2);
 
   private final Simulation simulation;
   private final Scenario scenario;
@@ -92,12 +96,13 @@ public final class Run {
 
     cluster.calm();
     recover();
+    workBesideASlowNode();
     rollGracefully();
     rollHastily();
     demandOfAClient("every index is ready", Client::buildAllIndexes);
     recover();
     // With each node away in turn, the other replicas must have everything too.
-    for (Machine node : cluster.storage()) {
+    for (Machine node : nodesToRoll()) {
       node.losePower();
       demandOfAClient("a read is answered without " + node, Client::askEverything);
       int incarnation = cluster.incarnation(node);
@@ -113,6 +118,25 @@ public final class Run {
         history.answers().size());
   }
 
+  /** Writes and reads must succeed while a node is slow, and it must be back in its sets after. */
+  private void workBesideASlowNode() {
+    Machine node = cluster.storage().get(simulation.random().nextInt(scenario.storageNodes()));
+    Slowness slowness = Slowness.values()[simulation.random().nextInt(Slowness.values().length)];
+    trace.accept(slowness + " begins: " + node);
+    slowness.begin(node, simulation.network());
+    storming = true;
+    proxies.values().forEach(this::startClients);
+    simulation.runFor(SLOW_SPELL);
+    storming = false;
+    demandService();
+    slowness.end(node, simulation.network());
+    recover();
+  }
+
+  private List<Machine> nodesToRoll() {
+    return cluster.storage().stream().limit(MOST_NODES_ROLLED).toList();
+  }
+
   /**
    * Stops each node under load the moment that the last has been started again. Each must wait for
    * its turn, so that no partition ever counts on a process that has ended.
@@ -120,7 +144,7 @@ public final class Run {
   private void rollGracefully() {
     storming = true;
     proxies.values().forEach(this::startClients);
-    for (Machine node : cluster.storage()) {
+    for (Machine node : nodesToRoll()) {
       node.stop();
       demand(node + " has stopped", () -> !node.isRunning());
       if (!node.hasHandedOver() || !cluster.everyCopyRuns()) {
@@ -137,7 +161,7 @@ public final class Run {
    * partition has a copy left, and otherwise once the node is back.
    */
   private void rollHastily() {
-    for (Machine node : cluster.storage()) {
+    for (Machine node : nodesToRoll()) {
       node.losePower();
       CompletableFuture<?> answered = insist(Client::askEverything);
       if (cluster.everyPartitionHasARunningCopy()) {
@@ -150,11 +174,15 @@ public final class Run {
   }
 
   private void recover() {
+    demandService();
+    demand("every partition has three copies", cluster::isFullyReplicated);
+  }
+
+  private void demandService() {
     for (int i = 0; i < CLOSING_WRITES; i++) {
       demandOfAClient("a write succeeds", Client::writeAnything);
     }
     demandOfAClient("a read is answered", Client::askEverything);
-    demand("every partition has three copies", cluster::isFullyReplicated);
   }
 
   private void proxyStarted(SimProcess process, Database database) {

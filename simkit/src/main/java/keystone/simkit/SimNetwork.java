@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class SimNetwork {
   private static final long MIN_DELAY_NANOS = 50_000;
 
+  /** TCP resends a lost packet soon if others follow it, and otherwise when its timer runs out. */
+  private static final long[] RESEND_NANOS = {10_000_000, 200_000_000};
+
   /**
    * How messages are mistreated. The first three are probabilities for each message.
    *
@@ -28,6 +31,15 @@ public final class SimNetwork {
       double loss, double duplication, double straying, long strayNanos, long jitterNanos) {
     /** Every message arrives, once and in order. */
     public static final Weather CALM = new Weather(0, 0, 0, 0, 200_000);
+  }
+
+  /**
+   * What is wrong with the way out of one machine. Its messages still arrive, once and in order.
+   *
+   * @param packetLoss the probability that a message has to be resent, and holds up those behind it
+   */
+  public record Uplink(long delayNanos, double packetLoss) {
+    public static final Uplink SOUND = new Uplink(0, 0);
   }
 
   /** Sees each message as it is sent, and says whether it may go. */
@@ -41,6 +53,7 @@ public final class SimNetwork {
   private final Map<Address, Listener> listeners = new HashMap<>();
   private final List<Dialled> links = new ArrayList<>();
   private final Set<List<String>> cuts = new HashSet<>();
+  private final Map<String, Uplink> uplinks = new HashMap<>();
   private Weather weather = Weather.CALM;
   private Tap tap = (_, _, _) -> true;
 
@@ -50,6 +63,11 @@ public final class SimNetwork {
 
   public void setWeather(Weather weather) {
     this.weather = weather;
+  }
+
+  /** Slows all that the processes of this name send. */
+  public void setUplink(String from, Uplink uplink) {
+    uplinks.put(from, uplink);
   }
 
   public void setTap(Tap tap) {
@@ -97,6 +115,13 @@ public final class SimNetwork {
     return isCut(from.name(), to.name());
   }
 
+  private long uplinkDelayNanos(SimProcess from) {
+    Uplink uplink = uplinks.getOrDefault(from.name(), Uplink.SOUND);
+    return chance(uplink.packetLoss)
+        ? uplink.delayNanos + RESEND_NANOS[simulation.random().nextInt(RESEND_NANOS.length)]
+        : uplink.delayNanos;
+  }
+
   private boolean chance(double probability) {
     return probability > 0 && simulation.random().nextDouble() < probability;
   }
@@ -129,7 +154,8 @@ public final class SimNetwork {
       byte[] body = out.toArray();
       int tag = message.tag();
       do {
-        to.arrive(() -> to.receiver.receive(to, tag, new ByteReader(body)));
+        to.arrive(
+            uplinkDelayNanos(process), () -> to.receiver.receive(to, tag, new ByteReader(body)));
       } while (chance(weather.duplication));
     }
 
@@ -138,12 +164,15 @@ public final class SimNetwork {
       return 0;
     }
 
-    void arrive(Runnable delivery) {
+    void arrive(long delayNanos, Runnable delivery) {
       long now = simulation.nowNanos();
       lastArrivalNanos =
           Math.max(
               lastArrivalNanos,
-              now + MIN_DELAY_NANOS + simulation.random().nextLong(weather.jitterNanos + 1));
+              now
+                  + delayNanos
+                  + MIN_DELAY_NANOS
+                  + simulation.random().nextLong(weather.jitterNanos + 1));
       long strayNanos =
           chance(weather.straying) ? simulation.random().nextLong(weather.strayNanos + 1) : 0;
       simulation.schedule(lastArrivalNanos - now + strayNanos, () -> process.run(delivery));
@@ -151,7 +180,7 @@ public final class SimNetwork {
 
     void tellBroken(SimProcess by) {
       if (!isCut(by, process)) {
-        arrive(() -> receiver.disconnected(this));
+        arrive(0, () -> receiver.disconnected(this));
       }
     }
   }

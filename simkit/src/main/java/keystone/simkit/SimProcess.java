@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import keystone.runtime.Loop;
 import keystone.wire.Address;
@@ -61,13 +62,19 @@ public final class SimProcess implements Loop, Network {
 
   /** Stands in for one background thread: tasks run in order, each after a random delay. */
   public Executor newWorker(long maxDelayNanos) {
+    return newWorker(maxDelayNanos, () -> 0);
+  }
+
+  /** The same, for a thread whose every task also keeps it busy for a time that may change. */
+  public Executor newWorker(long maxDelayNanos, LongSupplier busyNanos) {
     return new Executor() {
       private long lastNanos;
 
       @Override
       public void execute(Runnable task) {
         long now = simulation.nowNanos();
-        lastNanos = Math.max(lastNanos, now + random.nextLong(maxDelayNanos + 1));
+        lastNanos =
+            Math.max(lastNanos, now + random.nextLong(maxDelayNanos + 1)) + busyNanos.getAsLong();
         schedule(lastNanos - now, task);
       }
     };

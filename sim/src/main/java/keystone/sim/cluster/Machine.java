@@ -12,22 +12,31 @@ import org.jspecify.annotations.Nullable;
 public final class Machine {
   private final Simulation simulation;
   private final String name;
+  private final String zone;
   private final BiConsumer<Machine, SimProcess> boot;
   private SimDisk disk;
   private @Nullable SimProcess process;
   private Supplier<CompletableFuture<Boolean>> handOver = Machine::nothingToHandOver;
   private boolean stopping;
   private boolean handedOver;
+  private long syncNanos;
+  private int stutters;
 
-  Machine(Simulation simulation, String name, BiConsumer<Machine, SimProcess> boot) {
+  Machine(Simulation simulation, String name, String zone, BiConsumer<Machine, SimProcess> boot) {
     this.simulation = simulation;
     this.name = name;
+    this.zone = zone;
     this.boot = boot;
     this.disk = simulation.newDisk();
   }
 
   public String name() {
     return name;
+  }
+
+  /** Empty if it is in none. */
+  public String zone() {
+    return zone;
   }
 
   public SimDisk disk() {
@@ -106,6 +115,34 @@ public final class Machine {
   public void resume() {
     if (process != null) {
       process.resume();
+    }
+  }
+
+  /** Makes each write to the log take this much longer, one after another. */
+  public void setSyncNanos(long nanos) {
+    syncNanos = nanos;
+  }
+
+  long syncNanos() {
+    return syncNanos;
+  }
+
+  /** Pauses and resumes the process in turn, until {@link #stopStuttering}. */
+  public void stutter(long stillNanos, long runningNanos) {
+    stutter(++stutters, stillNanos, runningNanos);
+  }
+
+  public void stopStuttering() {
+    stutters++;
+    resume();
+  }
+
+  private void stutter(int number, long stillNanos, long runningNanos) {
+    if (number == stutters) {
+      pause();
+      simulation.schedule(stillNanos, this::resume);
+      simulation.schedule(
+          stillNanos + runningNanos, () -> stutter(number, stillNanos, runningNanos));
     }
   }
 

@@ -84,10 +84,13 @@ public final class SimCluster {
       int position = i;
       machines.add(
           new Machine(
-              simulation, "directory-" + i, (_, process) -> bootDirectory(position, process)));
+              simulation,
+              "directory-" + i,
+              scenario.zoneOf(i),
+              (_, process) -> bootDirectory(position, process)));
     }
     for (int i = 0; i < scenario.storageNodes(); i++) {
-      storage.add(new Machine(simulation, "storage-" + i, this::bootStorage));
+      storage.add(new Machine(simulation, "storage-" + i, scenario.zoneOf(i), this::bootStorage));
     }
     machines.addAll(storage);
     for (int i = 0; i < scenario.proxies(); i++) {
@@ -95,6 +98,7 @@ public final class SimCluster {
           new Machine(
               simulation,
               "proxy-" + i,
+              "",
               (machine, process) -> onProxy.accept(process, bootProxy(machine, process))));
     }
   }
@@ -105,6 +109,23 @@ public final class SimCluster {
 
   public List<Machine> storage() {
     return storage;
+  }
+
+  /** Loses all that passes between these machines and the others, until cuts are healed. */
+  public void cutOff(List<Machine> group) {
+    for (Machine other : machines) {
+      for (Machine inside : group.contains(other) ? List.<Machine>of() : group) {
+        simulation.network().cut(inside.name(), other.name());
+        simulation.network().cut(other.name(), inside.name());
+      }
+    }
+  }
+
+  /** The machines of this one's zone, or it alone if it is in none. */
+  public List<Machine> zoneOf(Machine machine) {
+    return machine.zone().isEmpty()
+        ? List.of(machine)
+        : machines.stream().filter(other -> other.zone().equals(machine.zone())).toList();
   }
 
   public void setBlobErrorRate(double rate) {
@@ -197,13 +218,16 @@ public final class SimCluster {
             process,
             process,
             machine.disk(),
-            process.newWorker(DISK_DELAY_NANOS),
+            process.newWorker(DISK_DELAY_NANOS, machine::syncNanos),
             reachable,
             store,
             _ -> restartLater(machine));
     NodeProfile profile =
         new NodeProfile(
-            machine.name(), "", new Address(machine.name(), 1), new Address(machine.name(), 2));
+            machine.name(),
+            machine.zone(),
+            new Address(machine.name(), 1),
+            new Address(machine.name(), 2));
     try {
       StorageNode node = new StorageNode(host, profile, directory, NodeSettings.tiny());
       process.listen(profile.readAddress(), node.newReadService(process));

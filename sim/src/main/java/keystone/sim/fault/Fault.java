@@ -20,5 +20,10 @@ public enum Fault {
   BLOB_ERRORS,
   BLOB_OUTAGE,
   MOVES,
-  DRAIN
+  DRAIN,
+  LATE,
+  LOSSY,
+  SLOW_DISK,
+  STUTTER,
+  ZONE_CUT
 }

@@ -70,7 +70,12 @@ public final class Nemesis {
       case POWER_LOSS_OF_ALL ->
           cluster.machines().forEach(each -> during(fault, each, each::losePower, each::start));
       case PAUSE -> during(fault, any, any::pause, any::resume);
-      case ISOLATE -> during(fault, any, () -> isolate(any), simulation.network()::healCuts);
+      case ISOLATE -> cutOff(fault, List.of(any));
+      case ZONE_CUT -> cutOff(fault, cluster.zoneOf(node));
+      case LATE -> slow(fault, Slowness.LATE, any);
+      case LOSSY -> slow(fault, Slowness.LOSSY, any);
+      case SLOW_DISK -> slow(fault, Slowness.SLOW_DISK, node);
+      case STUTTER -> slow(fault, Slowness.STUTTER, any);
       case ONE_WAY_CUT -> {
         List<Machine> pair = random.nextBoolean() ? List.of(any, node) : List.of(node, any);
         during(
@@ -163,11 +168,16 @@ public final class Nemesis {
         });
   }
 
-  private void isolate(Machine machine) {
-    for (Machine other : cluster.machines()) {
-      cut(machine, other);
-      cut(other, machine);
-    }
+  private void slow(Fault fault, Slowness slowness, Machine machine) {
+    during(
+        fault,
+        machine,
+        () -> slowness.begin(machine, simulation.network()),
+        () -> slowness.end(machine, simulation.network()));
+  }
+
+  private void cutOff(Fault fault, List<Machine> group) {
+    during(fault, group, () -> cluster.cutOff(group), simulation.network()::healCuts);
   }
 
   private void cut(Machine from, Machine to) {

@@ -94,7 +94,7 @@ final class LongReadTest {
 
   private void readThrough(long seed, Trouble trouble) {
     Simulation simulation = new Simulation(seed);
-    Scenario scenario = new Scenario(4, 3, 1, seed % 3 == 0, List.of(Fault.values()));
+    Scenario scenario = new Scenario(4, 0, 3, 1, seed % 3 == 0, List.of(Fault.values()));
     SimCluster cluster = new SimCluster(simulation, scenario, observer, this::startWriters);
     simulation
         .network()
