@@ -25,6 +25,7 @@
     <module>bulk</module>
     <module>cli</module>
     <module>sim</module>
+    <module>faults</module>
     <module>bench</module>
     <module>verify</module>
     <module>acceptance</module>

@@ -10,6 +10,11 @@
   <dependencies>
     <dependency>
       <groupId>keystone</groupId>
+      <artifactId>keystone-faults</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>keystone</groupId>
       <artifactId>keystone-blob</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -9,6 +9,11 @@
   <artifactId>keystone-verify</artifactId>
   <dependencies>
     <dependency>
+      <groupId>keystone</groupId>
+      <artifactId>keystone-faults</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -10,7 +10,10 @@ import keystone.bench.check.Verdict;
 import keystone.bench.graph.FraudGraph;
 import keystone.bench.report.Report;
 import keystone.bench.report.Result;
+import keystone.bench.report.SpanTable;
+import keystone.bench.report.SpanTable.Span;
 import keystone.bench.run.Fault;
+import keystone.bench.run.FaultInjector;
 import keystone.bench.run.PeakSearch;
 import keystone.bench.run.Runner;
 import keystone.bench.run.Trial;
@@ -100,7 +103,8 @@ abstract class WorkloadCommand implements Callable<Integer> {
       paramLabel = "FAULT",
       description = {
         "SECOND:kill|pause|resume:NAME, SECOND:up or SECOND:run:COMMAND; repeatable.",
-        "NAME is a process, leader or all. A command finds the cluster in $$DIR."
+        "Or for a span: FROM-TO:late|lossy|slow_disk|stall|pause|kill:NAME, FROM-TO:cut:NAME/NAME.",
+        "NAME is a process, leader, follower or all. A command finds the cluster in $$DIR."
       })
   List<Fault> faults = new ArrayList<>();
 
@@ -172,6 +176,7 @@ abstract class WorkloadCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     if (target instanceof KeystoneCluster cluster) {
       tiers.apply(cluster, report);
+      FaultInjector.prepare(cluster, faults);
       connect(cluster, runner);
     }
     Result result = warmUpAndRun(target, runner, trial);
@@ -179,6 +184,9 @@ abstract class WorkloadCommand implements Callable<Integer> {
       report.timeline(result);
     }
     report.details(result);
+    if (faults.stream().anyMatch(Fault::isHeld)) {
+      new SpanTable(report.out()).print(result.timings(), spans());
+    }
     for (double tried : sweep) {
       attempt(runner, trial.mix(), "sweep", tried, probeSeconds);
     }
@@ -194,6 +202,20 @@ abstract class WorkloadCommand implements Callable<Integer> {
             Report.summary(result),
             verdict.wrong(),
             verdict.checked()));
+  }
+
+  /** The quiet seconds before any fault, and then those of each fault that is held. */
+  private List<Span> spans() {
+    List<Span> spans = new ArrayList<>();
+    int quietSeconds = (int) faults.stream().mapToDouble(Fault::atSeconds).min().orElseThrow();
+    if (quietSeconds > 0) {
+      spans.add(new Span("none", 0, quietSeconds));
+    }
+    faults.stream()
+        .filter(Fault::isHeld)
+        .map(each -> new Span(each.label(), (int) each.atSeconds(), (int) each.untilSeconds()))
+        .forEach(spans::add);
+    return spans;
   }
 
   /** Returns the fastest whole run that held or, if none did, the slowest. */

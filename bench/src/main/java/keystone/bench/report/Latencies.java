@@ -22,6 +22,12 @@ public final class Latencies {
     }
   }
 
+  void addAll(Latencies other) {
+    micros.add(other.micros);
+    failed += other.failed;
+    answeredDuringRun += other.answeredDuringRun;
+  }
+
   void answered(long latencyNanos, boolean duringRun) {
     answeredDuringRun += duringRun ? 1 : 0;
     micros.recordValue(latencyNanos / 1_000);

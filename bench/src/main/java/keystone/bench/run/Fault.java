@@ -7,36 +7,78 @@ import java.util.regex.Pattern;
 /**
  * Something to do to a Keystone cluster during the measured run.
  *
- * @param subject a process's name, {@code leader}, {@code all}, or a shell command for {@code RUN}
+ * @param untilSeconds when it is undone; the same as its start if it is done once and left
+ * @param subject a process's name, {@code leader}, {@code follower} or {@code all}; two of them and
+ *     a slash for {@code CUT}; or a shell command for {@code RUN}
  */
-public record Fault(double atSeconds, Action action, String subject) {
-  private static final Pattern SYNTAX =
+public record Fault(double atSeconds, double untilSeconds, Action action, String subject) {
+  private static final Pattern ONCE =
       Pattern.compile("(\\d+(?:\\.\\d+)?):(?:(kill|pause|resume|run):(.+)|up)", Pattern.DOTALL);
+  private static final Pattern HELD =
+      Pattern.compile(
+          "(\\d+)-(\\d+):(late|lossy|slow_disk|stall|pause|kill|cut(?=:[^/]+/[^/]+$)):(.+)");
 
-  /** The first three send a signal; {@code UP} starts whichever processes are missing. */
+  /** {@code UP} starts whichever processes are missing. The last four are {@code Slowdown}s. */
   public enum Action {
     KILL,
     PAUSE,
     RESUME,
     UP,
-    RUN
+    RUN,
+    CUT,
+    LATE,
+    LOSSY,
+    SLOW_DISK,
+    STALL
   }
 
-  /** Reads {@code SECOND:kill|pause|resume:NAME}, {@code SECOND:up} or {@code SECOND:run:CMD}. */
+  public Fault(double atSeconds, Action action, String subject) {
+    this(atSeconds, atSeconds, action, subject);
+  }
+
+  /** Reads the value of {@code --at}. */
   public static Fault parse(String text) {
-    Matcher parts = SYNTAX.matcher(text);
-    if (!parts.matches()) {
-      throw new IllegalArgumentException(
-          "expected SECOND:kill|pause|resume:NAME, SECOND:up or SECOND:run:COMMAND");
+    Matcher held = HELD.matcher(text);
+    if (held.matches() && Double.parseDouble(held.group(1)) < Double.parseDouble(held.group(2))) {
+      return new Fault(
+          Double.parseDouble(held.group(1)),
+          Double.parseDouble(held.group(2)),
+          action(held.group(3)),
+          held.group(4));
     }
-    double atSeconds = Double.parseDouble(parts.group(1));
-    return parts.group(2) == null
+    Matcher once = ONCE.matcher(text);
+    if (!once.matches()) {
+      throw new IllegalArgumentException(
+          "expected SECOND:kill|pause|resume:NAME, SECOND:up, SECOND:run:COMMAND,"
+              + " FROM-TO:late|lossy|slow_disk|stall|pause|kill:NAME or FROM-TO:cut:NAME/NAME");
+    }
+    double atSeconds = Double.parseDouble(once.group(1));
+    return once.group(2) == null
         ? new Fault(atSeconds, Action.UP, "")
-        : new Fault(
-            atSeconds, Action.valueOf(parts.group(2).toUpperCase(Locale.ROOT)), parts.group(3));
+        : new Fault(atSeconds, action(once.group(2)), once.group(3));
   }
 
-  boolean signals() {
+  private static Action action(String word) {
+    return Action.valueOf(word.toUpperCase(Locale.ROOT));
+  }
+
+  /** Whether it lasts for a span of seconds, and is then undone. */
+  public boolean isHeld() {
+    return untilSeconds > atSeconds;
+  }
+
+  public String label() {
+    return (action.name().toLowerCase(Locale.ROOT) + " " + subject).strip();
+  }
+
+  boolean namesProcesses() {
     return action != Action.UP && action != Action.RUN;
+  }
+
+  boolean needsAgent() {
+    return switch (action) {
+      case CUT, LATE, LOSSY, SLOW_DISK -> true;
+      case KILL, PAUSE, RESUME, UP, RUN, STALL -> false;
+    };
   }
 }

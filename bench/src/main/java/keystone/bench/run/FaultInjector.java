@@ -1,5 +1,6 @@
 package keystone.bench.run;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,14 +12,17 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import keystone.bench.host.Programs;
+import keystone.bench.run.Fault.Action;
 import keystone.bench.system.KeystoneCluster;
 import keystone.bench.system.ServerProcess;
+import keystone.faults.Agents;
+import keystone.faults.Slowdown;
 
 /**
  * Carries out faults at their times, each on a thread of its own. Names mean the processes that had
- * them at the start of the run, or after the latest {@code up} or {@code run}.
+ * them at the start of the run, or after the latest {@code up}, {@code run} or end of a span.
  */
-final class FaultInjector implements AutoCloseable {
+public final class FaultInjector implements AutoCloseable {
   private final KeystoneCluster cluster;
   private final List<Fault> faults;
   private final ScheduledExecutorService timers;
@@ -34,11 +38,20 @@ final class FaultInjector implements AutoCloseable {
     this.faults = faults;
     this.processes = processes;
     for (Fault fault : faults) {
-      if (fault.signals()) {
-        named(fault.subject());
+      for (String name : subjects(fault)) {
+        named(name);
       }
     }
     this.timers = Executors.newScheduledThreadPool(faults.size());
+  }
+
+  /** Does what would disturb a measured run, so call it before the warm-up. */
+  public static void prepare(KeystoneCluster cluster, List<Fault> faults) throws IOException {
+    if (faults.stream().anyMatch(Fault::needsAgent)) {
+      for (ServerProcess process : cluster.processes()) {
+        Agents.prepare(process.handle());
+      }
+    }
   }
 
   void start(long startNanos, CpuMeter cpu) {
@@ -60,58 +73,98 @@ final class FaultInjector implements AutoCloseable {
   private void carryOut(Fault fault, long startNanos, CpuMeter cpu) {
     cpu.sample();
     double fromSeconds = (System.nanoTime() - startNanos) / 1e9;
-    String output = "";
     double toSeconds = fromSeconds;
+    String output = "";
     try {
-      output = perform(fault);
+      if (fault.isHeld()) {
+        hold(fault, startNanos + (long) (fault.untilSeconds() * 1e9));
+      } else {
+        output = perform(fault.action(), fault.subject());
+      }
       toSeconds = (System.nanoTime() - startNanos) / 1e9;
-      if (!fault.signals()) {
+      if (fault.isHeld() || !fault.namesProcesses()) {
         processes = cluster.processes();
         cpu.include(processes);
       }
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | InterruptedException | RuntimeException e) {
       failed = true;
       output = String.valueOf(e.getMessage());
     }
-    String action = fault.action().name().toLowerCase(Locale.ROOT);
     events.add(
         String.format(
                 Locale.ROOT,
-                "%.2f s to %.2f s: %s %s%n%s",
+                "%.2f s to %.2f s: %s%n%s",
                 fromSeconds,
                 toSeconds,
-                action,
-                fault.subject(),
+                fault.label(),
                 output)
             .strip());
   }
 
-  private String perform(Fault fault) throws IOException {
-    switch (fault.action()) {
-      case KILL -> named(fault.subject()).forEach(each -> each.handle().destroyForcibly());
+  private void hold(Fault fault, long untilNanos) throws IOException, InterruptedException {
+    List<Closeable> undo = new ArrayList<>();
+    try {
+      for (ServerProcess victim : named(subjects(fault).getFirst())) {
+        undo.add(inflict(fault, victim));
+      }
+      TimeUnit.NANOSECONDS.sleep(untilNanos - System.nanoTime());
+    } finally {
+      for (Closeable each : undo) {
+        each.close();
+      }
+    }
+  }
+
+  private Closeable inflict(Fault fault, ServerProcess victim) throws IOException {
+    return switch (fault.action()) {
+      case CUT -> Agents.cut(victim.handle(), named(subjects(fault).getLast()).getFirst().handle());
       case PAUSE -> {
-        paused.addAll(named(fault.subject()));
-        signal("STOP", named(fault.subject()));
+        perform(Action.PAUSE, victim.name());
+        yield () -> perform(Action.RESUME, victim.name());
+      }
+      case KILL -> {
+        perform(Action.KILL, victim.name());
+        yield cluster::resume;
+      }
+      default -> Slowdown.valueOf(fault.action().name()).inflict(victim.handle());
+    };
+  }
+
+  private String perform(Action action, String subject) throws IOException {
+    switch (action) {
+      case KILL -> named(subject).forEach(each -> each.handle().destroyForcibly());
+      case PAUSE -> {
+        paused.addAll(named(subject));
+        signal("STOP", named(subject));
       }
       case RESUME -> {
-        signal("CONT", named(fault.subject()));
-        paused.removeAll(named(fault.subject()));
+        signal("CONT", named(subject));
+        paused.removeAll(named(subject));
       }
       case UP -> cluster.resume();
       case RUN -> {
-        return cluster.shell(fault.subject());
+        return cluster.shell(subject);
       }
+      default -> throw new IllegalArgumentException(action + " needs a span of seconds");
     }
     return "";
+  }
+
+  private static List<String> subjects(Fault fault) {
+    return fault.namesProcesses() ? List.of(fault.subject().split("/", -1)) : List.of();
   }
 
   private List<ServerProcess> named(String name) throws IOException {
     List<ServerProcess> found =
         processes.stream()
             .filter(each ->
-                name.equals(each.name())
-                    || name.equals("all")
-                    || (name.equals("leader") && each.leader()))
+                switch (name) {
+                  case "all" -> true;
+                  case "leader" -> each.leader();
+                  case "follower" -> each.role().equals("directory") && !each.leader();
+                  default -> name.equals(each.name());
+                })
+            .limit(name.equals("all") ? Long.MAX_VALUE : 1)
             .toList();
     if (found.isEmpty()) {
       List<String> names = processes.stream().map(ServerProcess::name).toList();
@@ -134,6 +187,7 @@ final class FaultInjector implements AutoCloseable {
   @Override
   public void close() throws IOException {
     timers.shutdownNow();
+    timers.close();
     signal("CONT", List.copyOf(paused));
   }
 }

@@ -20,7 +20,8 @@ public record Trial(Mix mix, double rate, int seconds, double hopelessShare, Lis
     if (rate * seconds * (1 + mix.writesPerTraversal() + mix.coldPerTraversal()) > MAX_REQUESTS) {
       throw new IllegalArgumentException("a run holds at most " + MAX_REQUESTS + " requests");
     }
-    if (faults.stream().anyMatch(fault -> fault.atSeconds() >= seconds)) {
+    if (faults.stream()
+        .anyMatch(fault -> fault.atSeconds() >= seconds || fault.untilSeconds() > seconds)) {
       throw new IllegalArgumentException("a fault comes after the run's " + seconds + " seconds");
     }
   }

@@ -34,7 +34,17 @@ public enum Fault {
   /** The same, but never for the blob service, which has no peer to hand over to. */
   RESTART,
   /** The blob service is slow and fails half of its requests, until the round is healed. */
-  BLOB_TROUBLE;
+  BLOB_TROUBLE,
+  /** One process sends everything 60 ms late. This and the rest last until the round is healed. */
+  LATE,
+  /** One process loses 2% of its packets. */
+  LOSSY,
+  /** Every fsync of one process takes 60 ms longer. */
+  SLOW_DISK,
+  /** One process stands still for 60 ms in every 80. */
+  STALL,
+  /** Nothing that one process sends on its own connections reaches one other. */
+  CUT;
 
   /** What an operator does on purpose, and no client should notice. */
   public static final List<Fault> PLANNED = List.of(RESTART, MOVE, DRAIN, CHURN, GROW);

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import keystone.faults.Slowdown;
 import keystone.verify.fault.Status.Member;
 import keystone.verify.record.Promise;
 import keystone.verify.record.Recorder;
@@ -45,6 +46,7 @@ final class Round {
   private final Set<String> spoiledRoles = new HashSet<>();
   private final List<List<String>> undo = new ArrayList<>();
   private final Map<Member, Instant> stopping = new HashMap<>();
+  private final SlowFaults slowFaults;
   private Status status;
   private boolean blobsTroubled;
   private boolean drained;
@@ -61,6 +63,7 @@ final class Round {
     this.recorder = recorder;
     this.random = random;
     this.oldDisks = oldDisks;
+    this.slowFaults = new SlowFaults(recorder);
   }
 
   void inflict(Fault fault) throws IOException, InterruptedException {
@@ -98,6 +101,20 @@ final class Round {
       case ROLL -> roll(any(status.members()).role());
       case RESTART -> roll(any(List.of("directory", "storage", "proxy")));
       case BLOB_TROUBLE -> troubleBlobs();
+      case LATE, LOSSY, SLOW_DISK, STALL -> {
+        Member victim = oftenTheLeader();
+        if (runs(victim)) {
+          slowFaults.slow(victim, Slowdown.valueOf(fault.name()));
+        }
+      }
+      case CUT -> {
+        Member from = any(status.members(any(List.of("proxy", "storage", "directory"))));
+        Member to =
+            from.role().equals("directory") ? any(status.members("directory")) : oftenTheLeader();
+        if (runs(from) && runs(to)) {
+          slowFaults.cut(from, to);
+        }
+      }
     }
   }
 
@@ -126,11 +143,12 @@ final class Round {
     for (Member member : List.copyOf(stopping.keySet())) {
       awaitEnd(member);
     }
+    slowFaults.end();
     return cluster.run("up", "--storage=" + storageNodes);
   }
 
   private void stop(Member member) throws IOException, InterruptedException {
-    if (!killed.contains(member) && !paused.contains(member) && !stopping.containsKey(member)) {
+    if (runs(member)) {
       recorder.observe(Promise.NO_CRASH, alive(member), member.name() + " ended by itself");
       recorder.note("stop " + member.name());
       stopping.put(member, Instant.now());
@@ -163,7 +181,7 @@ final class Round {
 
   private void troubleBlobs() throws IOException, InterruptedException {
     Member blob = status.members("blob").getFirst();
-    if (killed.contains(blob) || paused.contains(blob) || stopping.containsKey(blob)) {
+    if (!runs(blob)) {
       return;
     }
     recorder.note("trouble " + blob.name());
@@ -238,6 +256,19 @@ final class Round {
     command.add("--timeout=5s");
     recorder.note(String.join(" ", command));
     commands.submit(() -> cluster.run(command.toArray(String[]::new)));
+  }
+
+  private boolean runs(Member member) {
+    return !killed.contains(member) && !paused.contains(member) && !stopping.containsKey(member);
+  }
+
+  /** Mostly the processes whose slowness sets off a failover. */
+  private Member oftenTheLeader() {
+    return switch (random.nextInt(4)) {
+      case 0 -> leader();
+      case 1 -> any(status.members());
+      default -> any(status.members("storage"));
+    };
   }
 
   private Member leader() {
