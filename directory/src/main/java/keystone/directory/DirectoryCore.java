@@ -1,5 +1,6 @@
 package keystone.directory;
 
+import java.util.List;
 import keystone.directory.consensus.MemoryLogGroup;
 import keystone.directory.consensus.ReplicatedLog;
 import keystone.directory.leader.Leader;
@@ -26,15 +27,18 @@ public final class DirectoryCore implements Receiver, ReplicatedLog.Machine {
 
   private final Loop loop;
   private final ReplicatedLog log;
+  private final List<Address> members;
   private final int position;
   private final ClusterShape shape;
   private DirectoryState state = new DirectoryState();
   private @Nullable Leader leader;
 
   /** Makes a member, which begins once it is given to {@link ReplicatedLog#start}. */
-  public DirectoryCore(Loop loop, ReplicatedLog log, int position, ClusterShape shape) {
+  public DirectoryCore(
+      Loop loop, ReplicatedLog log, List<Address> members, int position, ClusterShape shape) {
     this.loop = loop;
     this.log = log;
+    this.members = members;
     this.position = position;
     this.shape = shape;
   }
@@ -45,12 +49,12 @@ public final class DirectoryCore implements Receiver, ReplicatedLog.Machine {
   public static DirectoryCore start(
       Loop loop,
       Network network,
-      Address address,
+      List<Address> members,
       ReplicatedLog log,
       int position,
       ClusterShape shape) {
-    DirectoryCore core = new DirectoryCore(loop, log, position, shape);
-    network.listen(address, core);
+    DirectoryCore core = new DirectoryCore(loop, log, members, position, shape);
+    network.listen(members.get(position), core);
     log.start(core);
     return core;
   }
@@ -108,6 +112,7 @@ public final class DirectoryCore implements Receiver, ReplicatedLog.Machine {
             loop,
             log,
             state,
+            members,
             position,
             new Command.Found(clusterId, shape.partitions(), shape.expectedNodes()));
   }

@@ -67,7 +67,8 @@ public final class DirectoryServer implements Server, Monitored {
               settings.members(),
               settings.position(),
               settings.snapshotSeconds());
-      DirectoryCore core = new DirectoryCore(loop, log, settings.position(), settings.shape());
+      DirectoryCore core =
+          new DirectoryCore(loop, log, settings.members(), settings.position(), settings.shape());
       listen(settings.listen(), loops, new Switch(log, core));
       loop.execute(() -> log.start(core));
       return new DirectoryServer(loops, log, core, lock, settings.members());

@@ -69,9 +69,7 @@ final class SimulatedCluster {
     SimProcess process = spawn("d" + position);
     ReplicatedLog log =
         group.join(position, process, () -> process.isAlive() && !process.isPaused());
-    cores.put(
-        position,
-        DirectoryCore.start(process, process, members.get(position), log, position, shape));
+    cores.put(position, DirectoryCore.start(process, process, members, log, position, shape));
   }
 
   StandInNode startNode(String name, String zone) {

@@ -117,7 +117,7 @@ final class SimCluster {
         DirectoryCore.start(
             process,
             process,
-            DIRECTORY.getFirst(),
+            DIRECTORY,
             new MemoryLogGroup(1).join(0, process, () -> true),
             0,
             new ClusterShape(partitions, nodes));

@@ -10,6 +10,7 @@ import keystone.directory.state.DirectoryState;
 import keystone.model.io.ByteReader;
 import keystone.model.io.FormatException;
 import keystone.runtime.Loop;
+import keystone.wire.Address;
 import keystone.wire.Peer;
 import keystone.wire.Receiver;
 import keystone.wire.directory.AdminRequest;
@@ -25,6 +26,7 @@ public final class Leader implements Receiver {
 
   private final Loop loop;
   private final DirectoryState state;
+  private final List<Address> members;
   private final Command.Found founding;
   private final Rounds rounds;
   private final Deltas deltas;
@@ -42,9 +44,15 @@ public final class Leader implements Receiver {
    * @param founding what to propose if the cluster is new
    */
   public Leader(
-      Loop loop, ReplicatedLog log, DirectoryState state, int position, Command.Found founding) {
+      Loop loop,
+      ReplicatedLog log,
+      DirectoryState state,
+      List<Address> members,
+      int position,
+      Command.Found founding) {
     this.loop = loop;
     this.state = state;
+    this.members = members;
     this.founding = founding;
     rounds = new Rounds(loop, log);
     deltas = new Deltas(loop, state.image());
@@ -75,7 +83,7 @@ public final class Leader implements Receiver {
 
   @Override
   public void receive(Peer from, int tag, ByteReader body) {
-    if (state.image().clusterId() == 0) {
+    if (!isLocated()) {
       return;
     }
     switch (tag) {
@@ -108,6 +116,11 @@ public final class Leader implements Receiver {
     nodes.disconnected(peer);
   }
 
+  /** Nobody is served an image that places the directory where it no longer runs (B4). */
+  private boolean isLocated() {
+    return state.image().claim().members().equals(members);
+  }
+
   private boolean belongs(Peer from, long clusterId) {
     boolean belongs = clusterId == 0 || clusterId == state.image().clusterId();
     if (!belongs) {
@@ -127,8 +140,9 @@ public final class Leader implements Receiver {
       detector.excuse(now - dueNanos);
       ticks.excuse(now - dueNanos);
     }
-    if (state.image().clusterId() == 0) {
+    if (!isLocated()) {
       rounds.propose(founding);
+      rounds.propose(new Command.Locate(members));
     } else {
       detector.check();
       ticks.check();

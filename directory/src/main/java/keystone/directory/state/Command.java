@@ -16,6 +16,11 @@ public sealed interface Command {
   /** Fixes the cluster's identity and shape, unless that has been done. */
   record Found(long clusterId, int partitions, int expectedNodes) implements Command {}
 
+  /** Records where the directory's members run now. */
+  record Locate(List<Address> members) implements Command {}
+
+  record TakeBucket(int tenure, long token) implements Command {}
+
   record Register(Registration registration) implements Command {}
 
   /**

@@ -9,6 +9,8 @@ import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.wire.Address;
+import keystone.wire.directory.BucketClaim;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.CopyId;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * of each table that the image does not show.
  */
 public final class DirectoryState {
-  private static final int SNAPSHOT_FORMAT = 1;
+  private static final int SNAPSHOT_FORMAT = ImageDelta.FORMAT;
   private static final long FIRST_ID = 1;
   private static final long MAX_LEASE = 1L << 44;
 
@@ -37,6 +39,7 @@ public final class DirectoryState {
   private final BitSet anchored = new BitSet();
   private ClusterImage image;
   private Catalog catalog;
+  private BucketClaim claim;
   private long version;
   private long clusterId;
   private int partitions;
@@ -52,6 +55,7 @@ public final class DirectoryState {
   private DirectoryState(ClusterImage image) {
     this.image = image;
     catalog = image.catalog();
+    claim = image.claim();
     clusterId = image.clusterId();
     nodes = new NodeTable(image.nodes());
     placements = new PlacementTable(nodes, image.placements());
@@ -117,6 +121,7 @@ public final class DirectoryState {
         || nodes.changed()
         || placements.changed()
         || catalog.version() == version
+        || !claim.equals(image.claim())
         || clusterId != image.clusterId()) {
       image =
           new ClusterImage(
@@ -126,7 +131,8 @@ public final class DirectoryState {
               placements.publish(),
               catalog,
               sessions.proxies(),
-              sessions.expired());
+              sessions.expired(),
+              claim);
     }
   }
 
@@ -135,6 +141,8 @@ public final class DirectoryState {
       case Command.Work(long session, SessionWork work) -> work(sessions.get(session), work);
       case Command.Change(PartitionRequest request) -> change(request);
       case Command.Found found -> found(found);
+      case Command.Locate(List<Address> members) -> claim = claim.locatedAt(members);
+      case Command.TakeBucket(int tenure, long token) -> claim = claim.takenOver(tenure, token);
       case Command.Register(Registration registration) -> nodes.register(registration, version);
       case Command.Revive(int node, int incarnation) -> nodes.revive(node, incarnation, version);
       case Command.Suspect(int[] incarnations) -> {
@@ -188,6 +196,7 @@ public final class DirectoryState {
       case PartitionRequest.Resign _ -> placements.resign(partition, version);
       case PartitionRequest.ReportCopy report ->
           placements.disown(partition, report.copy(), version);
+      case PartitionRequest.RenewClaim next -> claim = claim.renewed(next.serial(), next.token());
       case PartitionRequest.Inquire inquiry -> sessions.abort(inquiry.transaction());
       case PartitionRequest.ConfirmClean _,
           PartitionRequest.ReportLoad _,
@@ -295,8 +304,8 @@ public final class DirectoryState {
 
   public static DirectoryState restore(byte[] snapshot) {
     ByteReader in = new ByteReader(snapshot);
-    in.readFormat("the directory's snapshot", SNAPSHOT_FORMAT);
-    DirectoryState state = new DirectoryState(ClusterImage.EMPTY.with(ImageDelta.read(in)));
+    int format = in.readFormat("the directory's snapshot", SNAPSHOT_FORMAT);
+    DirectoryState state = new DirectoryState(ClusterImage.EMPTY.with(ImageDelta.read(in, format)));
     state.version = in.readVarLong();
     state.partitions = in.readVarInt();
     state.expectedNodes = in.readVarInt();

@@ -14,7 +14,7 @@ import keystone.wire.directory.SessionWork;
  * A log entry: a format byte, a count, and for each command a kind byte and its fields in order.
  */
 public final class EntryFormat {
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
 
   private EntryFormat() {}
 
@@ -105,6 +105,15 @@ public final class EntryFormat {
         out.writeVarInt(partition);
         out.writeBoolean(resident);
       }
+      case Command.Locate(List<Address> members) -> {
+        out.writeByte(30);
+        out.writeList(members, Address::write);
+      }
+      case Command.TakeBucket(int tenure, long token) -> {
+        out.writeByte(31);
+        out.writeVarInt(tenure);
+        out.writeLong(token);
+      }
       case Command.IndexProgress(int index, int percent) -> {
         out.writeByte(15);
         out.writeVarInt(index);
@@ -133,6 +142,8 @@ public final class EntryFormat {
       case 14 -> new Command.RetireSession(in.readVarLong());
       case 15 -> new Command.IndexProgress(in.readVarInt(), in.readVarInt());
       case 16 -> new Command.SetResident(in.readVarInt(), in.readBoolean());
+      case 30 -> new Command.Locate(in.readList(Address::read));
+      case 31 -> new Command.TakeBucket(in.readVarInt(), in.readLong());
       default -> throw new FormatException("unknown directory command: " + kind);
     };
   }

@@ -52,9 +52,15 @@ public final class ByteReader {
     return bytes[skip(1)] & 0xFF;
   }
 
-  /** Reads the byte that gives a format's version, and refuses any but the one that is known. */
-  public void readFormat(String what, int known) {
-    FormatException.requireVersion(what, readByte(), known);
+  /** Reads a stored format's version, and refuses one that is later than this build's. */
+  public int readFormat(String what, int newest) {
+    int found = readByte();
+    if (found < 1 || found > newest) {
+      throw new FormatException(
+          "%s has format version %d, and this build reads only version %d%s"
+              .formatted(what, found, newest, newest > 1 ? " and earlier" : ""));
+    }
+    return found;
   }
 
   public boolean readBoolean() {

@@ -30,6 +30,7 @@ import keystone.simkit.SimNetwork;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
 import keystone.wire.Address;
+import keystone.wire.directory.BucketClaim;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.Decisions;
@@ -196,7 +197,8 @@ class ReadRouterTest {
       List<Placement> placements =
           IntStream.range(0, PARTITIONS).mapToObj(at -> placement(at, nodeCount)).toList();
       ClusterImage image =
-          new ClusterImage(1, 1, nodes, placements, Catalog.EMPTY, List.of(), List.of());
+          new ClusterImage(
+              1, 1, nodes, placements, Catalog.EMPTY, List.of(), List.of(), BucketClaim.NONE);
       SequenceSet committed = SequenceSet.of(LongStream.range(0, 10).map(n -> 10 * n).toArray());
       Decisions decisions =
           new Decisions(List.of(new Decisions.Batch(ScriptedReplica.SESSION, 5, committed)));

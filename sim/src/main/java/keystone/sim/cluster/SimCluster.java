@@ -192,7 +192,7 @@ public final class SimCluster {
     ReplicatedLog log = consensus.join(position, process, () -> reachesAnotherMember(process));
     ClusterShape shape = new ClusterShape(scenario.partitions(), scenario.storageNodes());
     DirectoryCore.start(
-        process, process, directory.get(position), new ObservedLog(log, observer), position, shape);
+        process, process, directory, new ObservedLog(log, observer), position, shape);
   }
 
   private boolean reachesAnotherMember(SimProcess member) {

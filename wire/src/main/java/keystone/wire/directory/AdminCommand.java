@@ -64,6 +64,16 @@ public sealed interface AdminCommand {
     }
   }
 
+  /** Begins a later tenure of the bucket. The caller then writes its markers (B5). */
+  record TakeBucket(int tenure, long token) implements AdminCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(30);
+      out.writeVarInt(tenure);
+      out.writeLong(token);
+    }
+  }
+
   static AdminCommand read(ByteReader in) {
     int kind = in.readByte();
     return switch (kind) {
@@ -73,6 +83,7 @@ public sealed interface AdminCommand {
       case 3 -> new Rebalance();
       case 4 -> new Churn(in.readDouble());
       case 5 -> new Pin(in.readVarInt(), in.readBoolean());
+      case 30 -> new TakeBucket(in.readVarInt(), in.readLong());
       default -> throw new FormatException("unknown admin command: " + kind);
     };
   }

@@ -28,10 +28,12 @@ public record ClusterImage(
     List<Placement> placements,
     Catalog catalog,
     List<KnownProxy> knownProxies,
-    List<Long> expiredSessions) {
+    List<Long> expiredSessions,
+    BucketClaim claim) {
 
   public static final ClusterImage EMPTY =
-      new ClusterImage(0, 0, List.of(), List.of(), Catalog.EMPTY, List.of(), List.of());
+      new ClusterImage(
+          0, 0, List.of(), List.of(), Catalog.EMPTY, List.of(), List.of(), BucketClaim.NONE);
 
   /** The Bolt addresses of the proxies that take clients. */
   public List<Address> proxies() {
@@ -129,7 +131,8 @@ public record ClusterImage(
         candidates.stream().filter(placement -> placement.changedAt() > baseVersion).toList(),
         catalog.version() > baseVersion ? catalog : null,
         withProxies ? knownProxies : null,
-        expiredSessions);
+        expiredSessions,
+        claim);
   }
 
   /** Applies a delta, or returns this same image if the delta is no newer or leaves a gap. */
@@ -145,7 +148,8 @@ public record ClusterImage(
         overlay(placements, delta.placements(), Placement::partition),
         changed == null || changed.version() == catalog.version() ? catalog : changed,
         Objects.requireNonNullElse(delta.proxies(), knownProxies),
-        delta.expiredSessions());
+        delta.expiredSessions(),
+        delta.claim());
   }
 
   /** New items must come in the order of their indexes. */

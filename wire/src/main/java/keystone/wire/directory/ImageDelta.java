@@ -19,7 +19,10 @@ public record ImageDelta(
     List<Placement> placements,
     @Nullable Catalog catalog,
     @Nullable List<KnownProxy> proxies,
-    List<Long> expiredSessions) {
+    List<Long> expiredSessions,
+    BucketClaim claim) {
+  /** The directory's snapshots hold a delta, and share this version with it. 2 added the claim. */
+  public static final int FORMAT = 2;
 
   /** Reads one that a message carries ready encoded. No bytes mean no delta. */
   public static @Nullable ImageDelta decode(byte[] bytes) {
@@ -27,6 +30,10 @@ public record ImageDelta(
   }
 
   public static ImageDelta read(ByteReader in) {
+    return read(in, FORMAT);
+  }
+
+  public static ImageDelta read(ByteReader in, int format) {
     return new ImageDelta(
         in.readVarLong(),
         in.readVarLong(),
@@ -35,7 +42,8 @@ public record ImageDelta(
         in.readList(Placement::read),
         in.readOptional(Catalog::read),
         in.readOptional(from -> from.readList(KnownProxy::read)),
-        in.readList(ByteReader::readVarLong));
+        in.readList(ByteReader::readVarLong),
+        format == 1 ? BucketClaim.NONE : BucketClaim.read(in));
   }
 
   public void write(ByteWriter out) {
@@ -47,5 +55,6 @@ public record ImageDelta(
     out.writeOptional(catalog, Catalog::write);
     out.writeOptional(proxies, (known, to) -> to.writeList(known, KnownProxy::write));
     out.writeList(expiredSessions, (session, to) -> to.writeVarLong(session));
+    claim.write(out);
   }
 }

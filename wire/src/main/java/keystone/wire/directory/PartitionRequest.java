@@ -115,6 +115,17 @@ public sealed interface PartitionRequest {
     }
   }
 
+  /** From a steward of the bucket: its markers show this serial, so move on to the next (B3). */
+  record RenewClaim(int partition, long epoch, long serial, long token)
+      implements PartitionRequest {
+    @Override
+    public void write(ByteWriter out) {
+      writeHead(out, 30, this);
+      out.writeVarLong(serial);
+      out.writeLong(token);
+    }
+  }
+
   static PartitionRequest read(ByteReader in) {
     int kind = in.readByte();
     int partition = in.readVarInt();
@@ -135,6 +146,7 @@ public sealed interface PartitionRequest {
       case 5 -> new ReportLoad(partition, epoch, in.readVarLong(), in.readVarLong());
       case 6 -> new Resign(partition, epoch);
       case 7 -> new IndexBuilt(partition, epoch, in.readVarInt());
+      case 30 -> new RenewClaim(partition, epoch, in.readVarLong(), in.readLong());
       default -> throw new FormatException("unknown partition request: " + kind);
     };
   }
