@@ -1,5 +1,6 @@
 package keystone.query;
 
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
@@ -27,7 +28,7 @@ final class WritesTest {
   }
 
   @Test
-  void aPropertyWriteIsSharedOnlyIfItsTransactionReadNothingButKeys() {
+  void aPropertyWriteIsExclusiveIfItsTransactionReadAnyValue() {
     assertThat(isShared("MATCH (a:Account {id: 1}) SET a.risk = 3")).isTrue();
     assertThat(isShared("MATCH (a:Account {id: 1}) SET a.risk = a.risk + 1")).isFalse();
     assertThat(isShared("MATCH (a:Account {id: 1, risk: 4}) SET a.risk = 3")).isFalse();
@@ -41,6 +42,76 @@ final class WritesTest {
             isShared(
                 "MATCH (a:Account {id: 1}) SET a.risk = 3", "MATCH (a:Account {id: 1}) RETURN a"))
         .isFalse();
+  }
+
+  @Test
+  void aPropertyWriteIsExclusiveAfterAScanOrATestOfAVertexThatItDoesNotHold() {
+    String write = "MATCH (a:Account {id: 1}) SET a.risk = 3";
+    for (String read :
+        List.of(
+            "MATCH (b:Booking) RETURN count(b)",
+            "MATCH (b:Account) RETURN count(b)",
+            "MATCH (b:Account) WHERE b.id > 7 RETURN b.id",
+            "MATCH ()-[e:PAID]->() RETURN count(e)",
+            "MATCH (b:Account {id: 7}) RETURN count(b)",
+            "MATCH (b:Account {id: 'two'}) RETURN count(b)",
+            "RETURN EXISTS { (:Account {id: 7}) }",
+            "MERGE (:Account {id: 'two'})")) {
+      assertThat(isShared(read, write)).as(read).isFalse();
+      assertThat(isShared(write, read)).as(read).isFalse();
+    }
+    assertThat(
+            isShared(
+                "MATCH (a:Account {id: 1}), (b:Account {id: 'two'}) SET a.risk = 3 CREATE (a)-[e:PAID]->(b) DELETE e"))
+        .isFalse();
+  }
+
+  @Test
+  void aPropertyWriteIsSharedIfEveryVertexThatWasSoughtIsHeld() {
+    assertThat(
+            isShared(
+                "MATCH (a:Account {id: 1}), (b:Account {id: 'two'}) SET a.risk = 3 CREATE (a)-[:PAID]->(b), (:Account {id: 7})"))
+        .isTrue();
+  }
+
+  @Test
+  void aWriteThatChangesNothingTakesItsHoldAndCountsNothing() {
+    for (String lock :
+        List.of(
+            "SET x._lock = null",
+            "REMOVE x._lock",
+            "SET x += {}",
+            "SET x += $none",
+            "SET x += $nulls",
+            "FOREACH (i IN [1] | REMOVE x._lock)",
+            "CALL (x) { SET x += {} }")) {
+      Map<String, Object> parameters =
+          Map.of("none", Map.of(), "nulls", Collections.singletonMap("unheardOf", null));
+      Outcome onVertex = database.run("MATCH (x:Account {id: 1})-->() " + lock, parameters);
+      assertThat(changes(onVertex))
+          .as(lock)
+          .singleElement()
+          .matches(change -> change instanceof Change.PatchVertex patch && !patch.shared());
+      Outcome onEdge = database.run("MATCH (:Account {id: 1})-[x]->() " + lock, parameters);
+      assertThat(changes(onEdge))
+          .as(lock)
+          .hasSize(2)
+          .hasOnlyElementsOfType(Change.ReplaceEdge.class);
+      assertThat(onVertex.summary().counters()).isEmpty();
+      assertThat(onEdge.summary().counters()).isEmpty();
+    }
+    for (String lock :
+        List.of(
+            "MATCH (x:Account {id: 1}) SET x.id = 1",
+            "MATCH (x:Account {id: 'two'}) SET x = {id: 'two'}",
+            "MERGE (x:Account {id: 1}) ON MATCH SET x._lock = null")) {
+      assertThat(changes(database.run(lock)))
+          .as(lock)
+          .singleElement()
+          .isInstanceOf(Change.PatchVertex.class);
+    }
+    assertThat(rows("MATCH (a)-[e]->() RETURN properties(a), properties(e)"))
+        .containsExactly(List.of(Map.of("id", 1L, "risk", 0L), Map.of("ts", 5L)));
   }
 
   @Test

@@ -100,6 +100,14 @@ public sealed interface ReadSpec {
     return this instanceof Scan || this instanceof EdgeScan;
   }
 
+  /** Whether its answer says nothing but which of its input vertices exist. */
+  default boolean testsOnlyExistence() {
+    return this instanceof Fetch
+        && filters().isEmpty()
+        && projection().properties().length == 0
+        && !projection().wholeRows();
+  }
+
   static ReadSpec read(ByteReader in) {
     int kind = in.readByte();
     List<Filter> filters = in.readList(Filter::read);

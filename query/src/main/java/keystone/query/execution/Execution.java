@@ -51,7 +51,7 @@ public final class Execution implements Environment, AutoCloseable {
 
   /** Starts a read. All reads go through here, so that the write set learns of them. */
   public Read open(ReadSpec spec, ReadInput input) {
-    graph.writes().noteRead(spec);
+    graph.writes().noteRead(spec, input.vertices());
     Read read = graph.open(spec, input);
     if (turns != null) {
       return new TurnTakingRead(read, turns);

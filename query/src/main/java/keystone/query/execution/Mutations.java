@@ -57,7 +57,8 @@ public final class Mutations {
   }
 
   /**
-   * Sets properties, and removes those whose value is null. Reads the vertex only to remove.
+   * Sets properties, and removes those whose value is null. Reads the vertex only to remove. The
+   * vertex is held even if nothing changes, since applications write to a vertex to lock it.
    *
    * @param replace whether the properties that the patch does not name are removed too
    */
@@ -70,23 +71,19 @@ public final class Mutations {
     if (replace || removesAny(stored)) {
       stored = effective(entities.row(vertex), stored, replace);
     }
-    if (stored.size() > 0) {
-      writes.patchVertex(vertex, stored);
-      entities.patched(vertex, stored);
-      count(Counter.PROPERTIES_SET, stored.size());
-    }
+    writes.patchVertex(vertex, stored);
+    entities.patched(vertex, stored);
+    count(Counter.PROPERTIES_SET, stored.size());
   }
 
   /** As for a vertex. */
   public void update(EdgeValue edge, PropertyMap patch, boolean replace) {
     PropertyMap before = entities.row(edge);
     PropertyMap changes = effective(before, patch, replace);
-    if (changes.size() > 0) {
-      PropertyMap after = before.patched(changes);
-      writes.replaceEdge(edge.start(), edge.type(), edge.end(), edge.id(), after);
-      entities.changed(edge, after);
-      count(Counter.PROPERTIES_SET, changes.size());
-    }
+    PropertyMap after = before.patched(changes);
+    writes.replaceEdge(edge.start(), edge.type(), edge.end(), edge.id(), after);
+    entities.changed(edge, after);
+    count(Counter.PROPERTIES_SET, changes.size());
   }
 
   /** Deletes an edge, unless this statement already has. */

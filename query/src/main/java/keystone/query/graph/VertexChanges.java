@@ -90,6 +90,17 @@ final class VertexChanges {
     }
   }
 
+  /** Whether they conflict with a concurrent creation or deletion of the vertex. */
+  boolean holdExistence() {
+    for (Change change : changes) {
+      if (change != null
+          && !(change instanceof Change.HoldPair || change instanceof Change.HoldName)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   void addAllTo(List<Change> out, boolean sharedPatches) {
     for (Change change : changes) {
       if (sharedPatches && change instanceof Change.PatchVertex patch) {

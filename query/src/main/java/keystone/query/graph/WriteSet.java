@@ -19,15 +19,14 @@ import keystone.model.read.ReadSpec;
 /**
  * A transaction's buffered changes, by vertex, with repeated writes of one element merged.
  *
- * <p>It also decides the hold of a property write: shared if the transaction has read nothing but
- * vertex keys, since no concurrent write can then have made it wrong, and otherwise exclusive.
- * Belongs to the transaction's fiber.
+ * <p>It also decides the hold of a property write: shared if the transaction {@link #isBlind}, and
+ * otherwise exclusive. Belongs to the transaction's fiber.
  */
 public final class WriteSet {
   private static final int CHANGE_BYTES = 64;
 
   private final Map<VertexId, VertexChanges> byVertex = new LinkedHashMap<>();
-  private boolean readMoreThanKeys;
+  private final ReadSet reads = new ReadSet();
   private long sizeBytes;
 
   public boolean isEmpty() {
@@ -42,8 +41,8 @@ public final class WriteSet {
   /** Everything to prepare, with its final hold. Changes of one vertex are adjacent, in order. */
   public List<Change> changes() {
     List<Change> all = new ArrayList<>(byVertex.size());
-    for (VertexChanges changes : byVertex.values()) {
-      changes.addAllTo(all, !readMoreThanKeys);
+    boolean blind = isBlind();
+for (VertexChanges changes : byVertex.values()) { changes.addAllTo(all, blind);
     }
     return all;
   }
@@ -87,8 +86,20 @@ public final class WriteSet {
   }
 
   /** Records that the transaction makes this read. */
-  public void noteRead(ReadSpec spec) {
-    readMoreThanKeys = readMoreThanKeys || !readsOnlyKeys(spec);
+  public void noteRead(ReadSpec spec, VertexColumn vertices) {
+    reads.add(spec, vertices);
+  }
+
+  /**
+   * Whether the transaction has only tested the existence of vertices that it now holds. It commits
+   * only if each test still gives the same answer, so it would make the same changes if it ran at
+   * its commit version, and cannot lose another's update.
+   */
+  public boolean isBlind() {
+    return reads.onlySought(vertex -> {
+      VertexChanges changes = byVertex.get(vertex);
+      return changes != null && changes.holdExistence();
+    });
   }
 
   /** Creates a vertex that the transaction saw to be absent, or replaces all its properties. */
@@ -96,7 +107,7 @@ public final class WriteSet {
     of(vertex, properties).put(properties);
   }
 
-  /** Sets some properties of an existing vertex. A null removes one. */
+  /** Sets some properties of an existing vertex. A null removes one. An empty patch only takes the hold. */
   public void patchVertex(VertexId vertex, PropertyMap patch) {
     of(vertex, patch).patch(patch);
   }
@@ -141,16 +152,5 @@ public final class WriteSet {
   private VertexChanges of(VertexId vertex, PropertyMap written) {
     sizeBytes += CHANGE_BYTES + Footprint.of(written);
     return byVertex.computeIfAbsent(vertex, VertexChanges::new);
-  }
-
-  private static boolean readsOnlyKeys(ReadSpec spec) {
-    for (Filter filter : spec.filters()) {
-      if (filter.property() != Filter.KEY) {
-        return false;
-      }
-    }
-    return (spec instanceof ReadSpec.Fetch || spec instanceof ReadSpec.Scan)
-        && spec.projection().properties().length == 0
-        && !spec.projection().wholeRows();
   }
 }

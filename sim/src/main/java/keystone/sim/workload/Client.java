@@ -74,7 +74,7 @@ public record Client(Database database, History history, RandomGenerator random)
   }
 
   private boolean write(Write write) {
-    List<String> statements = write.kind().statements();
+    List<String> statements = write.statements();
     Map<String, @Nullable Object> parameters = new HashMap<>(write.parameters());
     long floor = history.newestVersionSeen();
     try (Transaction transaction = database.begin(TransactionOptions.DEFAULT)) {
@@ -89,7 +89,7 @@ public record Client(Database database, History history, RandomGenerator random)
         for (String statement : statements) {
           created +=
               transaction
-                  .run(transaction.prepare(statement), parameters, IGNORE)
+                  .run(transaction.prepare(statement), new HashMap<>(parameters), row -> parameters.put("saw", row[0]))
                   .counters()
                   .getOrDefault(Counter.NODES_CREATED, 0L);
           pause();

@@ -1,5 +1,6 @@
 package keystone.sim.workload;
 
+import java.util.NavigableMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,8 @@ public final class Graph {
   final Map<Long, Account> accounts = new TreeMap<>();
   final Map<String, Long> guestsBornBy = new TreeMap<>();
   final Map<Long, Edge> edges = new TreeMap<>();
+
+  final NavigableMap<Long, Claim.Ticket> tickets = new TreeMap<>();
 
   record Account(long balance, long mark) {}
 

@@ -14,6 +14,7 @@ public final class History {
   private final Map<Long, String> deniedWith = new TreeMap<>();
   private final List<Answer> answers = new ArrayList<>();
   private long newestVersionSeen;
+  private long claims;
 
   /** The rows, as sorted text, that a question got at a version. */
   public record Answer(Question question, long version, List<String> rows) {}
@@ -46,7 +47,10 @@ public final class History {
   }
 
   Write drawWrite(RandomGenerator random) {
-    return began(Write.draw(nextNumber(), payments, random));
+    return began(
+        random.nextInt(5) == 0
+            ? Write.claim(nextNumber(), Claim.draw(claims++, random))
+            : Write.draw(nextNumber(), payments, random));
   }
 
   Write openAccounts() {

@@ -20,6 +20,8 @@ public enum Question {
       "MATCH (:Account {id: 0})-[e:PAID]->(:Account)-[f:PAID]->(c:Account) WHERE e.op < f.op RETURN count(*), count(DISTINCT c)"),
   RINGS(
       "MATCH (a:Account {id: 1})-[:PAID]->(:Account)-[:PAID]->(:Account)-[:PAID]->(a) RETURN count(*)"),
+  // Each count must be that of the commit order, or an update was lost.
+  TICKETS("MATCH (t:Ticket) RETURN t.id, t.saw UNION ALL MATCH (t:Stub) RETURN t.id, t.saw"),
   // These go through an index where a segment has its file, and must not be able to tell.
   IN_CREDIT("MATCH (a:Account) WHERE a.balance > 0.0 RETURN a.id, a.balance"),
   POOREST("MATCH (a:Account) RETURN a.id, a.balance ORDER BY a.balance, a.id LIMIT 1"),
@@ -53,6 +55,8 @@ public enum Question {
               graph.edges(edge -> edge.to() instanceof Long).stream().map(Question::row);
           case VISITS ->
               graph.edges(edge -> edge.to() instanceof String).stream().map(Question::row);
+          case TICKETS ->
+              graph.tickets.entrySet().stream().map(t -> List.of(t.getKey(), t.getValue().saw()));
           case LATER_PAYMENTS -> Stream.of(laterPayments(graph));
           case RINGS -> Stream.of(List.of(rings(graph)));
           case IN_CREDIT ->

@@ -1,5 +1,7 @@
 package keystone.sim.workload;
 
+import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -14,9 +16,9 @@ import keystone.sim.workload.Graph.Edge;
  * anything. That ties a commit in the directory's log to its operation, even when the client never
  * heard back.
  */
-public record Write(Kind kind, long number, long a, long b, String guest, long amount) {
+public record Write(Kind kind, long number, long a, long b, String guest, long amount, @Nullable Claim claim) {
   public static final List<String> SCHEMA =
-      List.of("Account", "Guest", "Op").stream()
+      List.of("Account", "Guest", "Op", "Desk", "Ticket", "Stub").stream()
           .map(label ->
               "CREATE CONSTRAINT IF NOT EXISTS FOR (n:" + label + ") REQUIRE n.id IS UNIQUE")
           .toList();
@@ -38,8 +40,7 @@ public record Write(Kind kind, long number, long a, long b, String guest, long a
         "UNWIND range(0, "
             + (ACCOUNTS - 1)
             + ") AS id CREATE (:Account {id: id, balance: 0, mark: 0})"
-            + ANY_CHANGED
-            + RECORDED),
+            + ANY_CHANGED + Claim.OPEN_DESKS + RECORDED),
     TRANSFER(
         BOTH
             + "SET a.balance = a.balance - $amount, b.balance = b.balance + $amount CREATE (a)-[:PAID {op: $op, touches: 0}]->(b)"
@@ -61,7 +62,9 @@ public record Write(Kind kind, long number, long a, long b, String guest, long a
         WITH_GUEST
             + "MERGE (a)-[e:LINKED]->(g) ON CREATE SET e.op = $op, e.touches = 0 WITH e WHERE e.op = $op"
             + RECORDED),
-    LEAVE("MATCH (g:Guest {id: $guest}) DETACH DELETE g" + RECORDED);
+    LEAVE("MATCH (g:Guest {id: $guest}) DETACH DELETE g" + RECORDED),
+    /** Its {@link Claim} gives the statements. */
+    CLAIM;
 
     private final String script;
 
@@ -69,36 +72,46 @@ public record Write(Kind kind, long number, long a, long b, String guest, long a
       this.script = String.join(";", statements);
     }
 
-    List<String> statements() {
-      return List.of(script.split(";", -1));
-    }
+    
   }
 
   static Write openAccounts(long number) {
-    return new Write(Kind.OPEN_ACCOUNTS, number, 0, 0, "", 0);
+    return new Write(Kind.OPEN_ACCOUNTS, number, 0, 0, "", 0, null);
+  }
+
+  static Write claim(long number, Claim claim) {
+    return new Write(Kind.CLAIM, number, 0, 0, "", 0, claim);
   }
 
   /**
    * Draws a write. One that changes an edge aims at a recent payment, whose number is its amount.
    */
   static Write draw(long number, List<Write> payments, RandomGenerator random) {
-    Kind kind = Kind.values()[random.nextInt(1, Kind.values().length)];
+    Kind kind = Kind.values()[random.nextInt(1, Kind.CLAIM.ordinal())];
     if ((kind == Kind.TOUCH || kind == Kind.UNPAY) && !payments.isEmpty()) {
       Write payment =
           payments.get(random.nextInt(Math.max(0, payments.size() - 4), payments.size()));
-      return new Write(kind, number, payment.a, payment.b, "", payment.number);
+      return new Write(kind, number, payment.a, payment.b, "", payment.number, null);
     }
     long a = random.nextInt(ACCOUNTS);
     long b = (a + random.nextInt(kind == Kind.TRANSFER ? 1 : 0, ACCOUNTS)) % ACCOUNTS;
     return new Write(
-        kind, number, a, b, GUESTS.get(random.nextInt(GUESTS.size())), random.nextInt(1, 100));
+        kind, number, a, b, GUESTS.get(random.nextInt(GUESTS.size())), random.nextInt(1, 100), null);
   }
 
   boolean isPayment() {
     return kind == Kind.TRANSFER || kind == Kind.TRANSFER_IN_STEPS || kind == Kind.PAY;
   }
 
+  List<String> statements() {
+    return claim != null ? claim.statements(RECORDED) : List.of(kind.script.split(";", -1));
+  }
+
   Map<String, Object> parameters() {
+    if (claim != null) {
+      return Map.of(
+          "op", number, "serial", claim.serial(), "low", claim.low(), "high", claim.high());
+    }
     return Map.of("op", number, "a", a, "b", b, "guest", guest, "amount", amount);
   }
 
@@ -137,7 +150,8 @@ public record Write(Kind kind, long number, long a, long b, String guest, long a
             "the link existed");
         graph.add(new Edge("LINKED", a, guest, number, 0));
       }
-      case LEAVE -> {
+      case CLAIM -> requireNonNull(claim).applyTo(graph);
+ case LEAVE -> {
         require(graph.guestsBornBy.remove(guest) != null, "the guest had left");
         graph.edges.values().removeIf(edge -> edge.to().equals(guest));
       }

@@ -1,5 +1,6 @@
 package keystone.verify.check;
 
+import keystone.verify.record.Claim;
 import static java.util.Objects.requireNonNull;
 import static keystone.verify.record.Event.Reply.ALREADY_APPLIED;
 import static keystone.verify.record.Promise.AT_REST;
@@ -47,6 +48,7 @@ public final class Checker implements Consumer<Event> {
   private final CensusCheck census;
   private final GaugeCheck gauges;
   private final LotCheck lots;
+  private final ClaimCheck claims;
   private final Map<Long, Open> open = new HashMap<>();
   private final Map<Integer, GroupHistory> live = new HashMap<>();
   private final Map<Integer, UUID> finished = new HashMap<>();
@@ -59,7 +61,8 @@ public final class Checker implements Consumer<Event> {
     this.verdict = verdict;
     this.census = new CensusCheck(verdict);
     this.lots = new LotCheck(verdict);
-    this.gauges = new GaugeCheck(verdict);
+    this.claims = new ClaimCheck(verdict);
+ this.gauges = new GaugeCheck(verdict);
   }
 
   @Override
@@ -109,7 +112,8 @@ public final class Checker implements Consumer<Event> {
         census.sent(write.group());
       }
     }
-    if (operation instanceof Operation.Turn turn) {
+    if (operation instanceof Claim claim) { claims.sent(claim); }
+ if (operation instanceof Operation.Turn turn) {
       gauges.sent(turn.bank());
     }
     if (operation instanceof Operation.LotChange change) {
@@ -132,7 +136,8 @@ public final class Checker implements Consumer<Event> {
     request.floors().keySet().forEach(group -> history(group).close());
     switch (request.operation()) {
       case Write write -> wrote(write, request, reply);
-      case Operation.Repeat repeat -> repeated(repeat.write(), request, reply);
+      case Claim claim -> claims.ended(claim, reply.outcome(), reply.results().getOrDefault(Step.SAW, List.of()));
+ case Operation.Repeat repeat -> repeated(repeat.write(), request, reply);
       case Operation.Read read -> read(read.groups(), request, reply);
       case Operation.Turn turn ->
           gauges.turned(
@@ -166,8 +171,7 @@ public final class Checker implements Consumer<Event> {
     if (onlyPlanned && !(operation instanceof Operation.Import)) {
       boolean wrote =
           operation instanceof Write
-              || operation instanceof Operation.Repeat
-              || operation instanceof Operation.Turn;
+              || operation instanceof Claim || operation instanceof Operation.Repeat || operation instanceof Operation.Turn;
       boolean conflict = wrote && (code.equals(CONFLICT) || code.equals(ALREADY_APPLIED));
       verdict.require(SEAMLESS, error.isEmpty() || conflict, () -> operation + ": " + error);
     }

@@ -1,5 +1,6 @@
 package keystone.verify.load;
 
+import keystone.verify.record.Claim;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -8,13 +9,14 @@ import keystone.verify.record.Layout;
 import keystone.verify.record.Operation;
 import keystone.verify.record.Operation.Audit;
 
-/** Draws the operations on gauges, the long reads and the copies. Any thread may call. */
+/** Draws the operations on gauges, the claims, the long reads and the copies. Any thread may call. */
 final class Auditor {
   private static final int BANKS_IN_A_READING = 8;
   private static final int OLD_GROUPS = 50;
 
   private final SplittableRandom random;
   private final Generator generator;
+  private long claims;
 
   Auditor(long seed, Generator generator) {
     this.random = new SplittableRandom(~seed);
@@ -27,6 +29,11 @@ final class Auditor {
       return new Operation.Turn((int) (Math.pow(random.nextDouble(), 4) * Gauges.BANKS));
     }
     return new Audit(Audit.Way.AT_ONCE, List.of(), someBanks(), 0);
+  }
+
+  synchronized Claim nextClaim() {
+    return new Claim(
+        claims++, any(Claim.Count.values()), any(Claim.Lock.values()), any(Claim.Order.values()));
   }
 
   /**
@@ -54,5 +61,9 @@ final class Auditor {
 
   private List<Integer> someBanks() {
     return random.ints(0, Gauges.BANKS).distinct().limit(BANKS_IN_A_READING).boxed().toList();
+  }
+
+  private <T> T any(T[] values) {
+    return values[random.nextInt(values.length)];
   }
 }

@@ -1,5 +1,6 @@
 package keystone.verify.load;
 
+import keystone.verify.record.Claim;
 import java.net.ConnectException;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -53,7 +54,8 @@ final class Exchange {
     try (Session session = driver.session(settings.withDefaultAccessMode(mode).build())) {
       switch (operation) {
         case Write write -> write(session, write);
-        case Operation.Repeat repeat -> write(session, repeat.write());
+        case Claim claim -> claim(session, claim);
+ case Operation.Repeat repeat -> write(session, repeat.write());
         case Operation.Read read -> read(session, read);
         case Operation.Turn turn -> {
           parameters.put("gauges", Gauges.keys(List.of(turn.bank())));
@@ -123,6 +125,22 @@ final class Exchange {
         }
       }
     }
+  }
+
+  private void claim(Session session, Claim claim) {
+    parameters.putAll(ClaimStatements.parameters(claim));
+    List<String> statements = ClaimStatements.of(claim);
+    if (statements.size() == 1) {
+      results.put(Step.SAW, autoCommit(session, statements.getFirst()));
+      return;
+    }
+    explicit(
+        session,
+        tx -> {
+          List<List<Long>> saw = new ArrayList<>();
+          statements.forEach(statement -> saw.addAll(rows(tx, statement)));
+          results.put(Step.SAW, saw);
+        });
   }
 
   private void onLot(Session session, int lot, String statement) {

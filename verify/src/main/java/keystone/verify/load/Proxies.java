@@ -1,5 +1,6 @@
 package keystone.verify.load;
 
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -65,9 +66,9 @@ public final class Proxies implements AutoCloseable {
   /** Declares the keys and creates the hub. These may be repeated, so the driver retries them. */
   void setUp() {
     recorder.note("labels and types end in " + suffix);
-    for (String statement : Statements.SET_UP) {
-      drivers.getFirst().executableQuery(statement.replace("#", suffix)).execute();
-    }
+    Stream.concat(Statements.SET_UP.stream(), ClaimStatements.SET_UP.stream())
+        .map(statement -> statement.replace("#", suffix))
+        .forEach(statement -> drivers.getFirst().executableQuery(statement).execute());
   }
 
   Event.Reply send(int proxy, Operation operation) throws InterruptedException {

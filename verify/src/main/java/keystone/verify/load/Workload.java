@@ -20,13 +20,15 @@ import keystone.verify.record.Recorder;
 import keystone.verify.record.Write;
 import org.jspecify.annotations.Nullable;
 
-/** The client threads: each tied to one proxy, and others for scans, gauges and long reads. */
+/** The client threads: each tied to one proxy, and others for scans, gauges, claims and long reads. */
 public final class Workload {
   private static final Duration AFTER_ERROR = Duration.ofMillis(100);
   private static final Duration BETWEEN_SURVEYS = Duration.ofMillis(500);
   private static final Duration BETWEEN_READINGS = Duration.ofMillis(15);
   private static final Duration BETWEEN_COPIES = Duration.ofSeconds(10);
   private static final Duration BETWEEN_STOCKS = Duration.ofMillis(40);
+  private static final Duration BETWEEN_CLAIMS = Duration.ofMillis(80);
+  private static final int CLAIMANTS_PER_PROXY = 2;
   private static final int WRITES_FOR_PROGRESS = 5;
   private static final int READ_BACK_GROUPS = 16;
 
@@ -74,6 +76,9 @@ public final class Workload {
     for (int i = 0; i < proxies.count(); i++) {
       int proxy = i;
       spawn(() -> repeat(proxy, auditor::nextOnGauges, BETWEEN_READINGS));
+      for (int rival = 0; rival < CLAIMANTS_PER_PROXY; rival++) {
+        spawn(() -> repeat(proxy, auditor::nextClaim, BETWEEN_CLAIMS));
+      }
       spawn(() -> repeat(proxy, () -> auditor.nextLongRead(longest), BETWEEN_SURVEYS));
     }
   }

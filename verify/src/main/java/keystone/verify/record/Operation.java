@@ -8,6 +8,7 @@ import java.util.List;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "is")
 @JsonSubTypes({
   @JsonSubTypes.Type(Write.class),
+  @JsonSubTypes.Type(Claim.class),
   @JsonSubTypes.Type(Operation.Repeat.class),
   @JsonSubTypes.Type(Operation.Read.class),
   @JsonSubTypes.Type(Operation.Turn.class),
@@ -21,7 +22,7 @@ import java.util.List;
   @JsonSubTypes.Type(Operation.Stock.class)
 })
 public sealed interface Operation
-    permits Write,
+    permits Write, Claim,
         Operation.Repeat,
         Operation.Read,
         Operation.Turn,
