@@ -21,8 +21,8 @@ public sealed interface Change {
   /**
    * Sets or removes some properties.
    *
-   * @param shared the transaction is blind, so other shared writes don't
-   *     conflict with this one; otherwise the hold is exclusive
+   * @param shared the transaction is blind, so other shared writes don't conflict with this one;
+   *     otherwise the hold is exclusive
    */
   record PatchVertex(VertexId vertex, PropertyMap patch, boolean shared) implements Change {}
 

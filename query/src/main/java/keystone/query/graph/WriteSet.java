@@ -13,7 +13,6 @@ import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.change.Change;
 import keystone.model.column.VertexColumn;
-import keystone.model.read.Filter;
 import keystone.model.read.ReadSpec;
 
 /**
@@ -42,7 +41,8 @@ public final class WriteSet {
   public List<Change> changes() {
     List<Change> all = new ArrayList<>(byVertex.size());
     boolean blind = isBlind();
-for (VertexChanges changes : byVertex.values()) { changes.addAllTo(all, blind);
+    for (VertexChanges changes : byVertex.values()) {
+      changes.addAllTo(all, blind);
     }
     return all;
   }
@@ -107,7 +107,10 @@ for (VertexChanges changes : byVertex.values()) { changes.addAllTo(all, blind);
     of(vertex, properties).put(properties);
   }
 
-  /** Sets some properties of an existing vertex. A null removes one. An empty patch only takes the hold. */
+  /**
+   * Sets some properties of an existing vertex. A null removes one. An empty patch only takes the
+   * hold.
+   */
   public void patchVertex(VertexId vertex, PropertyMap patch) {
     of(vertex, patch).patch(patch);
   }

@@ -4,8 +4,9 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
- * A transaction that counts a desk's tickets, writes to the desk, and adds a ticket that records the
- * count. Only the write to the desk keeps two claims apart, so a lost update shows as a wrong count.
+ * A transaction that counts a desk's tickets, writes to the desk, and adds a ticket that records
+ * the count. Only the write to the desk keeps two claims apart, so a lost update shows as a wrong
+ * count.
  *
  * @param serial its place among all claims in the order that they began, and its ticket's key
  */
@@ -60,7 +61,10 @@ record Claim(long serial, Count count, Lock lock, Order order) {
 
   static Claim draw(long serial, RandomGenerator random) {
     return new Claim(
-        serial, any(Count.values(), random), any(Lock.values(), random), any(Order.values(), random));
+        serial,
+        any(Count.values(), random),
+        any(Lock.values(), random),
+        any(Order.values(), random));
   }
 
   long low() {

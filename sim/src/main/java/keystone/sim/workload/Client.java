@@ -89,7 +89,10 @@ public record Client(Database database, History history, RandomGenerator random)
         for (String statement : statements) {
           created +=
               transaction
-                  .run(transaction.prepare(statement), new HashMap<>(parameters), row -> parameters.put("saw", row[0]))
+                  .run(
+                      transaction.prepare(statement),
+                      new HashMap<>(parameters),
+                      row -> parameters.put("saw", row[0]))
                   .counters()
                   .getOrDefault(Counter.NODES_CREATED, 0L);
           pause();

@@ -1,12 +1,13 @@
 package keystone.sim.workload;
 
 import static java.util.Objects.requireNonNull;
-import org.jspecify.annotations.Nullable;
+
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import keystone.sim.workload.Graph.Account;
 import keystone.sim.workload.Graph.Edge;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A write transaction, as Cypher and as its effect on the {@link Graph}. Between them, they meet
@@ -16,7 +17,8 @@ import keystone.sim.workload.Graph.Edge;
  * anything. That ties a commit in the directory's log to its operation, even when the client never
  * heard back.
  */
-public record Write(Kind kind, long number, long a, long b, String guest, long amount, @Nullable Claim claim) {
+public record Write(
+    Kind kind, long number, long a, long b, String guest, long amount, @Nullable Claim claim) {
   public static final List<String> SCHEMA =
       List.of("Account", "Guest", "Op", "Desk", "Ticket", "Stub").stream()
           .map(label ->
@@ -40,7 +42,9 @@ public record Write(Kind kind, long number, long a, long b, String guest, long a
         "UNWIND range(0, "
             + (ACCOUNTS - 1)
             + ") AS id CREATE (:Account {id: id, balance: 0, mark: 0})"
-            + ANY_CHANGED + Claim.OPEN_DESKS + RECORDED),
+            + ANY_CHANGED
+            + Claim.OPEN_DESKS
+            + RECORDED),
     TRANSFER(
         BOTH
             + "SET a.balance = a.balance - $amount, b.balance = b.balance + $amount CREATE (a)-[:PAID {op: $op, touches: 0}]->(b)"
@@ -71,8 +75,6 @@ public record Write(Kind kind, long number, long a, long b, String guest, long a
     Kind(String... statements) {
       this.script = String.join(";", statements);
     }
-
-    
   }
 
   static Write openAccounts(long number) {
@@ -96,7 +98,13 @@ public record Write(Kind kind, long number, long a, long b, String guest, long a
     long a = random.nextInt(ACCOUNTS);
     long b = (a + random.nextInt(kind == Kind.TRANSFER ? 1 : 0, ACCOUNTS)) % ACCOUNTS;
     return new Write(
-        kind, number, a, b, GUESTS.get(random.nextInt(GUESTS.size())), random.nextInt(1, 100), null);
+        kind,
+        number,
+        a,
+        b,
+        GUESTS.get(random.nextInt(GUESTS.size())),
+        random.nextInt(1, 100),
+        null);
   }
 
   boolean isPayment() {
@@ -151,7 +159,7 @@ public record Write(Kind kind, long number, long a, long b, String guest, long a
         graph.add(new Edge("LINKED", a, guest, number, 0));
       }
       case CLAIM -> requireNonNull(claim).applyTo(graph);
- case LEAVE -> {
+      case LEAVE -> {
         require(graph.guestsBornBy.remove(guest) != null, "the guest had left");
         graph.edges.values().removeIf(edge -> edge.to().equals(guest));
       }

@@ -1,6 +1,5 @@
 package keystone.verify.check;
 
-import keystone.verify.record.Claim;
 import static java.util.Objects.requireNonNull;
 import static keystone.verify.record.Event.Reply.ALREADY_APPLIED;
 import static keystone.verify.record.Promise.AT_REST;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
 import keystone.verify.check.GroupHistory.Floor;
+import keystone.verify.record.Claim;
 import keystone.verify.record.Event;
 import keystone.verify.record.Event.Outcome;
 import keystone.verify.record.Event.Reply;
@@ -62,7 +62,7 @@ public final class Checker implements Consumer<Event> {
     this.census = new CensusCheck(verdict);
     this.lots = new LotCheck(verdict);
     this.claims = new ClaimCheck(verdict);
- this.gauges = new GaugeCheck(verdict);
+    this.gauges = new GaugeCheck(verdict);
   }
 
   @Override
@@ -112,8 +112,10 @@ public final class Checker implements Consumer<Event> {
         census.sent(write.group());
       }
     }
-    if (operation instanceof Claim claim) { claims.sent(claim); }
- if (operation instanceof Operation.Turn turn) {
+    if (operation instanceof Claim claim) {
+      claims.sent(claim);
+    }
+    if (operation instanceof Operation.Turn turn) {
       gauges.sent(turn.bank());
     }
     if (operation instanceof Operation.LotChange change) {
@@ -136,8 +138,9 @@ public final class Checker implements Consumer<Event> {
     request.floors().keySet().forEach(group -> history(group).close());
     switch (request.operation()) {
       case Write write -> wrote(write, request, reply);
-      case Claim claim -> claims.ended(claim, reply.outcome(), reply.results().getOrDefault(Step.SAW, List.of()));
- case Operation.Repeat repeat -> repeated(repeat.write(), request, reply);
+      case Claim claim ->
+          claims.ended(claim, reply.outcome(), reply.results().getOrDefault(Step.SAW, List.of()));
+      case Operation.Repeat repeat -> repeated(repeat.write(), request, reply);
       case Operation.Read read -> read(read.groups(), request, reply);
       case Operation.Turn turn ->
           gauges.turned(
@@ -171,7 +174,9 @@ public final class Checker implements Consumer<Event> {
     if (onlyPlanned && !(operation instanceof Operation.Import)) {
       boolean wrote =
           operation instanceof Write
-              || operation instanceof Claim || operation instanceof Operation.Repeat || operation instanceof Operation.Turn;
+              || operation instanceof Claim
+              || operation instanceof Operation.Repeat
+              || operation instanceof Operation.Turn;
       boolean conflict = wrote && (code.equals(CONFLICT) || code.equals(ALREADY_APPLIED));
       verdict.require(SEAMLESS, error.isEmpty() || conflict, () -> operation + ": " + error);
     }

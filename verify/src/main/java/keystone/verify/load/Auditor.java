@@ -1,15 +1,17 @@
 package keystone.verify.load;
 
-import keystone.verify.record.Claim;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import keystone.verify.record.Claim;
 import keystone.verify.record.Gauges;
 import keystone.verify.record.Layout;
 import keystone.verify.record.Operation;
 import keystone.verify.record.Operation.Audit;
 
-/** Draws the operations on gauges, the claims, the long reads and the copies. Any thread may call. */
+/**
+ * Draws the operations on gauges, the claims, the long reads and the copies. Any thread may call.
+ */
 final class Auditor {
   private static final int BANKS_IN_A_READING = 8;
   private static final int OLD_GROUPS = 50;

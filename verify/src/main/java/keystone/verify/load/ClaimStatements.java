@@ -15,7 +15,9 @@ final class ClaimStatements {
 
   private static final String DESK = "(d:Desk# {id: $desk})";
   private static final String ISSUE =
-      "MATCH " + DESK + " CREATE (d)-[:ISSUED# {book: $book}]->(:Ticket# {id: $serial, book: $book})";
+      "MATCH "
+          + DESK
+          + " CREATE (d)-[:ISSUED# {book: $book}]->(:Ticket# {id: $serial, book: $book})";
 
   private ClaimStatements() {}
 
@@ -33,11 +35,16 @@ final class ClaimStatements {
   static Map<String, Object> parameters(Claim claim) {
     long first = claim.book() * Claim.PER_BOOK;
     return Map.of(
-        "serial", claim.serial(),
-        "book", claim.book(),
-        "desk", claim.book() % Claim.DESKS,
-        "first", first,
-        "last", first + Claim.PER_BOOK - 1);
+        "serial",
+        claim.serial(),
+        "book",
+        claim.book(),
+        "desk",
+        claim.book() % Claim.DESKS,
+        "first",
+        first,
+        "last",
+        first + Claim.PER_BOOK - 1);
   }
 
   private static String match(Claim.Count count) {

@@ -1,6 +1,5 @@
 package keystone.verify.load;
 
-import keystone.verify.record.Claim;
 import java.net.ConnectException;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -12,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import keystone.verify.record.Claim;
 import keystone.verify.record.Event;
 import keystone.verify.record.Event.Outcome;
 import keystone.verify.record.Event.Step;
@@ -55,7 +55,7 @@ final class Exchange {
       switch (operation) {
         case Write write -> write(session, write);
         case Claim claim -> claim(session, claim);
- case Operation.Repeat repeat -> write(session, repeat.write());
+        case Operation.Repeat repeat -> write(session, repeat.write());
         case Operation.Read read -> read(session, read);
         case Operation.Turn turn -> {
           parameters.put("gauges", Gauges.keys(List.of(turn.bank())));

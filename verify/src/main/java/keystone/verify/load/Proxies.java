@@ -1,6 +1,5 @@
 package keystone.verify.load;
 
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -13,6 +12,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import keystone.verify.record.Event;
 import keystone.verify.record.Operation;
 import keystone.verify.record.Promise;

@@ -20,7 +20,9 @@ import keystone.verify.record.Recorder;
 import keystone.verify.record.Write;
 import org.jspecify.annotations.Nullable;
 
-/** The client threads: each tied to one proxy, and others for scans, gauges, claims and long reads. */
+/**
+ * The client threads: each tied to one proxy, and others for scans, gauges, claims and long reads.
+ */
 public final class Workload {
   private static final Duration AFTER_ERROR = Duration.ofMillis(100);
   private static final Duration BETWEEN_SURVEYS = Duration.ofMillis(500);

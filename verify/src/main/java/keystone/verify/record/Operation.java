@@ -22,7 +22,8 @@ import java.util.List;
   @JsonSubTypes.Type(Operation.Stock.class)
 })
 public sealed interface Operation
-    permits Write, Claim,
+    permits Write,
+        Claim,
         Operation.Repeat,
         Operation.Read,
         Operation.Turn,
