@@ -35,7 +35,8 @@ final class ClientOptions {
 
   @Option(
       names = "--format",
-      description = "table, csv, or json with one object a line (default: table).")
+      description =
+          "table, csv for spreadsheets, raw-csv for programs, or json with one object a line (default: table).")
   private Format format = Format.TABLE;
 
   @Option(

@@ -2,24 +2,34 @@ package keystone.cli.shell;
 
 import java.io.PrintWriter;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import keystone.cli.CommandFailure;
 import org.neo4j.driver.Record;
 import org.neo4j.driver.Result;
+import org.neo4j.driver.Value;
+import org.neo4j.driver.Values;
 
 /** How rows are printed. Each format streams, so a result may be of any size. */
 enum Format {
   TABLE,
-  /** RFC 4180. Null is an empty field, and the empty string a quoted one. */
+  /** Like {@link #RAW_CSV}, with an apostrophe before text that a spreadsheet would compute. */
   CSV,
+  /** RFC 4180. Null is an empty field, and the empty string a quoted one. */
+  RAW_CSV,
   /** One object a line. */
   JSON;
 
+  private static final Pattern FORMULA = Pattern.compile("(?U)\\s*+[-=+@－＝＋＠]");
+
+  /** Spreadsheets also split at semicolons or tabs, depending on their locale. */
+  private static final Pattern NEEDS_QUOTES = Pattern.compile("[,;\\t\"\\r\\n]");
+
   static Format named(String name) {
     try {
-      return valueOf(name.toUpperCase(Locale.ROOT));
+      return valueOf(name.toUpperCase(Locale.ROOT).replace('-', '_'));
     } catch (IllegalArgumentException e) {
-      throw new CommandFailure("the formats are table, csv and json", e);
+      throw new CommandFailure("the formats are table, csv, raw-csv and json", e);
     }
   }
 
@@ -35,8 +45,12 @@ enum Format {
   private long printLines(Result result, PrintWriter out) {
     // A statement that fails before its first row prints nothing.
     boolean more = result.hasNext();
-    if (this == CSV) {
-      out.append(result.keys().stream().map(Format::csvField).collect(Collectors.joining(",")))
+    if (this != JSON) {
+      out.append(
+              result.keys().stream()
+                  .map(Values::value)
+                  .map(this::field)
+                  .collect(Collectors.joining(",")))
           .append('\n');
     }
     long rows = 0;
@@ -49,13 +63,19 @@ enum Format {
   private String line(Record row) {
     return this == JSON
         ? ValueJson.of(row)
-        : row.values().stream()
-            .map(value -> value.isNull() ? "" : csvField(ValueText.plain(value)))
-            .collect(Collectors.joining(","));
+        : row.values().stream().map(this::field).collect(Collectors.joining(","));
   }
 
-  private static String csvField(String text) {
-    boolean needsQuotes = text.isEmpty() || text.chars().anyMatch(c -> ",\"\r\n".indexOf(c) >= 0);
+  /** A value as a field of CSV. */
+  String field(Value value) {
+    if (value.isNull()) {
+      return "";
+    }
+    String text = ValueText.plain(value);
+    if (this == CSV && value.asObject() instanceof String && FORMULA.matcher(text).lookingAt()) {
+      text = "'" + text;
+    }
+    boolean needsQuotes = text.isEmpty() || NEEDS_QUOTES.matcher(text).find();
     return needsQuotes ? '"' + text.replace("\"", "\"\"") + '"' : text;
   }
 }

@@ -25,7 +25,7 @@ final class Interpreter implements AutoCloseable {
         :param NAME => EXPRESSION   set a parameter
         :params                     list the parameters
         :begin, :commit, :rollback  run statements in one transaction
-        :format table|csv|json      choose how rows are printed
+        :format NAME                print rows as table, csv, raw-csv or json
         :help, :exit
       """;
 

@@ -2,7 +2,10 @@ package keystone.cli.shell;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -53,6 +56,7 @@ public final class ShellCommand implements Callable<Integer> {
   }
 
   private void converse(Terminal terminal, Interpreter interpreter, PrintWriter out) {
+    createPrivateHistory(out);
     LineReader reader =
         LineReaderBuilder.builder()
             .terminal(terminal)
@@ -77,6 +81,20 @@ public final class ShellCommand implements Callable<Integer> {
       } catch (EndOfFileException _) {
         return;
       }
+    }
+  }
+
+  /** Past statements hold their literals, so other users of the machine must not read them. */
+  private void createPrivateHistory(PrintWriter out) {
+    try {
+      Files.createDirectories(history.toAbsolutePath().resolveSibling(""));
+      Files.createFile(
+          history,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    } catch (FileAlreadyExistsException _) {
+      // Its owner has chosen who may read it.
+    } catch (IOException e) {
+      out.println("No history is kept: cannot create " + history);
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import keystone.model.RedactedFailure;
 import keystone.model.VertexHash;
 import keystone.model.column.VertexColumn;
 import keystone.model.io.ByteReader;
@@ -197,7 +198,10 @@ public final class ReadService implements Receiver {
     try {
       reply = reader.read(job.task);
     } catch (RuntimeException | StackOverflowError e) {
-      LOG.error("A read failed, and is refused: {}", read.spec(), e);
+      LOG.error(
+          "A read failed, and is refused: {}",
+          read.spec().getClass().getSimpleName(),
+          RedactedFailure.of(e));
       reply = refusal(read, ReadReply.Reason.FAILED);
     }
     long nowNanos = loop.nowNanos();

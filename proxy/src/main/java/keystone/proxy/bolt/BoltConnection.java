@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
+import keystone.model.RedactedFailure;
 import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.transaction.Database;
 import keystone.runtime.Fiber;
@@ -72,7 +73,10 @@ public final class BoltConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (!(cause instanceof IOException || cause.getCause() instanceof IOException)) {
-      LOG.error("Closing the connection from {}", context.channel().remoteAddress(), cause);
+      LOG.error(
+          "Closing the connection from {}",
+          context.channel().remoteAddress(),
+          RedactedFailure.of(cause));
     }
     context.close();
   }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.RedactedFailure;
 import keystone.proxy.access.Identity;
 import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.transaction.Database;
@@ -96,14 +97,14 @@ final class BoltSession implements Runnable {
       dispatch(request);
     } catch (KeystoneException e) {
       if (e.code() == ErrorCode.INTERNAL) {
-        LOG.error("Internal error on {}", connectionId, e);
+        LOG.error("Internal error on {}", connectionId, RedactedFailure.of(e));
       }
       fail(e);
       restNanos = e.code() == ErrorCode.OVERLOADED ? database.restAfterRefusalNanos() : 0;
     } catch (StackOverflowError e) {
       fail(new KeystoneException(ErrorCode.LIMIT_EXCEEDED, "A query or value nests too deeply"));
     } catch (RuntimeException e) {
-      LOG.error("Internal error on {}", connectionId, e);
+      LOG.error("Internal error on {}", connectionId, RedactedFailure.of(e));
       fail(new KeystoneException(ErrorCode.INTERNAL, "Internal error: " + e, e));
     }
     if (transaction == null) {

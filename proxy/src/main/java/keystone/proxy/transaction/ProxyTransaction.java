@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -75,8 +76,10 @@ final class ProxyTransaction implements Transaction {
   @Override
   public PreparedStatement prepare(String text) {
     lifeline.check();
+    PreparedStatement statement = lane.shared.planning().prepare(text, lane.latestCatalog());
+    // Only now, since the log cannot tell data from names in a text that does not parse.
     this.text = text;
-    return lane.shared.planning().prepare(text, lane.latestCatalog());
+    return statement;
   }
 
   @Override
@@ -197,7 +200,8 @@ final class ProxyTransaction implements Transaction {
     return new OpenTransaction(
         id(),
         identity.user(),
-        SlowLog.shown(text),
+        // A statement that could hold a password is withheld even from administrators.
+        text.toLowerCase(Locale.ROOT).contains("setuser") ? "(changes a user)" : text,
         lifeline.status(),
         Instant.ofEpochMilli(inputs.startMillis()),
         Duration.ofNanos(lane.loop.nowNanos() - lifeline.startNanos()),

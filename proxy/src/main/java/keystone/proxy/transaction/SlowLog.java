@@ -3,14 +3,17 @@ package keystone.proxy.transaction;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.Locale;
+import keystone.cypher.parse.Redaction;
 import keystone.proxy.access.Audit;
 import keystone.proxy.access.Identity;
 import keystone.runtime.Loop;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Logs one loop's slow transactions, without parameters. A stall cannot make it flood the log. */
+/**
+ * Logs one loop's slow transactions, without parameters or literals, which may be personal data. A
+ * stall cannot make it flood the log.
+ */
 final class SlowLog {
   private static final Logger LOG = LoggerFactory.getLogger(SlowLog.class);
   private static final long SLOW_NANOS = SECONDS.toNanos(1);
@@ -26,11 +29,6 @@ final class SlowLog {
     this.lastNanos = loop.nowNanos() - GAP_NANOS;
   }
 
-  /** A statement's text as others may see it. One that could hold a password is withheld. */
-  static String shown(String text) {
-    return text.toLowerCase(Locale.ROOT).contains("setuser") ? "(changes a user)" : text;
-  }
-
   void ended(Identity identity, String lastStatement, long nanos) {
     if (nanos < SLOW_NANOS) {
       return;
@@ -40,7 +38,6 @@ final class SlowLog {
       skipped++;
       return;
     }
-    String text = shown(lastStatement);
     LOG.atInfo()
         .addKeyValue("user", identity)
         .addKeyValue("team", identity.team())
@@ -50,7 +47,7 @@ final class SlowLog {
             NANOSECONDS.toMillis(nanos),
             skipped,
             Audit.oneLine(
-                "by " + identity + ": " + text.substring(0, Math.min(MAX_CHARS, text.length()))));
+                "by " + identity + ": " + Redaction.withoutLiterals(lastStatement, MAX_CHARS)));
     lastNanos = nowNanos;
     skipped = 0;
   }
