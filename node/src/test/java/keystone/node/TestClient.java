@@ -188,17 +188,21 @@ final class TestClient {
   }
 
   private void receive(Peer from, int tag, ByteReader body) {
-    if (tag == StorageTags.PREPARE_REPLY) {
-      PrepareReply reply = PrepareReply.read(body);
-      deliver(new Step(tag, reply.partition(), reply.id()), reply);
-    } else if (tag == StorageTags.OUTCOME_REPLY) {
-      OutcomeReply reply = OutcomeReply.read(body);
-      deliver(new Step(tag, reply.partition(), reply.id()), reply);
-    } else if (tag == StorageTags.WARMING) {
-      warmingNotices++;
-    } else {
-      ReadReply reply = ReadReply.read(body);
-      deliver(reply.requestId(), reply);
+    switch (tag) {
+      case StorageTags.PREPARE_REPLY -> {
+        PrepareReply reply = PrepareReply.read(body);
+        deliver(new Step(tag, reply.partition(), reply.id()), reply);
+      }
+      case StorageTags.OUTCOME_REPLY -> {
+        OutcomeReply reply = OutcomeReply.read(body);
+        deliver(new Step(tag, reply.partition(), reply.id()), reply);
+      }
+      case StorageTags.WARMING -> warmingNotices++;
+      case StorageTags.SET_ASIDE -> {}
+      default -> {
+        ReadReply reply = ReadReply.read(body);
+        deliver(reply.requestId(), reply);
+      }
     }
   }
 

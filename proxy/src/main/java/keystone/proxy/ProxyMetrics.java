@@ -48,6 +48,9 @@ final class ProxyMetrics {
     out.gauge("proxy_open_transactions", "Transactions that are open.", lane.openTransactions());
     addOutcomes(out, lane.outcomes());
     addReads(out, lane.readCounts());
+    Readings.Metric slow =
+        out.gauges("proxy_slow_node_threads", "Threads whose reads avoid a node as slow.", "node");
+    lane.slowNodes().forEach(node -> slow.add(node, 1));
   }
 
   private static void addOutcomes(Readings out, Outcomes outcomes) {

@@ -23,6 +23,7 @@ import keystone.wire.Receiver;
 import keystone.wire.storage.CancelRead;
 import keystone.wire.storage.Read;
 import keystone.wire.storage.ReadReply;
+import keystone.wire.storage.SetAside;
 import keystone.wire.storage.StorageTags;
 import keystone.wire.storage.Warming;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Serves reads on one loop, beside the node's own and with no lock against it (R2, R3). A read
  * whose data is in memory is answered in the call that delivers it. One that misses is set aside
- * until its bytes have come, so it holds up no other. So is one whose team must wait its turn.
+ * until its bytes have come, so it holds up no other. So is one whose team must wait its turn. The
+ * proxy is told so at once (R9).
  */
 public final class ReadService implements Receiver {
   private static final Logger LOG = LoggerFactory.getLogger(ReadService.class);
@@ -61,6 +63,7 @@ public final class ReadService implements Receiver {
     final long deadlineNanos;
     final int requestBytes;
     long workNanos;
+    boolean setAside;
 
     Waiting(Read read, int requestBytes, ReadTask task, TeamTurns.Account team, long nowNanos) {
       this.requestBytes = requestBytes;
@@ -119,6 +122,9 @@ public final class ReadService implements Receiver {
     } else {
       awaitTurn(new Request(from, read.requestId()), job);
     }
+    if (job.setAside) {
+      from.send(new SetAside(read.requestId(), reader.holdsEverything()));
+    }
   }
 
   private void run(Peer from, Waiting job, long nowNanos) {
@@ -164,6 +170,7 @@ public final class ReadService implements Receiver {
   }
 
   private void startWaiting(Request request, Waiting job) {
+    job.setAside = true;
     Waiting repeated = waiting.put(request, job);
     waitingBytes += job.requestBytes - (repeated == null ? 0 : repeated.requestBytes);
   }

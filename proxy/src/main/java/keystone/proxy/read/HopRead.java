@@ -13,9 +13,9 @@ import keystone.model.KeystoneException;
 import keystone.model.TransactionId;
 import keystone.model.read.ReadInput;
 import keystone.model.read.Rows;
-import keystone.proxy.cluster.Routing;
 import keystone.proxy.cluster.StaleSnapshot;
 import keystone.proxy.read.ReplicaChooser.Share;
+import keystone.proxy.read.ReplicaChooser.Unhealthy;
 import keystone.wire.storage.Read;
 import keystone.wire.storage.ReadCursor;
 import keystone.wire.storage.ReadReply;
@@ -142,24 +142,13 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
     wakeIfReady();
   }
 
-  /**
-   * A node that was passed over has been heard again. If the part has targets of that kind, and is
-   * waiting for cold data where it went instead, it starts afresh.
-   */
-  void recall(Part part, Routing routing) {
-    int node = part.share.link.node.id();
-    boolean strayed =
-        Arrays.stream(part.share.targets)
-            .anyMatch(
-                target -> routing.primaryNode(hop.partition(target, hop.hash(target))) != node);
-    if (strayed
-        && part.requestId != 0
-        && part.parent == null
-        && !part.isHedged()
-        && part.failedNodes.length == 0) {
-      cancel(part);
-      ask(part.share.targets, part.within, NO_NODES, Reason.WRONG_COPY);
-      wakeIfReady();
+  /** A standby has turned out cold for the part, so its unhealthy primary may yet be quicker. */
+  void hedgeAtPrimary(Part part) {
+    int[] targets = part.share.targets;
+    List<Share> shares = router.choose(hop, targets, NO_NODES, Unhealthy.AS_USUAL);
+    if (shares != null && shares.stream().anyMatch(share -> !share.link.equals(part.share.link))) {
+      sendAll(shares, targets[0], part.within, NO_NODES, part, part.patienceNanos);
+      part.hedges().forEach(hedge -> hedge.lastResort = true);
     }
   }
 
@@ -172,9 +161,9 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
     List<Share> shares =
         part.hedgeRefused
             ? List.of(part.share)
-            : router.choose(hop, targets, part.failedNodesAndOwn(), true);
+            : router.choose(hop, targets, part.failedNodesAndOwn(), Unhealthy.NEVER);
     if (shares == null && overdue) {
-      shares = router.choose(hop, targets, NO_NODES, false);
+      shares = router.choose(hop, targets, NO_NODES, Unhealthy.LAST_RESORT);
     }
     if (shares != null) {
       long patienceNanos = overdue ? 2 * part.patienceNanos : part.patienceNanos;
@@ -240,7 +229,7 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
   }
 
   private void ask(int[] targets, byte[] within, int[] failedNodes, Reason lastReason) {
-    List<Share> shares = router.choose(hop, targets, failedNodes, false);
+    List<Share> shares = router.choose(hop, targets, failedNodes, Unhealthy.LAST_RESORT);
     if (shares == null) {
       waitOrFail(targets, within, lastReason);
     } else if (!shares.isEmpty()) {

@@ -37,7 +37,16 @@ final class Part {
   /** Other nodes refused the last hedge, so the next goes to its own: the request may be lost. */
   boolean hedgeRefused;
 
+  /** Its node has said that it must wait. */
+  boolean setAside;
+
+  /** It has waited so for long enough to count as a cold read. */
   boolean knownCold;
+
+  /**
+   * It went back to an unhealthy primary from a standby that was cold, so no other is worth asking.
+   */
+  boolean lastResort;
 
   private @Nullable List<Part> hedges;
 
@@ -60,6 +69,11 @@ final class Part {
       }
       parent.hedges.add(this);
     }
+  }
+
+  /** Whether these targets have been asked of no other node. */
+  boolean isOriginal() {
+    return parent == null && hedges == null && failedNodes.length == 0;
   }
 
   boolean isHedged() {

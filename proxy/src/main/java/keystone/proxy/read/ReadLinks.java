@@ -1,101 +1,136 @@
 package keystone.proxy.read;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import keystone.model.io.ByteReader;
+import keystone.model.read.Projection;
+import keystone.model.read.ReadInput;
+import keystone.model.read.ReadSpec;
 import keystone.runtime.Loop;
 import keystone.wire.Network;
 import keystone.wire.Peer;
 import keystone.wire.Receiver;
 import keystone.wire.directory.NodeInfo;
+import keystone.wire.health.HealthMonitor;
 import keystone.wire.storage.Read;
-import keystone.wire.storage.ReadReply;
+import keystone.wire.storage.ReadCursor;
+import keystone.wire.storage.SetAside;
 import keystone.wire.storage.StorageTags;
 import org.jspecify.annotations.Nullable;
 
-/** One loop's {@link ReadLink}s, made on first use. */
+/** One loop's {@link ReadLink}s, made on first use, and the health of their nodes (R9). */
 final class ReadLinks {
-  /** A node that turns up this long after the others has been added, and its process is new. */
-  private static final long NEWCOMER_AFTER_NANOS = SECONDS.toNanos(10);
+  /** A hedge is cheap, and a traversal of four hops has 50 ms. */
+  private static final long LATE_MARGIN_NANOS = MILLISECONDS.toNanos(6);
+
+  private static final ReadSpec NOTHING = new ReadSpec.Fetch(List.of(), Projection.COUNT);
 
   private final Loop loop;
   private final Network network;
   private final Listener listener;
+  private final HealthMonitor monitor;
   private final Int2ObjectOpenHashMap<ReadLink> byNode = new Int2ObjectOpenHashMap<>();
   private final List<ReadLink> usedThisTurn = new ArrayList<>();
   private final Runnable endTurn = this::endTurn;
   private final HopTimer timer;
   private int nonResidentNodes;
-  private int highestNode = -1;
-  private long firstLinkNanos;
+  private long lastRequestId;
 
   /** Takes what happens on the links. */
   interface Listener {
     void replied(long requestId, ByteReader rest);
 
+    void setAside(long requestId);
+
     void broke(ReadLink link);
 
-    /** A node that was suspect has answered. */
-    void recovered();
+    /** Some node has owed an answer for too long. */
+    void overdue();
   }
 
   ReadLinks(Loop loop, Network network, Listener listener) {
     this.loop = loop;
     this.network = network;
     this.listener = listener;
+    this.monitor = new HealthMonitor(loop, LATE_MARGIN_NANOS, listener::overdue);
     this.timer = new HopTimer(network);
   }
 
-  /** The link to a process. A restarted node gets a new one, and the old one's reads time out. */
+  /** The link to a process. A restarted node gets a new one, and the old one's reads are hedged. */
   ReadLink to(NodeInfo node) {
-    ReadLink link = byNode.get(node.id());
-    if (link != null && link.node.incarnation() == node.incarnation()) {
-      return link;
-    }
-    long nowNanos = loop.nowNanos();
-    firstLinkNanos = byNode.isEmpty() ? nowNanos : firstLinkNanos;
-    boolean added = node.id() > highestNode && nowNanos - firstLinkNanos > NEWCOMER_AFTER_NANOS;
-    highestNode = Math.max(highestNode, node.id());
-    boolean restarted = link != null;
-    if (link != null) {
-      link.broke(nowNanos);
-      link.peer.close();
-      setResident(link, true);
+    ReadLink old = byNode.get(node.id());
+    if (old != null && old.node.incarnation() == node.incarnation()) {
+      return old;
     }
     LinkReceiver receiver = new LinkReceiver();
-    link = new ReadLink(node, network.connect(node.readAddress(), receiver));
+    ReadLink link =
+        new ReadLink(
+            node,
+            network.connect(node.readAddress(), receiver),
+            monitor.add(node.profile().zone()));
     receiver.link = link;
-    if (restarted || added) {
-      link.expectWarming(nowNanos);
-    }
     byNode.put(node.id(), link);
+    if (old != null) {
+      monitor.remove(old.health);
+      old.peer.close();
+      setResident(old, true);
+      link.warming = true;
+    }
     return link;
   }
 
+  /** Never 0. */
+  long newRequestId() {
+    return ++lastRequestId;
+  }
+
   void send(ReadLink link, Read request, long nowNanos) {
-    if (link.batched == 0) {
+    link.outstanding++;
+    link.peer.send(request);
+    link.health.sent(request.requestId(), nowNanos);
+    timer.sent(request.requestId(), nowNanos, link.peer.heldNanos());
+    if (link.batched++ == 0) {
       if (usedThisTurn.isEmpty()) {
         loop.atEndOfTurn(endTurn);
       }
       usedThisTurn.add(link);
     }
-    timer.sent(request.requestId(), nowNanos, link.peer.heldNanos());
-    link.send(request, nowNanos);
   }
 
-  /** Watches each link that owes an answer, and returns whether any of those is suspect. */
-  boolean watch(long nowNanos) {
-    boolean anySuspect = false;
-    for (ReadLink link : byNode.values()) {
-      if (link.outstanding > 0) {
-        link.watch(nowNanos);
-        anySuspect = anySuspect || link.isSuspect();
-      }
+  /** Keeps in touch with a node that is being passed over, by a read of nothing. */
+  void probeIfDue(ReadLink link, long nowNanos) {
+    if (link.health.isDueProbe(nowNanos)) {
+      long id = newRequestId();
+      int[] none = {};
+      link.peer.send(
+          new Read(
+              id,
+              0,
+              0,
+              1000,
+              false,
+              NOTHING,
+              ReadInput.NONE,
+              none,
+              0,
+              none,
+              Map.of(),
+              List.of(),
+              ReadCursor.START));
+      link.health.sent(id, nowNanos);
     }
-    return anySuspect;
+  }
+
+  /** The names of the nodes that this loop is passing over as slow. */
+  List<String> slowNodes() {
+    return byNode.values().stream()
+        .filter(link -> link.health.isSlow())
+        .map(link -> link.node.name())
+        .toList();
   }
 
   /** Whether no node has said that it lacks the memory for all its data. */
@@ -122,22 +157,21 @@ final class ReadLinks {
 
     @Override
     public void receive(Peer from, int tag, ByteReader body) {
-      if (link != null && tag == StorageTags.READ_REPLY) {
+      if (link == null) {
+        return;
+      }
+      if (tag == StorageTags.READ_REPLY) {
         long requestId = body.readVarLong();
-        boolean wasSuspect = link.isSuspect();
-        long nowNanos = loop.nowNanos();
-        link.heard(requestId, nowNanos);
-        timer.answered(requestId, nowNanos);
-        if (requestId == ReadLink.PROBE_ID) {
-          // A new link's first reads may all be cold, and until told, each goes to any replica.
-          setResident(link, ReadReply.read(requestId, body).resident());
-        } else {
-          listener.replied(requestId, body);
-        }
-        if (wasSuspect && !link.warming && !allResident()) {
-          listener.recovered();
-        }
-      } else if (link != null && tag == StorageTags.WARMING) {
+        heard(link, requestId);
+        link.warming = link.saidWarming;
+        link.saidWarming = false;
+        listener.replied(requestId, body);
+      } else if (tag == StorageTags.SET_ASIDE) {
+        SetAside notice = SetAside.read(body);
+        heard(link, notice.requestId());
+        setResident(link, notice.resident());
+        listener.setAside(notice.requestId());
+      } else if (tag == StorageTags.WARMING) {
         link.saidWarming = true;
       }
     }
@@ -145,9 +179,15 @@ final class ReadLinks {
     @Override
     public void disconnected(Peer peer) {
       if (link != null) {
-        link.broke(loop.nowNanos());
+        link.health.broke();
         listener.broke(link);
       }
+    }
+
+    private void heard(ReadLink from, long requestId) {
+      long nowNanos = loop.nowNanos();
+      from.health.answered(requestId, nowNanos);
+      timer.answered(requestId, nowNanos);
     }
   }
 }

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * A copy that was in sync at or after a version holds every write of that version.
  */
 public final class ReadRouter {
-  private static final long SWEEP_NANOS = MILLISECONDS.toNanos(2);
-  private static final int SWEEPS_PER_REVIEW = 3;
+  /** A read that waits less than this, as most do for the disk cache, does not count as cold. */
+  private static final long SWEEP_NANOS = MILLISECONDS.toNanos(6);
 
   private final Loop loop;
   private final Supplier<Routing> routing;
@@ -38,15 +38,15 @@ public final class ReadRouter {
   private final Long2ObjectOpenHashMap<Part> inFlight = new Long2ObjectOpenHashMap<>();
   private final ReadCounts counts = new ReadCounts();
   private final Distance distance = new Distance();
-  private final Detours detours = new Detours();
-  private long lastRequestId = ReadLink.PROBE_ID;
-  private long sweeps;
+  private final StandbyLimit standbys = new StandbyLimit();
+  private final HedgeBudget hedgeBudget = new HedgeBudget();
+  private boolean hedgingPlanned;
 
   public ReadRouter(Loop loop, Network network, Supplier<Routing> routing) {
     this.loop = loop;
     this.routing = routing;
     this.links = new ReadLinks(loop, network, new Replies());
-    this.chooser = new ReplicaChooser(links, detours);
+    this.chooser = new ReplicaChooser(links, standbys);
     this.sweeper = new Sweeper(loop, SWEEP_NANOS, this::sweep);
   }
 
@@ -64,6 +64,11 @@ public final class ReadRouter {
     return counts;
   }
 
+  /** The names of the nodes that this loop is passing over as slow. */
+  public List<String> slowNodes() {
+    return links.slowNodes();
+  }
+
   /** How long a hop takes in the network alone. */
   public long distanceNanos() {
     return distance.nanos();
@@ -78,28 +83,28 @@ public final class ReadRouter {
   }
 
   long newRequestId() {
-    return ++lastRequestId;
+    return links.newRequestId();
   }
 
   @Nullable List<ReplicaChooser.Share> choose(
-      Hop hop, int[] targets, int[] excludedNodes, boolean avoidSuspects) {
-    return chooser.choose(
-        hop, targets, routing.get(), excludedNodes, avoidSuspects, loop.nowNanos());
+      Hop hop, int[] targets, int[] excludedNodes, ReplicaChooser.Unhealthy unhealthy) {
+    return chooser.choose(hop, targets, routing.get(), excludedNodes, unhealthy, loop.nowNanos());
   }
 
   void send(Part part, Read request, long nowNanos) {
     counts.requests++;
+    hedgeBudget.countRequest();
     part.requestId = request.requestId();
     part.sentAtNanos = nowNanos;
     inFlight.put(part.requestId, part);
-    detours.add(part.share.detoured);
+    standbys.add(part.share.detoured);
     distance.held(part.share.link.peer.heldNanos());
     links.send(part.share.link, request, nowNanos);
     sweeper.ensureRunning();
   }
 
   void cancel(Part part) {
-    if (!part.share.link.isSuspect()) {
+    if (!part.share.link.health.isBroken()) {
       part.share.link.peer.send(new CancelRead(part.requestId));
     }
     forget(part);
@@ -109,52 +114,65 @@ public final class ReadRouter {
     inFlight.remove(part.requestId);
     part.requestId = 0;
     part.share.link.outstanding--;
-    detours.add(-part.share.detoured);
+    standbys.add(-part.share.detoured);
+  }
+
+  /** A standby has answered, which makes room for what waits at an unhealthy primary. */
+  private void hedgeAtEndOfTurn() {
+    if (!hedgingPlanned) {
+      hedgingPlanned = true;
+      loop.atEndOfTurn(() -> {
+        hedgingPlanned = false;
+        hedgeOldestFirst(loop.nowNanos());
+      });
+    }
   }
 
   private boolean sweep() {
     long nowNanos = loop.nowNanos();
-    if (links.watch(nowNanos) || ++sweeps % SWEEPS_PER_REVIEW == 0) {
-      review(nowNanos);
-    }
-    if (inFlight.isEmpty()) {
-      detours.setAnyWaiting(false);
-    }
-    return !inFlight.isEmpty();
-  }
-
-  private void review(long nowNanos) {
+    hedgeOldestFirst(nowNanos);
     List<Part> cold = new ArrayList<>();
-    List<Part> slow = new ArrayList<>();
     for (Part part : inFlight.values()) {
-      ReadLink link = part.share.link;
-      if (!part.knownCold && link.hasPassed(part.requestId)) {
+      if (part.setAside && !part.knownCold && nowNanos - part.sentAtNanos >= SWEEP_NANOS) {
         part.knownCold = true;
         cold.add(part);
       }
-      if (!part.isHedged()
-          && ((link.isSuspect() && !part.hedgeRefused) || isOverdue(part, nowNanos))) {
-        slow.add(part);
+    }
+    for (Part part : cold) {
+      if (part.share.detoured > 0 && part.requestId != 0 && part.isOriginal()) {
+        part.read.hedgeAtPrimary(part);
       }
     }
-    hedgeOldestFirst(slow, nowNanos);
     // Last, since it may let other statements run.
     cold.forEach(part -> part.read.noteCold());
+    return !inFlight.isEmpty();
   }
 
-  private void hedgeOldestFirst(List<Part> slow, long nowNanos) {
-    slow.sort(Comparator.comparingLong(part -> part.requestId));
-    boolean anyWaiting = false;
-    for (Part part : slow) {
-      boolean overdue = isOverdue(part, nowNanos);
-      if (overdue || links.allResident() || detours.mayHedge(part.share.link, nowNanos)) {
-        part.read.hedge(part, overdue);
-        counts.hedged += part.isHedged() ? 1 : 0;
-      } else {
-        anyWaiting = true;
+  private void hedgeOldestFirst(long nowNanos) {
+    List<Part> due = new ArrayList<>();
+    for (Part part : inFlight.values()) {
+      boolean stuck = !part.share.link.health.isHealthy() && !part.hedgeRefused && !part.lastResort;
+      if (!part.isHedged() && (stuck || isOverdue(part, nowNanos))) {
+        due.add(part);
       }
     }
-    detours.setAnyWaiting(anyWaiting);
+    due.sort(Comparator.comparingLong(part -> part.requestId));
+    boolean anyWaiting = false;
+    for (Part part : due) {
+      ReadLink link = part.share.link;
+      boolean overdue = isOverdue(part, nowNanos);
+      boolean free = overdue || link.health.isSlow() || link.health.isBroken();
+      if (!overdue && !links.allResident() && !standbys.mayHedge(link, nowNanos)) {
+        anyWaiting = true;
+      } else if (part.requestId != 0 && (free || hedgeBudget.hasRoom())) {
+        part.read.hedge(part, overdue);
+        counts.hedged += part.isHedged() ? 1 : 0;
+        if (part.isHedged() && !free) {
+          hedgeBudget.countHedge();
+        }
+      }
+    }
+    standbys.setAnyWaiting(anyWaiting);
   }
 
   private static boolean isOverdue(Part part, long nowNanos) {
@@ -170,15 +188,24 @@ public final class ReadRouter {
         distance.answered(loop.nowNanos() - part.sentAtNanos);
         forget(part);
         links.setResident(part.share.link, reply.resident());
+        if (part.share.detoured > 0 && standbys.isAnyWaiting()) {
+          hedgeAtEndOfTurn();
+        }
         part.read.answered(part, reply);
       }
     }
 
     @Override
-    public void recovered() {
-      for (Part part : List.copyOf(inFlight.values())) {
-        part.read.recall(part, routing.get());
+    public void setAside(long requestId) {
+      Part part = inFlight.get(requestId);
+      if (part != null) {
+        part.setAside = true;
       }
+    }
+
+    @Override
+    public void overdue() {
+      hedgeOldestFirst(loop.nowNanos());
     }
 
     @Override

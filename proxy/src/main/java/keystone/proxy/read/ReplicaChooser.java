@@ -6,6 +6,7 @@ import java.util.List;
 import keystone.model.VertexHash;
 import keystone.model.column.VertexColumn;
 import keystone.proxy.cluster.Routing;
+import keystone.wire.health.PeerHealth;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,17 +38,28 @@ final class ReplicaChooser {
   private static final int ALREADY_ASKED = 0;
   private static final int IN_THIS_TURN = 1;
   private static final int WARMING = 1 << 27;
-  private static final int SUSPECT = 1 << 28;
+  private static final int UNHEALTHY = 1 << 28;
+  private static final int LATE = UNHEALTHY + 1;
+  private static final int BROKEN = LATE + 1;
   private static final int EXCLUDED = Integer.MAX_VALUE;
 
   private final ReadLinks links;
-  private final Detours detours;
+  private final StandbyLimit standbys;
 
   // By node id. An entry counts only if its stamp is the current choice's.
   private long[] stamps = new long[0];
   private int[] costs = new int[0];
   private @Nullable Share[] filling = new Share[0];
   private long stamp;
+  private boolean ignoresLateness;
+
+  /** What to do about nodes that are late or slow. */
+  enum Unhealthy {
+    LAST_RESORT,
+    NEVER,
+    /** Ask them like any other, unless their connection is broken. */
+    AS_USUAL
+  }
 
   /** The targets that one request asks of one node, with the serial of each one's copy. */
   static final class Share {
@@ -55,7 +67,7 @@ final class ReplicaChooser {
     int[] targets;
     int[] serials;
 
-    /** How many of the targets are here in place of a suspect primary, and may be cold. */
+    /** How many of the targets are here in place of an unhealthy primary, and may be cold. */
     int detoured;
 
     private int size;
@@ -90,8 +102,8 @@ final class ReplicaChooser {
     }
   }
 
-  ReplicaChooser(ReadLinks links, Detours detours) {
-    this.detours = detours;
+  ReplicaChooser(ReadLinks links, StandbyLimit standbys) {
+    this.standbys = standbys;
     this.links = links;
   }
 
@@ -99,16 +111,16 @@ final class ReplicaChooser {
    * Returns shares that keep the targets' order, or null if some target has no replica left.
    *
    * @param excludedNodes have been asked already
-   * @param avoidSuspects leave suspect nodes out even if no other is left
    */
   @Nullable List<Share> choose(
       Hop hop,
       int[] targets,
       Routing routing,
       int[] excludedNodes,
-      boolean avoidSuspects,
+      Unhealthy unhealthy,
       long nowNanos) {
     begin(routing, excludedNodes);
+    ignoresLateness = unhealthy == Unhealthy.AS_USUAL;
     boolean wideZones =
         routing.zoneCount() > 1 && routing.nodeLimit() >= WIDE_ZONE_NODES * routing.zoneCount();
     boolean spread =
@@ -125,13 +137,14 @@ final class ReplicaChooser {
       int partition = hop.partition(target, hop.hash(target));
       int[] copies = routing.copies(partition);
       int at = spread ? preferred(copies, routing, nowNanos) : cheapest(copies, routing, nowNanos);
-      if (at < 0 || (avoidSuspects && costs[copies[at]] >= SUSPECT)) {
+      if (at < 0 || (unhealthy == Unhealthy.NEVER && costs[copies[at]] >= UNHEALTHY)) {
         return null;
       }
-      boolean detour = at > 0 && !links.allResident() && primary(copies, routing).isSuspect();
+      boolean detour =
+          at > 0 && !links.allResident() && !primary(copies, routing).health.isHealthy();
       if (detour
           && excludedNodes.length == 0
-          && !detours.mayPassOver(primary(copies, routing), nowNanos)) {
+          && !standbys.mayPassOver(primary(copies, routing), nowNanos)) {
         detour = false;
         at = 0;
       }
@@ -141,8 +154,7 @@ final class ReplicaChooser {
         share = new Share(links.to(routing.node(node)), new int[capacity], new int[capacity]);
         shares.add(share);
         filling[node] = share;
-        costs[node] =
-            costs[node] >= SUSPECT ? SUSPECT : costs[node] >= WARMING ? WARMING : ALREADY_ASKED;
+        costs[node] = rank(costs[node]);
       }
       share.add(target, copies[at + 1]);
       share.detoured += detour ? 1 : 0;
@@ -165,7 +177,7 @@ final class ReplicaChooser {
     }
     int at = cheapest(copies, routing, nowNanos);
     int[] serials = at < 0 ? null : routing.completeSerials(copies[at]);
-    if (serials == null || costs[copies[at]] >= SUSPECT) {
+    if (serials == null || costs[copies[at]] >= UNHEALTHY) {
       return null;
     }
     Share share = new Share(links.to(routing.node(copies[at])), targets, new int[targets.length]);
@@ -209,15 +221,19 @@ final class ReplicaChooser {
   private int preferred(int[] copies, Routing routing, long nowNanos) {
     int best = -1;
     int bestRank = EXCLUDED;
-    for (int at = 0; at < copies.length && bestRank != 0; at += 2) {
-      int cost = cost(copies[at], routing, nowNanos);
-      int rank = cost == EXCLUDED ? EXCLUDED : cost >= SUSPECT ? 2 : cost >= WARMING ? 1 : 0;
+    for (int at = 0; at < copies.length && bestRank != ALREADY_ASKED; at += 2) {
+      int rank = rank(cost(copies[at], routing, nowNanos));
       if (rank < bestRank) {
         best = at;
         bestRank = rank;
       }
     }
     return best;
+  }
+
+  /** What is left of a cost without the node's load. */
+  private static int rank(int cost) {
+    return cost >= UNHEALTHY ? cost : cost >= WARMING ? WARMING : ALREADY_ASKED;
   }
 
   private int cost(int node, Routing routing, long nowNanos) {
@@ -231,12 +247,13 @@ final class ReplicaChooser {
 
   private int firstCost(int node, Routing routing, long nowNanos) {
     ReadLink link = links.to(routing.node(node));
-    if (link.isSuspect()) {
-      link.watch(nowNanos);
-      return SUSPECT + 1;
+    PeerHealth health = link.health;
+    if (health.isBroken() || (!health.isHealthy() && !ignoresLateness)) {
+      links.probeIfDue(link, nowNanos);
+      return health.isBroken() ? BROKEN : health.isLate() ? LATE : UNHEALTHY;
     }
-    if (link.isWarming(nowNanos)) {
-      link.probeNowAndThen(nowNanos);
+    if (link.warming) {
+      links.probeIfDue(link, nowNanos);
       return WARMING + link.outstanding;
     }
     int zones = routing.zoneCount();

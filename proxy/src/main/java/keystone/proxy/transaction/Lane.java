@@ -147,6 +147,11 @@ public final class Lane implements Database {
     return transactions.size();
   }
 
+  /** The names of the storage nodes that its reads are passing over as slow. */
+  public List<String> slowNodes() {
+    return reads.slowNodes();
+  }
+
   public ReadCounts readCounts() {
     return reads.counts();
   }

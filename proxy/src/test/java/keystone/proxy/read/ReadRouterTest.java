@@ -96,8 +96,56 @@ class ReadRouterTest {
     cluster.replicas.forEach(replica -> replica.resident = false);
     cluster.readAndCheck(4);
     cluster.replicas.get(0).process.pause();
-    assertThat(cluster.readAndCheck(30)).isBetween(Duration.ofMillis(12), Duration.ofMillis(30));
-    assertThat(cluster.readAndCheck(30)).isLessThan(Duration.ofMillis(12));
+    assertThat(cluster.readAndCheck(30)).isBetween(Duration.ofMillis(6), Duration.ofMillis(15));
+    assertThat(cluster.readAndCheck(30)).isLessThan(Duration.ofMillis(6));
+  }
+
+  @Test
+  void aNodeThatStreamsItsAnswersLateIsAvoidedUntilItIsWellAgain() {
+    Cluster cluster = new Cluster(1, 6);
+    Set<Long> ownKeys = cluster.keysOfFirstNodeWhenCold();
+    SimNetwork network = cluster.simulation.network();
+
+    network.setUplink("node0", new SimNetwork.Uplink(MILLISECONDS.toNanos(60), 0));
+    cluster.streamAndCheck(5000, 30);
+    assertThat(cluster.slowest).isLessThan(Duration.ofMillis(20));
+    assertThat(cluster.router.counts().hedged()).isLessThan(100);
+    assertThat(cluster.router.slowNodes()).containsExactly("node0");
+
+    network.setUplink("node0", new SimNetwork.Uplink(0, 0));
+    cluster.streamAndCheck(3500, 30);
+    cluster.replicas.get(0).askedKeys.clear();
+    cluster.readAndCheck(30);
+    assertThat(cluster.replicas.get(0).askedKeys).containsAll(ownKeys);
+  }
+
+  @Test
+  void aNodeThatKeepsStandingStillDelaysOnlyTheFirstReads() {
+    Cluster cluster = new Cluster(1, 6);
+    cluster.keysOfFirstNodeWhenCold();
+    SimProcess stutterer = cluster.replicas.get(0).process;
+    for (int millis = 0; millis < 2000; millis += 80) {
+      cluster.simulation.schedule(MILLISECONDS.toNanos(millis), stutterer::pause);
+      cluster.simulation.schedule(MILLISECONDS.toNanos(millis + 60), stutterer::resume);
+    }
+
+    cluster.streamAndCheck(500, 30);
+    assertThat(cluster.slowest).isLessThan(Duration.ofMillis(20));
+    long hedged = cluster.router.counts().hedged();
+    cluster.streamAndCheck(9000, 30);
+    assertThat(cluster.router.counts().hedged()).isEqualTo(hedged);
+  }
+
+  @Test
+  void nothingIsHedgedWhenEveryNodeIsLate() {
+    Cluster cluster = new Cluster(1, 6);
+    cluster.keysOfFirstNodeWhenCold();
+    for (int node = 0; node < 6; node++) {
+      SimNetwork.Uplink late = new SimNetwork.Uplink(MILLISECONDS.toNanos(60), 0);
+      cluster.simulation.network().setUplink("node" + node, late);
+    }
+    cluster.streamAndCheck(2000, 30);
+    assertThat(cluster.router.counts().hedged()).isZero();
   }
 
   @Test
@@ -180,6 +228,7 @@ class ReadRouterTest {
     final List<ScriptedReplica> replicas = new ArrayList<>();
     final ReadRouter router;
     int coldReads;
+    Duration slowest = Duration.ZERO;
     private final SimProcess proxy;
     private final Snapshot snapshot;
 
@@ -192,7 +241,8 @@ class ReadRouterTest {
         replica.process.listen(address, replica);
         replicas.add(replica);
         nodes.add(
-            new NodeInfo(id, 1, new NodeProfile("n", "", address, address), 1, 0, true, false));
+            new NodeInfo(
+                id, 1, new NodeProfile("node" + id, "", address, address), 1, 0, true, false));
       }
       List<Placement> placements =
           IntStream.range(0, PARTITIONS).mapToObj(at -> placement(at, nodeCount)).toList();
@@ -249,6 +299,7 @@ class ReadRouterTest {
       ReadView view =
           new ReadView(snapshot, new Watchdog(proxy).watch(0, () -> {}), () -> coldReads++);
       List<Long> ends = new ArrayList<>();
+      long startNanos = simulation.nowNanos();
       try (Read read = router.open(view, EXPAND, ReadInput.of(vertices), List.of())) {
         for (Rows rows = read.next(); rows != null; rows = read.next()) {
           for (int group = 0; group < rows.groupCount(); group++) {
@@ -259,6 +310,7 @@ class ReadRouterTest {
           }
         }
       }
+      slowest = Duration.ofNanos(Math.max(slowest.toNanos(), simulation.nowNanos() - startNanos));
       return ends;
     }
 

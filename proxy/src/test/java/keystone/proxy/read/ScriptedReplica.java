@@ -15,6 +15,7 @@ import keystone.wire.Receiver;
 import keystone.wire.storage.Read;
 import keystone.wire.storage.ReadCursor;
 import keystone.wire.storage.ReadReply;
+import keystone.wire.storage.SetAside;
 import keystone.wire.storage.StorageTags;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,9 @@ final class ScriptedReplica implements Receiver {
           IntStream.range(0, read.input().size())
               .mapToLong(read.input().vertices()::key)
               .anyMatch(isDelayed);
+      if (delayed && delayNanos > 0) {
+        from.send(new SetAside(read.requestId(), resident));
+      }
       process.schedule(delayed ? delayNanos : 0, () -> from.send(answer(read)));
     }
   }

@@ -41,6 +41,7 @@ public final class PeerHealth {
 
   // On the loop's own clock, and not the monitor's.
   private long lastSentNanos;
+  private long unhealthySinceNanos;
   private long latenessNanos;
   private long latenessAsOfNanos;
   private long holdNanos;
@@ -50,6 +51,7 @@ public final class PeerHealth {
     this.monitor = monitor;
     this.zone = zone;
     lastSentNanos = nowNanos - PROBE_GAP_NANOS;
+    unhealthySinceNanos = nowNanos;
     latenessAsOfNanos = nowNanos;
     slowUntilNanos = nowNanos;
   }
@@ -108,6 +110,11 @@ public final class PeerHealth {
     return !late && !slow;
   }
 
+  /** How long ago a peer that is late or slow was last found late while it was healthy. */
+  public long unhealthyNanos(long nowNanos) {
+    return nowNanos - unhealthySinceNanos;
+  }
+
   public boolean owesAnswer() {
     return !unanswered.isEmpty();
   }
@@ -137,6 +144,7 @@ public final class PeerHealth {
 
   /** Counts more time for which it has owed too long, and returns whether that makes it slow. */
   boolean addLateness(long nanos, long nowNanos) {
+    unhealthySinceNanos = isHealthy() ? nowNanos : unhealthySinceNanos;
     late = true;
     long earlierNanos = remainingLatenessNanos(nowNanos - nanos);
     latenessNanos = Math.min(earlierNanos + nanos, SLOW_AFTER_LATE_NANOS);

@@ -7,6 +7,7 @@ public final class StorageTags {
   public static final int READ_REPLY = 65;
   public static final int CANCEL_READ = 66;
   public static final int WARMING = 67;
+  public static final int SET_ASIDE = 68;
 
   // Between a proxy and a primary.
   public static final int PREPARE = 72;
