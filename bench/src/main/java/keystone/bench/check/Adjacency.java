@@ -27,7 +27,8 @@ final class Adjacency {
   private static final int AMOUNT = 2;
   private static final int SENT = 3;
   private static final int ACKNOWLEDGED = 4;
-  private static final int WORDS = 5;
+  private static final int LATEST_TS = 5;
+  private static final int WORDS = 6;
 
   /** In place of an amount: the change deletes the edges with its far end and time. */
   private static final long DELETION = -1;
@@ -49,6 +50,7 @@ final class Adjacency {
     long[] after = Arrays.copyOf(before, before.length + WORDS);
     after[before.length + FAR] = far;
     after[before.length + TS] = tsSeconds;
+    after[before.length + LATEST_TS] = tsSeconds;
     after[before.length + AMOUNT] = amountCents;
     after[before.length + SENT] = write.sentNanos();
     after[before.length + ACKNOWLEDGED] = write.doneNanos();
@@ -60,8 +62,8 @@ final class Adjacency {
   }
 
   /**
-   * Adds an edge unless the two vertices have one. Of several merges of a pair, any may create the
-   * edge; their timestamps differ, but every query's window holds them all.
+   * Adds an edge unless the two vertices have one. Of several merges of a pair that overlap, any
+   * may create the edge, so its time is known only to lie between theirs.
    */
   void merge(long vertex, long far, long tsSeconds, Span write) {
     if (generated(vertex).indexOf(far) >= 0) {
@@ -70,6 +72,13 @@ final class Adjacency {
     long[] words = changes.get(vertex);
     for (int at = 0; at < words.length; at += WORDS) {
       if (words[at + FAR] == far) {
+        if (write.doneNanos() < words[at + SENT]) {
+          words[at + TS] = tsSeconds;
+          words[at + LATEST_TS] = tsSeconds;
+        } else if (write.sentNanos() <= words[at + ACKNOWLEDGED]) {
+          words[at + TS] = Math.min(words[at + TS], tsSeconds);
+          words[at + LATEST_TS] = Math.max(words[at + LATEST_TS], tsSeconds);
+        }
         words[at + SENT] = Math.min(words[at + SENT], write.sentNanos());
         words[at + ACKNOWLEDGED] = Math.min(words[at + ACKNOWLEDGED], write.doneNanos());
         return;
@@ -94,7 +103,9 @@ final class Adjacency {
       if (deletion) {
         remove(scratch, words[at + FAR], words[at + TS]);
       } else {
-        scratch.add(words[at + FAR], (int) words[at + TS], (int) words[at + AMOUNT]);
+        boolean latest = words[at + TS] != words[at + LATEST_TS] && view.settleDoubt();
+        long tsSeconds = words[at + (latest ? LATEST_TS : TS)];
+        scratch.add(words[at + FAR], (int) tsSeconds, (int) words[at + AMOUNT]);
       }
     }
     return scratch;

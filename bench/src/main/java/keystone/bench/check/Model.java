@@ -2,6 +2,7 @@ package keystone.bench.check;
 
 import java.util.List;
 import keystone.bench.graph.FraudGraph;
+import keystone.bench.graph.Period;
 import keystone.bench.workload.Operation;
 import keystone.bench.workload.Outcome;
 import keystone.bench.workload.Schedule;
@@ -12,12 +13,20 @@ public final class Model {
   final Adjacency transfers;
   final Adjacency devices;
   final Adjacency users;
+  final Flags flags;
+  private int latestWriteSeconds = Period.END_SECONDS;
 
   public Model(FraudGraph graph) {
     this.graph = graph;
     this.transfers = new Adjacency(graph.spec().accounts(), graph::transfersFrom);
     this.devices = new Adjacency(graph.spec().accounts(), graph::devicesOf);
     this.users = new Adjacency(2 * graph.spec().devices(), graph::usersOf);
+    this.flags = new Flags(graph);
+  }
+
+  /** The time on the latest transfer that was sent, or the end of the generated history. */
+  public int latestWriteSeconds() {
+    return latestWriteSeconds;
   }
 
   /** Takes in a finished run's writes. Refused ones are left out, so no answer may show them. */
@@ -57,8 +66,11 @@ public final class Model {
   void apply(Operation operation, long[] arguments, Span span) {
     long account = graph.accountOf(arguments[0]);
     switch (operation) {
-      case ADD_TRANSFER ->
-          transfers.add(account, graph.accountOf(arguments[1]), arguments[2], arguments[3], span);
+      case ADD_TRANSFER -> {
+        transfers.add(account, graph.accountOf(arguments[1]), arguments[2], arguments[3], span);
+        latestWriteSeconds = Math.max(latestWriteSeconds, (int) arguments[2]);
+      }
+      case SET_FLAGGED -> flags.set(account, arguments[1] == 1, span);
       case DELETE_TRANSFER ->
           transfers.delete(account, graph.accountOf(arguments[1]), arguments[2], span);
       case USE_DEVICE -> {

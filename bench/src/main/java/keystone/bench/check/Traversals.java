@@ -9,8 +9,8 @@ import keystone.bench.graph.EdgeList;
 
 /**
  * The benchmark's four traversals over one view of the model, as plain forward loops. Each counts
- * only edges from {@code sinceSeconds} on. Every result can only grow when edges are added, which
- * is what lets two views bound an answer. For one thread.
+ * only edges from {@code sinceSeconds} on. Every result can only grow when edges or flags are
+ * added, which is what lets two views bound an answer. For one thread.
  */
 final class Traversals {
   private final Model model;
@@ -43,7 +43,7 @@ final class Traversals {
         for (int j = 0; j < users.size(); j++) {
           long user = users.far(j);
           if (within(users, j, sinceSeconds) && user != account && linked.add(user)) {
-            flagged += model.graph.flagged(user) ? 1 : 0;
+            flagged += model.flags.flagged(user, view) ? 1 : 0;
           }
         }
       }

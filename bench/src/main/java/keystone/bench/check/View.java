@@ -24,14 +24,21 @@ final class View {
   }
 
   boolean applies(long sentNanos, long acknowledgedNanos, boolean deletion) {
-    if (acknowledgedNanos < read.sentNanos()) {
-      return true;
-    }
-    if (sentNanos > read.doneNanos()) {
-      return false;
-    }
+    return mustSee(acknowledgedNanos) || (maySee(sentNanos) && settleDoubt() != deletion);
+  }
+
+  boolean mustSee(long acknowledgedNanos) {
+    return acknowledgedNanos < read.sentNanos();
+  }
+
+  boolean maySee(long sentNanos) {
+    return sentNanos <= read.doneNanos();
+  }
+
+  /** Notes that the read could have seen either of two things, and says whether to take more. */
+  boolean settleDoubt() {
     metConcurrentWrite = true;
-    return deletion != largest;
+    return largest;
   }
 
   /** If not, the lists read so far are the same in both views. */

@@ -20,13 +20,18 @@ import keystone.bench.workload.Schedule;
  * answers could not be checked.
  *
  * <p>Format: a line of text (as {@link DataOutputStream#writeUTF}) with the format's version and
- * the graph's specification. Then, for each write, its operation's ordinal (1 byte), whether it was
- * acknowledged (1 byte) and four arguments (8 bytes each, big-endian).
+ * the graph's specification. Then, for each write, its operation's ordinal (1 byte), when it was
+ * sent and acknowledged, and four arguments (8 bytes each, big-endian). The times are nanoseconds
+ * on the file's own clock, by which each invocation comes after the one before.
  */
 public final class WriteFile {
-  private static final String FORMAT = "keystone-bench-writes 1 ";
+  private static final String FORMAT = "keystone-bench-writes 2 ";
+
+  /** Where the file's clock starts on any process's own: before anything that it does. */
+  private static final long LONG_AGO_NANOS = Long.MIN_VALUE / 2;
 
   private final Path path;
+  private long offsetNanos;
 
   public WriteFile(Path path) {
     this.path = path;
@@ -46,14 +51,19 @@ public final class WriteFile {
         throw new IOException(path + " is for \"" + found + "\", not \"" + header + "\"");
       }
       long count = 0;
+      long latestNanos = Long.MIN_VALUE;
       long[] arguments = new long[Operation.MAX_PARAMETERS];
       for (int ordinal = in.read(); ordinal >= 0; ordinal = in.read(), count++) {
-        Span span = new Span(Span.LONG_AGO, in.readBoolean() ? Span.LONG_AGO : Span.NEVER);
+        Span span = new Span(in.readLong(), in.readLong());
+        latestNanos =
+            Math.max(
+                latestNanos, span.doneNanos() == Span.NEVER ? span.sentNanos() : span.doneNanos());
         for (int i = 0; i < arguments.length; i++) {
           arguments[i] = in.readLong();
         }
-        model.apply(Operation.ALL.get(ordinal), arguments, span);
+        model.apply(Operation.ALL.get(ordinal), arguments, span.shifted(LONG_AGO_NANOS));
       }
+      offsetNanos = (count == 0 ? 0 : latestNanos) - System.nanoTime();
       return count;
     } catch (EOFException e) {
       throw new IOException(path + " is cut short, or is not a file of writes", e);
@@ -61,13 +71,20 @@ public final class WriteFile {
   }
 
   public void append(List<Schedule> run) throws IOException {
+    append(run, 0);
+  }
+
+  /** The same for another machine's writes, whose times may be off by so much either way. */
+  public void append(List<Schedule> run, long slackNanos) throws IOException {
     try (var out =
         new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(path, APPEND)))) {
       Model.<IOException>forEachPossibleWrite(
           run,
           (operation, arguments, span) -> {
             out.writeByte(operation.ordinal());
-            out.writeBoolean(span.doneNanos() != Span.NEVER);
+            Span filed = span.widened(slackNanos).shifted(offsetNanos);
+            out.writeLong(filed.sentNanos());
+            out.writeLong(filed.doneNanos());
             for (long argument : arguments) {
               out.writeLong(argument);
             }

@@ -1,26 +1,36 @@
 package keystone.bench.command;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.DoubleSummaryStatistics;
-import java.util.Locale;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import keystone.bench.host.Programs;
+import java.net.InetSocketAddress;
+import java.util.List;
+import keystone.bench.index.IndexBuilds;
 import keystone.bench.load.BoltClient;
 import keystone.bench.report.Result;
 import keystone.bench.run.Runner;
 import keystone.bench.run.Trial;
 import keystone.bench.system.KeystoneCluster;
+import keystone.bench.system.Launcher;
+import keystone.bench.system.Product;
 import keystone.bench.system.Target;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** Runs {@code recent} on a mostly cold graph, while partitions move and indexes are built. */
 @Command(
     name = "churn",
     description = "The main job: recent, with 85%% cold, 2%% moving and an index being built.")
 final class ChurnCommand extends WorkloadCommand {
-  private static final String DROP = "DROP INDEX churn IF EXISTS";
+  @Option(
+      names = "--directory",
+      paramLabel = "HOST:PORT,...",
+      description = "With --attach, the directory's members, which are told to move partitions.")
+  @Nullable String directory;
+
+  /** Sets the share of the partitions that keep moving, and returns what the servers said. */
+  private interface Mover {
+    String keepMoving(String percent) throws IOException;
+  }
 
   ChurnCommand() {
     super(WorkloadName.RECENT);
@@ -28,55 +38,46 @@ final class ChurnCommand extends WorkloadCommand {
 
   @Override
   void prepare() {
+    if (attachedToKeystone() && directory == null) {
+      throw new IllegalArgumentException("churn needs --directory with --attach");
+    }
     tiers.memoryPercent = tiers.memoryPercent == 0 ? 15 : tiers.memoryPercent;
     // With three nodes, three replicas have nowhere to move to.
     tiers.nodes = Math.max(4, tiers.nodes);
+    tiers.fewPartitions(servers);
   }
 
-  /** The warm-up has moves and builds too, since their code also has to be compiled. */
   @Override
   Result warmUpAndRun(Target target, Runner runner, Trial trial)
       throws IOException, InterruptedException {
-    if (!(target instanceof KeystoneCluster cluster)) {
-      return super.warmUpAndRun(target, runner, trial);
+    if (target instanceof KeystoneCluster cluster) {
+      Mover mover = percent -> cluster.admin("churn", percent);
+      return churning(mover, cluster.proxies().getFirst(), target, runner, trial);
     }
-    BoltClient client = new BoltClient(cluster.proxies().getFirst());
-    String churn = "'" + Programs.home().resolve("keystone") + "' admin churn --dir \"$DIR\" ";
-    AtomicBoolean done = new AtomicBoolean();
-    cluster.shell(churn + 2);
-    CompletableFuture<DoubleSummaryStatistics> builds =
-        CompletableFuture.supplyAsync(
-            () -> buildIndexesUntil(done, client), Thread::startVirtualThread);
-    try {
-      return super.warmUpAndRun(cluster, runner, trial);
-    } finally {
-      done.set(true);
-      report.line(cluster.shell(churn + 0).strip());
-      DoubleSummaryStatistics took = builds.join();
-      report.line(
-          String.format(
-              Locale.ROOT,
-              "Index builds: %d, of %.1f s on average and %.1f s at most",
-              took.getCount(),
-              took.getAverage(),
-              took.getMax()));
+    if (attachedToKeystone() && servers.generator == 0) {
+      Launcher launcher = new Launcher(servers.launcher, servers.serverCores);
+      Mover mover =
+          percent -> launcher.run(List.of("admin", "churn", percent, "--directory=" + directory));
+      return churning(mover, servers.attach.getFirst(), target, runner, trial);
     }
+    return super.warmUpAndRun(target, runner, trial);
   }
 
-  private static DoubleSummaryStatistics buildIndexesUntil(AtomicBoolean done, BoltClient client) {
-    DoubleSummaryStatistics seconds = new DoubleSummaryStatistics();
+  private boolean attachedToKeystone() {
+    return !servers.attach.isEmpty() && servers.products.contains(Product.KEYSTONE);
+  }
+
+  /** The warm-up has moves and builds too, since their code also has to be compiled. */
+  private Result churning(
+      Mover mover, InetSocketAddress proxy, Target target, Runner runner, Trial trial)
+      throws IOException, InterruptedException {
+    mover.keepMoving("2");
+    IndexBuilds builds = new IndexBuilds(new BoltClient(proxy));
     try {
-      client.run(DROP);
-      while (!done.get()) {
-        long startNanos = System.nanoTime();
-        client.run("CREATE INDEX churn FOR (a:Account) ON (a.risk)");
-        client.run("CALL db.awaitIndex('churn', 300)");
-        seconds.accept((System.nanoTime() - startNanos) / 1e9);
-        client.run(DROP);
-      }
-      return seconds;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      return super.warmUpAndRun(target, runner, trial);
+    } finally {
+      report.line(builds.stop());
+      report.line(mover.keepMoving("0").strip());
     }
   }
 }

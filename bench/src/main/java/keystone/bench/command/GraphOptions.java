@@ -30,8 +30,16 @@ final class GraphOptions {
       paramLabel = "N")
   long hubTransfers;
 
+  @Option(
+      names = "--window-percent",
+      description = "The share of the edges that is in recent's 18 days (default: 18 in 365).",
+      paramLabel = "N")
+  double windowPercent;
+
   FraudGraph graph(WorkloadName workload) {
+    double windowShare = windowPercent == 0 ? GraphSpec.EVEN_WINDOW_SHARE : windowPercent / 100;
     return new FraudGraph(
-        new GraphSpec(size, transfers, workload == WorkloadName.RECENT, seed, hubTransfers));
+        new GraphSpec(
+            size, transfers, workload == WorkloadName.RECENT, seed, hubTransfers, windowShare));
   }
 }

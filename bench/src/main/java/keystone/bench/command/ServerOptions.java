@@ -12,6 +12,7 @@ import keystone.bench.host.Programs;
 import keystone.bench.run.Runner;
 import keystone.bench.system.AttachedTarget;
 import keystone.bench.system.KeystoneCluster;
+import keystone.bench.system.Launcher;
 import keystone.bench.system.Neo4jServer;
 import keystone.bench.system.PostgresServer;
 import keystone.bench.system.Product;
@@ -22,6 +23,7 @@ import picocli.CommandLine.Option;
 /** The flags that say which databases to measure, where they run, and how load reaches them. */
 final class ServerOptions {
   private static final int MAX_DEFAULT_THREADS = 4;
+  private static final int DEFAULT_PARTITIONS = 1_024;
 
   @Option(
       names = "--system",
@@ -85,8 +87,17 @@ final class ServerOptions {
   @Option(names = "--port", paramLabel = "N", description = "Keystone's (default: a free one).")
   int port;
 
-  @Option(names = "--partitions", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
-  int partitions = 1_024;
+  @Option(
+      names = "--partitions",
+      paramLabel = "N",
+      description = "Default: 1024; in recent and churn, 16 for each of --nodes.")
+  int partitions;
+
+  @Option(
+      names = "--keystone",
+      paramLabel = "FILE",
+      description = "The keystone command of the servers to measure (default: this one).")
+  Path launcher = Programs.launcher();
 
   @Option(
       names = "--up",
@@ -112,6 +123,10 @@ final class ServerOptions {
       paramLabel = "D",
       description = "PostgreSQL's programs (default: installs 18 with micromamba).")
   @Nullable Path postgresPrograms;
+
+  int partitions() {
+    return partitions == 0 ? DEFAULT_PARTITIONS : partitions;
+  }
 
   void validate() {
     if (keep && folder == null) {
@@ -139,8 +154,9 @@ final class ServerOptions {
       case KEYSTONE -> {
         int boltPort = port > 0 ? port : Programs.freeLoopbackAddress().getPort();
         List<String> flags = new ArrayList<>(upFlags);
-        flags.addAll(List.of("--port", "" + boltPort, "--partitions", "" + partitions));
-        KeystoneCluster cluster = new KeystoneCluster(data, serverCores, flags);
+        flags.addAll(List.of("--port", "" + boltPort, "--partitions", "" + partitions()));
+        KeystoneCluster cluster =
+            new KeystoneCluster(new Launcher(launcher, serverCores), data, flags);
         if (tls) {
           cluster.useTls();
         }

@@ -55,7 +55,7 @@ final class StormCommand extends WorkloadCommand {
       measureCalm(blobs, runner, trial.mix());
     }
     double usefulBefore = usefulReads(cluster);
-    Mix stormy = new Mix(writes, stormRate / rate, trial.mix().operations());
+    Mix stormy = trial.mix().withCold(stormRate / rate);
     BlobService.Totals before = blobs.totals();
     Result storm =
         runner.run(new Trial(stormy, rate, seconds, 1, restart ? restart(cluster) : faults));
@@ -102,7 +102,7 @@ final class StormCommand extends WorkloadCommand {
             calm.cold().vertices() / cold.requests(),
             traffic.gets() / cold.requests(),
             traffic.getBytes() / cold.requests() >> 10,
-            before.storedBytes() / servers.partitions >> 10,
+            before.storedBytes() / servers.partitions() >> 10,
             cold.text(50),
             cold.text(99)));
   }

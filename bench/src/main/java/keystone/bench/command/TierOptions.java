@@ -18,10 +18,11 @@ final class TierOptions {
 
   static final List<String> TIMED_TYPES = List.of("TRANSFER", "USED");
 
-  /** The queries' window has a fixed start, while the declared one follows the latest write. */
-  static final int WINDOW_SECONDS = Period.END_SECONDS - Period.RECENT.fromSeconds() + 3600;
+  /** A little longer than the queries' window, since later writes may overtake a query. */
+  static final int WINDOW_SECONDS = Period.RECENT.lengthSeconds() + 3600;
 
   private static final int DEVICE_EDGES_PER_ACCOUNT = 3;
+  private static final int PARTITIONS_PER_NODE = 16;
 
   @Option(
       names = "--memory-percent",
@@ -51,6 +52,13 @@ final class TierOptions {
 
   long blobBytesPerSecond() {
     return (long) (blobMibPerSecond * (1 << 20));
+  }
+
+  /** Gives each node as few copies as it would have in a large cluster, unless told otherwise. */
+  void fewPartitions(ServerOptions servers) {
+    if (servers.partitions == 0) {
+      servers.partitions = PARTITIONS_PER_NODE * (nodes > 0 ? nodes : 3);
+    }
   }
 
   /** Adds to how a new cluster is made. */

@@ -1,6 +1,7 @@
 package keystone.bench.command;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -8,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import keystone.bench.check.Verdict;
 import keystone.bench.graph.FraudGraph;
+import keystone.bench.report.HistogramFile;
 import keystone.bench.report.Report;
 import keystone.bench.report.Result;
 import keystone.bench.report.SpanTable;
@@ -23,6 +25,7 @@ import keystone.bench.system.Product;
 import keystone.bench.system.Target;
 import keystone.bench.workload.Mix;
 import keystone.bench.workload.Operation;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,6 +46,11 @@ abstract class WorkloadCommand implements Callable<Integer> {
   static final class Recent extends WorkloadCommand {
     Recent() {
       super(WorkloadName.RECENT);
+    }
+
+    @Override
+    void prepare() {
+      tiers.fewPartitions(servers);
     }
   }
 
@@ -91,6 +99,9 @@ abstract class WorkloadCommand implements Callable<Integer> {
       description = "In recent, cold queries for each traversal (default: ${DEFAULT-VALUE}).")
   double cold = Mix.STANDARD.coldPerTraversal();
 
+  @Option(names = "--uniform", description = "Start at every account alike, not by Zipf's law.")
+  boolean uniform;
+
   @Option(
       names = "--only",
       split = ",",
@@ -111,6 +122,12 @@ abstract class WorkloadCommand implements Callable<Integer> {
   @Option(names = "--timeline", description = "Print every second, as --at does.")
   boolean timeline;
 
+  @Option(
+      names = "--histograms",
+      paramLabel = "FILE",
+      description = "Write each second's latencies, with its time of day, as an HdrHistogram log.")
+  @Nullable Path histograms;
+
   private final WorkloadName workload;
   final Report report = new Report(System.out);
   private final List<String> summaries = new ArrayList<>();
@@ -122,7 +139,7 @@ abstract class WorkloadCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Mix mix = new Mix(writes, cold, Set.copyOf(only.isEmpty() ? Operation.ALL : only));
+    Mix mix = new Mix(writes, cold, Set.copyOf(only.isEmpty() ? Operation.ALL : only), uniform);
     Trial trial = new Trial(mix, rate, seconds, 1, faults);
     boolean localCluster =
         servers.attach.isEmpty() && servers.products.equals(List.of(Product.KEYSTONE));
@@ -184,6 +201,9 @@ abstract class WorkloadCommand implements Callable<Integer> {
       report.timeline(result);
     }
     report.details(result);
+    if (histograms != null) {
+      HistogramFile.write(result.timings(), histograms);
+    }
     if (faults.stream().anyMatch(Fault::isHeld)) {
       new SpanTable(report.out()).print(result.timings(), spans());
     }

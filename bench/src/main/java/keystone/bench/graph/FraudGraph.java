@@ -2,6 +2,7 @@ package keystone.bench.graph;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import keystone.bench.graph.PowerLawLayer.End;
 import keystone.bench.graph.Sockets.Law;
 
@@ -25,6 +26,7 @@ public final class FraudGraph {
   public static final double ACTIVE_ONLY_SHARE = 0.85 / 0.9;
 
   private static final int DEVICES_PER_ACCOUNT = 3;
+  private static final int ACTIVE_LAYER = 1;
   private static final int PARALLEL_PERCENT = 5;
   private static final Law PAYERS = new Law(2.5, 475);
   private static final Law PAYEES = new Law(2.5, 5_000);
@@ -41,7 +43,7 @@ public final class FraudGraph {
   private final long countrySeed;
   private final RingLayer rings;
   private final List<Layer> transfers = new ArrayList<>();
-  private final List<Layer> uses = new ArrayList<>();
+  private final List<PowerLawLayer> uses = new ArrayList<>();
 
   public FraudGraph(GraphSpec spec) {
     this.spec = spec;
@@ -52,7 +54,7 @@ public final class FraudGraph {
     this.countrySeed = Seeds.derive(spec.seed(), 4);
     long accounts = spec.accounts();
     if (spec.locality()) {
-      double recent = Period.RECENT.shareOfYear();
+      double recent = spec.windowShare();
       long active = spec.activeAccounts();
       addLayers(accounts, spec.devices(), 1 - recent, Period.BEFORE_RECENT);
       addLayers(active, spec.activeDevices(), recent * ACTIVE_ONLY_SHARE, Period.RECENT);
@@ -75,7 +77,7 @@ public final class FraudGraph {
     }
   }
 
-  private static long endNumber(List<Layer> layers) {
+  private static long endNumber(List<? extends Layer> layers) {
     return layers.isEmpty() ? 0 : layers.getLast().endNumber();
   }
 
@@ -148,6 +150,16 @@ public final class FraudGraph {
 
   public String country(long account) {
     return COUNTRIES.get((int) Seeds.below(COUNTRIES.size(), countrySeed, account));
+  }
+
+  /**
+   * Draws one of the active devices that had the most users in the generated window, by how many it
+   * had. Needs locality.
+   *
+   * @param shareOfUses how much of the window's device use those devices had beyond the others'
+   */
+  public long popularDevice(double shareOfUses, RandomGenerator random) {
+    return uses.get(ACTIVE_LAYER).targets().vertexOfLast(shareOfUses, random);
   }
 
   /** Returns an account that starts a planted ring. */

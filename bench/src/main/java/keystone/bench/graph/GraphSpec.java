@@ -4,11 +4,21 @@ package keystone.bench.graph;
  * Everything that decides a generated graph.
  *
  * @param size millions of accounts
- * @param locality whether the last 18 days' edges gather on the active tenth of the vertices
+ * @param locality whether the last 18 days' edges gather on the active vertices
  * @param hubTransfers how many other accounts each pay the last one, as they would a merchant
+ * @param windowShare with locality, the share of all edges that are in those days
  */
 public record GraphSpec(
-    double size, double transfersPerAccount, boolean locality, long seed, long hubTransfers) {
+    double size,
+    double transfersPerAccount,
+    boolean locality,
+    long seed,
+    long hubTransfers,
+    double windowShare) {
+  /** The window's share if every day has as many edges: about 5%. */
+  public static final double EVEN_WINDOW_SHARE = Period.RECENT.shareOfYear();
+
+  private static final double MAX_WINDOW_SHARE = 0.25;
   private static final double MIN_SIZE = 0.001;
   private static final double MAX_SIZE = 100_000;
   private static final double MAX_TRANSFERS = 200;
@@ -27,6 +37,14 @@ public record GraphSpec(
           "the hub needs fewer transfers than there are accounts, and 200 million at most, not "
               + hubTransfers);
     }
+    if (!(windowShare >= EVEN_WINDOW_SHARE && windowShare <= MAX_WINDOW_SHARE)) {
+      throw new IllegalArgumentException("the window must hold from 5% to 25% of the edges");
+    }
+  }
+
+  public GraphSpec(
+      double size, double transfersPerAccount, boolean locality, long seed, long hubTransfers) {
+    this(size, transfersPerAccount, locality, seed, hubTransfers, EVEN_WINDOW_SHARE);
   }
 
   /** A graph without a hub. */
@@ -44,10 +62,22 @@ public record GraphSpec(
 
   /** Accounts with an index below this are the active ones. Without locality, all are. */
   public long activeAccounts() {
-    return locality ? accounts() / 10 : accounts();
+    return active(accounts());
   }
 
   public long activeDevices() {
-    return locality ? devices() / 10 : devices();
+    return active(devices());
+  }
+
+  /** A tenth, and more in step with a larger window, so that a traversal keeps its size. */
+  private long active(long vertices) {
+    return locality
+        ? (long) ((double) Math.floorDiv(vertices, 10) * (windowShare / EVEN_WINDOW_SHARE))
+        : vertices;
+  }
+
+  /** How many transfers the generated window has for each of its seconds. */
+  public double recentTransfersPerSecond() {
+    return accounts() * transfersPerAccount * windowShare / Period.RECENT.lengthSeconds();
   }
 }

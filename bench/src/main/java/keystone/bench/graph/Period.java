@@ -16,7 +16,7 @@ public record Period(int fromSeconds, int toSeconds) {
     return new Period(END_SECONDS - days * DAY_SECONDS, END_SECONDS);
   }
 
-  int lengthSeconds() {
+  public int lengthSeconds() {
     return toSeconds - fromSeconds;
   }
 

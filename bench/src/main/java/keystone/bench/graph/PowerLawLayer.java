@@ -36,6 +36,10 @@ final class PowerLawLayer implements Layer {
     this.propertySeed = Seeds.derive(seed, 3);
   }
 
+  Sockets targets() {
+    return targets;
+  }
+
   @Override
   public long endNumber() {
     return firstNumber + (doubledPercent > 0 ? 2 : 1) * links;

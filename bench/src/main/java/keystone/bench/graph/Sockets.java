@@ -1,6 +1,7 @@
 package keystone.bench.graph;
 
 import java.util.Arrays;
+import java.util.random.RandomGenerator;
 
 /**
  * One side of a set of links: deals exactly {@code total} numbered sockets to a population of
@@ -44,6 +45,15 @@ final class Sockets {
 
   long socket(long rank, int column) {
     return columnStarts[column] + rank;
+  }
+
+  /**
+   * Draws from the last sockets, which belong to the vertices of the highest degrees, nearly in
+   * proportion to those degrees.
+   */
+  long vertexOfLast(double shareOfSockets, RandomGenerator random) {
+    long total = columnStarts[columnStarts.length - 1];
+    return vertexOf(total - 1 - (long) (random.nextDouble(shareOfSockets) * (double) total));
   }
 
   long vertexOf(long socket) {

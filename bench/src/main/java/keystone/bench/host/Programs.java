@@ -30,6 +30,11 @@ public final class Programs {
     return Path.of(System.getProperty("keystone.home", ".")).toAbsolutePath();
   }
 
+  /** Its keystone command. */
+  public static Path launcher() {
+    return home().resolve("keystone");
+  }
+
   public static InetSocketAddress freeLoopbackAddress() throws IOException {
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
       return new InetSocketAddress(socket.getInetAddress(), socket.getLocalPort());

@@ -22,6 +22,10 @@ public final class Latencies {
     }
   }
 
+  Histogram micros() {
+    return micros;
+  }
+
   void addAll(Latencies other) {
     micros.add(other.micros);
     failed += other.failed;

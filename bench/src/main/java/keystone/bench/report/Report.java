@@ -18,12 +18,13 @@ public record Report(PrintStream out) {
     Timings timings = result.timings();
     out.printf(
         Locale.ROOT,
-        "%-8s %7.0f/s for %3.0f s: p50 %9s, p99 %9s, writes %9s, %4.1f cores, %s%n",
+        "%-8s %7.0f/s for %3.0f s: p50 %9s, p99 %9s, writes %9s and %9s, %4.1f cores, %s%n",
         what,
         result.rate(),
         timings.playedSeconds(),
         Latencies.text(timings.of(Traffic.TRAVERSALS).millis(50), " ms"),
         Latencies.text(timings.of(Traffic.TRAVERSALS).millis(99), " ms"),
+        Latencies.text(timings.of(Traffic.WRITES).millis(50), " ms"),
         Latencies.text(timings.of(Traffic.WRITES).millis(99), " ms"),
         result.busyCores(),
         result.held() ? "held" : "not held");

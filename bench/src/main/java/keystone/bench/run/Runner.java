@@ -70,7 +70,11 @@ public final class Runner implements Closeable {
     this.writes = writes;
     long earlierWrites = writes.replayInto(model);
     this.workload =
-        new Workload(graph, Seeds.derive(seed, earlierWrites), settings.place().index());
+        new Workload(
+            graph,
+            Seeds.derive(seed, earlierWrites),
+            settings.place().index(),
+            settings.place().count());
     this.origin = graph.spec() + " after " + earlierWrites + " writes";
     this.fleet = new Fleet(settings.place());
   }
@@ -103,6 +107,7 @@ public final class Runner implements Closeable {
       throws IOException, InterruptedException {
     LoadGenerator load = Objects.requireNonNull(generator, "no statements are in use");
     double share = trial.rate() / settings.place().count();
+    workload.continueFrom(model.latestWriteSeconds());
     List<Schedule> run =
         settings.coldApart()
             ? workload.nextWithColdApart(trial.mix(), share, trial.seconds(), settings.threads())
@@ -124,7 +129,7 @@ public final class Runner implements Closeable {
     parts.add(new Fleet.Part(run, 0, played.completed(), played.loadCores()));
     for (Fleet.Part other : fleet.gather(parts.getFirst())) {
       model.record(other.schedules(), other.slackNanos());
-      writes.append(other.schedules());
+      writes.append(other.schedules(), other.slackNanos());
       parts.add(other);
     }
     List<Schedule> whole = parts.stream().flatMap(part -> part.schedules().stream()).toList();

@@ -32,15 +32,27 @@ import keystone.wire.netty.Security;
 /** A local Keystone cluster, driven as a user would: by the {@code keystone} command and Bolt. */
 public final class KeystoneCluster implements Target {
   private final Path folder;
-  private final Cores cores;
+  private final Launcher launcher;
   private final List<String> upFlags;
-  private volatile boolean built;
 
   /** The flags go to {@code keystone up} when it makes the cluster. */
-  public KeystoneCluster(Path folder, Cores cores, List<String> upFlags) {
+  public KeystoneCluster(Launcher launcher, Path folder, List<String> upFlags) {
+    this.launcher = launcher;
     this.folder = folder;
-    this.cores = cores;
     this.upFlags = upFlags;
+  }
+
+  /** A cluster of this build's servers. */
+  public KeystoneCluster(Path folder, Cores cores, List<String> upFlags) {
+    this(new Launcher(Programs.launcher(), cores), folder, upFlags);
+  }
+
+  /** Runs {@code keystone admin}, and returns what it printed. */
+  public String admin(String... words) throws IOException {
+    List<String> command = new ArrayList<>(List.of("admin"));
+    command.addAll(List.of(words));
+    command.addAll(List.of("--dir", folder.toString()));
+    return launcher.run(command);
   }
 
   @Override
@@ -135,7 +147,7 @@ public final class KeystoneCluster implements Target {
   public void useTls() throws IOException {
     Path certificates = folder.resolve("tls");
     if (!Files.exists(certificates)) {
-      keystone(
+      launcher.run(
           List.of("certificates", "--out", certificates.toString(), "--proxy-hosts", "127.0.0.1"));
     }
     Security.useCertificates(certificates);
@@ -163,7 +175,8 @@ public final class KeystoneCluster implements Target {
 
   /** Runs a shell command on the servers' cores, with the cluster's folder in {@code $DIR}. */
   public String shell(String command) throws IOException {
-    ProcessBuilder shell = new ProcessBuilder(cores.confine(List.of("sh", "-c", command)));
+    ProcessBuilder shell =
+        new ProcessBuilder(launcher.cores().confine(List.of("sh", "-c", command)));
     shell.environment().put("DIR", folder.toString());
     shell.environment().put("KEYSTONE_NO_BUILD", "1");
     return Programs.run(shell);
@@ -187,20 +200,6 @@ public final class KeystoneCluster implements Target {
   private String keystone(String subcommand, List<String> flags) throws IOException {
     List<String> words = new ArrayList<>(List.of(subcommand, "--dir", folder.toString()));
     words.addAll(flags);
-    return keystone(words);
-  }
-
-  private String keystone(List<String> words) throws IOException {
-    List<String> command = new ArrayList<>(List.of(Programs.home().resolve("keystone").toString()));
-    command.addAll(words);
-    ProcessBuilder program = new ProcessBuilder(cores.confine(command));
-    // These options are the load generator's. The cluster's go through `up`.
-    program.environment().remove("KEYSTONE_JAVA_OPTIONS");
-    if (built) {
-      // A rebuild would swap the jars under running servers.
-      program.environment().put("KEYSTONE_NO_BUILD", "1");
-    }
-    built = true;
-    return Programs.run(program);
+    return launcher.run(words);
   }
 }

@@ -15,7 +15,8 @@ public enum Operation {
   ADD_TRANSFER("id payee ts amount"),
   USE_DEVICE("id device ts"),
   SET_RISK("id risk"),
-  DELETE_TRANSFER("id payee ts");
+  DELETE_TRANSFER("id payee ts"),
+  SET_FLAGGED("id flagged");
 
   public static final int MAX_PARAMETERS = 4;
   public static final List<Operation> ALL = List.of(values());

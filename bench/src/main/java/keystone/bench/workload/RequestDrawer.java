@@ -1,5 +1,6 @@
 package keystone.bench.workload;
 
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.SplittableRandom;
 import keystone.bench.graph.EdgeList;
 import keystone.bench.graph.FraudGraph;
@@ -13,21 +14,34 @@ final class RequestDrawer {
   /** The ranks are dealt anew this often, so that no few accounts decide a run's result. */
   private static final int RESHUFFLE_SECONDS = 3;
 
+  /** With locality, one write in so many changes whether an account is flagged. */
+  private static final int WRITES_PER_FLAG = 1_000;
+
+  /**
+   * The writes renew about this share of the window's device use. Sent to the devices that are
+   * shared most, it keeps those as shared as they were, and so keeps a traversal's size.
+   */
+  private static final double POPULAR_SHARE_OF_USES = 0.3;
+
   private final FraudGraph graph;
   private final GraphSpec spec;
   private final Mix mix;
   private final long rankSeed;
   private final int startSeconds;
+  private final GraphClock clock;
   private final SplittableRandom random;
   private final Zipf zipf;
   private final EdgeList edges = new EdgeList();
+  private final LongLinkedOpenHashSet flipped = new LongLinkedOpenHashSet();
   private Permutation accountsByRank;
   private int shuffle = -1;
   private long dueNanos;
   private int tsSeconds;
 
   /** All threads share {@code rankSeed}, so that they agree on which accounts are hot. */
-  RequestDrawer(FraudGraph graph, Mix mix, long rankSeed, long ownSeed, int startSeconds) {
+  RequestDrawer(
+      FraudGraph graph, Mix mix, long rankSeed, long ownSeed, int startSeconds, GraphClock clock) {
+    this.clock = clock;
     this.graph = graph;
     this.spec = graph.spec();
     this.mix = mix;
@@ -56,7 +70,7 @@ final class RequestDrawer {
       double pick =
           leastPick + random.nextDouble(1 + mix.writesPerTraversal() + mix.coldPerTraversal());
       if (pick < 1) {
-        addTraversal(schedule, Traffic.TRAVERSALS, hotAccount(), spec.locality());
+        addTraversal(schedule, Traffic.TRAVERSALS, startAccount(), spec.locality());
       } else if (pick < 1 + mix.writesPerTraversal()) {
         addWrite(schedule);
       } else if (random.nextBoolean()) {
@@ -73,7 +87,7 @@ final class RequestDrawer {
   private void advanceTo(double seconds) {
     int clockSeconds = startSeconds + (int) seconds;
     dueNanos = (long) (seconds * 1e9);
-    tsSeconds = Period.END_SECONDS + clockSeconds;
+    tsSeconds = clock.at(seconds);
     if (clockSeconds / RESHUFFLE_SECONDS != shuffle) {
       shuffle = clockSeconds / RESHUFFLE_SECONDS;
       accountsByRank = new Permutation(spec.activeAccounts(), Seeds.derive(rankSeed, shuffle));
@@ -90,15 +104,24 @@ final class RequestDrawer {
                 : percent < 85 ? Operation.REACH : Operation.RINGS;
     long id = graph.accountId(account);
     if (windowed) {
-      add(schedule, stream, operation.windowed(), id, Period.RECENT.fromSeconds());
+      add(schedule, stream, operation.windowed(), id, since(Period.RECENT));
     } else if (operation == Operation.TOP_PAYEES) {
-      add(schedule, stream, operation, id, Period.HALF_YEAR.fromSeconds());
+      add(schedule, stream, operation, id, since(Period.HALF_YEAR));
     } else {
       add(schedule, stream, operation, id);
     }
   }
 
+  /** With locality, the last days are those before the clock's time. */
+  private int since(Period lastDays) {
+    return spec.locality() ? tsSeconds - lastDays.lengthSeconds() : lastDays.fromSeconds();
+  }
+
   private void addWrite(Schedule schedule) {
+    if (spec.locality() && random.nextInt(WRITES_PER_FLAG) == 0) {
+      addFlagChange(schedule);
+      return;
+    }
     long account = random.nextLong(amongActive() ? spec.activeAccounts() : spec.accounts());
     long id = graph.accountId(account);
     int percent = random.nextInt(100);
@@ -113,6 +136,47 @@ final class RequestDrawer {
     } else {
       addDeletion(schedule, account);
     }
+  }
+
+  /** Half of the changes take back an earlier one, so that flags are both set and cleared. */
+  private void addFlagChange(Schedule schedule) {
+    long account =
+        !flipped.isEmpty() && random.nextBoolean() ? flipped.firstLong() : deviceSharer();
+    boolean flips = !flipped.remove(account) && flipped.add(account);
+    long value = graph.flagged(account) != flips ? 1 : 0;
+    add(schedule, Traffic.WRITES, Operation.SET_FLAGGED, graph.accountId(account), value);
+  }
+
+  /**
+   * An account whose flag the traversals of this moment read: it shares a device with one that they
+   * start at. Once the generated uses have left the window, any active account is as likely.
+   */
+  private long deviceSharer() {
+    for (int tries = 0; tries < 20; tries++) {
+      long start = startAccount();
+      graph.devicesOf(start, edges);
+      long device = anyRecentEnd();
+      if (device >= 0) {
+        graph.usersOf(device, edges);
+        long user = anyRecentEnd();
+        if (user != start) {
+          return user;
+        }
+      }
+    }
+    return random.nextLong(spec.activeAccounts());
+  }
+
+  /** The far end of one of the listed edges that are in the window, or -1 if none is. */
+  private long anyRecentEnd() {
+    long chosen = -1;
+    int recent = 0;
+    for (int edge = 0; edge < edges.size(); edge++) {
+      if (edges.tsSeconds(edge) >= since(Period.RECENT) && random.nextInt(++recent) == 0) {
+        chosen = edges.far(edge);
+      }
+    }
+    return chosen;
   }
 
   /** Deletes a generated transfer. One that was deleted before is looked for and not found. */
@@ -136,12 +200,20 @@ final class RequestDrawer {
 
   /** Half are generated devices. The others come from as many again, which MERGE creates. */
   private long device() {
-    long device = random.nextLong(amongActive() ? spec.activeDevices() : spec.devices());
-    return random.nextBoolean() ? device : spec.devices() + device;
+    boolean active = amongActive();
+    long device = random.nextLong(active ? spec.activeDevices() : spec.devices());
+    if (!random.nextBoolean()) {
+      return spec.devices() + device;
+    }
+    return spec.locality() && active ? graph.popularDevice(POPULAR_SHARE_OF_USES, random) : device;
   }
 
   private boolean amongActive() {
     return !spec.locality() || random.nextDouble() < FraudGraph.ACTIVE_ONLY_SHARE;
+  }
+
+  private long startAccount() {
+    return mix.uniformStarts() ? random.nextLong(spec.activeAccounts()) : hotAccount();
   }
 
   private long hotAccount() {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import keystone.bench.graph.FraudGraph;
+import keystone.bench.graph.Period;
 import keystone.bench.graph.Seeds;
 
 /**
@@ -15,14 +16,20 @@ public final class Workload {
   private final FraudGraph graph;
   private final long seed;
   private final long drawSeed;
+  private final int generators;
   private int elapsedSeconds;
+  private int graphSeconds = Period.END_SECONDS;
 
   public Workload(FraudGraph graph, long seed) {
-    this(graph, seed, 0);
+    this(graph, seed, 0, 1);
   }
 
-  /** Load generators that share a seed agree on the hot accounts, and draw different requests. */
-  public Workload(FraudGraph graph, long seed, int generator) {
+  /**
+   * Load generators that share a seed agree on the hot accounts and the time, and draw different
+   * requests.
+   */
+  public Workload(FraudGraph graph, long seed, int generator, int generators) {
+    this.generators = generators;
     this.graph = graph;
     this.drawSeed = generator == 0 ? ~seed : Seeds.derive(seed, -generator);
     this.seed = seed;
@@ -33,34 +40,56 @@ public final class Workload {
     elapsedSeconds = 0;
   }
 
+  /** Takes up the graph's time where the writes that were really sent have left it. */
+  public void continueFrom(int latestWriteSeconds) {
+    graphSeconds = latestWriteSeconds;
+  }
+
   /** As {@link #next}, but the cold stream is in as many schedules again, after the others. */
   public List<Schedule> nextWithColdApart(
       Mix mix, double traversalsPerSecond, int seconds, int threads) {
-    int startSeconds = elapsedSeconds;
-    Mix warm = new Mix(mix.writesPerTraversal(), 0, mix.operations());
-    List<Schedule> run = new ArrayList<>(next(warm, traversalsPerSecond, seconds, threads));
+    List<Schedule> cold = new ArrayList<>();
     double perSecond = traversalsPerSecond * mix.coldPerTraversal() / threads;
     for (int thread = threads; thread < 2 * threads; thread++) {
-      long own = Seeds.derive(Seeds.derive(drawSeed, startSeconds), thread);
-      run.add(new RequestDrawer(graph, mix, seed, own, startSeconds).drawCold(perSecond, seconds));
+      cold.add(drawer(mix, traversalsPerSecond, thread).drawCold(perSecond, seconds));
     }
+    List<Schedule> run =
+        new ArrayList<>(next(mix.withCold(0), traversalsPerSecond, seconds, threads));
+    run.addAll(cold);
     return run;
   }
 
   /** Returns one schedule for each load thread. Together they are one Poisson stream. */
   public List<Schedule> next(Mix mix, double traversalsPerSecond, int seconds, int threads) {
     double cold = graph.spec().locality() ? mix.coldPerTraversal() : 0;
-    Mix drawn = new Mix(mix.writesPerTraversal(), cold, mix.operations());
+    Mix drawn = mix.withCold(cold);
     double perSecond = traversalsPerSecond * (1 + drawn.writesPerTraversal() + cold);
-    int startSeconds = elapsedSeconds;
+    int endSeconds = clock(mix, traversalsPerSecond).at(seconds);
+    List<Schedule> run =
+        IntStream.range(0, threads)
+            .parallel()
+            .mapToObj(thread ->
+                drawer(drawn, traversalsPerSecond, thread).draw(perSecond / threads, seconds))
+            .toList();
     elapsedSeconds += seconds;
-    return IntStream.range(0, threads)
-        .parallel()
-        .mapToObj(thread -> {
-          long own = Seeds.derive(Seeds.derive(drawSeed, startSeconds), thread);
-          return new RequestDrawer(graph, drawn, seed, own, startSeconds)
-              .draw(perSecond / threads, seconds);
-        })
-        .toList();
+    graphSeconds = endSeconds;
+    return run;
+  }
+
+  private RequestDrawer drawer(Mix mix, double traversalsPerSecond, int thread) {
+    long own = Seeds.derive(Seeds.derive(drawSeed, elapsedSeconds), thread);
+    return new RequestDrawer(
+        graph, mix, seed, own, elapsedSeconds, clock(mix, traversalsPerSecond));
+  }
+
+  private GraphClock clock(Mix mix, double traversalsPerSecond) {
+    if (!graph.spec().locality()) {
+      return new GraphClock(Period.END_SECONDS + elapsedSeconds, 1);
+    }
+    double writesPerSecond =
+        mix.operations().contains(Operation.ADD_TRANSFER)
+            ? generators * traversalsPerSecond * mix.writesPerTraversal()
+            : 0;
+    return GraphClock.keepingWindow(graph.spec(), graphSeconds, writesPerSecond);
   }
 }

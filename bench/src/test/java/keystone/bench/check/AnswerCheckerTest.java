@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import keystone.bench.graph.FraudGraph;
@@ -89,6 +90,47 @@ class AnswerCheckerTest {
           }
         });
     assertThat(check(run).wrong()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0, 1})
+  void followsFlagsThroughAMovingWindowAndCatchesALostChange(int lostValue) {
+    graph = new FraudGraph(new GraphSpec(0.02, 8, true, 3));
+    database = new PlainDatabase(graph);
+    workload = new Workload(graph, 3);
+    overlap = 40;
+    Schedule run =
+        play(
+            workload.next(new Mix(1, 0, Set.copyOf(Operation.ALL)), 3_000, 10, 1).getFirst(),
+            (schedule, request, done) -> {
+              if (schedule.operation(request) == Operation.SET_FLAGGED
+                  && schedule.argument(request, 1) == lostValue) {
+                schedule.answered(request, done, LongList.of());
+              } else {
+                honestly(schedule, request, done);
+              }
+            });
+    assertThat(check(run).wrong() > 0).isEqualTo(lostValue >= 0);
+  }
+
+  @Test
+  void remembersTheOrderOfFlagChangesFromOneInvocationToTheNext(@TempDir Path folder)
+      throws IOException {
+    long id = graph.accountId(7);
+    WriteFile file = new WriteFile(folder.resolve("writes"));
+    for (int value : new int[] {1, 0, 1}) {
+      file.replayInto(new Model(graph));
+      Schedule schedule = new Schedule(1);
+      schedule.add(0, Traffic.WRITES, Operation.SET_FLAGGED, id, value);
+      schedule.sent(0, System.nanoTime() + 1);
+      schedule.answered(0, System.nanoTime() + 2, LongList.of());
+      file.append(List.of(schedule));
+      Model model = new Model(graph);
+      file.replayInto(model);
+      View view = View.smallest(new Span(System.nanoTime(), System.nanoTime()));
+      assertThat(model.flags.flagged(7, view)).isEqualTo(value == 1);
+      assertThat(view.metConcurrentWrite()).isFalse();
+    }
   }
 
   @Test
@@ -180,7 +222,10 @@ class AnswerCheckerTest {
   }
 
   private Schedule play(Server server) {
-    Schedule schedule = workload.next(Mix.STANDARD, 100, 10, 1).getFirst();
+    return play(workload.next(Mix.STANDARD, 100, 10, 1).getFirst(), server);
+  }
+
+  private Schedule play(Schedule schedule, Server server) {
     for (int request = 0; request < schedule.size(); request++) {
       schedule.sent(request, (long) request - random.nextInt(overlap));
       server.serve(schedule, request, (long) request + random.nextInt(overlap));

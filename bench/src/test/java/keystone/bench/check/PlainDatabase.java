@@ -21,6 +21,8 @@ final class PlainDatabase {
   private final Map<Long, List<Edge>> usesByAccount = new HashMap<>();
   private final Map<Long, List<Edge>> usesByDevice = new HashMap<>();
 
+  private final Map<Long, Boolean> flags = new HashMap<>();
+
   PlainDatabase(FraudGraph graph) {
     this.graph = graph;
     EdgeList list = new EdgeList();
@@ -50,8 +52,7 @@ final class PlainDatabase {
                 .map(Edge::from)
                 .distinct()
                 .toList();
-        return LongList.of(
-            linked.size(), linked.stream().map(graph::accountOf).filter(graph::flagged).count());
+        return LongList.of(linked.size(), linked.stream().filter(this::flagged).count());
       }
       case TOP_PAYEES -> {
         LongList rows = new LongArrayList();
@@ -96,9 +97,14 @@ final class PlainDatabase {
           list(usesByDevice, second).add(use);
         }
       }
+      case SET_FLAGGED -> flags.put(id, second == 1);
       case SET_RISK -> {}
     }
     return LongList.of();
+  }
+
+  private boolean flagged(long id) {
+    return flags.getOrDefault(id, graph.flagged(graph.accountOf(id)));
   }
 
   private static Stream<Edge> since(Map<Long, List<Edge>> lists, long vertex, long ts) {
