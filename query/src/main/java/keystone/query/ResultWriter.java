@@ -1,10 +1,11 @@
 package keystone.query;
 
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import keystone.model.VertexId;
 import keystone.model.column.Column;
 import keystone.model.value.EdgeValue;
@@ -15,7 +16,9 @@ import keystone.query.batch.Columns;
 import keystone.query.execution.Entities;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Execution;
+import keystone.query.execution.Memory;
 import keystone.query.execution.Sink;
+import keystone.query.graph.Footprint;
 import keystone.query.result.ResultNode;
 import keystone.query.result.ResultPath;
 import keystone.query.result.ResultRelationship;
@@ -27,6 +30,11 @@ import org.jspecify.annotations.Nullable;
  * all of a batch's vertices in one round, and hands over the rows.
  */
 final class ResultWriter implements Sink {
+  private static final int LONG_LIST = 256;
+
+  /** A node or a relationship, with its ids. */
+  private static final int ELEMENT_BYTES = 256;
+
   private final Execution execution;
   private final List<Evaluator> evaluators;
   private final RowSink sink;
@@ -42,8 +50,16 @@ final class ResultWriter implements Sink {
     if (evaluators.isEmpty()) {
       return true;
     }
+    try (Memory.Scope _ = execution.memory().enter()) {
+      write(batch);
+    }
+    return true;
+  }
+
+  private void write(Batch batch) {
+    hold((long) Long.BYTES * batch.size() * evaluators.size());
     Column[] columns = Evaluator.evaluateAll(evaluators, batch, execution);
-    List<VertexId> vertices = new ArrayList<>();
+    Set<VertexId> vertices = new LinkedHashSet<>();
     boolean[] hasElements = new boolean[columns.length];
     for (int i = 0; i < columns.length; i++) {
       for (int row = 0; Columns.longs(columns[i]) == null && row < batch.size(); row++) {
@@ -51,31 +67,38 @@ final class ResultWriter implements Sink {
       }
     }
     if (!vertices.isEmpty()) {
-      execution.entities().load(vertices);
+      execution.entities().load(List.copyOf(vertices));
     }
     for (int row = 0; row < batch.size(); row++) {
       @Nullable Object[] values = new Object[columns.length];
-      for (int i = 0; i < columns.length; i++) {
-        values[i] = hasElements[i] ? completed(columns[i].value(row)) : columns[i].value(row);
+      try (Memory.Scope _ = execution.memory().enter()) {
+        for (int i = 0; i < columns.length; i++) {
+          values[i] = hasElements[i] ? completed(columns[i].value(row)) : columns[i].value(row);
+        }
+        sink.row(values);
       }
-      sink.row(values);
     }
-    return true;
   }
 
   /** Collects the vertices within a value, and returns whether it holds any graph element. */
-  private static boolean findElements(@Nullable Object value, List<VertexId> vertices) {
+  private boolean findElements(@Nullable Object value, Set<VertexId> vertices) {
     return switch (value) {
-      case VertexId vertex -> vertices.add(vertex);
+      case VertexId vertex -> {
+        vertices.add(vertex);
+        yield true;
+      }
       case EdgeValue _ -> true;
-      case PathValue path -> vertices.addAll(path.vertices());
+      case PathValue path -> findInAll(path.vertices(), vertices);
       case Map<?, ?> map -> findInAll(map.values(), vertices);
       case List<?> list -> findInAll(list, vertices);
       case null, default -> false;
     };
   }
 
-  private static boolean findInAll(Collection<?> values, List<VertexId> vertices) {
+  private boolean findInAll(Collection<?> values, Set<VertexId> vertices) {
+    if (values.size() >= LONG_LIST) {
+      execution.checkpoint();
+    }
     boolean found = false;
     for (Object value : values) {
       found |= findElements(value, vertices);
@@ -91,8 +114,12 @@ final class ResultWriter implements Sink {
           new ResultPath(
               path.vertices().stream().map(this::node).toList(),
               path.edges().stream().map(this::relationship).toList());
-      case List<?> list -> list.stream().<@Nullable Object>map(this::completed).toList();
+      case List<?> list -> {
+        hold(Footprint.ofList(list.size()));
+        yield list.stream().<@Nullable Object>map(this::completed).toList();
+      }
       case Map<?, ?> map -> {
+        hold(Footprint.ofMap(map.size()));
         Map<Object, @Nullable Object> copy = new LinkedHashMap<>();
         map.forEach((key, entry) -> copy.put(key, completed(entry)));
         yield copy;
@@ -109,7 +136,7 @@ final class ResultWriter implements Sink {
         ElementIds.id(vertex),
         ElementIds.of(vertex),
         label == null || deleted ? List.of() : List.of(label),
-        deleted ? Map.of() : entities.properties(vertex));
+        held(deleted ? Map.of() : entities.properties(vertex)));
   }
 
   private ResultRelationship relationship(EdgeValue edge) {
@@ -122,6 +149,16 @@ final class ResultWriter implements Sink {
         ElementIds.of(edge.start()),
         ElementIds.id(edge.end()),
         ElementIds.of(edge.end()),
-        entities.isDeleted(edge) ? Map.of() : entities.properties(edge));
+        held(entities.isDeleted(edge) ? Map.of() : entities.properties(edge)));
+  }
+
+  /** Counts an element, with its map. The values in that are already counted, with their row. */
+  private Map<String, Object> held(Map<String, Object> properties) {
+    hold(ELEMENT_BYTES + Footprint.ofMap(properties.size()));
+    return properties;
+  }
+
+  private void hold(long bytes) {
+    execution.memory().scope().grow(bytes);
   }
 }

@@ -1,11 +1,9 @@
 package keystone.cypher.function;
 
-import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.RandomAccess;
 import java.util.function.Function;
+import keystone.model.value.IntegerRange;
 import keystone.model.value.ValueLimits;
 import org.jspecify.annotations.Nullable;
 
@@ -56,29 +54,7 @@ final class Lists {
     }
     long steps =
         Long.divideUnsigned(step > 0 ? last - first : first - last, step > 0 ? step : -step);
-    return new Range(
+    return new IntegerRange(
         first, step, ValueLimits.listSize(steps < 0 ? Long.MAX_VALUE : Math.max(steps, steps + 1)));
-  }
-
-  private static final class Range extends AbstractList<Long> implements RandomAccess {
-    private final long first;
-    private final long step;
-    private final int size;
-
-    Range(long first, long step, int size) {
-      this.first = first;
-      this.step = step;
-      this.size = size;
-    }
-
-    @Override
-    public Long get(int index) {
-      return first + step * Objects.checkIndex(index, size);
-    }
-
-    @Override
-    public int size() {
-      return size;
-    }
   }
 }

@@ -49,6 +49,11 @@ public final class ValueColumn implements Column {
     return bits;
   }
 
+  /** False only if no row is an {@link #OBJECT}. */
+  public boolean hasObjects() {
+    return objects != null;
+  }
+
   public byte kind(int row) {
     return kinds == null ? LONG : kinds[row];
   }

@@ -94,6 +94,10 @@ public final class Rows {
     return starts;
   }
 
+  public boolean hasStarts() {
+    return starts != null;
+  }
+
   /** Always integers. */
   public ValueColumn edgeIds() {
     return edgeIds;
@@ -102,6 +106,10 @@ public final class Rows {
   /** The column of the projection's property at this position. */
   public ValueColumn property(int position) {
     return properties[position];
+  }
+
+  public int propertyCount() {
+    return properties.length;
   }
 
   public List<PropertyMap> wholeRows() {

@@ -9,12 +9,10 @@ import keystone.model.column.Column;
 import keystone.model.column.ValueColumn;
 import keystone.model.column.VertexColumn;
 import keystone.model.value.ValueType;
-import keystone.query.graph.Footprint;
 import org.jspecify.annotations.Nullable;
 
 /** Operations on columns of either kind. */
 public final class Columns {
-  private static final int SAMPLES = 8;
 
   private Columns() {}
 
@@ -102,25 +100,6 @@ public final class Columns {
                   ? Objects.equals(values.get(one), values.get(other))
                   : values.getLong(one) == values.getLong(other));
     };
-  }
-
-  /** An estimate of the column's memory, from a sample of its rows. */
-  public static long sizeBytes(Column column) {
-    long bytes = (long) Long.BYTES * column.size();
-    if (column instanceof ValueColumn values && !values.allLongs()) {
-      int stride = Math.max(1, column.size() / SAMPLES);
-      for (int row = 0; row < column.size(); row += stride) {
-        if (values.kind(row) == ValueColumn.OBJECT) {
-          Object value = values.get(row);
-          // A join repeats one object over many rows.
-          boolean repeated =
-              Footprint.isShared(
-                  value, values.get(row > 0 ? row - 1 : Math.min(1, column.size() - 1)));
-          bytes += repeated ? 0 : stride * Footprint.of(value);
-        }
-      }
-    }
-    return bytes;
   }
 
   /** The error for a value of the wrong type. */

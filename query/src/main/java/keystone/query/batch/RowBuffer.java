@@ -2,6 +2,7 @@ package keystone.query.batch;
 
 import java.util.ArrayList;
 import java.util.List;
+import keystone.query.graph.Footprint;
 
 /** Joins batches into one, keeping only some slots. A lone batch is not copied. */
 public final class RowBuffer {
@@ -10,7 +11,8 @@ public final class RowBuffer {
   private final int[] slots;
   private final List<Batch> batches = new ArrayList<>();
   private int size;
-  private long sizeBytes;
+  private long batchBytes;
+  private Footprint footprint = new Footprint();
 
   public RowBuffer(int[] slots) {
     this.slots = slots;
@@ -21,20 +23,20 @@ public final class RowBuffer {
   }
 
   public long sizeBytes() {
-    return sizeBytes;
+    return footprint.heapBytes() + (long) ROW_OVERHEAD_BYTES * size + batchBytes;
   }
 
   public void add(Batch batch) {
     Batch kept = new Batch(batch.size(), batch.slotCount());
     for (int slot : slots) {
       kept.set(slot, batch.column(slot));
-      sizeBytes += Columns.sizeBytes(batch.column(slot));
+      footprint.addColumn(batch.column(slot));
     }
     kept.setWeights(batch.weights());
     kept.setOrigins(batch.origins());
     batches.add(kept);
     size = Math.addExact(size, batch.size());
-    sizeBytes += (long) ROW_OVERHEAD_BYTES * batch.size();
+    batchBytes += Footprint.ofList(batch.slotCount()) + Footprint.ofList(1) * slots.length;
   }
 
   /** Everything added, in order, which must be at least one row. Leaves the buffer empty. */
@@ -42,7 +44,8 @@ public final class RowBuffer {
     Batch all = batches.size() == 1 ? batches.getFirst() : concatenate();
     batches.clear();
     size = 0;
-    sizeBytes = 0;
+    batchBytes = 0;
+    footprint = new Footprint();
     return all;
   }
 

@@ -100,7 +100,8 @@ public final class ValueIndex {
     if (known != null) {
       return known;
     }
-    objectBytes += Footprint.of(value);
+    objectBytes +=
+        Footprint.of(value) * (Footprint.isShared(key, value) ? 1 : 2) + Footprint.NUMBER_BYTES;
     return size++;
   }
 

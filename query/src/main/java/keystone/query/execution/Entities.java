@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Entities {
   private static final int REMEMBERED_VERTICES = 8 * Batch.ROWS;
+  private static final int REMEMBERED_BYTES = 32 << 20;
   private static final int ENTRY_BYTES = 96;
   private static final ReadSpec WHOLE_ROWS =
       new ReadSpec.Fetch(List.of(), new Projection(false, false, new int[0], true, false));
@@ -104,7 +105,7 @@ public final class Entities {
    * Forgets the rows that were read if there are many. Called before a batch of them is remembered.
    */
   public void makeRoom() {
-    if (vertexRows.size() > REMEMBERED_VERTICES) {
+    if (vertexRows.size() > REMEMBERED_VERTICES || memory.bytes() > REMEMBERED_BYTES) {
       vertexRows.clear();
       memory.release();
     }

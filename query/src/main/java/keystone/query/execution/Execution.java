@@ -30,7 +30,7 @@ public final class Execution implements Environment, AutoCloseable {
   private final Memory memory;
   private @Nullable Entities entities;
   private @Nullable Mutations mutations;
-  private @Nullable Turns turns;
+  private @Nullable Runnable passTurn;
 
   /** Makes a run of a plan with this many constants, none of which is known yet. */
   public Execution(Graph graph, int constantCount, @Nullable Profile profile) {
@@ -53,8 +53,8 @@ public final class Execution implements Environment, AutoCloseable {
   public Read open(ReadSpec spec, ReadInput input) {
     graph.writes().noteRead(spec, input.vertices());
     Read read = graph.open(spec, input);
-    if (turns != null) {
-      return new TurnTakingRead(read, turns);
+    if (passTurn != null) {
+      return new TurnTakingRead(read, passTurn);
     }
     return profile == null ? read : profile.watch(read, input);
   }
@@ -66,17 +66,30 @@ public final class Execution implements Environment, AutoCloseable {
    * @param rows how many each works on
    */
   public void sideBySide(int rows, List<Runnable> tasks) {
-    if (tasks.size() < 2 || rows > MAX_SIDE_BY_SIDE_ROWS || turns != null || profile != null) {
+    if (tasks.size() < 2 || rows > MAX_SIDE_BY_SIDE_ROWS || passTurn != null || profile != null) {
       tasks.forEach(Runnable::run);
       return;
     }
+    Memory.Scope shared = memory.scope();
     try {
       for (int from = 0; from < tasks.size(); from += MAX_SIDE_BY_SIDE) {
-        turns = new Turns();
+        Turns turns = new Turns();
+        passTurn = () -> pass(turns, shared);
         turns.run(tasks.subList(from, Math.min(tasks.size(), from + MAX_SIDE_BY_SIDE)));
       }
     } finally {
-      turns = null;
+      passTurn = null;
+    }
+  }
+
+  /** A task that starts finds the scope that all share, and one that goes on finds its own. */
+  private void pass(Turns turns, Memory.Scope shared) {
+    Memory.Scope own = memory.scope();
+    memory.switchTo(shared);
+    try {
+      turns.pass();
+    } finally {
+      memory.switchTo(own);
     }
   }
 
@@ -98,6 +111,10 @@ public final class Execution implements Environment, AutoCloseable {
 
   public Memory.Reservation reserve() {
     return memory.reserve();
+  }
+
+  public Memory memory() {
+    return memory;
   }
 
   public Entities entities() {

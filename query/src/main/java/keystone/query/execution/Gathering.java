@@ -6,6 +6,7 @@ import keystone.query.batch.RowBuffer;
 /** Joins small batches, each of which would cost later steps a round of its own. */
 public final class Gathering implements Sink {
   private static final int ENOUGH_ROWS = 1024;
+  private static final int ENOUGH_BYTES = 1 << 20;
 
   private final RowBuffer held;
   private final Sink next;
@@ -22,7 +23,7 @@ public final class Gathering implements Sink {
       return flush() && next.accept(batch);
     }
     held.add(batch);
-    return held.size() < ENOUGH_ROWS || flush();
+    return (held.size() < ENOUGH_ROWS && held.sizeBytes() < ENOUGH_BYTES) || flush();
   }
 
   /** Passes on what it holds. Returns false if no more rows are wanted. */

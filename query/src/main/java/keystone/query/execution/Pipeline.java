@@ -2,6 +2,7 @@ package keystone.query.execution;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -18,6 +19,8 @@ public final class Pipeline {
   private final List<Step> steps = new ArrayList<>();
   private final @Nullable Pipeline outer;
   private final BitSet ownSlots = new BitSet();
+  // How many columns of its input each step and later ones read.
+  private final IdentityHashMap<Step, Integer> widths = new IdentityHashMap<>();
   private int slotCount;
   private boolean used;
 
@@ -71,6 +74,7 @@ public final class Pipeline {
     used = true;
     for (Step step : steps.reversed()) {
       step.require(demand);
+      widths.put(step, demand.liveSlots().length);
     }
   }
 
@@ -93,6 +97,7 @@ public final class Pipeline {
           profile == null
               ? step.open(execution, argument, sink)
               : profile.open(step, execution, argument, sink);
+      sink = new ScopedSink(execution.memory(), widths.getOrDefault(step, 0), sink);
     }
     sink.accept(argument);
     sink.finish();

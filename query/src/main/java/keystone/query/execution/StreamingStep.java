@@ -45,7 +45,7 @@ public abstract class StreamingStep implements Step {
     };
   }
 
-  private static Batch slice(Batch batch, int from, int to) {
+  protected static Batch slice(Batch batch, int from, int to) {
     return batch.select(IntStream.range(from, to).toArray(), to - from);
   }
 }

@@ -1,7 +1,6 @@
 package keystone.query.expression;
 
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import keystone.model.column.Column;
 import keystone.query.batch.Batch;
@@ -9,7 +8,6 @@ import keystone.query.batch.ColumnBuilder;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Execution;
-import keystone.query.execution.Memory;
 import keystone.query.graph.Footprint;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +25,6 @@ public record Call(
     boolean readsSubject,
     boolean sideBySide)
     implements Evaluator {
-  /** More than the longest string, or list of numbers, that the limits on values allow. */
-  private static final long HUGE_BYTES = 1L << 29;
-
   /** A function of one row. It must not keep the array. */
   @FunctionalInterface
   public interface RowFunction {
@@ -43,6 +38,7 @@ public record Call(
 
   @Override
   public Column evaluate(Batch batch, Execution execution) {
+    execution.memory().scope().grow((long) Long.BYTES * batch.size() * arguments.size());
     Column[] columns =
         sideBySide
             ? evaluateSideBySide(batch, execution)
@@ -73,7 +69,6 @@ public record Call(
 
   static Column apply(RowFunction function, int size, Execution execution, Column... columns) {
     ColumnBuilder results = new ColumnBuilder(size);
-    Memory.Reservation memory = execution.reserve();
     @Nullable Object[] values = new Object[columns.length];
     for (int row = 0; row < size; row++) {
       for (int i = 0; i < columns.length; i++) {
@@ -81,21 +76,15 @@ public record Call(
       }
       execution.checkpoint();
       Object result = function.apply(values, execution);
-      if ((result instanceof List<?> || result instanceof Map<?, ?> || result instanceof String)
-          && !isAmong(result, values)) {
-        long bytes = Footprint.of(result);
-        // A lone result is not worth charging for, unless it is huge.
-        if (row > 0 || bytes > HUGE_BYTES) {
-          memory.grow(bytes);
-        }
+      if (!(result instanceof Number || result instanceof Boolean || isAmong(result, values))) {
+        execution.memory().holdResult(result);
       }
       results.add(result);
     }
-    memory.release();
     return results.build();
   }
 
-  private static boolean isAmong(Object result, @Nullable Object[] arguments) {
+  private static boolean isAmong(@Nullable Object result, @Nullable Object[] arguments) {
     for (Object argument : arguments) {
       if (Footprint.isShared(result, argument)) {
         return true;

@@ -6,6 +6,7 @@ import keystone.query.batch.Columns;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Execution;
+import keystone.query.execution.Memory;
 import org.jspecify.annotations.Nullable;
 
 /** An expression with one value for a whole run. Storage nodes can filter by these. */
@@ -46,7 +47,11 @@ public sealed interface Constant extends Evaluator {
     @Override
     public @Nullable Object value(Execution execution) {
       if (!execution.hasConstant(index)) {
-        execution.setConstant(index, formula.evaluate(new Batch(1, slotCount), execution).value(0));
+        try (Memory.Scope _ = execution.memory().enter()) {
+          execution.setConstant(
+              index, formula.evaluate(new Batch(1, slotCount), execution).value(0));
+        }
+        execution.memory().holdToEnd(execution.constant(index));
       }
       return execution.constant(index);
     }

@@ -6,6 +6,7 @@ import keystone.model.column.Column;
 import keystone.query.batch.Batch;
 import keystone.query.batch.ColumnBuilder;
 import keystone.query.execution.Execution;
+import keystone.query.execution.Memory;
 
 /** Turns a column of lists into batches with a row for each element. */
 public final class Elements {
@@ -33,7 +34,7 @@ public final class Elements {
         elements.add(element);
         if (owners.size() == Batch.ROWS) {
           execution.checkpoint();
-          if (!visit(batch, owners, elements, slot, visitor)) {
+          if (!visit(execution, batch, owners, elements, slot, visitor)) {
             return false;
           }
           owners = new IntArrayList(Batch.ROWS);
@@ -41,13 +42,20 @@ public final class Elements {
         }
       }
     }
-    return owners.isEmpty() || visit(batch, owners, elements, slot, visitor);
+    return owners.isEmpty() || visit(execution, batch, owners, elements, slot, visitor);
   }
 
   private static boolean visit(
-      Batch batch, IntArrayList owners, ColumnBuilder elements, int slot, Visitor visitor) {
+      Execution execution,
+      Batch batch,
+      IntArrayList owners,
+      ColumnBuilder elements,
+      int slot,
+      Visitor visitor) {
     Batch flat = batch.select(owners);
     flat.set(slot, elements.build());
-    return visitor.visit(flat, owners.elements());
+    try (Memory.Scope _ = execution.memory().enter()) {
+      return visitor.visit(flat, owners.elements());
+    }
   }
 }

@@ -10,22 +10,27 @@ import keystone.query.execution.Memory;
 import keystone.query.graph.Footprint;
 import org.jspecify.annotations.Nullable;
 
-/** Builds a list for each row of a batch, and counts their memory while it does. */
+/** Builds a list for each row of a batch, and counts their memory. */
 final class ListsBuilder {
   private final List<List<@Nullable Object>> lists;
-  private final Memory.Reservation memory;
+  private final Memory memory;
+
+  // The scope of the expression, which outlasts those in which elements are computed.
+  private final Memory.Scope scope;
 
   ListsBuilder(Execution execution, int size) {
     lists = new ArrayList<>(size);
     for (int row = 0; row < size; row++) {
       lists.add(new ArrayList<>());
     }
-    memory = execution.reserve();
+    memory = execution.memory();
+    scope = memory.scope();
+    scope.grow(size * Footprint.ofList(0));
   }
 
   void add(int row, @Nullable Object element) {
     lists.get(row).add(element);
-    memory.grow(Footprint.of(element));
+    scope.grow(Footprint.SLOT_BYTES + memory.sizeOf(element));
   }
 
   /** The lists, with null for the rows that pass the test. */
@@ -34,7 +39,6 @@ final class ListsBuilder {
     for (int row = 0; row < lists.size(); row++) {
       column.add(isNull.test(row) ? null : lists.get(row));
     }
-    memory.release();
     return column;
   }
 }

@@ -10,6 +10,7 @@ import keystone.query.batch.Columns;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Execution;
+import keystone.query.execution.Memory;
 import org.jspecify.annotations.Nullable;
 
 /** {@code reduce}. It takes each list's first element together, then each second, and so on. */
@@ -24,10 +25,21 @@ public record Reduction(
     for (int row = 0; row < totals.length; row++) {
       totals[row] = lists.isNull(row) ? null : initials.value(row);
     }
+    Memory memory = execution.memory();
+    Memory.Scope scope = memory.scope();
+    long[] totalBytes = new long[totals.length];
     IntArrayList active = IntArrayList.wrap(Columns.sequence(batch.size()));
     for (int position = 0; !active.isEmpty(); position++) {
       execution.checkpoint();
-      active = advance(batch, execution, lists, totals, active, position);
+      try (Memory.Scope _ = memory.enter()) {
+        active = advance(batch, execution, lists, totals, active, position);
+        for (int i = 0; i < active.size(); i++) {
+          int row = active.getInt(i);
+          long bytes = memory.sizeOf(totals[row]);
+          scope.grow(bytes - totalBytes[row]);
+          totalBytes[row] = bytes;
+        }
+      }
     }
     ColumnBuilder results = new ColumnBuilder(totals.length);
     for (Object total : totals) {

@@ -168,7 +168,11 @@ public final class RepeatStep extends StreamingStep {
   }
 
   private long sizeBytes(Paths paths) {
-    return (long) paths.rows().size() * PATH_BYTES * (1 + 3L * liveItems.length);
+    long bytes = (long) paths.rows().size() * PATH_BYTES;
+    for (int i = 0; liveItems.length > 0 && i < paths.rows().size(); i++) {
+      bytes += paths.trails().get(i).itemBytes();
+    }
+    return bytes;
   }
 
   private Paths extend(Execution execution, Stride stride, Paths paths, Batch found) {

@@ -18,6 +18,7 @@ import keystone.query.execution.Execution;
 import keystone.query.execution.Memory;
 import keystone.query.execution.Sink;
 import keystone.query.execution.StreamingStep;
+import keystone.query.graph.Footprint;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -160,7 +161,12 @@ public final class ShortestPathStep extends StreamingStep {
                 .side(fromStart)
                 .reach(parents[origin], reached, edges, row, all);
           }
-          memory.grow(Search.sizeBytes(strides.size()));
+          Footprint kept = new Footprint();
+          kept.addColumn(reached);
+          if (edges != null) {
+            kept.addColumn(edges);
+          }
+          memory.grow(Search.sizeBytes(strides.size()) + kept.heapBytes());
           return true;
         });
   }

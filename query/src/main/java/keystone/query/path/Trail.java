@@ -3,6 +3,7 @@ package keystone.query.path;
 import java.util.ArrayList;
 import java.util.List;
 import keystone.model.column.Column;
+import keystone.query.graph.Footprint;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,10 +18,22 @@ public final class Trail {
   // What the pattern's lists gained, on the last edge of each repetition.
   private final @Nullable Object[] items;
 
+  private final long itemBytes;
+
   private Trail(@Nullable Trail earlier, long edgeId, @Nullable Object[] items) {
     this.earlier = earlier;
     this.edgeId = edgeId;
     this.items = items;
+    long bytes = earlier == null ? 0 : earlier.itemBytes;
+    for (Object item : items) {
+      bytes += Footprint.SLOT_BYTES + Footprint.of(item);
+    }
+    this.itemBytes = bytes;
+  }
+
+  /** What the items of all its repetitions take, including those that it shares. */
+  long itemBytes() {
+    return itemBytes;
   }
 
   /** Whether two things, each a trail or an edge's id, have no edge in common. */

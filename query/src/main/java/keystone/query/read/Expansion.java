@@ -89,7 +89,7 @@ final class Expansion {
         Read incoming =
             split ? execution.open(spec(limit, projection, false, true), input) : null) {
       EdgeJoin join = new EdgeJoin(execution, hop, needed, batch, sources, recheck, reversed);
-      Sweep sweep = new Sweep(read, incoming);
+      Sweep sweep = new Sweep(execution, read, incoming);
       while (sweep.advance(SWEEP_ROWS)) {
         if (!join.emit(index(sweep), next)) {
           return false;

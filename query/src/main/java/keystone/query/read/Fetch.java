@@ -11,6 +11,8 @@ import keystone.model.read.Rows;
 import keystone.query.batch.Batch;
 import keystone.query.batch.Columns;
 import keystone.query.execution.Execution;
+import keystone.query.execution.Memory;
+import keystone.query.graph.Footprint;
 import keystone.query.graph.Read;
 import org.jspecify.annotations.Nullable;
 
@@ -48,15 +50,21 @@ final class Fetch {
                 ReadInput.of(distinct));
   }
 
-  void receive() {
+  /** Returns false if it stops because the innermost scope has come to hold more than this. */
+  boolean receive(long maxBytes) {
     if (read == null) {
-      return;
+      return true;
     }
     if (target.wantsWholeRows()) {
       execution.entities().makeRoom();
     }
+    Memory.Scope scope = execution.memory().scope();
     int received = 0;
     for (Rows rows = read.next(); rows != null; rows = read.next()) {
+      scope.grow(Footprint.ofChunk(rows));
+      if (scope.bytes() > maxBytes) {
+        return false;
+      }
       for (int group = 0; group < rows.groupCount(); group++) {
         answerOf[rows.input(group)] = ++received;
         if (target.wantsWholeRows()) {
@@ -69,6 +77,7 @@ final class Fetch {
         answers[i].addRange(rows.property(i), 0, rows.groupCount());
       }
     }
+    return true;
   }
 
   void close() {

@@ -7,6 +7,7 @@ import keystone.query.batch.Batch;
 import keystone.query.batch.Columns;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Execution;
+import keystone.query.execution.Memory;
 import keystone.query.execution.Sink;
 import keystone.query.execution.StreamingStep;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FetchStep extends StreamingStep {
   private static final int FIRST_SLICE_ROWS = 128;
+  private static final int PIECES = 16;
 
   private final List<VertexRead> targets = new ArrayList<>();
 
@@ -43,17 +45,40 @@ public final class FetchStep extends StreamingStep {
 
   @Override
   protected boolean process(Execution execution, Batch batch, Sink next) {
+    try (Memory.Scope _ = execution.memory().enter()) {
+      List<Fetch> fetches = fetch(execution, batch);
+      if (fetches != null) {
+        return deliver(fetches, batch, next);
+      }
+    }
+    int pieceRows = Math.ceilDiv(batch.size(), PIECES);
+    for (int from = 0; from < batch.size(); from += pieceRows) {
+      if (!process(execution, slice(batch, from, Math.min(batch.size(), from + pieceRows)), next)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns null if the answers are too large to hold together, and the batch can be divided. */
+  private @Nullable List<Fetch> fetch(Execution execution, Batch batch) {
     List<Fetch> fetches = new ArrayList<>(targets.size());
     try {
       for (VertexRead target : targets) {
         fetches.add(new Fetch(execution, target, batch.vertices(target.slot())));
       }
       for (Fetch fetch : fetches) {
-        fetch.receive();
+        if (!fetch.receive(batch.size() > 1 ? Sweep.ENOUGH_BYTES : Long.MAX_VALUE)) {
+          return null;
+        }
       }
+      return fetches;
     } finally {
       fetches.forEach(Fetch::close);
     }
+  }
+
+  private static boolean deliver(List<Fetch> fetches, Batch batch, Sink next) {
     int[] rows = null;
     int count = batch.size();
     for (Fetch fetch : fetches) {

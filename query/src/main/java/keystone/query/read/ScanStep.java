@@ -111,7 +111,7 @@ public final class ScanStep extends StreamingStep {
         long[] count = Sweep.countByInput(read, 1);
         return Sweep.emitCounts(batch, new int[batch.size()], batch.weights(), count, next);
       }
-      Sweep sweep = new Sweep(read, null);
+      Sweep sweep = new Sweep(execution, read, null);
       for (int wanted = stopsEarly ? 1 : Batch.ROWS;
           sweep.advance(wanted);
           wanted = Math.min(Batch.ROWS, wanted * 4)) {

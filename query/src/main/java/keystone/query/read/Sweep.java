@@ -4,31 +4,45 @@ import java.util.ArrayList;
 import java.util.List;
 import keystone.model.read.Rows;
 import keystone.query.batch.Batch;
+import keystone.query.execution.Execution;
+import keystone.query.execution.Memory;
 import keystone.query.execution.Sink;
+import keystone.query.graph.Footprint;
 import keystone.query.graph.Read;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a read's chunks several at a time. Nodes answer separately; handling their answers together
- * keeps the next hop to one round, and the bound on rows keeps a huge list streaming.
+ * keeps the next hop to one round, and the bounds on rows and bytes keep a huge list streaming.
  */
 final class Sweep {
+  /** How much of a read a step takes before it passes rows on. */
+  static final long ENOUGH_BYTES = 16 << 20;
+
+  private final Memory.Scope scope;
   private @Nullable Read read;
   private @Nullable Read following;
   private final List<Rows> chunks = new ArrayList<>();
   private int rowCount;
+  private long sizeBytes;
 
   /** Takes all of one read, and then all of another if there is one. */
-  Sweep(Read read, @Nullable Read following) {
+  Sweep(Execution execution, Read read, @Nullable Read following) {
+    this.scope = execution.memory().scope();
     this.read = read;
     this.following = following;
   }
 
-  /** Moves on to chunks that hold at least this many rows, or the rest. False if none is left. */
+  /**
+   * Moves on to chunks that hold this many rows, or enough bytes, or the rest. False if none is
+   * left.
+   */
   boolean advance(int wantedRows) {
     chunks.clear();
     rowCount = 0;
-    while (read != null && rowCount < wantedRows) {
+    scope.grow(-sizeBytes);
+    sizeBytes = 0;
+    while (read != null && rowCount < wantedRows && sizeBytes < ENOUGH_BYTES) {
       Rows rows = read.next();
       if (rows == null) {
         read = following;
@@ -36,6 +50,9 @@ final class Sweep {
       } else if (rows.groupCount() > 0) {
         chunks.add(rows);
         rowCount += rows.size();
+        long bytes = Footprint.ofChunk(rows);
+        sizeBytes += bytes;
+        scope.grow(bytes);
       }
     }
     return rowCount > 0;

@@ -12,6 +12,7 @@ import keystone.query.batch.Columns;
 import keystone.query.batch.Grouper;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Execution;
+import keystone.query.execution.Memory;
 import keystone.query.graph.Footprint;
 import org.jspecify.annotations.Nullable;
 
@@ -23,18 +24,25 @@ final class Accumulator {
   private static final int AGGREGATOR_BYTES = 48;
 
   private final Aggregation call;
+  private final Memory sizes;
+  private final Memory.Reservation memory;
   private final @Nullable Grouper seen;
   private long[] totals = new long[1];
   private @Nullable Aggregator[] aggregators = new Aggregator[0];
-  private long heldBytes;
 
-  Accumulator(Aggregation call) {
+  /**
+   * The reservation is for aggregators and their values, which are counted as they are taken in.
+   */
+  Accumulator(Aggregation call, Memory sizes, Memory.Reservation memory) {
+    this.sizes = sizes;
+    this.memory = memory;
     this.call = call;
     this.seen = call.distinct() ? new Grouper(1) : null;
   }
 
+  /** What it holds beside its reservation. */
   long sizeBytes() {
-    return heldBytes + (long) Long.BYTES * totals.length + (seen == null ? 0 : seen.sizeBytes());
+    return (long) Long.BYTES * totals.length + (seen == null ? 0 : seen.sizeBytes());
   }
 
   /**
@@ -107,8 +115,21 @@ final class Accumulator {
     if (arguments.length > 1) {
       aggregator.parameter(arguments[1].value(row));
     }
+    if (call.function() == AggregateFunction.MIN || call.function() == AggregateFunction.MAX) {
+      Object before = aggregator.result();
+      aggregator.add(value, weight);
+      if (!Footprint.isShared(before, aggregator.result())) {
+        memory.grow(Footprint.of(value) - Footprint.of(before));
+      }
+      return;
+    }
+    if (aggregator.retainsValues()) {
+      // A percentile keeps a value with its weight, and a list repeats it.
+      long slots =
+          call.function() == AggregateFunction.COLLECT ? Math.min(weight, Integer.MAX_VALUE) : 4;
+      memory.grow(slots * Footprint.SLOT_BYTES + sizes.sizeOf(value));
+    }
     aggregator.add(value, weight);
-    heldBytes += aggregator.retainsValues() ? Footprint.of(value) : 0;
   }
 
   private Aggregator aggregator(int group) {
@@ -119,7 +140,7 @@ final class Accumulator {
     if (aggregator == null) {
       aggregator = call.function().newAggregator();
       aggregators[group] = aggregator;
-      heldBytes += AGGREGATOR_BYTES;
+      memory.grow(AGGREGATOR_BYTES);
     }
     return aggregator;
   }

@@ -62,6 +62,7 @@ public final class AggregateStep implements Step {
     private final Batch argument;
     private final Sink next;
     private final Memory.Reservation memory;
+    private final Memory.Reservation aggregated;
     private final Accumulator[] accumulators = new Accumulator[aggregations.size()];
     private final Grouper grouper = new Grouper(keySlots.length);
     // The first row of each group.
@@ -72,7 +73,9 @@ public final class AggregateStep implements Step {
       this.argument = argument;
       this.next = next;
       this.memory = execution.reserve();
-      Arrays.setAll(accumulators, i -> new Accumulator(aggregations.get(i)));
+      this.aggregated = execution.reserve();
+      Arrays.setAll(
+          accumulators, i -> new Accumulator(aggregations.get(i), execution.memory(), aggregated));
     }
 
     @Override
@@ -98,6 +101,7 @@ public final class AggregateStep implements Step {
         next.acceptAll(result);
       }
       memory.release();
+      aggregated.release();
       next.finish();
     }
 

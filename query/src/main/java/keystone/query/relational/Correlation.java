@@ -8,6 +8,7 @@ import keystone.query.batch.Columns;
 import keystone.query.batch.RowBuffer;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Execution;
+import keystone.query.execution.Memory;
 import keystone.query.execution.Pipeline;
 import keystone.query.execution.Sink;
 import keystone.query.execution.Step;
@@ -49,6 +50,7 @@ public final class Correlation {
   /** Returns false if no more rows are wanted. */
   public boolean run(Execution execution, Batch batch, Sink next) {
     RowBuffer results = new RowBuffer(exported);
+    Memory.Reservation memory = execution.reserve();
     BitSet matched = new BitSet(batch.size());
     boolean more =
         inner.feed(
@@ -56,10 +58,13 @@ public final class Correlation {
             batch,
             rows -> {
               results.add(rows);
+              memory.resize(results.sizeBytes());
               return (batch.size() > 1 && results.size() < ORDERED_ROWS)
                   || flush(batch, results, matched, false, next);
             });
-    return more && flush(batch, results, matched, optional, next);
+    more = more && flush(batch, results, matched, optional, next);
+    memory.release();
+    return more;
   }
 
   public Step.Description describe(String operator) {

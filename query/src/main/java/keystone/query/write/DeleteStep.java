@@ -23,6 +23,7 @@ import keystone.query.execution.Evaluator;
 import keystone.query.execution.Execution;
 import keystone.query.execution.Memory;
 import keystone.query.execution.Mutations;
+import keystone.query.graph.Footprint;
 import keystone.query.graph.Graph;
 import keystone.query.graph.Read;
 
@@ -94,7 +95,7 @@ public final class DeleteStep extends WritingStep {
         }
         if (detach) {
           chunks.add(rows);
-          memory.grow(2L * Long.BYTES * rows.size());
+          memory.grow(Footprint.ofChunk(rows));
         }
       }
     }

@@ -1,6 +1,7 @@
 package keystone.query.write;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import keystone.query.batch.Batch;
 import keystone.query.batch.RowBuffer;
@@ -9,6 +10,7 @@ import keystone.query.execution.Execution;
 import keystone.query.execution.Memory;
 import keystone.query.execution.Sink;
 import keystone.query.execution.Step;
+import keystone.query.graph.Footprint;
 
 /**
  * A step that writes. It waits for all its input, writes, and only then passes rows on. So earlier
@@ -16,6 +18,8 @@ import keystone.query.execution.Step;
  */
 public abstract class WritingStep implements Step {
   private int[] held = {};
+  // The slots that it fills, and that later steps read.
+  private int[] made = {};
 
   /** Turns what later steps need into what this step needs. */
   protected abstract void requireInput(Demand demand);
@@ -26,8 +30,10 @@ public abstract class WritingStep implements Step {
   @Override
   public final void require(Demand demand) {
     demand.consumeAll(Demand.Duplicates.KEPT);
+    int[] passedOn = demand.liveSlots();
     requireInput(demand);
     held = demand.liveSlots();
+    made = Arrays.stream(passedOn).filter(slot -> Arrays.binarySearch(held, slot) < 0).toArray();
   }
 
   @Override
@@ -49,7 +55,7 @@ public abstract class WritingStep implements Step {
           Sink writer =
               batch -> {
                 execution.checkpoint();
-                write(execution, batch, output);
+                writeAndHold(execution, batch, output, memory);
                 return true;
               };
           writer.acceptAll(input.take());
@@ -61,5 +67,22 @@ public abstract class WritingStep implements Step {
         next.finish();
       }
     };
+  }
+
+  /** The write set counts what is written, so only the rows that result are counted here. */
+  private void writeAndHold(
+      Execution execution, Batch batch, List<Batch> output, Memory.Reservation memory) {
+    int first = output.size();
+    try (Memory.Scope _ = execution.memory().enter()) {
+      write(execution, batch, output);
+    }
+    Footprint footprint = new Footprint();
+    for (int i = first; i < output.size(); i++) {
+      for (int slot : made) {
+        footprint.addColumn(output.get(i).column(slot));
+      }
+      memory.grow(Footprint.ofList(batch.slotCount() + (long) output.get(i).size()));
+    }
+    memory.grow(footprint.heapBytes());
   }
 }

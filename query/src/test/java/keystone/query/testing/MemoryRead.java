@@ -22,6 +22,7 @@ import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
 import keystone.model.value.Values;
+import keystone.query.graph.Footprint;
 import keystone.query.graph.Read;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,9 @@ final class MemoryRead implements Read {
       return input == other.input && type == other.type && direction == other.direction;
     }
   }
+
+  /** A storage node ends a reply at about this size. */
+  private static final int REPLY_BYTES = 8 << 20;
 
   private final ReadSpec spec;
   private final Random random;
@@ -181,8 +185,11 @@ final class MemoryRead implements Read {
     }
     int end = position + 1 + random.nextInt(rows.size() - position);
     Rows chunk = new Rows(spec.projection(), end - position);
+    long bytes = 0;
     for (int start = position; position < end; ) {
       Row row = rows.get(position++);
+      bytes += Footprint.of(row.properties());
+      end = bytes > REPLY_BYTES ? position : end;
       append(chunk, row);
       if (position == end || !row.groupsWith(rows.get(position))) {
         chunk.endGroup(row.input(), row.type(), row.direction(), position - start);
