@@ -1,13 +1,11 @@
 package keystone.bench.command;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import keystone.bench.index.IndexBuilds;
 import keystone.bench.load.BoltClient;
-import keystone.bench.report.Result;
-import keystone.bench.run.Runner;
-import keystone.bench.run.Trial;
 import keystone.bench.system.KeystoneCluster;
 import keystone.bench.system.Launcher;
 import keystone.bench.system.Product;
@@ -47,37 +45,31 @@ final class ChurnCommand extends WorkloadCommand {
     tiers.fewPartitions(servers);
   }
 
+  /** The warm-up has moves and builds too, since their code also has to be compiled. */
   @Override
-  Result warmUpAndRun(Target target, Runner runner, Trial trial)
-      throws IOException, InterruptedException {
+  Closeable background(Target target) throws IOException {
     if (target instanceof KeystoneCluster cluster) {
-      Mover mover = percent -> cluster.admin("churn", percent);
-      return churning(mover, cluster.proxies().getFirst(), target, runner, trial);
+      return churn(percent -> cluster.admin("churn", percent), cluster.proxies().getFirst());
     }
     if (attachedToKeystone() && servers.generator == 0) {
       Launcher launcher = new Launcher(servers.launcher, servers.serverCores);
-      Mover mover =
-          percent -> launcher.run(List.of("admin", "churn", percent, "--directory=" + directory));
-      return churning(mover, servers.attach.getFirst(), target, runner, trial);
+      return churn(
+          percent -> launcher.run(List.of("admin", "churn", percent, "--directory=" + directory)),
+          servers.attach.getFirst());
     }
-    return super.warmUpAndRun(target, runner, trial);
+    return super.background(target);
   }
 
   private boolean attachedToKeystone() {
     return !servers.attach.isEmpty() && servers.products.contains(Product.KEYSTONE);
   }
 
-  /** The warm-up has moves and builds too, since their code also has to be compiled. */
-  private Result churning(
-      Mover mover, InetSocketAddress proxy, Target target, Runner runner, Trial trial)
-      throws IOException, InterruptedException {
-    mover.keepMoving("2");
+  private Closeable churn(Mover mover, InetSocketAddress proxy) throws IOException {
     IndexBuilds builds = new IndexBuilds(new BoltClient(proxy));
-    try {
-      return super.warmUpAndRun(target, runner, trial);
-    } finally {
-      report.line(builds.stop());
+    mover.keepMoving("2");
+    return () -> {
       report.line(mover.keepMoving("0").strip());
-    }
+      report.line(builds.stop());
+    };
   }
 }

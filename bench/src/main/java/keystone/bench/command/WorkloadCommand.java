@@ -1,5 +1,6 @@
 package keystone.bench.command;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -181,12 +182,9 @@ abstract class WorkloadCommand implements Callable<Integer> {
     return result;
   }
 
-  Result warmUpAndRun(Target target, Runner runner, Trial trial)
-      throws IOException, InterruptedException {
-    WarmUp.run(runner, trial.mix(), rate, warmupSeconds, result -> report.step("warm-up", result));
-    return target instanceof KeystoneCluster cluster
-        ? runOn(cluster, runner, trial)
-        : peak ? findPeak(runner, trial.mix()) : runner.run(trial);
+  /** Starts whatever else the servers do meanwhile, from the warm-up to the end of the last run. */
+  Closeable background(Target target) throws IOException {
+    return () -> {};
   }
 
   private void measure(Product product, Target target, Runner runner, Trial trial)
@@ -196,19 +194,17 @@ abstract class WorkloadCommand implements Callable<Integer> {
       FaultInjector.prepare(cluster, faults);
       connect(cluster, runner);
     }
-    Result result = warmUpAndRun(target, runner, trial);
-    if (timeline || !faults.isEmpty()) {
-      report.timeline(result);
-    }
-    report.details(result);
-    if (histograms != null) {
-      HistogramFile.write(result.timings(), histograms);
-    }
-    if (faults.stream().anyMatch(Fault::isHeld)) {
-      new SpanTable(report.out()).print(result.timings(), spans());
-    }
-    for (double tried : sweep) {
-      attempt(runner, trial.mix(), "sweep", tried, probeSeconds);
+    Result result;
+    try (Closeable _ = background(target)) {
+      WarmUp.run(runner, trial.mix(), rate, warmupSeconds, step -> report.step("warm-up", step));
+      result =
+          target instanceof KeystoneCluster cluster
+              ? runOn(cluster, runner, trial)
+              : peak ? findPeak(runner, trial.mix()) : runner.run(trial);
+      describe(result);
+      for (double tried : sweep) {
+        attempt(runner, trial.mix(), "sweep", tried, probeSeconds);
+      }
     }
     Verdict verdict = runner.verdict();
     wrongAnswers += verdict.wrong();
@@ -222,6 +218,19 @@ abstract class WorkloadCommand implements Callable<Integer> {
             Report.summary(result),
             verdict.wrong(),
             verdict.checked()));
+  }
+
+  private void describe(Result result) throws IOException {
+    if (timeline || !faults.isEmpty()) {
+      report.timeline(result);
+    }
+    report.details(result);
+    if (faults.stream().anyMatch(Fault::isHeld)) {
+      new SpanTable(report.out()).print(result.timings(), spans());
+    }
+    if (histograms != null) {
+      HistogramFile.write(result.timings(), histograms);
+    }
   }
 
   /** The quiet seconds before any fault, and then those of each fault that is held. */

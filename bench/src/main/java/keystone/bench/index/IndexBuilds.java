@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.DoubleSummaryStatistics;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import keystone.bench.load.BoltClient;
 
@@ -17,7 +18,7 @@ public final class IndexBuilds {
 
   private final BoltClient client;
   private final DoubleSummaryStatistics seconds = new DoubleSummaryStatistics();
-  private final Thread builder;
+  private final CompletableFuture<Void> builder;
   private volatile boolean stopped;
   private double unfinishedSeconds;
 
@@ -26,11 +27,11 @@ public final class IndexBuilds {
     this.client = client;
     client.run(DROP);
     client.run(CREATE);
-    this.builder = Thread.startVirtualThread(this::buildUntilStopped);
+    this.builder = CompletableFuture.runAsync(this::buildUntilStopped, Thread::startVirtualThread);
   }
 
   /** Abandons the build under way, and describes them all. */
-  public String stop() throws IOException, InterruptedException {
+  public String stop() throws IOException {
     stopped = true;
     builder.join();
     client.run(DROP);
