@@ -1,6 +1,7 @@
 package keystone.directory;
 
 import java.util.List;
+import java.util.Locale;
 import keystone.runtime.Readings;
 import keystone.wire.directory.ClusterStatus;
 import keystone.wire.directory.NodeInfo;
@@ -34,8 +35,18 @@ record DirectoryMetrics(long version, @Nullable ClusterStatus status) {
   private static void addNodes(Readings out, ClusterStatus status) {
     List<NodeInfo> nodes = status.image().nodes();
     Readings.Metric states = out.gauges("nodes", "Storage nodes.", "state");
-    List.of("alive", "draining", "dead").forEach(state -> states.add(state, 0));
+    List.of("alive", "slow", "draining", "dead").forEach(state -> states.add(state, 0));
     nodes.forEach(node -> states.add(node.state(), 1));
+    for (NodeInfo node : nodes) {
+      if (node.isBenched()) {
+        String name = "benched_" + node.slowness().name().toLowerCase(Locale.ROOT);
+        out.gauges(
+                name,
+                "1 for a node that is benched because " + node.slowness().reason() + ".",
+                "node")
+            .add(node.name(), 1);
+      }
+    }
     out.gauge("proxies", "Proxies with a live session.", status.image().proxies().size())
         .gauge(
             "directory_absent_members",

@@ -62,7 +62,7 @@ final class Membership {
 
   private void follow(Placement placement) {
     Replica replica = node.replicas().get(placement.partition());
-    joiners.epochSeen(placement.partition(), placement.epoch());
+    joiners.placementSeen(placement, agent.node());
     node.store().pin(placement.partition(), placement.pinned() && placement.involves(agent.node()));
     boolean serves =
         placement.primary().node() == agent.node()

@@ -237,7 +237,7 @@ public final class StorageNode {
     switch (tag) {
       case StorageTags.PREPARE -> writes.prepare(from, body);
       case StorageTags.OUTCOME -> writes.outcome(from, Outcome.read(body));
-      case StorageTags.APPEND -> backups.append(from, Append.read(body));
+      case StorageTags.APPEND -> append(from, Append.read(body));
       case StorageTags.JOIN_OFFER -> joiners.offer(from, JoinOffer.read(body));
       case StorageTags.IMAGE_CHUNK -> joiners.chunk(from, ImageChunk.read(body));
       case StorageTags.PINNED_MANIFESTS ->
@@ -248,17 +248,24 @@ public final class StorageNode {
     }
   }
 
+  private void append(Peer from, Append append) {
+    backups.append(from, append);
+    if (append.urgent() && !append.entries().isEmpty()) {
+      primaries.heardFromPrimaryOf(append.entries().getFirst().partition());
+    }
+  }
+
   private void tick() {
     if (stopped) {
       return;
     }
     long now = parts.loop().nowNanos();
-    boolean stoodStill = now - lastTickNanos > 2 * TICK_NANOS;
+    long lateNanos = now - lastTickNanos - TICK_NANOS;
     lastTickNanos = now;
     if (agent.incarnation() != 0 && agent.image().partitionCount() > 0) {
       parts.pressure().update(parts.loop().nowNanos());
       membership.tick();
-      primaries.tick(stoodStill);
+      primaries.tick(lateNanos);
       stragglers.tick(TICK_NANOS);
       installer.tick();
       flushHorizon.tick();

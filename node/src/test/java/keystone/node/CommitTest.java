@@ -36,7 +36,8 @@ final class CommitTest {
     cluster
         .simulation
         .network()
-        .setTap((_, to, sent) -> !(to.equals(backup) && sent instanceof Append));
+        .setTap((_, to, sent) ->
+            !(to.equals(backup) && sent instanceof Append) && !SimCluster.complains(sent));
     CompletableFuture<Status> vote = writer.prepare(prepare);
     cluster.runFor(400);
     assertThat(vote).as("the first delivery and its duplicates").isNotDone();

@@ -13,6 +13,8 @@ import keystone.model.TransactionId;
 import keystone.model.change.Change;
 import keystone.node.SimCluster.Machine;
 import keystone.node.replica.Copy;
+import keystone.simkit.SimNetwork;
+import keystone.simkit.SimNetwork.Uplink;
 import keystone.simkit.SimProcess;
 import keystone.wire.Address;
 import keystone.wire.Message;
@@ -24,6 +26,7 @@ import keystone.wire.directory.NodeUpdate;
 import keystone.wire.directory.PartitionRequest;
 import keystone.wire.directory.Placement;
 import keystone.wire.storage.Append;
+import keystone.wire.storage.AppendReply;
 import keystone.wire.storage.ImageChunk;
 import keystone.wire.storage.JoinOffer;
 import keystone.wire.storage.Prepare;
@@ -55,6 +58,9 @@ final class RaceTest {
             held.add(sent);
             return false;
           }
+          if (SimCluster.complains(sent)) {
+            return false;
+          }
           return held.isEmpty()
               || !to.equals(joiner.name)
               || !(sent instanceof Append || sent instanceof JoinOffer);
@@ -84,6 +90,35 @@ final class RaceTest {
     ledger.write(1);
     deliver(new Address(joiner.name, 1), offers.getFirst());
     assertThat(ledger.check()).isZero();
+  }
+
+  /** P14: the joiner may have dropped its copy under a placement that the primary never saw. */
+  @Test
+  void anAcknowledgementFromAnEarlierEpochAdmitsNoJoiner() {
+    SimNetwork network = cluster.simulation.network();
+    List<Message> delayed = new ArrayList<>();
+    network.setTap((from, to, sent) -> {
+      boolean delays = delayed.isEmpty() && from.equals(joiner.name) && isWarmAnswer(sent);
+      network.setUplink(joiner.name, delays ? new Uplink(1_000_000_000, 0) : Uplink.SOUND);
+      if (delays) {
+        delayed.add(sent);
+      }
+      return !SimCluster.complains(sent)
+          && !(sent instanceof NodeUpdate && to.equals(primary.name) && !delayed.isEmpty());
+    });
+    startMove();
+    cluster.simulation.runUntil(() -> !delayed.isEmpty(), SimCluster.PATIENCE);
+    cluster.admin(new AdminCommand.Move(0, joiner.name, leaving.name));
+    cluster.runFor(50);
+    assertThat(joiner.node.replicas().get(0).copy()).isNull();
+    cluster.admin(new AdminCommand.Move(0, leaving.name, joiner.name));
+    network.setTap((_, _, sent) -> !SimCluster.complains(sent));
+
+    cluster.runFor(1_200);
+
+    assertThat(ledger.check()).isZero();
+    network.setTap((_, _, _) -> true);
+    ledger.checkAll();
   }
 
   /** P6: until the new copy is whole, the old one may be the only other record of a write. */
@@ -178,7 +213,8 @@ final class RaceTest {
             from.incarnation(),
             Heartbeat.Phase.READY,
             image.version(),
-            List.of(resign, resign)));
+            List.of(resign, resign),
+            List.of()));
     assertThat(cluster.image().placement(0).epoch()).isEqualTo(before.epoch() + 1);
   }
 
@@ -267,6 +303,11 @@ final class RaceTest {
   private void deliver(Address to, Message message) {
     delayLine.connect(to, (_, _, _) -> {}).send(message);
     cluster.runFor(100);
+  }
+
+  private static boolean isWarmAnswer(Message message) {
+    return message instanceof AppendReply reply
+        && reply.entries().stream().anyMatch(entry -> entry.status() == AppendReply.Status.MATCHED);
   }
 
   private static boolean asksToAdd(Message message) {

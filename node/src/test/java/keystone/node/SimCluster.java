@@ -24,9 +24,11 @@ import keystone.simkit.Simulation;
 import keystone.store.Store;
 import keystone.store.StoreSettings;
 import keystone.wire.Address;
+import keystone.wire.Message;
 import keystone.wire.directory.AdminCommand;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
+import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.NodeProfile;
 import keystone.wire.directory.Placement;
 import org.jspecify.annotations.Nullable;
@@ -162,6 +164,11 @@ final class SimCluster {
 
   void admin(AdminCommand command) {
     simulation.await(admin.call(command, PATIENCE), PATIENCE);
+  }
+
+  /** A test that holds these back keeps the directory from benching anyone. */
+  static boolean complains(Message message) {
+    return message instanceof Heartbeat heartbeat && !heartbeat.complaints().isEmpty();
   }
 
   void runFor(long millis) {

@@ -4,6 +4,9 @@ import java.io.PrintWriter;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import keystone.sim.latency.Trial;
+import keystone.sim.latency.Trouble;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -18,6 +21,7 @@ import picocli.CommandLine.Spec;
         "Runs whole clusters through faults, each on one thread and from one seed. Exits with 1 on a violation.")
 public final class Main implements Callable<Integer> {
   private static final int MESSAGE_LIMIT = 400;
+  private static final int MOST_LATENCY_NODES = 200;
 
   @Option(names = "--seed", description = "The first seed. Default: ${DEFAULT-VALUE}.")
   private long firstSeed = 1;
@@ -36,6 +40,12 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--messages", description = "As --trace, with every message too.")
   private boolean messages;
 
+  @Option(
+      names = "--latency",
+      paramLabel = "NODES",
+      description = "Time writes through each slow fault instead, on this many storage nodes.")
+  private int latencyNodes;
+
   @Spec private CommandSpec spec;
   private final AtomicInteger failures = new AtomicInteger();
 
@@ -48,6 +58,9 @@ public final class Main implements Callable<Integer> {
     trace |= messages;
     System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", trace ? "debug" : "off");
     System.setProperty("org.slf4j.simpleLogger.logFile", "System.out");
+    if (latencyNodes != 0) {
+      return timeWrites();
+    }
     Run.Tally total =
         LongStream.range(firstSeed, firstSeed + seedCount)
             .parallel()
@@ -59,6 +72,36 @@ public final class Main implements Callable<Integer> {
         total.events(), total.faults(), total.commits(), total.answers());
     out.printf("%d passed, %d failed%n", seedCount - failures.get(), failures.get());
     return failures.get() == 0 ? 0 : 1;
+  }
+
+  private int timeWrites() {
+    if (latencyNodes < 3 || latencyNodes > MOST_LATENCY_NODES) {
+      throw new CommandLine.ParameterException(
+          spec.commandLine(), "--latency takes 3 to " + MOST_LATENCY_NODES + " nodes");
+    }
+    PrintWriter out = spec.commandLine().getOut();
+    out.println(
+        "Milliseconds     quiet p99       p99  worst second  the same, after  failed  benched");
+    for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
+      Trial.Plan plan = new Trial.Plan(seed, latencyNodes, 4 * latencyNodes, 1000, 30);
+      Stream.of(Trouble.values())
+          .parallel()
+          .map(trouble -> row(trouble, Trial.of(plan, trouble)))
+          .forEachOrdered(out::println);
+    }
+    return 0;
+  }
+
+  private static String row(Trouble trouble, Trial.Result result) {
+    return "%-16s %9.1f %9.1f %13.1f %16.1f %7d %8d"
+        .formatted(
+            trouble,
+            result.quiet().p99Millis(),
+            result.troubled().p99Millis(),
+            result.troubled().worstSecondMillis(),
+            result.after().worstSecondMillis(),
+            result.troubled().failures() + result.after().failures(),
+            result.mostBenched());
   }
 
   private Run.Tally run(long seed) {

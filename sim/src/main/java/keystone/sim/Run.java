@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import keystone.node.replica.NodeSettings;
 import keystone.proxy.transaction.Database;
 import keystone.runtime.Fiber;
 import keystone.sim.check.HistoryCheck;
@@ -61,7 +62,8 @@ public final class Run {
     simulation = new Simulation(seed);
     scenario = Scenario.draw(simulation.random());
     this.trace = text -> trace.accept("%10.4f %s".formatted(simulation.nowNanos() / 1e9, text));
-    cluster = new SimCluster(simulation, scenario, observer, this::proxyStarted);
+    cluster =
+        new SimCluster(simulation, scenario, NodeSettings.tiny(), observer, this::proxyStarted);
     simulation
         .network()
         .setTap((from, to, message) -> {

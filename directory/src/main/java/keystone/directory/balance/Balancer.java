@@ -26,6 +26,9 @@ public final class Balancer {
   /** A node that is down for less keeps its partitions, so that a restart moves nothing. */
   private static final long REPAIR_AFTER_NANOS = SECONDS.toNanos(8);
 
+  /** A benched node still takes every write, only late, so replacing it is less urgent. */
+  private static final long REPLACE_SLOW_AFTER_NANOS = SECONDS.toNanos(300);
+
   /** A node takes back its primaries only after it has had time to warm up. */
   private static final long LEAD_AFTER_NANOS = SECONDS.toNanos(5);
 
@@ -46,8 +49,8 @@ public final class Balancer {
   private static final int MIN_CHANGES_PER_SWEEP = 256;
   private static final long BURST_NANOS = MILLISECONDS.toNanos(300);
 
-  /** A node's latest process, whether it is alive, and since when. */
-  private record Spell(int incarnation, boolean alive, long sinceNanos) {}
+  /** A node's latest process, whether it is alive and benched, and since when. */
+  private record Spell(int incarnation, boolean alive, boolean benched, long sinceNanos) {}
 
   private final Loop loop;
   private final DirectoryState state;
@@ -76,8 +79,8 @@ public final class Balancer {
     spells.computeIfPresent(
         node,
         (_, spell) ->
-            spell.alive
-                ? new Spell(spell.incarnation, true, loop.nowNanos() + DISTRUST_NANOS)
+            spell.alive && !spell.benched
+                ? new Spell(spell.incarnation, true, false, loop.nowNanos() + DISTRUST_NANOS)
                 : spell);
   }
 
@@ -147,8 +150,11 @@ public final class Balancer {
 
   private Planner.Standing standing(NodeInfo node, long now) {
     Spell spell = spells.get(node.id());
-    if (spell == null || spell.incarnation != node.incarnation() || spell.alive != node.alive()) {
-      spell = new Spell(node.incarnation(), node.alive(), now);
+    if (spell == null
+        || spell.incarnation != node.incarnation()
+        || spell.alive != node.alive()
+        || spell.benched != node.isBenched()) {
+      spell = new Spell(node.incarnation(), node.alive(), node.isBenched(), now);
       spells.put(node.id(), spell);
     }
     long ageNanos = now - spell.sinceNanos;
@@ -157,6 +163,11 @@ public final class Balancer {
     }
     if (!node.alive()) {
       return Planner.Standing.DOWN;
+    }
+    if (node.isBenched()) {
+      return ageNanos >= REPLACE_SLOW_AFTER_NANOS
+          ? Planner.Standing.LEAVING
+          : Planner.Standing.SLOW;
     }
     return ageNanos >= LEAD_AFTER_NANOS ? Planner.Standing.STEADY : Planner.Standing.FRESH;
   }

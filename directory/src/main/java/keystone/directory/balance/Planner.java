@@ -40,9 +40,11 @@ public final class Planner {
     STEADY,
     /** Up only lately: it takes copies, but is not handed primaries. */
     FRESH,
+    /** Benched only lately: as one that is down, but the others are still balanced. */
+    SLOW,
     /** Down only lately: it keeps its targets, unless a partition cannot do without them. */
     DOWN,
-    /** Draining, or down for too long. */
+    /** Draining, or down or benched for too long. */
     LEAVING
   }
 
@@ -78,7 +80,9 @@ public final class Planner {
         image.nodes().stream()
             .map(node ->
                 new NodeLoads.Tally(
-                    node.id(), node.profile().zone(), node.alive() && !node.draining()))
+                    node.id(),
+                    node.profile().zone(),
+                    node.alive() && !node.draining() && !node.isBenched()))
             .toList();
     image.placements().forEach(placement -> count(placement, tallies));
     loads = new NodeLoads(tallies, random);
@@ -137,7 +141,9 @@ public final class Planner {
     }
     for (int node : targets) {
       Standing standing = standings.get(node);
-      if (standing == Standing.LEAVING || (standing == Standing.DOWN && cannotWait(placement))) {
+      boolean away =
+          standing == Standing.DOWN || (standing == Standing.SLOW && !holds(node, placement));
+      if (standing == Standing.LEAVING || (away && cannotWait(placement))) {
         relocate(placement, node, replacementFor(node, placement));
         return;
       }
@@ -154,11 +160,13 @@ public final class Planner {
   }
 
   /**
-   * With one live copy, writes have stopped. With all, the dead node was only a move's destination.
+   * With one live copy, writes have stopped, and with one that is not benched they are slow. With
+   * all, the absent node was only a move's destination.
    */
   private boolean cannotWait(Placement placement) {
     int live = image.liveCopies(placement);
-    return live < 2 || live >= placement.targets().size();
+    return live - placement.inSync().stream().filter(image::isBenched).count() < 2
+        || live >= placement.targets().size();
   }
 
   /** A node that still has a live copy, as the source of a failed move does, needs no join. */

@@ -16,6 +16,7 @@ import keystone.wire.Network;
 import keystone.wire.Peer;
 import keystone.wire.Receiver;
 import keystone.wire.directory.ClusterImage;
+import keystone.wire.directory.Complaint;
 import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.ImageDelta;
 import keystone.wire.directory.NodeInfo;
@@ -25,6 +26,7 @@ import keystone.wire.directory.PartitionRequest;
 import keystone.wire.directory.Placement;
 import keystone.wire.directory.Refusal;
 import keystone.wire.directory.Registration;
+import keystone.wire.directory.Slowness;
 import keystone.wire.directory.Verdict;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +88,8 @@ public final class NodeAgent {
   private final LeaderLink link;
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
   private List<PartitionRequest> requests = new ArrayList<>();
+  private List<Complaint> complaints = new ArrayList<>();
+  private boolean heartbeatDue;
   private ClusterImage image = ClusterImage.EMPTY;
   private @Nullable NodeIdentity identity;
   private long processNonce;
@@ -171,10 +175,16 @@ public final class NodeAgent {
   }
 
   public void send(PartitionRequest request) {
-    if (requests.isEmpty()) {
-      loop.atEndOfTurn(this::sendHeartbeat);
-    }
     requests.add(request);
+    beatSoon();
+  }
+
+  /** Reports a slow process: at once, unless it is benched already. */
+  public void complain(NodeInfo about, Slowness slowness) {
+    complaints.add(new Complaint(about.id(), about.incarnation(), slowness));
+    if (!about.isBenched()) {
+      beatSoon();
+    }
   }
 
   public void close() {
@@ -195,7 +205,15 @@ public final class NodeAgent {
     loop.schedule(HEARTBEAT_NANOS, this::beat);
   }
 
+  private void beatSoon() {
+    if (!heartbeatDue) {
+      heartbeatDue = true;
+      loop.atEndOfTurn(this::sendHeartbeat);
+    }
+  }
+
   private void sendHeartbeat() {
+    heartbeatDue = false;
     if (!closed) {
       link.send(
           new Heartbeat(
@@ -204,9 +222,11 @@ public final class NodeAgent {
               incarnation,
               phase,
               image.version(),
-              requests));
+              requests,
+              complaints));
     }
     requests = new ArrayList<>();
+    complaints = new ArrayList<>();
   }
 
   private void register() {

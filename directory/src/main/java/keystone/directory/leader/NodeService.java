@@ -38,6 +38,7 @@ final class NodeService {
   private final long leader;
   private final Balancer balancer;
   private final FailureDetector detector;
+  private final SlowNodes slowNodes;
   private final CopyReports reports;
   private final ExpiredSessions expired;
   private final IndexBuilds indexBuilds;
@@ -61,6 +62,7 @@ final class NodeService {
     this.leader = loop.random().nextLong();
     this.balancer = balancer;
     this.detector = detector;
+    slowNodes = new SlowNodes(loop, state, rounds);
     reports = new CopyReports(loop, state, rounds);
 
     expired = new ExpiredSessions(state, rounds);
@@ -93,6 +95,7 @@ final class NodeService {
       return;
     }
     detector.heard(node, heartbeat.phase());
+    heartbeat.complaints().forEach(complaint -> slowNodes.heard(node, complaint));
     Follower follower = follower(node.id());
     follower.heard(from, heartbeat, loop.nowNanos());
     List<Verdict> verdicts = new ArrayList<>();
@@ -211,6 +214,7 @@ final class NodeService {
   }
 
   void check() {
+    slowNodes.check();
     reports.check();
     expired.check();
     indexBuilds.check();

@@ -6,6 +6,7 @@ import keystone.wire.directory.CopyId;
 import keystone.wire.directory.PartitionRequest;
 import keystone.wire.directory.Registration;
 import keystone.wire.directory.SessionWork;
+import keystone.wire.directory.Slowness;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,9 @@ public sealed interface Command {
 
   /** A suspected process has been heard again. */
   record Revive(int node, int incarnation) implements Command {}
+
+  /** Benches a process, or says again why it is benched; or lets it return, for no slowness. */
+  record Bench(int node, int incarnation, Slowness slowness) implements Command {}
 
   /** A storage node's request, applied only if the epoch that it names is still current. */
   record Change(PartitionRequest request) implements Command {}

@@ -20,6 +20,7 @@ import keystone.wire.directory.Placement;
 import keystone.wire.directory.Registration;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.SessionWork;
+import keystone.wire.directory.Slowness;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,6 +149,11 @@ public final class DirectoryState {
       case Command.Suspect(int[] incarnations) -> {
         Arrays.stream(incarnations).forEach(incarnation -> nodes.suspect(incarnation, version));
         placements.failOverAll(version);
+      }
+      case Command.Bench(int node, int incarnation, Slowness slowness) -> {
+        if (nodes.setSlowness(node, incarnation, slowness, version)) {
+          placements.bench(node, version);
+        }
       }
       case Command.Recover(int partition, long epoch, List<CopyId> copies) -> {
         if (isCurrent(partition, epoch)) {

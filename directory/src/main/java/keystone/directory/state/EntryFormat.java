@@ -9,6 +9,7 @@ import keystone.wire.directory.CopyId;
 import keystone.wire.directory.PartitionRequest;
 import keystone.wire.directory.Registration;
 import keystone.wire.directory.SessionWork;
+import keystone.wire.directory.Slowness;
 
 /**
  * A log entry: a format byte, a count, and for each command a kind byte and its fields in order.
@@ -51,6 +52,12 @@ public final class EntryFormat {
         out.writeByte(3);
         out.writeVarInt(node);
         out.writeVarInt(incarnation);
+      }
+      case Command.Bench(int node, int incarnation, Slowness slowness) -> {
+        out.writeByte(17);
+        out.writeVarInt(node);
+        out.writeVarInt(incarnation);
+        out.writeEnum(slowness);
       }
       case Command.Change(PartitionRequest request) -> {
         out.writeByte(4);
@@ -144,6 +151,8 @@ public final class EntryFormat {
       case 16 -> new Command.SetResident(in.readVarInt(), in.readBoolean());
       case 30 -> new Command.Locate(in.readList(Address::read));
       case 31 -> new Command.TakeBucket(in.readVarInt(), in.readLong());
+      case 17 ->
+          new Command.Bench(in.readVarInt(), in.readVarInt(), in.readEnum(Slowness.values()));
       default -> throw new FormatException("unknown directory command: " + kind);
     };
   }

@@ -7,6 +7,7 @@ import keystone.model.io.ByteWriter;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.directory.Registration;
+import keystone.wire.directory.Slowness;
 import org.jspecify.annotations.Nullable;
 
 /** The storage nodes, their processes and their disks. */
@@ -35,6 +36,10 @@ public final class NodeTable {
     return copy.node() >= 0 && copy.node() < nodes.size() && nodes.get(copy.node()).runs(copy);
   }
 
+  boolean isBenched(int node) {
+    return nodes.get(node).isBenched();
+  }
+
   /** The copy that a node's process starts with. */
   CopyId firstCopyOn(int node) {
     return new CopyId(node, nodes.get(node).incarnation(), 0);
@@ -58,7 +63,8 @@ public final class NodeTable {
             ++lastIncarnation,
             request.processNonce(),
             true,
-            old != null && old.draining());
+            old != null && old.draining(),
+            Slowness.NONE);
     Folder folder = new Folder(request.diskId(), lastIncarnation);
     if (old == null) {
       nodes.add(node);
@@ -72,27 +78,44 @@ public final class NodeTable {
   void suspect(int incarnation, long version) {
     for (int id = 0; id < nodes.size(); id++) {
       if (nodes.get(id).incarnation() == incarnation) {
-        update(id, false, nodes.get(id).draining(), version);
+        update(id, false, nodes.get(id).draining(), Slowness.NONE, version);
       }
     }
   }
 
   void revive(int id, int incarnation, long version) {
     if (nodes.get(id).incarnation() == incarnation) {
-      update(id, true, nodes.get(id).draining(), version);
+      update(id, true, nodes.get(id).draining(), nodes.get(id).slowness(), version);
     }
   }
 
   void setDraining(int id, boolean draining, long version) {
-    update(id, nodes.get(id).alive(), draining, version);
+    update(id, nodes.get(id).alive(), draining, nodes.get(id).slowness(), version);
   }
 
-  private void update(int id, boolean alive, boolean draining, long version) {
+  /** Returns whether that process is alive, and is now benched. */
+  boolean setSlowness(int id, int incarnation, Slowness slowness, long version) {
+    NodeInfo node = nodes.get(id);
+    if (!node.alive() || node.incarnation() != incarnation) {
+      return false;
+    }
+    update(id, true, node.draining(), slowness, version);
+    return slowness != Slowness.NONE;
+  }
+
+  private void update(int id, boolean alive, boolean draining, Slowness slowness, long version) {
     NodeInfo old = nodes.get(id);
-    if (old.alive() != alive || old.draining() != draining) {
+    if (old.alive() != alive || old.draining() != draining || old.slowness() != slowness) {
       put(
           new NodeInfo(
-              id, version, old.profile(), old.incarnation(), old.processNonce(), alive, draining));
+              id,
+              version,
+              old.profile(),
+              old.incarnation(),
+              old.processNonce(),
+              alive,
+              draining,
+              slowness));
     }
   }
 

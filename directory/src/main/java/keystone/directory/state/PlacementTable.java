@@ -59,6 +59,23 @@ final class PlacementTable {
     }
   }
 
+  /** Takes a slow node out of each set that has two other live members (P11). */
+  void bench(int node, long version) {
+    for (int partition = 0; partition < placements.size(); partition++) {
+      Placement old = placements.get(partition);
+      CopyId slow = old.copyOn(node);
+      if (slow != null) {
+        List<CopyId> others = alive(old.inSync());
+        others.remove(slow);
+        if (others.size() >= MIN_COPIES) {
+          boolean stays = others.contains(old.primary());
+          CopyId primary = stays ? old.primary() : requireNonNull(preferred(others, old.targets()));
+          replace(old, ledBy(primary, others), false, version);
+        }
+      }
+    }
+  }
+
   /** The epoch rises even if the copy is turned down, since only that frees the waiting primary. */
   void add(int partition, CopyId copy, long version) {
     Placement old = placements.get(partition);
@@ -162,10 +179,10 @@ final class PlacementTable {
     return live;
   }
 
-  private static @Nullable CopyId preferred(List<CopyId> candidates, List<Integer> targets) {
+  private @Nullable CopyId preferred(List<CopyId> candidates, List<Integer> targets) {
     for (int target : targets) {
       for (CopyId copy : candidates) {
-        if (copy.node() == target) {
+        if (copy.node() == target && !nodes.isBenched(target)) {
           return copy;
         }
       }

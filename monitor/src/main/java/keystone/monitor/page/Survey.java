@@ -22,9 +22,17 @@ record Survey(
     List<Node> nodes,
     Partitions partitions) {
 
-  /** A storage node, whose {@code detail} is null unless it answered. */
+  /**
+   * A storage node, whose {@code slowness} is empty unless it is benched, and whose {@code detail}
+   * is null unless it answered.
+   */
   record Node(
-      String name, String zone, String address, String state, @Nullable NodeStatus detail) {}
+      String name,
+      String zone,
+      String address,
+      String state,
+      String slowness,
+      @Nullable NodeStatus detail) {}
 
   /** How a partition's copies stand, worst first. */
   enum State {
@@ -68,7 +76,12 @@ record Survey(
 
   private static Node node(NodeInfo node, @Nullable NodeStatus detail) {
     return new Node(
-        node.name(), node.profile().zone(), node.coreAddress().toString(), node.state(), detail);
+        node.name(),
+        node.profile().zone(),
+        node.coreAddress().toString(),
+        node.state(),
+        node.slowness().reason(),
+        detail);
   }
 
   private static Partitions partitions(ClusterStatus status, Map<Integer, CopyStates> held) {

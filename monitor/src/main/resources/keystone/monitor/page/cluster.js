@@ -4,8 +4,8 @@ import { bar, fill, html, table } from "./dom.js";
 import { bytes, count, sum } from "./format.js";
 import { chooseNode, chosenNode, MOVING, SHORT, STALLED, TIERS } from "./partitions.js";
 
-const TONES = { alive: "good", draining: "warn", dead: "bad" };
-const TROUBLE_FIRST = ["dead", "draining", "alive"];
+const TONES = { alive: "good", slow: "warn", draining: "warn", dead: "bad" };
+const TROUBLE_FIRST = ["dead", "slow", "draining", "alive"];
 
 /**
  * @param {Survey} cluster
@@ -14,6 +14,10 @@ const TROUBLE_FIRST = ["dead", "draining", "alive"];
 export function verdictOn(cluster) {
   if (!cluster.serving) {
     return ["bad", "Not serving in full"];
+  }
+  const slow = cluster.nodes.filter((node) => node.slowness).map((node) => node.name);
+  if (slow.length > 0) {
+    return ["warn", slow.length === 1 ? `${slow[0]} is slow` : `${slow.length} nodes are slow`];
   }
   return inState(cluster, SHORT) > 0 || cluster.absentMembers > 0
     ? ["warn", "Serving, with copies missing"]
@@ -81,7 +85,11 @@ function nodeTable(cluster) {
   );
   const rows = held.map(({ node, id, copies, primaries }) => [
     chooser(cluster, id),
-    html("span", `state ${TONES[node.state]}`, node.state),
+    html(
+      "span",
+      `state ${TONES[node.state]}`,
+      node.slowness ? `${node.state}: ${node.slowness}` : node.state,
+    ),
     node.zone || "–",
     node.address,
     ...figures(node.detail),

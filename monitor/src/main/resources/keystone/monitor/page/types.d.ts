@@ -46,7 +46,8 @@ interface StorageNode {
   name: string;
   zone: string;
   address: string;
-  state: "alive" | "draining" | "dead";
+  state: "alive" | "slow" | "draining" | "dead";
+  slowness: string;
   detail: {
     memory: {
       storedBytes: number;

@@ -12,6 +12,8 @@ import keystone.node.replica.NodeParts;
 import keystone.node.replica.Replica;
 import keystone.store.manifest.Manifest;
 import keystone.wire.Peer;
+import keystone.wire.directory.CopyId;
+import keystone.wire.directory.Placement;
 import keystone.wire.directory.Warming;
 import keystone.wire.storage.ImageChunk;
 import keystone.wire.storage.ImageReply;
@@ -33,7 +35,7 @@ public final class Joiners {
   private final Int2ObjectMap<Attempt> attempts = new Int2ObjectOpenHashMap<>();
   private long[] seenEpochs = {};
 
-  /** The latest offer for a partition, kept until a later epoch is seen. */
+  /** The latest offer for a partition, kept while its join may go on. */
   private static final class Attempt {
     final JoinOffer offer;
     final JoinReply reply;
@@ -95,15 +97,24 @@ public final class Joiners {
         new ImageReply(chunk.partition(), chunk.epoch(), chunk.attempt(), attempt.receivedBytes));
   }
 
-  /** Ends any join of an earlier epoch than a placement's, and refuses its offers from now on. */
-  public void epochSeen(int partition, long epoch) {
+  /**
+   * Refuses offers of an earlier epoch than a placement's from now on. A join that began in one
+   * goes on while its term lasts, and this node is wanted but not yet in the set (P14).
+   */
+  public void placementSeen(Placement placement, int self) {
     if (seenEpochs.length == 0) {
       seenEpochs = new long[node.replicas().count()];
     }
-    seenEpochs[partition] = epoch;
-    Attempt attempt = attempts.get(partition);
-    if (attempt != null && attempt.offer.epoch() < epoch) {
-      attempts.remove(partition);
+    seenEpochs[placement.partition()] = placement.epoch();
+    Attempt attempt = attempts.get(placement.partition());
+    if (attempt == null || attempt.offer.epoch() >= placement.epoch()) {
+      return;
+    }
+    CopyId member = placement.copyOn(self);
+    if (attempt.offer.epoch() < placement.term()
+        || !placement.targets().contains(self)
+        || (member != null && member.serial() == attempt.reply.serial())) {
+      attempts.remove(placement.partition());
     }
   }
 

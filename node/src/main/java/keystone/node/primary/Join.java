@@ -1,10 +1,13 @@
 package keystone.node.primary;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.Arrays;
 import keystone.model.io.ByteWriter;
 import keystone.node.log.PartitionLog;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.PartitionRequest;
+import keystone.wire.storage.AppendReply;
 import keystone.wire.storage.ImageChunk;
 import keystone.wire.storage.ImageReply;
 import keystone.wire.storage.JoinOffer;
@@ -13,16 +16,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The primary's side of bringing one process into a partition's in-sync set (P5). It lasts for one
- * epoch at most.
+ * term at most.
  *
  * <p>Writes wait for the joiner only from when it has nearly caught up and, on a move, warmed its
  * caches (P8). Once the directory has been asked, only a change of epoch ends the wait, since the
  * request may still be granted.
+ *
+ * <p>A benched node joins in the same way, but gets no further than catching up until it has been
+ * let back (P12). So it stays current and warm, and the appends show whether it is still slow.
  */
 final class Join {
   private static final int RESEND_TICKS = 3;
   private static final int SILENT_TICKS = 30;
   private static final int STALLED_TICKS = 6;
+
+  /** What it has not synced stays in its memory, so a benched node is sent no more than this. */
+  private static final long MOST_BENCHED_LAG_NANOS = SECONDS.toNanos(1);
 
   private enum Phase {
     OFFERED,
@@ -46,6 +55,7 @@ final class Join {
   // What the joiner must have before the phase ends.
   private long goalIndex;
   private int silentTicks;
+  private boolean released;
 
   Join(Primaries node, Primary primary, int joinerNode, int attempt, boolean warm) {
     this.node = node;
@@ -71,10 +81,41 @@ final class Join {
     return follower != null && isAwaited() ? follower.durableIndex() : Long.MAX_VALUE;
   }
 
+  /** Whether writes go on without the joiner even once it has caught up. */
+  boolean isBenched() {
+    return phase != Phase.ASKED
+        && node.image().node(joinerNode).isBenched()
+        && !node.joins().isBlocked(primary);
+  }
+
+  boolean takesMore() {
+    return !peer.health().owesAnswer()
+        || peer.health().delayNanos() < MOST_BENCHED_LAG_NANOS
+        || !isBenched();
+  }
+
+  /** A benched node must not hold up flushes. If it misses records, its join starts again. */
   boolean needs(long index) {
-    return follower != null
-        ? follower.durableIndex() < index
-        : phase == Phase.SENDING_IMAGE && goalIndex < index;
+    boolean lacks =
+        follower != null
+            ? follower.durableIndex() < index
+            : phase == Phase.SENDING_IMAGE && goalIndex < index;
+    return lacks && !isBenched();
+  }
+
+  /** Whether it goes on under the primary's new placement, of the same term (P14). */
+  boolean outlivesEpoch() {
+    return phase != Phase.OFFERED
+        && phase != Phase.ASKED
+        && primary.placement().targets().contains(joinerNode);
+  }
+
+  /** Gives up its share of the bounds on joins, if it still has it. */
+  void release() {
+    if (!released) {
+      released = true;
+      node.joins().release(this);
+    }
   }
 
   void heard(JoinReply reply) {
@@ -112,23 +153,40 @@ final class Join {
     }
   }
 
-  /** Moves on, after an acknowledgement. */
-  void progress() {
-    if (follower == null) {
+  /**
+   * Moves on, after the joiner's answer. Only one of the current epoch shows that it still holds
+   * the copy, and will not drop it under a placement that the primary has passed (P6, P14).
+   */
+  void progress(AppendReply.Entry reply) {
+    if (follower == null || phase == Phase.ASKED || reply.epoch() != primary.epoch()) {
       return;
     }
-    if (phase == Phase.CATCHING_UP && follower.durableIndex() >= goalIndex && !follower.isCold()) {
+    silentTicks = 0;
+    if (follower.durableIndex() < goalIndex) {
+      return;
+    }
+    if (isBenched()) {
+      phase = Phase.CATCHING_UP;
+      release();
+      return;
+    }
+    if (phase == Phase.CATCHING_UP && !follower.isCold()) {
       phase = Phase.AWAITED;
       goalIndex = primary.log().lastIndex();
     }
     if (phase == Phase.AWAITED && follower.durableIndex() >= goalIndex) {
       phase = Phase.ASKED;
-      silentTicks = 0;
       ask(follower);
     }
   }
 
   void tick() {
+    if (isBenched()) {
+      peer.probe();
+      silentTicks = follower == null ? silentTicks : 0;
+    } else if (follower != null && phase != Phase.ASKED) {
+      follower.probe();
+    }
     boolean resend = ++silentTicks % RESEND_TICKS == 0;
     if (follower != null && follower.tick(primary.copy())) {
       primary.queue(true);
@@ -147,7 +205,7 @@ final class Join {
   private boolean isHopeless() {
     boolean gone =
         !node.image().isAlive(id()) || !primary.placement().targets().contains(joinerNode);
-    int quietTicks = follower == null ? silentTicks : follower.stalledTicks();
+    int quietTicks = Math.max(silentTicks, follower == null ? 0 : follower.stalledTicks());
     return gone || quietTicks > (isAwaited() ? STALLED_TICKS : SILENT_TICKS);
   }
 
@@ -184,6 +242,7 @@ final class Join {
   }
 
   private void ask(Follower joiner) {
-    node.agent().send(new PartitionRequest.AddCopy(offer.partition(), offer.epoch(), joiner.id()));
+    node.agent()
+        .send(new PartitionRequest.AddCopy(offer.partition(), primary.epoch(), joiner.id()));
   }
 }

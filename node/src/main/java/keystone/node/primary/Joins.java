@@ -57,6 +57,7 @@ final class Joins {
       if (joiner >= 0) {
         Placement placement = primary.placement();
         // A repair serves before it is warm. A move has no such hurry.
+        primary.endJoin();
         primary.startJoin(joiner, node.image().liveCopies(placement) >= placement.targets().size());
         running++;
         startsLeft--;
@@ -65,7 +66,8 @@ final class Joins {
     }
   }
 
-  void ended(Join join) {
+  /** The join has ended, or has caught up and only waits for its node to return. */
+  void release(Join join) {
     running--;
     runningBytes -= join.reservedBytes();
     if (!blocked.isEmpty() || !others.isEmpty()) {
@@ -73,11 +75,20 @@ final class Joins {
     }
   }
 
-  /** The node to bring in next, or -1. One that was removed as slow waits unless writes do. */
+  /**
+   * The node to bring in next, or -1. A benched one comes last, and gives way to any other: it
+   * cannot be added, so it would keep them waiting for as long as it is slow.
+   */
   private int joiner(Primary primary) {
-    if (!primary.mayAct() || primary.join() != null) {
+    Join join = primary.join();
+    if (!primary.mayAct() || (join != null && !join.isBenched())) {
       return -1;
     }
+    int sound = candidate(primary, false);
+    return sound >= 0 || join != null ? sound : candidate(primary, true);
+  }
+
+  private int candidate(Primary primary, boolean benched) {
     ClusterImage image = node.image();
     Placement placement = primary.placement();
     int chosen = -1;
@@ -88,7 +99,7 @@ final class Joins {
       if (target != placement.primary().node()
           && image.node(target).alive()
           && (held == null || !image.isAlive(held))
-          && (!node.peers().ofNode(target).isShunned() || isBlocked(primary))) {
+          && image.node(target).isBenched() == benched) {
         // At random, so that one node that cannot be reached does not keep the others out.
         chosen = node.random().nextInt(++choices) == 0 ? target : chosen;
       }
@@ -96,9 +107,10 @@ final class Joins {
     return chosen;
   }
 
-  private boolean isBlocked(Primary primary) {
+  /** Whether writes wait until another copy has joined. */
+  boolean isBlocked(Primary primary) {
     Placement placement = primary.placement();
     return node.image().liveCopies(placement) < placement.inSync().size()
-        || node.slowReplicas().allBackupsSlow(primary);
+        || node.removals().allBackupsStalled(primary);
   }
 }

@@ -5,12 +5,13 @@ import java.util.List;
 import keystone.runtime.Loop;
 import keystone.wire.Message;
 import keystone.wire.Network;
+import keystone.wire.health.PeerHealth;
 import keystone.wire.storage.Append;
 import keystone.wire.storage.AppendReply;
 
 /**
- * Another storage process, as this node's primaries see it: the batch that is gathering for it, how
- * far behind its answers are, and what it last said about its memory.
+ * Another storage process, as this node's primaries see it: the batch that is gathering for it, its
+ * health, and what it last said about its memory.
  */
 final class PeerNode {
   private static final int MAX_BATCH_BYTES = 4 << 20;
@@ -18,26 +19,25 @@ final class PeerNode {
 
   private final Loop loop;
   private final Network.Link link;
+  private final PeerHealth health;
   private final int incarnation;
   private final long process;
   private final List<Append.Entry> batch = new ArrayList<>();
   private long batchBytes;
   private boolean urgent;
   private long lastNumber;
-  // One batch at a time is timed. It is 0 when nothing is owed.
-  private long timedNumber;
-  private long timedSinceNanos;
+  private boolean inTouch;
+  private boolean probeWanted;
+  private boolean timedSincePoll;
   private int flushAboveBytes = AppendReply.NO_PRESSURE;
   private boolean full;
-  private long shunnedUntilNanos;
-  private long shunNanos;
 
-  PeerNode(Loop loop, Network.Link link, int incarnation, long process) {
+  PeerNode(Loop loop, Network.Link link, PeerHealth health, int incarnation, long process) {
     this.loop = loop;
     this.link = link;
     this.incarnation = incarnation;
     this.process = process;
-    this.shunnedUntilNanos = loop.nowNanos();
+    this.health = health;
   }
 
   int incarnation() {
@@ -46,6 +46,16 @@ final class PeerNode {
 
   long process() {
     return process;
+  }
+
+  PeerHealth health() {
+    return health;
+  }
+
+  /** It is not timed until it next answers. */
+  void presumeDead() {
+    inTouch = false;
+    health.broke();
   }
 
   int flushAboveBytes() {
@@ -82,48 +92,28 @@ final class PeerNode {
     return any;
   }
 
-  /** Asks for an answer if one is owed, or if the last one may be keeping writes out. */
+  /** Has the next poll ask for an answer, unless writes do by then. */
+  void probe() {
+    probeWanted = true;
+  }
+
+  /** Asks for an answer if one is owed or wanted, or if the last may be keeping writes out. */
   void poll() {
-    if ((timedNumber != 0 || flushAboveBytes != AppendReply.NO_PRESSURE || full)
-        && !isCongested()) {
+    urgent = probeWanted && !timedSincePoll;
+    boolean pressed = flushAboveBytes != AppendReply.NO_PRESSURE || full;
+    if ((urgent || pressed || health.owesAnswer()) && !isCongested()) {
       sendBatch();
     }
+    urgent = false;
+    probeWanted = false;
+    timedSincePoll = false;
   }
 
   void heard(AppendReply reply) {
-    if (reply.number() >= timedNumber) {
-      timedNumber = 0;
-    }
+    inTouch = true;
+    health.answered(reply.number(), loop.nowNanos());
     flushAboveBytes = reply.flushAboveBytes();
     full = reply.full();
-  }
-
-  boolean owes() {
-    return timedNumber != 0;
-  }
-
-  /** How long it has owed an answer. */
-  long lagNanos() {
-    return timedNumber == 0 ? 0 : loop.nowNanos() - timedSinceNanos;
-  }
-
-  /** Starts the count of its lag again, since it was this node that stood still. */
-  void forgiveLag() {
-    timedSinceNanos = loop.nowNanos();
-  }
-
-  /** Keeps it from joining for a while, which doubles if it is slow again soon after. */
-  void shun(long leastNanos, long mostNanos) {
-    long now = loop.nowNanos();
-    if (!isShunned()) {
-      boolean relapse = now - shunnedUntilNanos < 2 * shunNanos;
-      shunNanos = relapse ? Math.min(mostNanos, 2 * shunNanos) : leastNanos;
-    }
-    shunnedUntilNanos = now + shunNanos;
-  }
-
-  boolean isShunned() {
-    return loop.nowNanos() - shunnedUntilNanos < 0;
   }
 
   void close() {
@@ -132,9 +122,11 @@ final class PeerNode {
 
   private void sendBatch() {
     link.send(new Append(process, ++lastNumber, urgent, batch));
-    if (timedNumber == 0) {
-      timedNumber = lastNumber;
-      timedSinceNanos = loop.nowNanos();
+    // Any other batch waits for a sync that something else starts. And a first one may wait for a
+    // connection, or be ignored by a process that has yet to hear of its partitions.
+    if (urgent && inTouch) {
+      health.sent(lastNumber, loop.nowNanos());
+      timedSincePoll = true;
     }
     batch.clear();
     batchBytes = 0;

@@ -8,16 +8,19 @@ import keystone.wire.Receiver;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.NodeInfo;
+import keystone.wire.health.HealthMonitor;
 import org.jspecify.annotations.Nullable;
 
 /** The latest process of every node. A link connects only when it is first used. */
 final class Peers {
   private final Loop loop;
   private final Network network;
+  private final HealthMonitor monitor;
   private final Receiver replies;
   private final List<PeerNode> byNode = new ArrayList<>();
 
-  Peers(Loop loop, Network network, Receiver replies) {
+  Peers(Loop loop, Network network, HealthMonitor monitor, Receiver replies) {
+    this.monitor = monitor;
     this.loop = loop;
     this.network = network;
     this.replies = replies;
@@ -28,7 +31,12 @@ final class Peers {
       if (node.id() == byNode.size()) {
         byNode.add(connect(node));
       } else if (byNode.get(node.id()).incarnation() != node.incarnation()) {
-        byNode.set(node.id(), connect(node)).close();
+        PeerNode old = byNode.set(node.id(), connect(node));
+        old.close();
+        monitor.remove(old.health());
+      }
+      if (!node.alive()) {
+        byNode.get(node.id()).presumeDead();
       }
     }
   }
@@ -60,6 +68,10 @@ final class Peers {
 
   private PeerNode connect(NodeInfo node) {
     return new PeerNode(
-        loop, network.connect(node.coreAddress(), replies), node.incarnation(), node.process());
+        loop,
+        network.connect(node.coreAddress(), replies),
+        monitor.add(node.profile().zone()),
+        node.incarnation(),
+        node.process());
   }
 }

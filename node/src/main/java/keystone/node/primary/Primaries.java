@@ -22,6 +22,7 @@ import keystone.wire.Peer;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.Placement;
+import keystone.wire.health.PeerHealth;
 import keystone.wire.storage.AppendReply;
 import keystone.wire.storage.ImageReply;
 import keystone.wire.storage.JoinReply;
@@ -39,21 +40,23 @@ public final class Primaries {
   private final NodeAgent agent;
   private final Peers peers;
   private final Joins joins = new Joins(this);
-  private final SlowReplicas slowReplicas;
+  private final Complaints complaints;
+  private final Removals removals = new Removals(this);
   private final Set<Primary> deferred = new LinkedHashSet<>();
   // A pass that only loads each partition's state lets the cache misses of a batch overlap.
   private final long[] touched = new long[1];
   private @Nullable Primary[] byPartition = new Primary[0];
   private List<Primary> queued = new ArrayList<>();
   private List<Primary> inRound = new ArrayList<>();
+  private int lastHeardPartition = -1;
   private ByteWriter body = new ByteWriter();
   private ByteWriter record = new ByteWriter();
 
   public Primaries(NodeParts parts, Network network, NodeAgent agent) {
     this.parts = parts;
     this.agent = agent;
-    this.peers = new Peers(parts.loop(), network, this::receive);
-    this.slowReplicas = new SlowReplicas(this, parts.settings().slowReplica().toNanos());
+    this.complaints = new Complaints(this, parts);
+    this.peers = new Peers(parts.loop(), network, complaints.monitor(), this::receive);
     parts.pacer().onRound(this::round);
   }
 
@@ -87,6 +90,7 @@ public final class Primaries {
     Primary current = byPartition[replica.partition()];
     if (current != null && current.term() == placement.term()) {
       current.follow(placement);
+      removals.check(current);
       joins.consider(current);
     } else {
       leaveOffice(replica.partition());
@@ -102,13 +106,19 @@ public final class Primaries {
     }
   }
 
-  /** Resends, starts joins and suspects peers. */
-  public void tick(boolean stoodStill) {
-    slowReplicas.judgePeers(stoodStill);
+  /** Notes that another node's primary of this partition is taking writes. */
+  public void heardFromPrimaryOf(int partition) {
+    lastHeardPartition = partition;
+  }
+
+  /** Resends, starts joins and probes peers. The timer that calls it was this late. */
+  public void tick(long lateNanos) {
+    complaints.tick(lateNanos);
+    probeLastPrimary();
     joins.beginTick();
     forEach(primary -> {
       primary.tick();
-      slowReplicas.check(primary);
+      removals.check(primary);
       joins.consider(primary);
     });
     for (int node = 0; node < peers.all().size(); node++) {
@@ -117,6 +127,17 @@ public final class Primaries {
       }
     }
     resumeDeferred();
+  }
+
+  /** If one partition takes all the writes, only its backups can tell that its primary is slow. */
+  private void probeLastPrimary() {
+    if (lastHeardPartition >= 0 && lastHeardPartition < byPartition.length) {
+      int node = image().placement(lastHeardPartition).primary().node();
+      if (node != agent.node()) {
+        peers.ofNode(node).probe();
+      }
+    }
+    lastHeardPartition = -1;
   }
 
   void queue(Primary primary) {
@@ -145,8 +166,12 @@ public final class Primaries {
     return peers;
   }
 
-  SlowReplicas slowReplicas() {
-    return slowReplicas;
+  Removals removals() {
+    return removals;
+  }
+
+  PeerHealth disk() {
+    return complaints.disk();
   }
 
   Joins joins() {

@@ -199,7 +199,7 @@ public final class Primary {
   /** Ends the join, and with it any wait for the joiner. */
   void endJoin() {
     if (join != null) {
-      node.joins().ended(join);
+      join.release();
       join = null;
       advance();
     }
@@ -252,7 +252,7 @@ public final class Primary {
       send(backups.get(i));
     }
     Follower joiner = joiner();
-    if (joiner != null) {
+    if (joiner != null && join != null && join.takesMore()) {
       send(joiner);
     }
     urgent = false;
@@ -272,8 +272,8 @@ public final class Primary {
     if (follower.hasUnsent(copy.log())) {
       queue(reply.status() == AppendReply.Status.MISSING || !waiters.isEmpty());
     }
-    if (join != null) {
-      join.progress();
+    if (join != null && follower.equals(join.follower())) {
+      join.progress(reply);
     }
     advance();
   }
@@ -309,7 +309,9 @@ public final class Primary {
       next.add(known != null ? known : new Follower(id, termIndex - 1));
     }
     backups = List.copyOf(next);
-    endJoin();
+    if (join != null && !join.outlivesEpoch()) {
+      endJoin();
+    }
     long epoch = placement.epoch();
     replica.promise(epoch);
     node.pacer().requestRound(true);

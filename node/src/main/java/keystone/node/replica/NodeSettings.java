@@ -13,7 +13,6 @@ import keystone.wire.storage.Prepare;
  * @param walFileBytes the size of each file of the write-ahead log
  * @param transferBytes the most of one partition's log that goes in one message
  * @param maxRoundGap the most that a busy node waits between group commits
- * @param slowReplica a peer that owes an answer for this long is removed from the in-sync sets
  * @param inquireAfter the directory is asked about a transaction that is pending for this long
  * @param abortAfter an open transaction that is pending for this long is aborted
  * @param deletionGrace how long an object outlives the last manifest that named it
@@ -24,7 +23,6 @@ public record NodeSettings(
     int walFileBytes,
     int transferBytes,
     Duration maxRoundGap,
-    Duration slowReplica,
     Duration inquireAfter,
     Duration abortAfter,
     Duration deletionGrace) {
@@ -37,7 +35,6 @@ public record NodeSettings(
         16 << 20,
         1 << 20,
         Duration.ofMillis(3),
-        Duration.ofMillis(600),
         Duration.ofMillis(500),
         Duration.ofSeconds(30),
         Duration.ofSeconds(30));
@@ -59,7 +56,6 @@ public record NodeSettings(
         4 << 10,
         256,
         Duration.ofMillis(3),
-        Duration.ofMillis(600),
         Duration.ofMillis(500),
         Duration.ofSeconds(3),
         Duration.ofSeconds(2));

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import keystone.model.io.ByteWriter;
 import keystone.runtime.Disk;
 import keystone.runtime.Loop;
+import keystone.wire.health.PeerHealth;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +42,7 @@ public final class WriteAheadLog {
   private Batch writing = new Batch();
   private boolean syncing;
   private boolean syncAgain;
-  private long syncStartedNanos;
+  private @Nullable PeerHealth health;
   private long syncCount;
   private long writtenBytes;
   private boolean stopped;
@@ -98,12 +99,25 @@ public final class WriteAheadLog {
       syncAgain = true;
       return;
     }
+    startSync();
+  }
+
+  /** Syncs even if there is nothing to save, to see how the disk is. */
+  public void probe() {
+    if (!stopped && !syncing) {
+      startSync();
+    }
+  }
+
+  private void startSync() {
     Batch batch = open;
     open = writing;
     writing = batch;
     syncing = true;
     syncAgain = false;
-    syncStartedNanos = loop.nowNanos();
+    if (health != null) {
+      health.sent(syncCount, loop.nowNanos());
+    }
     int frameBytes = batch.frame.size();
     WalFile finished = rollIfFull(frameBytes);
     WalFile target = file;
@@ -143,9 +157,9 @@ public final class WriteAheadLog {
     return writtenBytes;
   }
 
-  /** How long the running sync has taken so far, or 0. */
-  public long syncAgeNanos() {
-    return syncing ? loop.nowNanos() - syncStartedNanos : 0;
+  /** Has the disk judged as a peer is, with each sync as a request. */
+  public void reportTo(PeerHealth diskHealth) {
+    health = diskHealth;
   }
 
   /** Drops the files before this one, oldest first, unless the disk is busy with other upkeep. */
@@ -174,6 +188,9 @@ public final class WriteAheadLog {
   }
 
   private void synced() {
+    if (health != null) {
+      health.answered(syncCount, loop.nowNanos());
+    }
     syncCount++;
     // A task may add to this list, by waiting for what is already durable.
     List<Runnable> tasks = writing.tasks;

@@ -38,6 +38,7 @@ import keystone.wire.directory.NodeInfo;
 import keystone.wire.directory.NodeProfile;
 import keystone.wire.directory.Placement;
 import keystone.wire.directory.SequenceSet;
+import keystone.wire.directory.Slowness;
 import org.junit.jupiter.api.Test;
 
 /** Of the replicas' pending transactions, those at multiples of 10 have committed. */
@@ -242,7 +243,14 @@ class ReadRouterTest {
         replicas.add(replica);
         nodes.add(
             new NodeInfo(
-                id, 1, new NodeProfile("node" + id, "", address, address), 1, 0, true, false));
+                id,
+                1,
+                new NodeProfile("node" + id, "", address, address),
+                1,
+                0,
+                true,
+                false,
+                Slowness.NONE));
       }
       List<Placement> placements =
           IntStream.range(0, PARTITIONS).mapToObj(at -> placement(at, nodeCount)).toList();

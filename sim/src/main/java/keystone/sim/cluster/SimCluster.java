@@ -53,6 +53,7 @@ public final class SimCluster {
 
   private final Simulation simulation;
   private final Scenario scenario;
+  private final NodeSettings nodeSettings;
   private final Observer observer;
   private final List<Address> directory =
       IntStream.range(0, MEMBERS).mapToObj(i -> new Address("directory-" + i, 1)).toList();
@@ -71,10 +72,12 @@ public final class SimCluster {
   public SimCluster(
       Simulation simulation,
       Scenario scenario,
+      NodeSettings nodeSettings,
       Observer observer,
       BiConsumer<SimProcess, Database> onProxy) {
     this.simulation = simulation;
     this.scenario = scenario;
+    this.nodeSettings = nodeSettings;
     this.observer = observer;
     SimProcess outside = simulation.newProcess("operator");
     blobs = new MemoryBlobStore(outside, outside::epochMillis);
@@ -229,7 +232,7 @@ public final class SimCluster {
             new Address(machine.name(), 1),
             new Address(machine.name(), 2));
     try {
-      StorageNode node = new StorageNode(host, profile, directory, NodeSettings.tiny());
+      StorageNode node = new StorageNode(host, profile, directory, nodeSettings);
       process.listen(profile.readAddress(), node.newReadService(process));
       node.start(profile.coreAddress());
       machine.onStop(node::handOver);

@@ -14,6 +14,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import keystone.node.replica.NodeSettings;
 import keystone.proxy.transaction.Database;
 import keystone.proxy.transaction.ProxyCore;
 import keystone.proxy.transaction.Transaction;
@@ -95,7 +96,8 @@ final class LongReadTest {
   private void readThrough(long seed, Trouble trouble) {
     Simulation simulation = new Simulation(seed);
     Scenario scenario = new Scenario(4, 0, 3, 1, seed % 3 == 0, List.of(Fault.values()));
-    SimCluster cluster = new SimCluster(simulation, scenario, observer, this::startWriters);
+    SimCluster cluster =
+        new SimCluster(simulation, scenario, NodeSettings.tiny(), observer, this::startWriters);
     simulation
         .network()
         .setTap((_, _, message) -> {

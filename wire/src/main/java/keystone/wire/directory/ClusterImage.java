@@ -61,6 +61,11 @@ public record ClusterImage(
     return nodes.get(copy.node()).runs(copy);
   }
 
+  /** Whether the copy is alive, on a node that is benched. */
+  public boolean isBenched(CopyId copy) {
+    return isAlive(copy) && nodes.get(copy.node()).isBenched();
+  }
+
   /**
    * Names the copy's process in messages to it. No other process answers to this number: not a
    * later one of the node, nor one of another node or cluster that has taken over the address.

@@ -6,7 +6,8 @@ import keystone.model.io.ByteWriter;
 import keystone.wire.Message;
 
 /**
- * A storage node's sign of life, with the requests that have gathered since its last.
+ * A storage node's sign of life, with the requests and complaints that have gathered since its
+ * last.
  *
  * @param incarnation 0 from a process that is not registered yet, and only wants the image
  */
@@ -16,7 +17,8 @@ public record Heartbeat(
     int incarnation,
     Phase phase,
     long imageVersion,
-    List<PartitionRequest> requests)
+    List<PartitionRequest> requests,
+    List<Complaint> complaints)
     implements Message {
   public static final int TAG = 4;
 
@@ -41,7 +43,8 @@ public record Heartbeat(
         in.readVarInt(),
         in.readEnum(Phase.values()),
         in.readVarLong(),
-        in.readList(PartitionRequest::read));
+        in.readList(PartitionRequest::read),
+        in.readList(Complaint::read));
   }
 
   @Override
@@ -52,5 +55,6 @@ public record Heartbeat(
     out.writeEnum(phase);
     out.writeVarLong(imageVersion);
     out.writeList(requests, PartitionRequest::write);
+    out.writeList(complaints, Complaint::write);
   }
 }

@@ -21,7 +21,10 @@ public record ImageDelta(
     @Nullable List<KnownProxy> proxies,
     List<Long> expiredSessions,
     BucketClaim claim) {
-  /** The directory's snapshots hold a delta, and share this version with it. 2 added the claim. */
+  /**
+   * The directory's snapshots hold a delta, and share this version with it. 2 added the claim, and
+   * each node's slowness.
+   */
   public static final int FORMAT = 2;
 
   /** Reads one that a message carries ready encoded. No bytes mean no delta. */
@@ -38,7 +41,7 @@ public record ImageDelta(
         in.readVarLong(),
         in.readVarLong(),
         in.readLong(),
-        in.readList(NodeInfo::read),
+        in.readList(from -> NodeInfo.read(from, format)),
         in.readList(Placement::read),
         in.readOptional(Catalog::read),
         in.readOptional(from -> from.readList(KnownProxy::read)),

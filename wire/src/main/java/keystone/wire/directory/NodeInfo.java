@@ -13,6 +13,7 @@ import keystone.wire.Address;
  * @param processNonce the random number by which that process recognises its own registration
  * @param alive false while it is suspected. A process that is heard again keeps its incarnation
  * @param draining whether the balancer keeps partitions off it
+ * @param slowness why it is benched, if it is. Only a process that is alive can be
  */
 public record NodeInfo(
     int id,
@@ -21,7 +22,8 @@ public record NodeInfo(
     int incarnation,
     long processNonce,
     boolean alive,
-    boolean draining) {
+    boolean draining,
+    Slowness slowness) {
 
   public String name() {
     return profile.name();
@@ -35,9 +37,14 @@ public record NodeInfo(
     return profile.readAddress();
   }
 
-  /** One word for operators: alive, draining or dead. */
+  /** Whether it is kept out of the in-sync sets that can spare it, for being slow (P11). */
+  public boolean isBenched() {
+    return slowness != Slowness.NONE;
+  }
+
+  /** One word for operators: alive, slow, draining or dead. */
   public String state() {
-    return !alive ? "dead" : draining ? "draining" : "alive";
+    return !alive ? "dead" : isBenched() ? "slow" : draining ? "draining" : "alive";
   }
 
   /** Whether the copy belongs to this node's running process. */
@@ -50,7 +57,7 @@ public record NodeInfo(
     return processNonce + incarnation;
   }
 
-  public static NodeInfo read(ByteReader in) {
+  public static NodeInfo read(ByteReader in, int format) {
     return new NodeInfo(
         in.readVarInt(),
         in.readVarLong(),
@@ -58,7 +65,8 @@ public record NodeInfo(
         in.readVarInt(),
         in.readLong(),
         in.readBoolean(),
-        in.readBoolean());
+        in.readBoolean(),
+        format == 1 ? Slowness.NONE : in.readEnum(Slowness.values()));
   }
 
   public void write(ByteWriter out) {
@@ -69,5 +77,6 @@ public record NodeInfo(
     out.writeLong(processNonce);
     out.writeBoolean(alive);
     out.writeBoolean(draining);
+    out.writeEnum(slowness);
   }
 }

@@ -17,9 +17,6 @@ import keystone.runtime.Loop;
 public final class HealthMonitor {
   private static final int REVIEWS_PER_MARGIN = 3;
 
-  /** One peer in this many may be slow, and always one. */
-  private static final int PEERS_PER_SLOW_ONE = 8;
-
   /** A peer that is sent nothing more cannot change its verdict by staying silent. */
   private static final long UNWATCH_AFTER_NANOS = SECONDS.toNanos(2);
 
@@ -86,10 +83,9 @@ public final class HealthMonitor {
       return true;
     }
     long nowNanos = loop.nowNanos();
-    List<PeerHealth> out = peers.stream().filter(peer -> peer.isStillSlow(nowNanos)).toList();
-    return out.size() < Math.max(1, peers.size() / PEERS_PER_SLOW_ONE)
-        || (!candidate.zone.isEmpty()
-            && out.stream().allMatch(peer -> peer.zone.equals(candidate.zone)));
+    List<String> zonesOut =
+        peers.stream().filter(peer -> peer.isStillSlow(nowNanos)).map(peer -> peer.zone).toList();
+    return Hold.hasRoom(candidate.zone, zonesOut, peers.size());
   }
 
   boolean isTooLong(long delayNanos) {

@@ -1,7 +1,6 @@
 package keystone.wire.health;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
  * What a {@link HealthMonitor} knows of one peer. Requests carry rising numbers, and the peer takes
@@ -18,12 +17,6 @@ public final class PeerHealth {
   /** Lateness is forgotten at this fraction of the time, so rarer lateness never adds up. */
   private static final int FORGETTING_DIVISOR = 8;
 
-  private static final long FIRST_HOLD_NANOS = MILLISECONDS.toNanos(500);
-  private static final long LONGEST_HOLD_NANOS = SECONDS.toNanos(16);
-
-  /** Slowness is a relapse if it returns within this many of the last hold's lengths. */
-  private static final int RELAPSE_HOLDS = 4;
-
   /** Short enough that a peer which stands still for 60 ms at a time is caught in most of them. */
   private static final long PROBE_GAP_NANOS = MILLISECONDS.toNanos(20);
 
@@ -34,18 +27,16 @@ public final class PeerHealth {
 
   private final HealthMonitor monitor;
   private final Unanswered unanswered = new Unanswered();
+  private final Hold hold;
   private long roundTripNanos = -1;
   private boolean late;
   private boolean broken;
-  private boolean slow;
 
   // On the loop's own clock, and not the monitor's.
   private long lastSentNanos;
   private long unhealthySinceNanos;
   private long latenessNanos;
   private long latenessAsOfNanos;
-  private long holdNanos;
-  private long slowUntilNanos;
 
   PeerHealth(HealthMonitor monitor, String zone, long nowNanos) {
     this.monitor = monitor;
@@ -53,7 +44,7 @@ public final class PeerHealth {
     lastSentNanos = nowNanos - PROBE_GAP_NANOS;
     unhealthySinceNanos = nowNanos;
     latenessAsOfNanos = nowNanos;
-    slowUntilNanos = nowNanos;
+    hold = new Hold(nowNanos);
   }
 
   /** Notes a request that the peer should answer at once. */
@@ -73,7 +64,9 @@ public final class PeerHealth {
       roundTripNanos = attentiveNanos - unanswered.removeOldest();
     }
     late = late && monitor.isTooLong(delayNanos());
-    slow = slow && (late || nowNanos - slowUntilNanos < 0);
+    if (!late) {
+      hold.endIfOver(nowNanos);
+    }
   }
 
   /** The connection failed, so what was sent will not be answered. It is late until it answers. */
@@ -85,12 +78,7 @@ public final class PeerHealth {
 
   /** Counts the peer as slow from now, for a caller that has acted on its lateness already. */
   public void holdOut(long nowNanos) {
-    if (!slow) {
-      boolean relapse = nowNanos - slowUntilNanos < RELAPSE_HOLDS * holdNanos;
-      holdNanos = relapse ? Math.min(2 * holdNanos, LONGEST_HOLD_NANOS) : FIRST_HOLD_NANOS;
-      slow = true;
-    }
-    slowUntilNanos = nowNanos + holdNanos;
+    hold.extend(nowNanos);
   }
 
   public boolean isLate() {
@@ -98,7 +86,7 @@ public final class PeerHealth {
   }
 
   public boolean isSlow() {
-    return slow;
+    return hold.isOn();
   }
 
   /** Whether the connection has failed, and the peer has not answered since. */
@@ -107,7 +95,12 @@ public final class PeerHealth {
   }
 
   public boolean isHealthy() {
-    return !late && !slow;
+    return !late && !isSlow();
+  }
+
+  /** Whether the oldest request that it owes is too old, as of the latest review. */
+  public boolean isOverdue() {
+    return monitor.isTooLong(owedNanos());
   }
 
   /** How long ago a peer that is late or slow was last found late while it was healthy. */
@@ -139,7 +132,7 @@ public final class PeerHealth {
 
   /** Whether it is slow and still gives cause, and is not merely waiting out its hold. */
   boolean isStillSlow(long nowNanos) {
-    return slow && !broken && (late || remainingLatenessNanos(nowNanos) > 0);
+    return isSlow() && !broken && (late || remainingLatenessNanos(nowNanos) > 0);
   }
 
   /** Counts more time for which it has owed too long, and returns whether that makes it slow. */

@@ -1,0 +1,173 @@
+package keystone.sim.latency;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import keystone.model.KeystoneException;
+import keystone.node.replica.NodeSettings;
+import keystone.proxy.transaction.Database;
+import keystone.proxy.transaction.Transaction;
+import keystone.proxy.transaction.TransactionOptions;
+import keystone.runtime.Fiber;
+import keystone.sim.Scenario;
+import keystone.sim.check.Observer;
+import keystone.sim.cluster.Machine;
+import keystone.sim.cluster.SimCluster;
+import keystone.simkit.SimNetwork.Weather;
+import keystone.simkit.SimProcess;
+import keystone.simkit.Simulation;
+import keystone.wire.directory.NodeInfo;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Times a steady stream of writes before, during and after one {@link Trouble}, on the simulated
+ * clock. Work takes no time there, so it shows what the protocol waits for, and nothing of load.
+ */
+public final class Trial {
+  private static final int ACCOUNTS = 1000;
+
+  /** Little enough that flushes go on throughout. */
+  private static final long UNFLUSHED_BYTES = 1 << 20;
+
+  private static final int QUIET_SECONDS = 3;
+  private static final Duration LIMIT = Duration.ofSeconds(90);
+
+  /** A round trip of about 2.5 ms. */
+  private static final Weather NETWORK = new Weather(0, 0, 0, 0, MICROSECONDS.toNanos(2_400));
+
+  private final Simulation simulation;
+  private final Plan plan;
+  private final Observer observer = new Observer();
+  private final SimCluster cluster;
+  private final List<Proxy> proxies = new ArrayList<>();
+  private int running;
+  private long acknowledged;
+  private int mostBenched;
+
+  /** What to run. The trouble lasts for {@code seconds}, and half as many are timed after it. */
+  public record Plan(long seed, int nodes, int partitions, int writesASecond, int seconds) {}
+
+  /**
+   * What a trial found.
+   *
+   * @param mostBenched the most nodes that were benched at once
+   * @param benchedAtEnd the names of those that were as the trouble ended
+   */
+  public record Result(
+      Latencies quiet,
+      Latencies troubled,
+      Latencies after,
+      int mostBenched,
+      List<String> benchedAtEnd) {}
+
+  private record Proxy(SimProcess process, Database database) {}
+
+  private Trial(Plan plan) {
+    this.plan = plan;
+    simulation = new Simulation(plan.seed);
+    cluster =
+        new SimCluster(
+            simulation,
+            new Scenario(plan.nodes, 3, plan.partitions, 2, false, List.of()),
+            NodeSettings.withMemory(UNFLUSHED_BYTES),
+            observer,
+            (process, database) -> proxies.add(new Proxy(process, database)));
+  }
+
+  /** Fails if the cluster does not recover, or then has other edges than those acknowledged. */
+  public static Result of(Plan plan, Trouble trouble) {
+    return new Trial(plan).play(trouble);
+  }
+
+  private Result play(Trouble trouble) {
+    simulation.network().setWeather(NETWORK);
+    cluster.machines().forEach(Machine::start);
+    simulation.runUntil(cluster::isFullyReplicated, LIMIT);
+    await("CREATE CONSTRAINT FOR (a:Account) REQUIRE a.id IS UNIQUE");
+    await("UNWIND range(0, " + (ACCOUNTS - 1) + ") AS id CREATE (:Account {id: id})");
+    write(QUIET_SECONDS);
+    Latencies quiet = write(QUIET_SECONDS);
+
+    String primary = observer.image().node(observer.image().placement(0).primary().node()).name();
+    Machine node =
+        cluster.storage().stream()
+            .filter(any -> any.name().equals(primary))
+            .findAny()
+            .orElseThrow();
+    Runnable end = trouble.begin(simulation, cluster, node);
+    Latencies troubled = write(plan.seconds);
+    List<String> benchedAtEnd = benched();
+    end.run();
+    Latencies after = write(plan.seconds / 2);
+
+    simulation.runUntil(() -> running == 0 && cluster.isFullyReplicated(), LIMIT);
+    Object edges = await("MATCH ()-[e:PAID]->() RETURN count(e)").getFirst();
+    if (!edges.equals(acknowledged)) {
+      throw new AssertionError(acknowledged + " writes were acknowledged, but found " + edges);
+    }
+    return new Result(quiet, troubled, after, mostBenched, benchedAtEnd);
+  }
+
+  /** Starts writes at their times, however many are still waiting. */
+  private Latencies write(int seconds) {
+    Latencies latencies = new Latencies(simulation.nowNanos(), seconds);
+    for (int i = 0; i < seconds * plan.writesASecond; i++) {
+      Proxy proxy = proxies.get(i % proxies.size());
+      running++;
+      proxy.process.execute(() -> Fiber.start(proxy.process, () -> pay(proxy, latencies)));
+      simulation.runFor(Duration.ofNanos(SECONDS.toNanos(1) / plan.writesASecond));
+      mostBenched = Math.max(mostBenched, benched().size());
+    }
+    return latencies;
+  }
+
+  private void pay(Proxy proxy, Latencies latencies) {
+    long beganNanos = simulation.nowNanos();
+    try {
+      run(
+          proxy,
+          "MATCH (a:Account {id: $a}), (b:Account {id: $b}) CREATE (a)-[:PAID]->(b)",
+          Map.of("a", anyAccount(), "b", anyAccount()));
+      acknowledged++;
+      latencies.add(beganNanos, simulation.nowNanos(), true);
+    } catch (KeystoneException _) {
+      latencies.add(beganNanos, simulation.nowNanos(), false);
+    }
+    running--;
+  }
+
+  private long anyAccount() {
+    return simulation.random().nextLong(ACCOUNTS);
+  }
+
+  private List<String> benched() {
+    return observer.image().nodes().stream()
+        .filter(NodeInfo::isBenched)
+        .map(NodeInfo::name)
+        .toList();
+  }
+
+  private List<Object> await(String statement) {
+    Proxy proxy = proxies.getFirst();
+    return simulation.await(
+        Fiber.submit(proxy.process, () -> run(proxy, statement, Map.of())), LIMIT);
+  }
+
+  /** Returns the first column. */
+  private static List<Object> run(Proxy proxy, String statement, Map<String, Object> parameters) {
+    List<Object> column = new ArrayList<>();
+    try (Transaction transaction = proxy.database.begin(TransactionOptions.DEFAULT)) {
+      transaction.runAndCommit(
+          transaction.prepare(statement),
+          new HashMap<String, @Nullable Object>(parameters),
+          row -> column.add(Objects.requireNonNull(row[0])));
+    }
+    return column;
+  }
+}

@@ -1,0 +1,66 @@
+package keystone.sim.latency;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.List;
+import keystone.sim.cluster.Machine;
+import keystone.sim.cluster.SimCluster;
+import keystone.sim.fault.Slowness;
+import keystone.simkit.SimNetwork;
+import keystone.simkit.Simulation;
+
+/** What befalls a storage node, its zone or all nodes in a {@link Trial}. */
+public enum Trouble {
+  NONE,
+  LATE,
+  LOSSY,
+  SLOW_DISK,
+  STUTTER,
+  PAUSE,
+  POWER_LOSS,
+  RESTART,
+  ZONE_CUT,
+  ALL_LATE,
+  ALL_DISKS_SLOW;
+
+  /** Begins it, and returns what ends it. */
+  Runnable begin(Simulation simulation, SimCluster cluster, Machine node) {
+    SimNetwork network = simulation.network();
+    return switch (this) {
+      case NONE -> () -> {};
+      case LATE -> slow(Slowness.LATE, List.of(node), network);
+      case LOSSY -> slow(Slowness.LOSSY, List.of(node), network);
+      case SLOW_DISK -> slow(Slowness.SLOW_DISK, List.of(node), network);
+      case STUTTER -> slow(Slowness.STUTTER, List.of(node), network);
+      case ALL_LATE -> slow(Slowness.LATE, cluster.storage(), network);
+      case ALL_DISKS_SLOW -> slow(Slowness.SLOW_DISK, cluster.storage(), network);
+      case PAUSE -> {
+        node.pause();
+        yield node::resume;
+      }
+      case POWER_LOSS -> {
+        // A machine without power closes no connection.
+        cluster.cutOff(List.of(node));
+        node.losePower();
+        yield () -> {
+          network.healCuts();
+          node.start();
+        };
+      }
+      case RESTART -> {
+        node.kill();
+        simulation.schedule(SECONDS.toNanos(1), node::start);
+        yield () -> {};
+      }
+      case ZONE_CUT -> {
+        cluster.cutOff(cluster.zoneOf(node).stream().filter(cluster.storage()::contains).toList());
+        yield network::healCuts;
+      }
+    };
+  }
+
+  private static Runnable slow(Slowness slowness, List<Machine> nodes, SimNetwork network) {
+    nodes.forEach(node -> slowness.begin(node, network));
+    return () -> nodes.forEach(node -> slowness.end(node, network));
+  }
+}

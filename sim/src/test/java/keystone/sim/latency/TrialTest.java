@@ -1,0 +1,39 @@
+package keystone.sim.latency;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Bounds on the latency of writes beside a slow node. The clock is simulated, so they are exact.
+ */
+final class TrialTest {
+  private static final Trial.Plan PLAN = new Trial.Plan(1, 24, 96, 500, 4);
+
+  @ParameterizedTest
+  @EnumSource(
+      names = {"LATE", "SLOW_DISK", "STUTTER", "PAUSE", "POWER_LOSS", "RESTART", "ZONE_CUT"})
+  void writesGoRoundIt(Trouble trouble) {
+    Trial.Result result = Trial.of(PLAN, trouble);
+
+    assertThat(result.troubled().failures() + result.after().failures()).isZero();
+    assertThat(result.troubled().worstSecondMillis()).isLessThan(100);
+    assertThat(result.troubled().p99MillisFrom(1))
+        .isLessThan(Math.min(50, 1.3 * result.quiet().p99Millis()));
+    assertThat(result.after().worstSecondMillis()).isLessThan(50);
+    assertThat(result.mostBenched()).isLessThanOrEqualTo(trouble == Trouble.ZONE_CUT ? 8 : 1);
+  }
+
+  @Test
+  void withNoFaultNobodyIsBenched() {
+    assertThat(Trial.of(PLAN, Trouble.NONE).mostBenched()).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ALL_LATE", "ALL_DISKS_SLOW"})
+  void whenAllAreSlowNobodyStaysBenched(Trouble trouble) {
+    assertThat(Trial.of(PLAN, trouble).benchedAtEnd()).isEmpty();
+  }
+}
