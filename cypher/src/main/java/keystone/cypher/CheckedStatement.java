@@ -12,4 +12,9 @@ import keystone.cypher.ast.Statement;
  * @param positions for errors that the planner finds
  */
 public record CheckedStatement(
-    Mode mode, Statement statement, Set<String> parameters, boolean writes, Positions positions) {}
+    Mode mode,
+    Set<Optimisation> disabled,
+    Statement statement,
+    Set<String> parameters,
+    boolean writes,
+    Positions positions) {}

@@ -25,6 +25,11 @@ public final class Cypher {
       writes = checker.writes();
     }
     return new CheckedStatement(
-        parsed.mode(), statement, parsed.parameters(), writes, parsed.positions());
+        parsed.mode(),
+        parsed.disabled(),
+        statement,
+        parsed.parameters(),
+        writes,
+        parsed.positions());
   }
 }

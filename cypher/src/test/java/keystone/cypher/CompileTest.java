@@ -43,7 +43,11 @@ class CompileTest {
           INSERT (:A)                                     @ UNSUPPORTED @ insert clause
           CREATE DATABASE d                               @ UNSUPPORTED @ create database
           CREATE TEXT INDEX FOR (a:A) ON a.x              @ UNSUPPORTED @ TEXT index
-          MATCH p = ANY SHORTEST (a)-->+(b) RETURN p      @ UNSUPPORTED @ ANY SHORTEST
+          MATCH p = ACYCLIC (a)-->+(b) RETURN p           @ UNSUPPORTED @ ACYCLIC
+          MATCH ANY SHORTEST (a)-->+(b), (c) RETURN c     @ SYNTAX @ the only one in its MATCH
+          MATCH SHORTEST 0 (a)-->+(b) RETURN a            @ SYNTAX @ greater than 0
+          RETURN 1 IS :: INTEGER NOT NULL | STRING        @ SYNTAX @ must be nullable
+          CYPHER disable=nothing RETURN 1                 @ SYNTAX @ Unknown optimisation
           RETURN point({x: 1, y: 2})                      @ UNSUPPORTED @ point()
           """)
   void refusesWithTheCauseAndItsPlace(String text, ErrorCode code, String message) {

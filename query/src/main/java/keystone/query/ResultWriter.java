@@ -132,23 +132,26 @@ final class ResultWriter implements Sink {
     Entities entities = execution.entities();
     boolean deleted = entities.isDeleted(vertex);
     String label = execution.labelName(vertex.label());
+    VertexId named = entities.identified(vertex);
     return new ResultNode(
-        ElementIds.id(vertex),
-        ElementIds.of(vertex),
+        ElementIds.id(named),
+        ElementIds.of(named),
         label == null || deleted ? List.of() : List.of(label),
         held(deleted ? Map.of() : entities.properties(vertex)));
   }
 
   private ResultRelationship relationship(EdgeValue edge) {
     Entities entities = execution.entities();
+    VertexId start = entities.identified(edge.start());
+    VertexId end = entities.identified(edge.end());
     return new ResultRelationship(
         edge.id(),
         ElementIds.ofEdge(edge.id()),
         execution.typeName(edge.type()),
-        ElementIds.id(edge.start()),
-        ElementIds.of(edge.start()),
-        ElementIds.id(edge.end()),
-        ElementIds.of(edge.end()),
+        ElementIds.id(start),
+        ElementIds.of(start),
+        ElementIds.id(end),
+        ElementIds.of(end),
         held(entities.isDeleted(edge) ? Map.of() : entities.properties(edge)));
   }
 

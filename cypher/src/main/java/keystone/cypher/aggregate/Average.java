@@ -2,21 +2,44 @@ package keystone.cypher.aggregate;
 
 import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.function.Arithmetic;
+import keystone.cypher.function.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** {@code avg}, of numbers or of durations. Numbers are summed as floats, and cannot overflow. */
+/**
+ * {@code avg}, of numbers or of durations. Numbers keep a running mean, which cannot overflow, and
+ * which equal values leave exactly as it is.
+ */
 final class Average implements Aggregator {
-  private final Sum sum = new Sum();
+  private final Sum others = new Sum();
+  private double mean;
+  private long numbers;
   private long count;
 
   @Override
   public void add(Object value, long weight) {
-    sum.add(value instanceof Long whole ? (Object) whole.doubleValue() : value, weight);
     count += weight;
+    if (!(value instanceof Number number)) {
+      others.add(value, weight);
+      return;
+    }
+    numbers += weight;
+    double next = number.doubleValue();
+    double shares = (double) numbers / (double) weight;
+    if (Double.isFinite(next - mean)) {
+      mean += (next - mean) / shares;
+    } else {
+      mean += next / shares - (Double.isFinite(mean) ? mean / shares : 0);
+    }
   }
 
   @Override
   public @Nullable Object result() {
-    return count == 0 ? null : Arithmetic.apply(BinaryOperator.DIVIDE, sum.result(), count);
+    if (numbers == count) {
+      return count == 0 ? null : (Object) mean;
+    }
+    if (numbers > 0) {
+      throw Errors.type("avg()", "only numbers or only durations", others.result());
+    }
+    return Arithmetic.apply(BinaryOperator.DIVIDE, others.result(), count);
   }
 }

@@ -12,6 +12,9 @@ public sealed interface Assignment {
   /** {@code SET target.key = value}. Null removes the property. */
   record SetProperty(Expression target, String key, Expression value) implements Assignment {}
 
+  /** {@code SET target[key] = value}. */
+  record SetComputed(Expression target, Expression key, Expression value) implements Assignment {}
+
   /**
    * {@code SET target = value} if {@code replace} is set, and otherwise {@code SET target +=
    * value}. The value is a map, a vertex or an edge.

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import keystone.cypher.aggregate.AggregateFunction;
 import keystone.cypher.function.ScalarFunction;
+import keystone.cypher.type.DeclaredType;
 import org.jspecify.annotations.Nullable;
 
 /** Something that has a value in each row. {@link Expressions} walks and rewrites these. */
@@ -16,7 +17,12 @@ public sealed interface Expression {
   record Parameter(String name) implements Expression {}
 
   /** A name bound by an earlier clause or an enclosing expression. */
-  record Variable(String name) implements Expression {}
+  record Variable(String name) implements Expression {
+    /** Whether it was made up to expand shorthand, so that no text can name it. */
+    public boolean isHidden() {
+      return name.startsWith("\0");
+    }
+  }
 
   /** {@code subject.key}, on a vertex, an edge, a map or a temporal value. */
   record Property(Expression subject, String key) implements Expression {}
@@ -38,6 +44,9 @@ public sealed interface Expression {
 
   /** {@code subject:Label}, on a vertex or an edge. */
   record HasLabel(Expression subject, LabelExpression labels) implements Expression {}
+
+  /** {@code subject IS :: type}, which is never null. */
+  record HasType(Expression subject, DeclaredType type) implements Expression {}
 
   /**
    * {@code CASE}. The form with a subject becomes comparisons with that subject, and a missing

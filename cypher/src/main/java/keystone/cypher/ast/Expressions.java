@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import keystone.cypher.ast.Expression.Aggregate;
@@ -26,6 +27,7 @@ import keystone.cypher.ast.Expression.Subquery;
 import keystone.cypher.ast.Expression.Unary;
 import keystone.cypher.ast.Expression.Variable;
 import keystone.cypher.ast.Expression.When;
+import keystone.cypher.function.ScalarFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Walks and rewrites expressions. None of these methods looks inside a subquery. */
@@ -44,6 +46,8 @@ public final class Expressions {
           new Binary(operator, f.apply(left), f.apply(right));
       case Slice(var list, var from, var to) ->
           new Slice(f.apply(list), f.apply(from), f.apply(to));
+      case Expression.HasType(var subject, var type) ->
+          new Expression.HasType(f.apply(subject), type);
       case HasLabel(var subject, var labels) -> new HasLabel(f.apply(subject), labels);
       case Case(var branches, var otherwise) ->
           new Case(
@@ -72,6 +76,47 @@ public final class Expressions {
               f.apply(r.step()));
       case MapProjection(var subject, var all, var entries) ->
           new MapProjection(f.apply(subject), all, mapValues(entries, f));
+    };
+  }
+
+  /**
+   * Like {@link #mapChildren}. It also tells {@code f} the variables that {@code e} declares for
+   * each child.
+   */
+  public static Expression mapChildrenInScope(
+      Expression e, BiFunction<Expression, List<String>, Expression> f) {
+    return switch (e) {
+      case ListComprehension(var name, var list, var filter, var result) ->
+          new ListComprehension(
+              name,
+              f.apply(list, List.of()),
+              filter == null ? null : f.apply(filter, List.of(name)),
+              f.apply(result, List.of(name)));
+      case Quantified(var quantifier, var name, var list, var predicate) ->
+          new Quantified(
+              quantifier, name, f.apply(list, List.of()), f.apply(predicate, List.of(name)));
+      case Reduce(var total, var initial, var name, var list, var step) ->
+          new Reduce(
+              total,
+              f.apply(initial, List.of()),
+              name,
+              f.apply(list, List.of()),
+              f.apply(step, List.of(total, name)));
+      default -> mapChildren(e, child -> f.apply(child, List.of()));
+    };
+  }
+
+  /**
+   * Whether this node, apart from its children, may read a property whose name is not in the text.
+   */
+  public static boolean readsUnnamedProperty(Expression e) {
+    return switch (e) {
+      case Binary(var operator, _, var index) ->
+          operator == BinaryOperator.SUBSCRIPT && !(index instanceof Literal(Long _));
+      case MapProjection projection -> projection.allProperties();
+      case FunctionCall(var function, _) ->
+          function == ScalarFunction.KEYS || function == ScalarFunction.PROPERTIES;
+      default -> false;
     };
   }
 

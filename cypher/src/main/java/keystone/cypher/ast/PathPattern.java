@@ -12,13 +12,29 @@ import org.jspecify.annotations.Nullable;
 public record PathPattern(
     @Nullable String variable, Selector selector, List<Node> nodes, List<Link> links) {
 
-  /** Which of the matching paths between each pair of ends are kept. */
-  public enum Selector {
-    ALL,
-    /** {@code shortestPath(...)}. The pattern has one relationship. */
-    SHORTEST,
-    /** {@code allShortestPaths(...)}. The pattern has one relationship. */
-    ALL_SHORTEST
+  /**
+   * Which of the matching paths between each pair of ends are kept.
+   *
+   * @param count how many of the shortest: a literal or a parameter
+   * @param groups whether it counts lengths, and keeps all the paths of each
+   * @param where for a {@link Form#PREFIX}, the predicates written inside the pattern
+   */
+  public record Selector(Form form, Expression count, boolean groups, @Nullable Expression where) {
+    public static final Selector ALL =
+        new Selector(Form.NONE, new Expression.Literal(1L), true, null);
+
+    /** How it is written. */
+    public enum Form {
+      NONE,
+      /** {@code shortestPath(...)}, of one relationship. The clause's WHERE applies before it. */
+      FUNCTION,
+      /** {@code SHORTEST 2} and its kin. The clause's WHERE applies after it. */
+      PREFIX
+    }
+
+    public boolean keepsAll() {
+      return form == Form.NONE;
+    }
   }
 
   /** Which way a relationship points, read from left to right. */

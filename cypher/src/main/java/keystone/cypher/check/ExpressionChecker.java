@@ -144,6 +144,7 @@ final class ExpressionChecker {
           new Typed(
               new HasLabel(expect(subject, StaticType.ENTITY).expression(), labels),
               StaticType.BOOLEAN);
+      case Expression.HasType _ -> new Typed(checkChildren(e), StaticType.BOOLEAN);
       case Case choice -> choice(choice);
       case FunctionCall(var function, var arguments) -> {
         List<Typed> checked = arguments(function.signature(), arguments);
@@ -284,9 +285,11 @@ final class ExpressionChecker {
     visible
         .entrySet()
         .removeIf(entry ->
-            Expressions.contains(entry.getKey(), hidden::equals)
+            Expressions.contains(
+                    entry.getKey(), part -> part instanceof Subquery || part.equals(hidden))
                 || entry.getValue().expression().equals(hidden));
-    return new ExpressionChecker(checker, inner, null, visible);
+    // Shorthand names a value by a comprehension over it, whose body is still evaluated once.
+    return new ExpressionChecker(checker, inner, hidden.isHidden() ? rows : null, visible);
   }
 
   private List<Typed> arguments(Signature signature, List<Expression> arguments) {

@@ -116,7 +116,11 @@ final class PatternChecker {
                 like(n, new Node(n.variable(), n.labels(), properties(n.properties(), visible))))
             .toList();
     List<Link> links = pattern.links().stream().map(link -> check(link, visible)).toList();
-    return like(pattern, new PathPattern(pattern.variable(), pattern.selector(), nodes, links));
+    PathPattern.Selector s = pattern.selector();
+    PathPattern.Selector selector =
+        new PathPattern.Selector(
+            s.form(), s.count(), s.groups(), checker.expressions(visible).where(s.where()));
+    return like(pattern, new PathPattern(pattern.variable(), selector, nodes, links));
   }
 
   private Link check(Link link, Scope visible) {

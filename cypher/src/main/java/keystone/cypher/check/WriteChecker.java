@@ -72,6 +72,11 @@ final class WriteChecker {
         checkKey(assignment.target(), key);
         yield new Assignment.SetProperty(target, key, expressions.check(value).expression());
       }
+      case Assignment.SetComputed(_, var key, var value) ->
+          new Assignment.SetComputed(
+              target,
+              expressions.expect(key, StaticType.STRING).expression(),
+              expressions.check(value).expression());
       case Assignment.SetProperties(_, var value, var replace) ->
           new Assignment.SetProperties(
               target,

@@ -198,7 +198,11 @@ final class OperatorConverter {
         Expression hasLabel = new HasLabel(subject, labels);
         yield test.NOT() == null ? hasLabel : new Unary(UnaryOperator.NOT, hasLabel);
       }
-      case TypeComparisonContext _ -> throw conversion.unsupported(context, "A type predicate");
+      case TypeComparisonContext test -> {
+        Expression hasType =
+            new Expression.HasType(subject, new TypeConverter(conversion).convert(test.type()));
+        yield test.NOT() == null ? hasType : new Unary(UnaryOperator.NOT, hasType);
+      }
       default -> throw conversion.unsupported(context, "IS NORMALIZED");
     };
   }

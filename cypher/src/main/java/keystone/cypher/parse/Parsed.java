@@ -2,6 +2,7 @@ package keystone.cypher.parse;
 
 import java.util.Set;
 import keystone.cypher.Mode;
+import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Positions;
 import keystone.cypher.ast.Statement;
@@ -14,6 +15,7 @@ import keystone.cypher.ast.Statement;
  */
 public record Parsed(
     Mode mode,
+    Set<Optimisation> disabled,
     Statement statement,
     Set<String> parameters,
     Positions positions,

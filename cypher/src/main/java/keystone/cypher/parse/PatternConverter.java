@@ -19,16 +19,22 @@ import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.TerminalNode;
 import org.jspecify.annotations.Nullable;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Lexer;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.AllPathContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.AllShortestPathContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.AnonymousPatternContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ExpressionContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.LabelExpressionContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.NodePatternContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.NonNegativeIntegerSpecificationContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ParenthesizedPathContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.PathModeContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.PathPatternPrefixContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.PatternContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.PatternListContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.PropertiesContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.QuantifierContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.RelationshipPatternContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShortestGroupContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShortestPathPatternContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.VariableContext;
 
@@ -54,15 +60,58 @@ final class PatternConverter {
   }
 
   List<PathPattern> patterns(PatternListContext context) {
-    return context.pattern().stream().map(this::pattern).toList();
+    List<PathPattern> patterns = context.pattern().stream().map(this::pattern).toList();
+    if (patterns.size() > 1
+        && patterns.stream().anyMatch(path -> path.selector().form() == Selector.Form.PREFIX)) {
+      throw conversion.invalid(
+          context, "A pattern with a path selector must be the only one in its MATCH");
+    }
+    return patterns;
   }
 
   PathPattern pattern(PatternContext context) {
-    if (context.pathPatternPrefix() != null) {
-      throw conversion.unsupported(
-          context.pathPatternPrefix(),
-          "The path selector or mode " + Conversion.source(context.pathPatternPrefix()));
+    PathPatternPrefixContext prefix = context.pathPatternPrefix();
+    if (prefix == null) {
+      return unprefixed(context);
     }
+    if (!matching) {
+      throw conversion.invalid(prefix, "A path selector cannot be used to CREATE or MERGE");
+    }
+    PathModeContext mode = prefix.getRuleContext(PathModeContext.class, 0);
+    if (mode != null && mode.TRAIL() == null) {
+      throw conversion.unsupported(mode, "The path mode " + Conversion.source(mode));
+    }
+    if (prefix instanceof AllPathContext) {
+      return unprefixed(context);
+    }
+    PatternConverter inner = new PatternConverter(conversion, true);
+    PathPattern path = inner.unprefixed(context);
+    if (!path.selector().keepsAll() || context.getParent() instanceof ParenthesizedPathContext) {
+      throw conversion.invalid(prefix, "A path selector must stand alone, before a whole pattern");
+    }
+    // ANY may give any paths, so it gives the shortest.
+    Selector selector =
+        new Selector(
+            Selector.Form.PREFIX,
+            pathCount(prefix.getRuleContext(NonNegativeIntegerSpecificationContext.class, 0)),
+            prefix instanceof AllShortestPathContext || prefix instanceof ShortestGroupContext,
+            inner.where(null));
+    return conversion.at(
+        context, new PathPattern(path.variable(), selector, path.nodes(), path.links()));
+  }
+
+  private Expression pathCount(@Nullable NonNegativeIntegerSpecificationContext context) {
+    if (context != null && context.parameter() != null) {
+      return new AtomConverter(conversion).convert(context.parameter());
+    }
+    long count = context == null ? 1 : Literals.bound(conversion, context);
+    if (context != null && count == 0) {
+      throw conversion.invalid(context, "The path count needs to be greater than 0");
+    }
+    return new Expression.Literal(count);
+  }
+
+  private PathPattern unprefixed(PatternContext context) {
     String name = variable(context.variable());
     AnonymousPatternContext body = context.anonymousPattern();
     return conversion.at(
@@ -85,7 +134,12 @@ final class PatternConverter {
     if (only.repeat() != null && only.repeat().min() > 1) {
       throw conversion.invalid(context, function + " requires a minimal length of 0 or 1");
     }
-    Selector selector = context.SHORTEST_PATH() != null ? Selector.SHORTEST : Selector.ALL_SHORTEST;
+    Selector selector =
+        new Selector(
+            Selector.Form.FUNCTION,
+            new Expression.Literal(1L),
+            context.SHORTEST_PATH() == null,
+            null);
     return conversion.at(context, new PathPattern(name, selector, path.nodes(), path.links()));
   }
 
@@ -107,13 +161,18 @@ final class PatternConverter {
                     ? quantified(relationship, quantifier)
                     : relationship(relationship));
         case ParenthesizedPathContext inner when inner.quantifier() == null -> {
-          if (context.getChildCount() > 1 || inner.pattern().variable() != null) {
+          if (context.getChildCount() > 1 || (name != null && inner.pattern().variable() != null)) {
             throw conversion.unsupported(inner, "A parenthesised subpath without a quantifier");
           }
           PathPattern path = pattern(inner.pattern());
           predicate(inner.expression());
           return conversion.at(
-              context, new PathPattern(name, path.selector(), path.nodes(), path.links()));
+              context,
+              new PathPattern(
+                  name == null ? path.variable() : name,
+                  path.selector(),
+                  path.nodes(),
+                  path.links()));
         }
         case ParenthesizedPathContext inner -> {
           if (nodes.size() == links.size()) {
@@ -192,7 +251,7 @@ final class PatternConverter {
       QuantifierContext quantifier) {
     boolean simple =
         body.variable() == null
-            && body.selector() == Selector.ALL
+            && body.selector().keepsAll()
             && !body.links().isEmpty()
             && body.links().stream()
                 .allMatch(l -> l instanceof Relationship r && r.repeat() == null);

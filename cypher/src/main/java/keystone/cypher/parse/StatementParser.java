@@ -1,8 +1,11 @@
 package keystone.cypher.parse;
 
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.Locale;
+import java.util.Set;
 import keystone.cypher.Mode;
+import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Positions;
 import keystone.cypher.ast.Statement;
 import keystone.model.ErrorCode;
@@ -34,7 +37,8 @@ public final class StatementParser {
     Cypher25Lexer lexer = new Cypher25Lexer(CharStreams.fromString(text));
     lexer.removeErrorListeners();
     MeteredTokens tokens = new MeteredTokens(lexer, positions);
-    Mode mode = readOptions(tokens);
+    Set<Optimisation> disabled = EnumSet.noneOf(Optimisation.class);
+    Mode mode = readOptions(tokens, disabled, positions);
     StatementsContext tree = parseTree(tokens, positions);
 
     Conversion conversion = new Conversion(positions);
@@ -50,6 +54,7 @@ public final class StatementParser {
             : conversion.clauses().query(only.queryWithLocalDefinitions());
     return new Parsed(
         mode,
+        Collections.unmodifiableSet(disabled),
         statement,
         Collections.unmodifiableSet(conversion.parameters),
         positions,
@@ -57,7 +62,8 @@ public final class StatementParser {
   }
 
   /** Consumes EXPLAIN, PROFILE and {@code CYPHER 25 runtime=x}, which the grammar lacks. */
-  private static Mode readOptions(TokenStream tokens) {
+  private static Mode readOptions(
+      TokenStream tokens, Set<Optimisation> disabled, Positions positions) {
     Mode mode = Mode.RUN;
     while (true) {
       switch (tokens.LT(1).getText().toUpperCase(Locale.ROOT)) {
@@ -68,6 +74,9 @@ public final class StatementParser {
             tokens.consume();
           }
           while (tokens.LA(3) == Cypher25Lexer.EQ && tokens.LA(4) != Token.EOF) {
+            if (tokens.LT(2).getText().equalsIgnoreCase("disable")) {
+              disabled.addAll(optimisations(tokens.LT(4), positions));
+            }
             tokens.consume();
             tokens.consume();
             tokens.consume();
@@ -79,6 +88,18 @@ public final class StatementParser {
       }
       tokens.consume();
     }
+  }
+
+  private static Set<Optimisation> optimisations(Token name, Positions positions) {
+    Set<Optimisation> named = Optimisation.named(name.getText());
+    if (named.isEmpty()) {
+      throw new KeystoneException(
+          ErrorCode.SYNTAX,
+          "Unknown optimisation: expected ALL or one of "
+              + Optimisation.named("all")
+              + positions.describe(name.getStartIndex()));
+    }
+    return named;
   }
 
   /** Tries the fast way of predicting first. Only the exact way can prove an error. */

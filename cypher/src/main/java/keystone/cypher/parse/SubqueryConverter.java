@@ -79,7 +79,7 @@ final class SubqueryConverter {
     String name = conversion.hiddenName();
     PathPattern path = patterns.shortest(name, context);
     Expression paths = collect(path, patterns.where(null), new Variable(name));
-    return path.selector() == PathPattern.Selector.SHORTEST
+    return !path.selector().groups()
         ? new FunctionCall(ScalarFunction.HEAD, List.of(paths))
         : paths;
   }

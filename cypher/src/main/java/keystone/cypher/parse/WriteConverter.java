@@ -12,6 +12,7 @@ import keystone.cypher.ast.Expression.Binary;
 import keystone.cypher.ast.Expression.Literal;
 import keystone.cypher.ast.Expression.MapLiteral;
 import keystone.cypher.ast.Expression.Property;
+import keystone.cypher.ast.Expression.Subquery;
 import keystone.cypher.ast.Expressions;
 import keystone.cypher.ast.PathPattern;
 import org.antlr.v4.runtime.tree.ParseTree;
@@ -101,7 +102,12 @@ final class WriteConverter {
     for (Assignment.SetProperty set : run) {
       readsWritten |=
           Expressions.contains(
-              set.value(), e -> e instanceof Property read && values.containsKey(read.key()));
+              set.value(),
+              e ->
+                  e instanceof Property read
+                      ? values.containsKey(read.key())
+                      : !values.isEmpty()
+                          && (e instanceof Subquery || Expressions.readsUnnamedProperty(e)));
       values.put(set.key(), set.value());
     }
     return readsWritten
@@ -135,8 +141,8 @@ final class WriteConverter {
   private Assignment property(Expression2Context target, Expression value) {
     return switch (new OperatorConverter(conversion).convert(target)) {
       case Property(var subject, var key) -> new Assignment.SetProperty(subject, key, value);
-      case Binary(var operator, _, _) when operator == BinaryOperator.SUBSCRIPT ->
-          throw conversion.unsupported(target, "Writing a property by a computed name");
+      case Binary(var operator, var subject, var key) when operator == BinaryOperator.SUBSCRIPT ->
+          new Assignment.SetComputed(subject, key, value);
       default -> throw conversion.invalid(target, "Invalid input: expected a property");
     };
   }

@@ -94,6 +94,7 @@ public final class Durations {
   }
 
   private static BigDecimal take(Fields fields, String name, String unit) {
+    fields.replaceNull(name, 0);
     return switch (fields.take(name)) {
       case null -> BigDecimal.ZERO;
       case Number amount -> decimal(amount).multiply(new BigDecimal(unit));

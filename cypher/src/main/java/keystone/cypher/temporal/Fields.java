@@ -7,15 +7,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The entries of a map that describes a temporal value. Names may be in any letter case. */
 final class Fields {
-  private final Map<String, Object> left = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private final Map<String, @Nullable Object> left = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
   Fields(Map<?, ?> map) {
-    map.forEach((name, value) -> {
-      if (value == null) {
-        throw new DateTimeException("The field " + name + " cannot be null");
-      }
-      left.put((String) name, value);
-    });
+    map.forEach((name, value) -> left.put((String) name, value));
   }
 
   int size() {
@@ -26,9 +21,17 @@ final class Fields {
     return left.containsKey(name);
   }
 
-  /** Removes and returns an entry. */
+  /** Removes and returns an entry, which cannot be null if it is there. */
   @Nullable Object take(String name) {
+    if (has(name) && left.get(name) == null) {
+      throw new DateTimeException("The field " + name + " cannot be null");
+    }
     return left.remove(name);
+  }
+
+  /** Gives an entry this value if it is there and null. */
+  void replaceNull(String name, long value) {
+    left.replace(name, null, value);
   }
 
   /** Removes and returns an entry that must be an integer, if it is there. */

@@ -139,6 +139,7 @@ public final class InstantBuilder {
     long unit = CypherDuration.NANOS_PER_SECOND;
     for (String name : FRACTIONS) {
       unit /= 1_000;
+      fields.replaceNull(name, 0);
       Long amount = fields.takeInteger(name);
       if (amount != null) {
         if (amount < 0 || amount >= room / unit) {
@@ -155,6 +156,9 @@ public final class InstantBuilder {
     Temporal result = start;
     String missing = null;
     for (Field field : order) {
+      if (!field.name().equals(YEAR.name())) {
+        fields.replaceNull(field.name(), field.field().range().getMinimum());
+      }
       Long value = fields.takeInteger(field.name());
       if (value == null) {
         missing = field.name();

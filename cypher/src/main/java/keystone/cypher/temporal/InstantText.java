@@ -9,8 +9,10 @@ import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.temporal.Temporal;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import keystone.model.ErrorCode;
@@ -32,14 +34,23 @@ public final class InstantText {
       Pattern.compile(
           "T?(?<hour>\\d{2}|\\d(?=:))(?::?(?<minute>\\d{2})(?::?(?<second>\\d{2})"
               + "(?:[.,](?<fraction>\\d{1,9}))?)?)?"
-              + "(?<offset>Z|[+-]\\d{2}(?::?\\d{2}){0,2})?(?:\\[(?<zone>[^]]+)])?");
+              + "(?<offset>Z|[+-]\\d{2}(?::?\\d{2}){0,2})?(?:\\[(?<zone>[^]]+)])?",
+          Pattern.CASE_INSENSITIVE);
+
+  /** The zones' names, to be found in any letter case. */
+  private static final Map<String, String> ZONE_IDS = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+
+  static {
+    ZoneId.getAvailableZoneIds().forEach(id -> ZONE_IDS.put(id, id));
+    ZONE_IDS.put("Z", "Z");
+  }
 
   private InstantText() {}
 
   public static Temporal parse(InstantType type, String text, Instant now) {
     String datePart = type.hasDate ? text : "";
     String timePart = type.hasDate ? "00" : text;
-    int split = text.indexOf('T');
+    int split = text.replace('t', 'T').indexOf('T');
     if (type.hasDate && type.hasTime && split >= 0) {
       datePart = text.substring(0, split);
       timePart = text.substring(split);
@@ -55,7 +66,10 @@ public final class InstantText {
               .formatted(ValueType.valueOf(type.name()).displayName(), text));
     }
     LocalDate day = type.hasDate ? date(date, now) : LocalDate.EPOCH;
-    ZoneOffset offset = time.group("offset") == null ? null : ZoneOffset.of(time.group("offset"));
+    ZoneOffset offset =
+        time.group("offset") == null
+            ? null
+            : ZoneOffset.of(time.group("offset").toUpperCase(Locale.ROOT));
     ZoneId named = time.group("zone") == null ? null : zone(time.group("zone"));
     if (offset != null && named != null && type.hasDate) {
       return ZonedDateTime.ofStrict(day.atTime(time(time)), offset, named);
@@ -69,7 +83,8 @@ public final class InstantText {
     if (!(name instanceof String text)) {
       throw new DateTimeException("A time zone must be a string");
     }
-    return ZoneId.of(text.replace(' ', '_'));
+    String id = text.replace(' ', '_');
+    return ZoneId.of(ZONE_IDS.getOrDefault(id, id));
   }
 
   private static LocalDate date(Matcher matcher, Instant now) {

@@ -4,6 +4,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetTime;
+import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,7 +33,7 @@ final class Ordering {
       case List<?> a -> lists(a, (List<?>) right);
       case Map<?, ?> a -> maps(a, (Map<?, ?>) right);
       case PathValue a -> lists(a.elements(), ((PathValue) right).elements());
-      case ZonedDateTime a -> a.compareTo((ZonedDateTime) right);
+      case ZonedDateTime a -> zoned(a, (ZonedDateTime) right);
       case LocalDateTime a -> a.compareTo((LocalDateTime) right);
       case LocalDate a -> a.compareTo((LocalDate) right);
       case OffsetTime a -> a.compareTo((OffsetTime) right);
@@ -74,6 +75,17 @@ final class Ordering {
       }
     }
     return Integer.compare(left.length(), right.length());
+  }
+
+  /** By instant and then by offset. A bare offset comes before the named zones that have it. */
+  private static int zoned(ZonedDateTime left, ZonedDateTime right) {
+    int sign = left.toOffsetDateTime().compareTo(right.toOffsetDateTime());
+    if (sign == 0) {
+      sign =
+          Boolean.compare(
+              right.getZone() instanceof ZoneOffset, left.getZone() instanceof ZoneOffset);
+    }
+    return sign != 0 ? sign : left.getZone().getId().compareTo(right.getZone().getId());
   }
 
   private static int lists(List<?> left, List<?> right) {

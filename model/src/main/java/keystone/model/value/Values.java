@@ -1,6 +1,7 @@
 package keystone.model.value;
 
 import java.nio.ByteBuffer;
+import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -52,6 +53,17 @@ public final class Values {
   /** ORDER BY's total order: by {@link ValueType}, then by value, with NaN and then null last. */
   public static int order(@Nullable Object left, @Nullable Object right) {
     return Ordering.compare(left, right);
+  }
+
+  /**
+   * Whether the order of two values may come down to the names of time zones. Release 0.1.0 sorted
+   * those differently, so a search of a stored index must treat such values as level.
+   */
+  public static boolean mayDifferOnlyInZone(@Nullable Object left, @Nullable Object right) {
+    if (left instanceof List<?> a && right instanceof List<?> b) {
+      return !a.isEmpty() && !b.isEmpty() && mayDifferOnlyInZone(a.getFirst(), b.getFirst());
+    }
+    return left instanceof ZonedDateTime a && right instanceof ZonedDateTime b && a.isEqual(b);
   }
 
   /**

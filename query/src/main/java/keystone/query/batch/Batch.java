@@ -63,6 +63,11 @@ public final class Batch {
     return column;
   }
 
+  /** Whether some step has filled a slot. */
+  public boolean has(int slot) {
+    return columns[slot] != null || (parent != null && parent.has(slot));
+  }
+
   /** A slot that must hold vertices or nulls. */
   public VertexColumn vertices(int slot) {
     return Columns.asVertices(column(slot));

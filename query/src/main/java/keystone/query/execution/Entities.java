@@ -16,6 +16,7 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Tokens;
 import keystone.model.column.Column;
 import keystone.model.column.VertexColumn;
+import keystone.model.read.Filter;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
@@ -41,12 +42,16 @@ public final class Entities {
   private static final ReadSpec WHOLE_ROWS =
       new ReadSpec.Fetch(List.of(), new Projection(false, false, new int[0], true, false));
 
+  final Replacements replacements = new Replacements();
+
   private final Execution execution;
   private final Memory.Reservation memory;
   private final Map<VertexId, PropertyMap> vertexRows = new HashMap<>();
   // Never forgotten: a new vertex can be read before it is in the write set, which counts its
   // memory.
   private final Map<VertexId, PropertyMap> createdRows = new HashMap<>();
+  // Stand-ins for new vertices that have yet to be given their keys.
+  private final Set<VertexId> keyless = new HashSet<>();
   private final Set<VertexId> deletedVertices = new HashSet<>();
   private final Map<Long, PropertyMap> changedEdges = new HashMap<>();
   private final Set<Long> deletedEdges = new HashSet<>();
@@ -139,7 +144,52 @@ public final class Entities {
 
   public boolean isKey(VertexId vertex, int property) {
     return property != Catalog.UNKNOWN
-        && property == execution.catalog().keyProperty(vertex.label());
+        && property == execution.catalog().keyProperty(vertex.label())
+        && !isKeyless(vertex);
+  }
+
+  /** Whether it is a new vertex of a label with a key, and does not have one yet. */
+  public boolean isKeyless(VertexId vertex) {
+    return !keyless.isEmpty() && keyless.contains(vertex);
+  }
+
+  /** The key of a vertex whose label has one. A deleted vertex keeps it. */
+  public @Nullable Object key(VertexId vertex) {
+    return isKeyless(vertex)
+        ? row(vertex).get(execution.catalog().keyProperty(vertex.label()))
+        : replacements.original(vertex).keyValue();
+  }
+
+  /** The vertex from which a value's id is made. */
+  public VertexId identified(VertexId vertex) {
+    if (isKeyless(vertex) && !isDeleted(vertex)) {
+      throw needsKey(vertex, "before its id is used");
+    }
+    return replacements.original(vertex);
+  }
+
+  /** Storage nodes would test a stand-in as if it were the key. */
+  void checkKeysCanBeTested(ReadSpec spec) {
+    if (!keyless.isEmpty()
+        && spec instanceof ReadSpec.Scan scan
+        && spec.filters().stream().anyMatch(filter -> filter.property() == Filter.KEY)) {
+      for (VertexId vertex : keyless) {
+        if (vertex.label() == scan.label() && !isDeleted(vertex)) {
+          throw needsKey(vertex, "before nodes are sought by it");
+        }
+      }
+    }
+  }
+
+  KeystoneException needsKey(VertexId vertex, String when) {
+    Catalog catalog = execution.catalog();
+    return new KeystoneException(
+        ErrorCode.CONSTRAINT_VIOLATED,
+        "A `%s` node must have the property `%s`, its key, %s"
+            .formatted(
+                catalog.labels().name(vertex.label()),
+                catalog.properties().name(catalog.keyProperty(vertex.label())),
+                when));
   }
 
   public @Nullable Object property(VertexId vertex, int property) {
@@ -152,7 +202,7 @@ public final class Entities {
   public Map<String, Object> properties(VertexId vertex) {
     Map<String, Object> named = new LinkedHashMap<>();
     int key = execution.catalog().keyProperty(vertex.label());
-    if (key != Catalog.UNKNOWN) {
+    if (isKey(vertex, key)) {
       named.put(execution.catalog().properties().name(key), vertex.keyValue());
     }
     return addNamed(row(vertex), named);
@@ -178,6 +228,10 @@ public final class Entities {
     }
   }
 
+  public boolean hasDeletedVertices() {
+    return !deletedVertices.isEmpty();
+  }
+
   public boolean isDeleted(VertexId vertex) {
     return deletedVertices.contains(vertex);
   }
@@ -187,8 +241,32 @@ public final class Entities {
   }
 
   void created(VertexId vertex, PropertyMap row) {
-    deletedVertices.remove(vertex);
+    if (deletedVertices.remove(vertex)) {
+      VertexId standIn = newStandIn(vertex.label());
+      deletedVertices.add(standIn);
+      replacements.keyReused(vertex, standIn);
+    }
     createdRows.put(vertex, row);
+  }
+
+  VertexId newKeyless(int label) {
+    VertexId standIn = newStandIn(label);
+    keyless.add(standIn);
+    return standIn;
+  }
+
+  Set<VertexId> keyless() {
+    return keyless;
+  }
+
+  void keyGiven(VertexId standIn, VertexId vertex) {
+    keyless.remove(standIn);
+    createdRows.remove(standIn);
+    replacements.keyGiven(standIn, vertex);
+  }
+
+  private VertexId newStandIn(int label) {
+    return VertexId.of(label, "\0stand-in " + execution.graph().newId());
   }
 
   void patched(VertexId vertex, PropertyMap patch) {

@@ -51,6 +51,9 @@ public final class Execution implements Environment, AutoCloseable {
 
   /** Starts a read. All reads go through here, so that the write set learns of them. */
   public Read open(ReadSpec spec, ReadInput input) {
+    if (entities != null) {
+      entities.checkKeysCanBeTested(spec);
+    }
     graph.writes().noteRead(spec, input.vertices());
     Read read = graph.open(spec, input);
     if (passTurn != null) {
@@ -122,6 +125,10 @@ public final class Execution implements Environment, AutoCloseable {
       entities = new Entities(this);
     }
     return entities;
+  }
+
+  public Replacements replacements() {
+    return entities().replacements;
   }
 
   public Mutations mutations() {

@@ -1,8 +1,14 @@
 package keystone.query.execution;
 
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.PropertyMap;
@@ -27,6 +33,10 @@ public final class Mutations {
   // For each vertex deleted while it had edges, how many of its edge halves are left.
   private final Map<VertexId, Long> halvesLeft = new LinkedHashMap<>();
 
+  // The edges of each vertex that has no key yet, which have to move with it.
+  private final Map<VertexId, List<EdgeValue>> edgesOfKeyless = new HashMap<>();
+  private final Set<VertexId> offeredKeys = new LinkedHashSet<>();
+
   Mutations(Execution execution) {
     this.execution = execution;
     this.entities = execution.entities();
@@ -35,13 +45,56 @@ public final class Mutations {
 
   /** Lets expressions read a vertex that {@link #createVertex} is about to be called for. */
   public void announceVertex(VertexId vertex, PropertyMap row) {
+    if (halvesLeft.containsKey(vertex)) {
+      throw new KeystoneException(
+          ErrorCode.CONSTRAINT_VIOLATED,
+          "A deleted node's key cannot be used again until its relationships have been deleted");
+    }
     entities.created(vertex, row);
+  }
+
+  /** A stand-in under which to create a vertex whose key the statement has yet to set. */
+  public VertexId newKeyless(int label) {
+    return entities.newKeyless(label);
+  }
+
+  /** Returns, and forgets, the vertices without a key whose key property has been set. */
+  public List<VertexId> takeOfferedKeys() {
+    if (offeredKeys.isEmpty()) {
+      return List.of();
+    }
+    List<VertexId> taken =
+        offeredKeys.stream().filter(vertex -> entities.key(vertex) != null).toList();
+    offeredKeys.clear();
+    return taken;
+  }
+
+  /** Moves a vertex and its edges from its stand-in to its key, which is known to be free. */
+  public void giveKey(VertexId standIn, VertexId vertex) {
+    PropertyMap row =
+        entities.row(standIn).without(execution.catalog().keyProperty(vertex.label()));
+    Replacements replacements = entities.replacements;
+    List<EdgeValue> edges =
+        Objects.requireNonNullElse(edgesOfKeyless.remove(standIn), List.<EdgeValue>of()).stream()
+            .filter(edge -> !entities.isDeleted(edge))
+            .distinct()
+            .map(edge -> replacements.edge(edge, replacements.count()))
+            .toList();
+    edges.forEach(edge -> writes.deleteEdge(edge.start(), edge.type(), edge.end(), edge.id()));
+    writes.forget(standIn);
+    announceVertex(vertex, row);
+    entities.keyGiven(standIn, vertex);
+    writes.putVertex(vertex, row);
+    for (EdgeValue old : edges) {
+      EdgeValue edge = replacements.edge(old, replacements.count());
+      writes.addEdge(edge.start(), edge.type(), edge.end(), edge.id(), entities.row(edge));
+    }
   }
 
   /** Creates an announced vertex that is known to be absent. */
   public void createVertex(VertexId vertex, PropertyMap row) {
     writes.putVertex(vertex, row);
-    boolean keyed = execution.catalog().key(vertex.label()) != null;
+    boolean keyed = execution.catalog().key(vertex.label()) != null && !entities.isKeyless(vertex);
     count(Counter.NODES_CREATED, 1);
     count(Counter.LABELS_ADDED, vertex.label() == Catalog.UNLABELLED ? 0 : 1);
     count(Counter.PROPERTIES_SET, row.size() + (keyed ? 1 : 0));
@@ -52,6 +105,8 @@ public final class Mutations {
       throw Entities.deleted("node");
     }
     writes.addEdge(edge.start(), edge.type(), edge.end(), edge.id(), edge.properties());
+    noteIfKeyless(edge.start(), edge);
+    noteIfKeyless(edge.end(), edge);
     count(Counter.RELATIONSHIPS_CREATED, 1);
     count(Counter.PROPERTIES_SET, edge.properties().size());
   }
@@ -120,6 +175,12 @@ public final class Mutations {
   }
 
   Map<Counter, Long> complete() {
+    for (VertexId standIn : entities.keyless()) {
+      if (!entities.isDeleted(standIn)) {
+        throw entities.needsKey(standIn, "by the end of the statement that creates it");
+      }
+      writes.forget(standIn);
+    }
     if (!halvesLeft.isEmpty()) {
       throw new KeystoneException(
           ErrorCode.CONSTRAINT_VIOLATED,
@@ -135,6 +196,12 @@ public final class Mutations {
     return counters;
   }
 
+  private void noteIfKeyless(VertexId end, EdgeValue edge) {
+    if (entities.isKeyless(end)) {
+      edgesOfKeyless.computeIfAbsent(end, _ -> new ArrayList<>()).add(edge);
+    }
+  }
+
   private void count(Counter counter, long amount) {
     counts[counter.ordinal()] += amount;
   }
@@ -142,6 +209,10 @@ public final class Mutations {
   private PropertyMap withoutKey(VertexId vertex, PropertyMap patch, boolean replace) {
     Catalog catalog = execution.catalog();
     int key = catalog.keyProperty(vertex.label());
+    if (entities.isKeyless(vertex)) {
+      offeredKeys.add(vertex);
+      return patch;
+    }
     if (key == Catalog.UNKNOWN || (!replace && patch.indexOf(key) < 0)) {
       return patch;
     }

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.Predicate;
+import keystone.cypher.Optimisation;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.query.batch.Batch;
@@ -18,14 +20,17 @@ public final class Pipeline {
 
   private final List<Step> steps = new ArrayList<>();
   private final @Nullable Pipeline outer;
+  private final Predicate<Optimisation> allowed;
   private final BitSet ownSlots = new BitSet();
   // How many columns of its input each step and later ones read.
   private final IdentityHashMap<Step, Integer> widths = new IdentityHashMap<>();
   private int slotCount;
   private boolean used;
 
-  public Pipeline(@Nullable Pipeline outer) {
+  /** Takes the test of whether the plan may use an optimisation. */
+  public Pipeline(@Nullable Pipeline outer, Predicate<Optimisation> allowed) {
     this.outer = outer;
+    this.allowed = allowed;
   }
 
   /** A slot, unique in the whole plan, that a step of this pipeline will fill. */
@@ -73,6 +78,12 @@ public final class Pipeline {
   public void require(Demand demand) {
     used = true;
     for (Step step : steps.reversed()) {
+      if (!allowed.test(Optimisation.MERGED_ROWS)) {
+        demand.tolerate(Demand.Duplicates.KEPT);
+      }
+      if (!allowed.test(Optimisation.PUSHED_LIMITS)) {
+        demand.consumeAll(demand.duplicates());
+      }
       step.require(demand);
       widths.put(step, demand.liveSlots().length);
     }

@@ -18,7 +18,7 @@ public record KeyOf(int slot) implements Evaluator {
     }
     ValueColumn keys = new ValueColumn(vertices.size());
     for (int row = 0; row < vertices.size(); row++) {
-      keys.add(vertices.isNull(row) ? null : vertices.get(row).keyValue());
+      keys.add(vertices.isNull(row) ? null : execution.entities().key(vertices.get(row)));
     }
     return keys;
   }

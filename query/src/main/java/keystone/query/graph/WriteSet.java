@@ -120,6 +120,11 @@ public final class WriteSet {
     of(vertex, PropertyMap.EMPTY).delete();
   }
 
+  /** Drops every change of a vertex that the transaction created, once it has deleted its edges. */
+  public void forget(VertexId vertex) {
+    byVertex.remove(vertex);
+  }
+
   /** Adds both halves of a new edge. */
   public void addEdge(VertexId start, int type, VertexId end, long id, PropertyMap properties) {
     of(start, properties).edge(new Change.AddEdge(start, Direction.OUT, type, end, id, properties));

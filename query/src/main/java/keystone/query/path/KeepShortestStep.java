@@ -1,64 +1,66 @@
 package keystone.query.path;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import keystone.model.column.ValueColumn;
 import keystone.query.batch.Batch;
 import keystone.query.batch.Columns;
+import keystone.query.batch.Grouper;
 import keystone.query.execution.Demand;
+import keystone.query.execution.Evaluator;
 import keystone.query.execution.Execution;
+import keystone.query.execution.Memory;
 import keystone.query.execution.Sink;
 import keystone.query.execution.Step;
 
-/**
- * Takes paths that arrive shortest first, and keeps the first of each origin, or all that are as
- * short. It ends a search whose predicates could not be checked edge by edge.
- */
+/** Takes paths that arrive shortest first, and keeps the first of each origin and pair of ends. */
 public final class KeepShortestStep implements Step {
-  private static final long UNKNOWN = -1;
+  private static final int TALLY_BYTES = 48;
 
+  private final List<Evaluator> ends;
   private final int lengthSlot;
-  private final boolean all;
+  private final Selection selection;
 
-  public KeepShortestStep(int lengthSlot, boolean all) {
+  public KeepShortestStep(List<Evaluator> ends, int lengthSlot, Selection selection) {
+    this.ends = ends;
     this.lengthSlot = lengthSlot;
-    this.all = all;
+    this.selection = selection;
   }
 
   @Override
   public void require(Demand demand) {
     demand.consumeAll(Demand.Duplicates.KEPT);
     demand.use(lengthSlot);
+    ends.forEach(end -> end.require(demand));
   }
 
   @Override
   public Sink open(Execution execution, Batch argument, Sink next) {
-    long[] shortest = new long[argument.size()];
-    Arrays.fill(shortest, UNKNOWN);
+    Grouper pairs = new Grouper(ends.size());
+    List<Selection.Tally> tallies = new ArrayList<>();
+    Memory.Reservation memory = execution.reserve();
     return new Sink() {
-      private int unknown = shortest.length;
-
       @Override
       public boolean accept(Batch batch) {
+        int[] pairOf = pairs.addAll(batch.origins(), Evaluator.evaluateAll(ends, batch, execution));
+        while (tallies.size() < pairs.size()) {
+          tallies.add(selection.newTally(execution));
+        }
+        memory.resize(pairs.sizeBytes() + (long) TALLY_BYTES * tallies.size());
         ValueColumn lengths = Columns.asValues(batch.column(lengthSlot));
         IntArrayList kept = new IntArrayList();
         for (int row = 0; row < batch.size(); row++) {
-          int origin = batch.origin(row);
-          if (shortest[origin] == UNKNOWN) {
-            shortest[origin] = lengths.getLong(row);
-            unknown--;
-            kept.add(row);
-          } else if (all && shortest[origin] == lengths.getLong(row)) {
+          if (tallies.get(pairOf[row]).take(lengths.getLong(row))) {
             kept.add(row);
           }
         }
-        long longestKept = Arrays.stream(shortest).max().orElseThrow();
-        boolean more = unknown > 0 || (all && lengths.getLong(batch.size() - 1) <= longestKept);
-        return (kept.isEmpty() || next.accept(batch.select(kept))) && more;
+        return kept.isEmpty() || next.accept(batch.select(kept));
       }
 
       @Override
       public void finish() {
+        memory.release();
         next.finish();
       }
     };

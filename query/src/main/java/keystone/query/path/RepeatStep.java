@@ -36,7 +36,7 @@ public final class RepeatStep extends StreamingStep {
   private final Repetition link;
   private final Stride first;
   private final Stride stride;
-  private final Order order;
+  private final boolean prunable;
   private int[] liveLists = {};
   // The live lists, and then the items that the next repetition recalls.
   private int[] liveItems = {};
@@ -46,14 +46,6 @@ public final class RepeatStep extends StreamingStep {
   // What later steps read, or null if they may be waiting for just the first few rows.
   private int @Nullable [] gathered;
 
-  /** What the step may and must do about the order of its paths. */
-  public enum Order {
-    /** Any order, for a stride that is one edge and treats both of its directions alike. */
-    ANY_AND_PRUNABLE,
-    ANY,
-    SHORTEST_FIRST
-  }
-
   /** Paths of one length: for each, its row of the batch, its last vertex and its edges. */
   private record Paths(int length, IntArrayList rows, VertexColumn ends, List<Trail> trails) {}
 
@@ -62,12 +54,13 @@ public final class RepeatStep extends StreamingStep {
    *
    * @param first the first repetition, if the others differ from it by comparing their edge with
    *     the one before
+   * @param prunable whether the stride is one edge, and treats both of its directions alike
    */
-  public RepeatStep(Repetition link, @Nullable Stride first, Stride stride, Order order) {
+  public RepeatStep(Repetition link, @Nullable Stride first, Stride stride, boolean prunable) {
     this.first = first == null ? stride : first;
     this.link = link;
     this.stride = stride;
-    this.order = order;
+    this.prunable = prunable;
   }
 
   @Override
@@ -82,7 +75,7 @@ public final class RepeatStep extends StreamingStep {
     trailNeeded = demand.define(link.trailSlot());
     lengthNeeded = demand.define(link.lengthSlot());
     onlyEnds =
-        order == Order.ANY_AND_PRUNABLE
+        prunable
             && demand.duplicates() == Demand.Duplicates.IGNORED
             && link.min() <= 1
             && liveItems.length == 0
@@ -141,7 +134,7 @@ public final class RepeatStep extends StreamingStep {
     boolean more =
         reached.test(new Paths(0, rows, starts, Collections.nCopies(rows.size(), Trail.EMPTY)));
     while (more && !pending.isEmpty()) {
-      Paths paths = order == Order.SHORTEST_FIRST ? pending.removeFirst() : pending.removeLast();
+      Paths paths = pending.removeLast();
       more = advance(execution, batch, paths, reached);
       memory.grow(-sizeBytes(paths));
     }

@@ -3,6 +3,7 @@ package keystone.query.path;
 import java.util.ArrayList;
 import java.util.List;
 import keystone.model.column.Column;
+import keystone.model.value.EdgeValue;
 import keystone.query.graph.Footprint;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,15 @@ public final class Trail {
   /** What the items of all its repetitions take, including those that it shares. */
   long itemBytes() {
     return itemBytes;
+  }
+
+  /** The trail of a list of edges. */
+  public static Trail of(List<?> edges) {
+    Trail trail = EMPTY;
+    for (Object edge : edges) {
+      trail = new Trail(trail, ((EdgeValue) edge).id(), NO_ITEMS);
+    }
+    return trail;
   }
 
   /** Whether two things, each a trail or an edge's id, have no edge in common. */

@@ -1,14 +1,20 @@
 package keystone.query.plan;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Assignment;
 import keystone.cypher.ast.Expression;
+import keystone.query.batch.Columns;
 import keystone.query.execution.Evaluator;
+import keystone.query.expression.Call;
 import keystone.query.expression.Slot;
 import keystone.query.write.Assignments;
+import keystone.query.write.Properties;
+import org.jspecify.annotations.Nullable;
 
 /** Plans the items of a SET, a REMOVE, an ON CREATE or an ON MATCH. */
 final class AssignmentPlanner {
@@ -16,22 +22,37 @@ final class AssignmentPlanner {
 
   /** The caller has marked the plan as written, so that values are read as they then are. */
   static Assignments plan(Builder builder, List<Assignment> assignments) {
+    return plan(builder, assignments, List.of());
+  }
+
+  /**
+   * For assignments whose rows alternate with those of others, as ON CREATE's do with ON MATCH's.
+   */
+  static Assignments plan(Builder builder, List<Assignment> assignments, List<Assignment> others) {
     List<Assignments.Item> items = new ArrayList<>();
     Mentions read = new Mentions();
     for (Assignment assignment : assignments) {
       Evaluator target = builder.compile(assignment.target());
       read.add(assignment.value());
+      if (!(assignment.target() instanceof Expression.Variable)) {
+        read.add(assignment.target());
+      }
       switch (assignment) {
         case Assignment.SetProperty(_, String key, var value) -> {
           Expression map = new Expression.MapLiteral(Map.of(key, value));
           items.add(new Assignments.Item(target, CreatePlanner.properties(builder, map), false));
         }
-        case Assignment.SetProperties(_, var value, boolean replace) -> {
-          items.add(
-              new Assignments.Item(target, CreatePlanner.properties(builder, value), replace));
-          read.anyProperty |=
-              !(value instanceof Expression.MapLiteral || value instanceof Expression.Parameter);
+        case Assignment.SetComputed(_, var key, var value) -> {
+          read.add(key);
+          Evaluator entry =
+              Call.pure(
+                  List.of(builder.compile(key), builder.compile(value)),
+                  (v, _) -> entry(v[0], v[1]));
+          items.add(new Assignments.Item(target, new Properties.FromMap(entry), false));
         }
+        case Assignment.SetProperties(_, var value, boolean replace) ->
+            items.add(
+                new Assignments.Item(target, CreatePlanner.properties(builder, value), replace));
       }
     }
     List<Evaluator> vertices = new ArrayList<>();
@@ -41,8 +62,19 @@ final class AssignmentPlanner {
         vertices.add(slot);
       }
     }
-    boolean dependent = read.anyProperty || mayChange(assignments, read.properties);
+    Effects effects = new Effects(builder.context, builder.scope).addAssignments(assignments);
+    boolean dependent =
+        effects.disturbs(effects)
+            || new Effects(builder.context, builder.scope).addAssignments(others).disturbs(effects)
+            || !builder.context.uses(Optimisation.BATCHED_WRITES);
     return new Assignments(items, dependent, vertices);
+  }
+
+  private static Map<String, @Nullable Object> entry(@Nullable Object key, @Nullable Object value) {
+    if (!(key instanceof String name)) {
+      throw Columns.mismatch("a string as the name of a property", key);
+    }
+    return Collections.singletonMap(name, value);
   }
 
   /** Whether the assignments could change a property of one of these names. */

@@ -28,12 +28,14 @@ final class Builder {
   private final @Nullable Builder outer;
   // By slot, the read that delivers the properties of the vertices there.
   private final Map<Integer, VertexRead> reads = new HashMap<>();
+  // By slot, the names of vertices that were made from a key, and have not yet been seen to exist.
+  private final Map<Integer, String> presumed = new HashMap<>();
   private final List<Pipeline> unplacedSubqueries = new ArrayList<>();
 
   Builder(PlanContext context, @Nullable Builder outer, Scope scope) {
     this.context = context;
     this.outer = outer;
-    this.pipeline = new Pipeline(outer == null ? null : outer.pipeline);
+    this.pipeline = new Pipeline(outer == null ? null : outer.pipeline, context::uses);
     this.scope = scope;
   }
 
@@ -60,6 +62,7 @@ final class Builder {
 
   /** Compiles an expression for the next step. It may add a fetch before that step. */
   Evaluator compile(Expression expression) {
+    confirmFor(expression);
     return new ExpressionCompiler(this, scope).compile(expression);
   }
 
@@ -127,6 +130,57 @@ final class Builder {
     return slot;
   }
 
+  /** Notes a vertex that may not exist. A hop from it will tell, or else {@link #confirm}. */
+  void presume(String name) {
+    presumed.put(vertex(name).slot(), name);
+  }
+
+  /** Notes that every row's vertex now has an edge. */
+  void proven(String name) {
+    presumed.remove(vertex(name).slot());
+  }
+
+  /** Drops the rows in which this variable is a presumed vertex that does not exist. */
+  void confirm(String name) {
+    if (scope.find(name) instanceof Binding.Vertex vertex) {
+      confirm(vertex.slot());
+    }
+  }
+
+  private void confirm(int slot) {
+    String name = presumed.remove(slot);
+    if (name != null) {
+      VertexRead read = readOf(name, slot);
+      read.mustPass(List.of());
+      context.lookups.put(slot, read);
+    } else if (outer != null) {
+      outer.confirm(slot);
+    }
+  }
+
+  /** Keeps an expression from failing on a vertex that is not there. */
+  private void confirmFor(Expression expression) {
+    if (!isHarmless(expression)) {
+      Mentions.of(expression).variables.forEach(this::confirm);
+    }
+  }
+
+  /** Whether it only compares variables and their properties, which no vertex can make fail. */
+  private static boolean isHarmless(Expression expression) {
+    return switch (expression) {
+      case Expression.Literal _, Expression.Parameter _, Expression.Variable _ -> true;
+      case Expression.Property(var subject, _) -> subject instanceof Expression.Variable;
+      case Expression.HasLabel(var subject, _) -> subject instanceof Expression.Variable;
+      case Expression.Binary(var operator, var left, var right) ->
+          switch (operator) {
+            case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
+                isHarmless(left) && isHarmless(right);
+            default -> false;
+          };
+      default -> false;
+    };
+  }
+
   /** The read that delivers properties of the vertices in a slot, if there is one yet. */
   @Nullable VertexRead findRead(int slot) {
     VertexRead read = reads.get(slot);
@@ -176,8 +230,18 @@ final class Builder {
     return read;
   }
 
-  /** Takes over the reads of the vertices that a nested pipeline binds and this one passes on. */
-  void adoptReads(Builder inner) {
+  /**
+   * Takes over the variables that a nested pipeline binds and this one passes on, and their reads.
+   */
+  void adopt(Builder inner, boolean optional) {
+    inner
+        .scope
+        .variables()
+        .forEach((name, binding) -> {
+          if (!scope.has(name)) {
+            scope.bind(name, optional ? binding.orNull() : binding);
+          }
+        });
     inner.reads.forEach((slot, read) -> {
       if (inner.pipeline.ownSlots().get(slot)) {
         reads.put(slot, read);

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import keystone.cypher.Optimisation;
 import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expression.Aggregate;
@@ -31,6 +32,7 @@ import keystone.cypher.ast.Expression.Variable;
 import keystone.cypher.function.Functions;
 import keystone.cypher.function.Operators;
 import keystone.cypher.function.ScalarFunction;
+import keystone.model.VertexId;
 import keystone.query.batch.Columns;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.PropertyName;
@@ -84,6 +86,8 @@ final class ExpressionCompiler {
       case HasLabel(var subject, var labels) ->
           new LabelTest(
               compile(subject), context.matchingLabels(labels), context.matchingTypes(labels));
+      case Expression.HasType(var subject, var type) ->
+          pure(List.of(subject), (values, _) -> type.includes(values[0]));
       case Case(var branches, var otherwise) ->
           new Choice(
               branches.stream().map(branch -> compile(branch.condition())).toList(),
@@ -117,7 +121,8 @@ final class ExpressionCompiler {
 
   /** Makes a deterministic evaluator a constant if all its operands are. */
   private Evaluator folded(Evaluator evaluator, List<Evaluator> operands) {
-    return operands.stream().allMatch(Constant.class::isInstance)
+    return context.uses(Optimisation.CONSTANTS)
+            && operands.stream().allMatch(Constant.class::isInstance)
         ? new Constant.Computed(context.newConstant(), evaluator, 0)
         : evaluator;
   }
@@ -171,7 +176,9 @@ final class ExpressionCompiler {
     Evaluator evaluator;
     if (operator == BinaryOperator.AND || operator == BinaryOperator.OR) {
       evaluator = new Logic(operator == BinaryOperator.OR, left, right);
-    } else if (operator == BinaryOperator.IN && right instanceof Constant list) {
+    } else if (operator == BinaryOperator.IN
+        && context.uses(Optimisation.CONSTANTS)
+        && right instanceof Constant list) {
       evaluator = new Membership(left, list, context.newConstant());
     } else {
       evaluator = new Infix(operator, left, right);
@@ -191,6 +198,17 @@ final class ExpressionCompiler {
       return Call.pure(
           List.of(new Slot(edge.type())),
           (v, execution) -> v[0] instanceof Long type ? execution.typeName(type.intValue()) : null);
+    }
+    if (function == ScalarFunction.ID || function == ScalarFunction.ELEMENT_ID) {
+      return pure(
+          arguments,
+          (values, execution) -> {
+            values[0] =
+                values[0] instanceof VertexId vertex
+                    ? execution.entities().identified(vertex)
+                    : values[0];
+            return Functions.apply(function, values, execution);
+          });
     }
     if (function == ScalarFunction.LABELS) {
       return pure(

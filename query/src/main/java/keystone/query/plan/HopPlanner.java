@@ -60,7 +60,7 @@ final class HopPlanner {
   }
 
   private @Nullable PushedFilter takeBound(String edge) {
-    for (Predicates.Test test : predicates.testsOn(edge)) {
+    for (Predicates.Test test : predicates.pushableOn(edge)) {
       if (BOUNDS.contains(test.comparison())) {
         return predicates.take(test);
       }

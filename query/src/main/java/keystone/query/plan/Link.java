@@ -40,7 +40,7 @@ record Link(
   }
 
   boolean isShortest() {
-    return selector != PathPattern.Selector.ALL;
+    return !selector.keepsAll();
   }
 
   /** Null for a single edge. */

@@ -9,12 +9,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import keystone.cypher.Optimisation;
 import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expressions;
 import keystone.cypher.ast.LabelExpression;
 import keystone.cypher.ast.PathPattern;
+import keystone.cypher.ast.Quantifier;
 import keystone.cypher.ast.Query;
 import keystone.cypher.function.ScalarFunction;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,9 @@ final class MatchPattern {
 
   /** For a node beside an edge that is already bound, the one or two vertices that it can be. */
   final Map<String, Expression> candidates = new HashMap<>();
+
+  /** For a link that repeats and whose variable is already bound, that list of edges. */
+  final Map<String, Expression> boundLists = new HashMap<>();
 
   private final Builder builder;
   private int clause;
@@ -62,7 +67,7 @@ final class MatchPattern {
               && !mentions.unrepeatable
               && match.patterns().stream()
                   .allMatch(path ->
-                      path.selector() == PathPattern.Selector.ALL
+                      path.selector().keepsAll()
                           && path.links().stream()
                               .allMatch(link ->
                                   link instanceof PathPattern.Relationship edge
@@ -124,12 +129,37 @@ final class MatchPattern {
         candidates.put(left, endsOf(bound, edge.arrow()));
       }
       name = builder.context.hiddenName();
-      predicates.add(equal(new Expression.Variable(name), bound));
+      if (edge.repeat() != null
+          && selector.keepsAll()
+          && builder.context.uses(Optimisation.BOUND_PATHS)) {
+        addBoundList(name, bound, edge, left);
+      } else {
+        predicates.add(equal(new Expression.Variable(name), bound));
+      }
     }
-    if (edge.repeat() == null && selector == PathPattern.Selector.ALL) {
+    if (edge.repeat() == null && selector.keepsAll()) {
       addProperties(name, edge.properties());
     }
     return name;
+  }
+
+  private void addBoundList(
+      String link, Expression list, PathPattern.Relationship edge, String left) {
+    boundLists.put(link, list);
+    if (Objects.requireNonNull(edge.repeat()).min() > 0) {
+      candidates.put(
+          left,
+          endsOf(new Expression.FunctionCall(ScalarFunction.HEAD, List.of(list)), edge.arrow()));
+    }
+    String each = builder.context.hiddenName();
+    Patterns.entries(edge.properties())
+        .forEach((key, value) ->
+            predicates.add(
+                new Expression.Quantified(
+                    Quantifier.ALL,
+                    each,
+                    new Expression.Variable(link),
+                    equal(new Expression.Property(new Expression.Variable(each), key), value))));
   }
 
   /** The variables that a quantified pattern declares. Outside it, each is a list. */

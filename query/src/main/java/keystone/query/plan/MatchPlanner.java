@@ -2,6 +2,9 @@ package keystone.query.plan;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import keystone.cypher.Optimisation;
 import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Expression;
@@ -64,8 +67,14 @@ final class MatchPlanner {
     do {
       starts.seekAll();
       bindPaths();
-      predicates.applyReady();
-    } while (follow(false) || starts.startOne(remaining, uniqueness) || follow(true));
+      if (builder.context.uses(Optimisation.EARLY_PREDICATES)) {
+        predicates.applyReady();
+      }
+    } while (follow(false)
+        || remaining.stream().anyMatch(repeats::bindReachable)
+        || starts.startOne(remaining, uniqueness)
+        || follow(true));
+    predicates.applyReady();
     predicates.applyUnrepeatable();
     if (!remaining.isEmpty() || !predicates.pending().isEmpty()) {
       throw KeystoneException.unsupported("A pattern whose repeated parts refer to each other");
@@ -109,17 +118,25 @@ final class MatchPlanner {
     remaining.remove(best.link);
     if (shortest) {
       repeats.planShortest(best.link);
+    } else if (pattern.boundLists.containsKey(best.link.name())) {
+      repeats.planBound(
+          best.link,
+          best.reversed,
+          Objects.requireNonNull(pattern.boundLists.get(best.link.name())));
     } else if (best.link.repeat() != null) {
       repeats.plan(best.link, best.reversed);
     } else {
       hops.plan(best.link, best.reversed);
     }
+    Stream.of(best.link.left(), best.link.right())
+        .filter(best.link::proves)
+        .forEach(builder::proven);
     return true;
   }
 
   private int merit(Walk walk) {
     Link link = walk.link;
-    boolean single = link.repeat() == null;
+    boolean single = link.repeat() == null || pattern.boundLists.containsKey(link.name());
     boolean closes = builder.scope.has(link.to(walk.reversed));
     boolean selective =
         predicates.testsOn(link.name()).stream()

@@ -3,14 +3,12 @@ package keystone.query.plan;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
-import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expressions;
 import keystone.cypher.ast.PathPattern;
 import keystone.cypher.ast.Projection;
 import keystone.cypher.ast.Query;
-import keystone.cypher.function.ScalarFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,12 +49,7 @@ final class Mentions {
       }
       case Expression.Variable(String name) -> variables.add(name);
       case Expression.Property property -> properties.add(property.key());
-      case Expression.Binary binary -> anyProperty |= binary.operator() == BinaryOperator.SUBSCRIPT;
-      case Expression.MapProjection projection -> anyProperty |= projection.allProperties();
-      case Expression.FunctionCall(var function, _) -> {
-        anyProperty |= function == ScalarFunction.KEYS || function == ScalarFunction.PROPERTIES;
-        unrepeatable |= !function.deterministic();
-      }
+      case Expression.FunctionCall(var function, _) -> unrepeatable |= !function.deterministic();
       case Expression.ListComprehension _, Expression.Quantified _, Expression.Reduce _ ->
           locals = true;
       case Expression.Subquery inner -> {
@@ -66,6 +59,7 @@ final class Mentions {
       }
       default -> {}
     }
+    anyProperty |= Expressions.readsUnnamedProperty(expression);
     Expressions.children(expression).forEach(this::add);
     return this;
   }
@@ -79,6 +73,7 @@ final class Mentions {
   }
 
   void add(PathPattern pattern) {
+    add(pattern.selector().where());
     pattern.nodes().forEach(node -> addElement(node.variable(), node.properties()));
     pattern.links().forEach(this::add);
   }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Assignment;
 import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Expression;
@@ -30,6 +31,20 @@ final class MergePlanner {
     this.builder = builder;
     this.context = builder.context;
     this.merge = merge;
+  }
+
+  /**
+   * Whether the pattern's values are the same for each row whatever the rows before it have merged.
+   */
+  static boolean valuesStay(Builder builder, Clause.Merge merge) {
+    Effects values = new Effects(builder.context, builder.scope);
+    merge.pattern().nodes().forEach(node -> values.add(node.properties()));
+    merge
+        .pattern()
+        .links()
+        .forEach(link -> values.add(((PathPattern.Relationship) link).properties()));
+    return builder.context.uses(Optimisation.BATCHED_WRITES)
+        && !new Effects(builder.context, builder.scope).addAll(List.of(merge)).disturbs(values);
   }
 
   void plan() {
@@ -72,8 +87,8 @@ final class MergePlanner {
           Patterns.path(builder, Patterns.nodeName(pattern, 0), Patterns.edgeNames(pattern));
       builder.scope.bind(pattern.variable(), new Binding.Value(path));
     }
-    Assignments onCreate = AssignmentPlanner.plan(builder, merge.onCreate());
-    Assignments onMatch = AssignmentPlanner.plan(builder, merge.onMatch());
+    Assignments onCreate = AssignmentPlanner.plan(builder, merge.onCreate(), merge.onMatch());
+    Assignments onMatch = AssignmentPlanner.plan(builder, merge.onMatch(), merge.onCreate());
     builder.add(
         new MergeStep(
             new MergePlan(
@@ -113,6 +128,10 @@ final class MergePlanner {
   /** Whether one row's actions could change what a later row matches, or see what it creates. */
   private static boolean disturbs(List<Assignment> actions, Set<String> matchedOn) {
     return AssignmentPlanner.mayChange(actions, matchedOn)
-        || actions.stream().anyMatch(action -> Mentions.of(action.value()).subquery);
+        || actions.stream()
+            .anyMatch(action ->
+                Mentions.of(action.value()).add(action.target()).subquery
+                    || (action instanceof Assignment.SetComputed one
+                        && Mentions.of(one.key()).subquery));
   }
 }

@@ -31,7 +31,7 @@ public record Plan(
 
   /** Plans the query of a statement. */
   public static Plan of(CheckedStatement statement, Query query, Catalog catalog) {
-    PlanContext context = new PlanContext(catalog, statement);
+    PlanContext context = new PlanContext(catalog, statement, query);
     Builder builder = new Builder(context, null, new Scope(Map.of(), Map.of()));
     List<Binding> columns = new QueryPlanner(builder).plan(query);
     Demand demand =

@@ -6,8 +6,11 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import keystone.cypher.CheckedStatement;
+import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Clause;
+import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.LabelExpression;
 import keystone.cypher.ast.Positions;
 import keystone.cypher.ast.Query;
@@ -39,17 +42,22 @@ final class PlanContext {
   /** Whether the statement has one write, a DELETE, and reads nothing after it. */
   final boolean deleteIsOnlyWrite;
 
+  private final Set<Optimisation> disabled;
+  private final Query query;
+  private @Nullable DataVariables dataVariables;
   private int constantCount;
   private int hiddenNames;
   private int firstFreshSlot;
 
-  PlanContext(Catalog catalog, CheckedStatement statement) {
+  PlanContext(Catalog catalog, CheckedStatement statement, Query query) {
+    this.query = query;
     this.catalog = catalog;
+    this.disabled = statement.disabled();
     this.positions = statement.positions();
     this.parameters = statement.parameters().stream().sorted().toList();
     this.constantCount = parameters.size();
     this.deleteIsOnlyWrite =
-        statement.statement() instanceof Query.Single(var clauses) && deleteIsOnlyWrite(clauses);
+        query instanceof Query.Single(var clauses) && deleteIsOnlyWrite(clauses);
   }
 
   private static boolean deleteIsOnlyWrite(List<Clause> clauses) {
@@ -64,6 +72,18 @@ final class PlanContext {
     List<Clause> rest = clauses.subList(at + 1, clauses.size());
     return rest.stream().allMatch(Clause.Return.class::isInstance)
         && !Mentions.of(new Query.Single(rest)).subquery;
+  }
+
+  boolean uses(Optimisation optimisation) {
+    return !disabled.contains(optimisation);
+  }
+
+  /** Whether an expression of a clause is made of parameters and literals alone. */
+  boolean isData(Expression expression) {
+    if (dataVariables == null) {
+      dataVariables = new DataVariables(query);
+    }
+    return dataVariables.isData(expression);
   }
 
   /** The parameters are the first constants. */
@@ -87,7 +107,7 @@ final class PlanContext {
 
   /** Whether no write has come since the slot was filled, so that what was read with it holds. */
   boolean isFresh(int slot) {
-    return slot >= firstFreshSlot;
+    return slot >= firstFreshSlot && uses(Optimisation.TRACED_PROPERTIES);
   }
 
   PropertyName property(String name) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import keystone.cypher.Optimisation;
 import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expressions;
@@ -133,6 +134,11 @@ final class Predicates {
     return tests;
   }
 
+  /** The tests that storage nodes may be given. */
+  List<Test> pushableOn(String variable) {
+    return builder.context.uses(Optimisation.PUSHED_FILTERS) ? testsOn(variable) : List.of();
+  }
+
   /** Whether storage nodes can test this property, which they cannot where it may be a key. */
   boolean isStored(int label, String key) {
     PlanContext context = builder.context;
@@ -144,7 +150,7 @@ final class Predicates {
   /** Takes the tests that have a constant operand and are allowed, as filters. */
   List<PushedFilter> takeConstant(String variable, Predicate<Test> allowed) {
     List<PushedFilter> filters = new ArrayList<>();
-    for (Test test : testsOn(variable)) {
+    for (Test test : pushableOn(variable)) {
       if (allowed.test(test) && isConstant(test.operand)) {
         filters.add(take(test));
       }
@@ -183,13 +189,20 @@ final class Predicates {
   }
 
   private void pushIntoFetch(String variable) {
-    if (!(builder.scope.find(variable) instanceof Binding.Vertex(int slot, int label, _))) {
+    if (!(builder.scope.find(variable)
+        instanceof Binding.Vertex(int slot, int label, boolean mayBeNull))) {
       return;
     }
     VertexRead earlier = builder.findRead(slot);
     if (earlier == null
         || (builder.pipeline.lastStep() instanceof FetchStep last && last.has(earlier))) {
-      List<PushedFilter> filters = takeConstant(variable, test -> isStored(label, test.key));
+      // A fetch drops the rows whose vertex is null, and IS NULL is the one test that they pass.
+      List<PushedFilter> filters =
+          takeConstant(
+              variable,
+              test ->
+                  isStored(label, test.key)
+                      && !(mayBeNull && test.comparison == Comparison.IS_NULL));
       if (!filters.isEmpty()) {
         builder.fetch(variable, slot).mustPass(filters);
       }

@@ -7,8 +7,8 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Clause;
-import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Query;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Pipeline;
@@ -45,7 +45,7 @@ final class QueryPlanner {
   }
 
   void plan(List<Clause> clauses) {
-    Deque<Clause> rest = new ArrayDeque<>(CreatePlanner.joinAdjacent(clauses));
+    Deque<Clause> rest = new ArrayDeque<>(joins() ? CreatePlanner.joinAdjacent(clauses) : clauses);
     while (!rest.isEmpty()) {
       switch (rest.remove()) {
         case Clause.Match match -> match(match, rest);
@@ -54,7 +54,7 @@ final class QueryPlanner {
             new ProjectionPlanner(builder, with.projection()).plan(with.where());
         case Clause.Return last -> new ProjectionPlanner(builder, last.projection()).plan(null);
         case Clause.Create create -> new CreatePlanner(builder).plan(create);
-        case Clause.Merge merge -> new MergePlanner(builder, merge).plan();
+        case Clause.Merge merge -> merge(merge);
         case Clause.Update update -> {
           builder.markWritten();
           builder.add(new UpdateStep(AssignmentPlanner.plan(builder, update.assignments())));
@@ -67,30 +67,35 @@ final class QueryPlanner {
     }
   }
 
+  private boolean joins() {
+    return builder.context.uses(Optimisation.JOINED_CLAUSES);
+  }
+
   private void match(Clause.Match match, Deque<Clause> rest) {
     if (!match.optional()) {
       List<Clause.Match> joined = new ArrayList<>(List.of(match));
-      while (rest.peek() instanceof Clause.Match next
+      while (joins()
+          && rest.peek() instanceof Clause.Match next
           && joined.size() < MOST_JOINED_MATCHES
           && MatchPattern.canJoin(joined, next)) {
         joined.add(next);
         rest.remove();
       }
-      new MatchPlanner(builder, joined).plan();
+      match(builder, joined);
       return;
     }
     Builder inner = builder.nested(builder.scope.copy());
-    new MatchPlanner(inner, match.patterns(), match.where()).plan();
+    match(inner, List.of(match));
     builder.add(new ApplyStep(inner.pipeline, true));
-    builder.adoptReads(inner);
-    inner
-        .scope
-        .variables()
-        .forEach((name, binding) -> {
-          if (!builder.scope.has(name)) {
-            builder.scope.bind(name, binding.orNull());
-          }
-        });
+    builder.adopt(inner, true);
+  }
+
+  private static void match(Builder target, List<Clause.Match> joined) {
+    if (SelectorPlanner.suits(joined.getFirst())) {
+      SelectorPlanner.plan(target, joined.getFirst());
+    } else {
+      new MatchPlanner(target, joined).plan();
+    }
   }
 
   private List<Binding> union(Query.Union union) {
@@ -113,6 +118,20 @@ final class QueryPlanner {
     return outputs.stream().<Binding>map(Binding.Value::new).toList();
   }
 
+  private void merge(Clause.Merge merge) {
+    if (MergePlanner.valuesStay(builder, merge)) {
+      new MergePlanner(builder, merge).plan();
+      return;
+    }
+    builder.markWritten();
+    Builder inner = builder.nested(builder.scope.copy());
+    new MergePlanner(inner, merge).plan();
+    builder.add(
+        new WritingApplyStep(inner.pipeline, new Correlation(inner.pipeline, false), false));
+    builder.adopt(inner, false);
+    builder.markWritten();
+  }
+
   private void delete(Clause.Delete delete) {
     List<Evaluator> targets = delete.targets().stream().map(builder::compile).toList();
     builder.add(
@@ -126,10 +145,16 @@ final class QueryPlanner {
     Builder elements = builder.nested(builder.scope.copy());
     elements.unwind(elements.compile(foreach.list()), foreach.variable());
     Builder body = elements.nested(elements.scope.copy());
+    boolean batched = Effects.canBatch(builder.context, body.scope, foreach.body());
+    boolean listsStay =
+        builder.context.uses(Optimisation.BATCHED_WRITES)
+            && !new Effects(builder.context, body.scope)
+                .addAll(foreach.body())
+                .disturbs(new Effects(builder.context, builder.scope).add(foreach.list()));
     body.markWritten();
     new QueryPlanner(body).plan(foreach.body());
-    elements.add(new WritingApplyStep(body.pipeline, null, isBatchable(foreach.body())));
-    builder.add(new WritingApplyStep(elements.pipeline, null, true));
+    elements.add(new WritingApplyStep(body.pipeline, null, batched));
+    builder.add(new WritingApplyStep(elements.pipeline, null, listsStay));
     builder.markWritten();
   }
 
@@ -142,6 +167,10 @@ final class QueryPlanner {
                 ? new Scope(Map.of(), imports)
                 : new Scope(imports, Map.of()));
     boolean writes = Mentions.of(call.query()).writes;
+    boolean batched =
+        writes
+            && call.query() instanceof Query.Single(var body)
+            && Effects.canBatch(builder.context, inner.scope, body);
     if (writes) {
       builder.markWritten();
     }
@@ -159,7 +188,7 @@ final class QueryPlanner {
     if (writes) {
       Correlation results =
           columns.isEmpty() ? null : new Correlation(inner.pipeline, call.optional());
-      boolean batched = call.query() instanceof Query.Single(var body) && isBatchable(body);
+
       builder.add(new WritingApplyStep(inner.pipeline, results, batched));
       builder.markWritten();
     } else if (!columns.isEmpty()) {
@@ -177,21 +206,5 @@ final class QueryPlanner {
       builder.scope.bind(yielded.variable(), new Binding.Value(new Slot(slot)));
     }
     builder.filter(call.where());
-  }
-
-  /**
-   * Whether a body may run clause by clause over many rows, instead of row by row over its clauses.
-   * A lone write keeps the order of its rows by itself, and creations cannot disturb each other.
-   */
-  private static boolean isBatchable(List<Clause> body) {
-    List<Clause> rest =
-        body.getFirst() instanceof Clause.With with
-                && with.where() == null
-                && with.projection().items().stream()
-                    .allMatch(item -> item.expression() instanceof Expression.Variable)
-            ? body.subList(1, body.size())
-            : body;
-    return rest.stream().allMatch(Clause.Create.class::isInstance)
-        || (rest.size() == 1 && !(rest.getFirst() instanceof Clause.Foreach));
   }
 }

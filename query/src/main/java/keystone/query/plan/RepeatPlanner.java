@@ -6,20 +6,31 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import keystone.cypher.Optimisation;
+import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.PathPattern;
+import keystone.cypher.function.Operators;
 import keystone.cypher.function.ScalarFunction;
-import keystone.model.KeystoneException;
 import keystone.model.read.ReadSpec;
 import keystone.query.execution.Evaluator;
+import keystone.query.execution.Pipeline;
+import keystone.query.expression.Call;
 import keystone.query.expression.Constant;
+import keystone.query.expression.Infix;
 import keystone.query.expression.Slot;
-import keystone.query.path.KeepShortestStep;
+import keystone.query.path.BoundPath;
+import keystone.query.path.OrderedPathsStep;
 import keystone.query.path.RepeatStep;
 import keystone.query.path.Repetition;
+import keystone.query.path.Selection;
 import keystone.query.path.ShortestPathStep;
 import keystone.query.path.Stride;
+import keystone.query.path.Trail;
+import keystone.query.read.EdgeSlots;
 import keystone.query.relational.ApplyStep;
+import keystone.query.relational.DistinctStep;
+import keystone.query.relational.FilterStep;
 
 /** Plans links that repeat, and shortest paths. */
 final class RepeatPlanner {
@@ -51,64 +62,155 @@ final class RepeatPlanner {
   }
 
   void plan(Link link, boolean reversed) {
+    if (link.syntax() instanceof PathPattern.Group || repeatOf(link).min() == 0) {
+      // Its first vertex is tested, or is a result, before any edge is read.
+      builder.confirm(link.from(reversed));
+    }
     StridePlanner strides = new StridePlanner(builder.context, link, predicates);
     Stride first = strides.comparesEdges() ? strides.plan(builder, reversed, true) : null;
     Stride stride = strides.plan(builder, reversed, false);
-    Repetition repetition = bind(builder, link, reversed, strides.listNames());
+    Repetition repetition = bind(link, reversed, strides.listNames());
     builder.add(
         new RepeatStep(
-            repetition,
-            first,
-            stride,
-            link.syntax() instanceof PathPattern.Relationship
-                ? RepeatStep.Order.ANY_AND_PRUNABLE
-                : RepeatStep.Order.ANY));
+            repetition, first, stride, link.syntax() instanceof PathPattern.Relationship));
     uniqueness.addTrail(repetition.trailSlot(), stride.edges());
   }
 
   /** Plans a shortest path whose ends are both bound. */
   void planShortest(Link link) {
-    if (link.syntax() instanceof PathPattern.Group) {
-      throw KeystoneException.unsupported("A shortest path over a quantified pattern");
-    }
+    builder.confirm(link.left());
+    builder.confirm(link.right());
+
     StridePlanner strides = new StridePlanner(builder.context, link, predicates);
     predicates.applyReady();
-    Set<String> own = link.path() == null ? Set.of(link.name()) : Set.of(link.name(), link.path());
+    Set<String> own = strides.variables();
     List<Predicates.Term> onWholePath =
         predicates.pending().stream()
             .filter(term -> !Collections.disjoint(term.mentions.variables, own))
             .filter(term -> predicates.areBound(term.mentions.variables, own))
             .toList();
-    boolean all = link.selector() == PathPattern.Selector.ALL_SHORTEST;
-    if (onWholePath.isEmpty() && !strides.comparesEdges() && repeatOf(link).min() <= 1) {
-      Stride forward = strides.plan(builder, false, true);
-      Stride backward = strides.plan(builder, true, true);
-      Repetition repetition = bind(builder, link, false, strides.listNames());
-      builder.add(new ShortestPathStep(repetition, forward, backward, all));
-      unwrapSingleEdge(builder, link);
+    onWholePath.forEach(predicates::remove);
+    PathPattern.Selector selector = link.selector();
+    Stride first = strides.plan(builder, false, true);
+    Stride backward = strides.comparesEdges() ? null : strides.plan(builder, true, true);
+    Stride forward = backward == null ? strides.plan(builder, false, false) : first;
+    Repetition repetition = bind(link, false, strides.listNames());
+    if (backward != null
+        && onWholePath.isEmpty()
+        && selector.form() == PathPattern.Selector.Form.FUNCTION
+        && builder.context.uses(Optimisation.MEETING_SEARCHES)) {
+      builder.add(new ShortestPathStep(repetition, forward, backward, selector.groups()));
     } else {
-      onWholePath.forEach(predicates::remove);
-      listInOrder(link, strides, onWholePath, all);
+      builder.add(
+          new OrderedPathsStep(
+              repetition,
+              new OrderedPathsStep.Strides(first, forward, backward),
+              conditions(link, onWholePath),
+              selection(builder, selector)));
     }
+    unwrapSingleEdge(builder, link);
   }
 
-  /** Tries paths from the shortest up, for predicates that only a whole path can answer. */
-  private void listInOrder(
-      Link link, StridePlanner strides, List<Predicates.Term> terms, boolean all) {
+  static Selection selection(Builder builder, PathPattern.Selector selector) {
+    return new Selection((Constant) builder.compile(selector.count()), selector.groups());
+  }
+
+  /** The pipeline that tests a path of the link which has just been bound. */
+  private Pipeline conditions(Link link, List<Predicates.Term> terms) {
     Builder inner = builder.nested(builder.scope.copy());
-    Stride first = strides.comparesEdges() ? strides.plan(inner, false, true) : null;
-    Stride stride = strides.plan(inner, false, false);
-    Repetition repetition = bind(inner, link, false, strides.listNames());
-    inner.add(new RepeatStep(repetition, first, stride, RepeatStep.Order.SHORTEST_FIRST));
     unwrapSingleEdge(inner, link);
     if (link.path() != null) {
       Evaluator path = Patterns.path(inner, link.left(), List.of(link.name()));
       inner.scope.bind(link.path(), new Binding.Path(path, lengthOf(link.name())));
     }
     terms.forEach(term -> inner.filter(term.expression));
-    inner.add(new KeepShortestStep(repetition.lengthSlot(), all));
+    return inner.pipeline;
+  }
+
+  /** Plans a link whose edges are those of a list. */
+  void planBound(Link link, boolean reversed, Expression list) {
+    PathPattern.Relationship syntax = (PathPattern.Relationship) link.syntax();
+    builder.confirm(link.from(reversed));
+    BoundPath path =
+        new BoundPath(
+            Link.oriented(syntax.arrow(), reversed),
+            syntax.types() == null ? null : builder.context.matchingTypes(syntax.types()),
+            repeatOf(link),
+            reversed);
+    Evaluator edges = builder.compile(list);
+    int from = builder.vertex(link.from(reversed)).slot();
+    String far = link.to(reversed);
+    int end =
+        builder.project(
+            Call.pure(
+                List.of(new Slot(from), edges),
+                (v, execution) -> path.follow(v[0], v[1], execution.entities())),
+            far);
+    if (!builder.scope.has(far)) {
+      builder.scope.bind(far, new Binding.Vertex(end, ReadSpec.ANY_LABEL, false));
+    }
+    builder.add(
+        new FilterStep(
+            new Infix(BinaryOperator.EQUAL, new Slot(end), builder.vertex(far).value()),
+            Text.of(link, reversed)));
+    int length =
+        builder.project(
+            builder.compile(new Expression.FunctionCall(ScalarFunction.SIZE, List.of(list))),
+            link.name());
+    lengths.put(link.name(), new Slot(length));
+    builder.scope.bind(link.name(), new Binding.Path(edges, new Slot(length)));
+    int trail =
+        builder.project(
+            Call.pure(List.of(edges), (v, _) -> Trail.of(Operators.asList(v[0]))), link.name());
+    uniqueness.addTrail(
+        trail,
+        List.of(
+            new EdgeSlots(
+                builder.pipeline,
+                from,
+                end,
+                true,
+                true,
+                builder.context.typesToRead(syntax.types()))));
+  }
+
+  /**
+   * Binds the far end of a path selector's link to each vertex that its edges can reach, if that is
+   * likely to be fewer than a scan would find. Returns whether it did.
+   */
+  boolean bindReachable(Link link) {
+    boolean reversed = !builder.scope.has(link.left());
+    String far = link.to(reversed);
+    List<PathPattern.Link> steps =
+        link.syntax() instanceof PathPattern.Group group
+            ? group.body().links()
+            : List.of(link.syntax());
+    if (link.selector().form() != PathPattern.Selector.Form.PREFIX
+        || !builder.scope.has(link.from(reversed))
+        || builder.scope.has(far)
+        || steps.size() > 1
+        || predicates.elementIdsOf(far) != null
+        || predicates.testsOn(far).stream().anyMatch(Predicates.Test::isExact)) {
+      return false;
+    }
+    builder.confirm(link.from(reversed));
+    PathPattern.Relationship edge = (PathPattern.Relationship) steps.getFirst();
+    PathPattern.Repeat repeat =
+        new PathPattern.Repeat(Math.min(1, repeatOf(link).min()), repeatOf(link).max());
+    PathPattern anyPath =
+        new PathPattern(
+            null,
+            PathPattern.Selector.ALL,
+            List.of(
+                new PathPattern.Node(link.left(), null, null),
+                new PathPattern.Node(link.right(), null, null)),
+            List.of(new PathPattern.Relationship(null, edge.types(), null, edge.arrow(), repeat)));
+    Builder inner = builder.nested(builder.scope.copy());
+    new MatchPlanner(inner, List.of(anyPath), null).plan();
+    inner.add(new DistinctStep(List.of(inner.vertex(far).value()), Text.name(far)));
     builder.add(new ApplyStep(inner.pipeline, false));
-    builder.scope.bind(link.name(), inner.scope.get(link.name()));
+    builder.scope.bind(far, inner.vertex(far));
+    return true;
   }
 
   /** In {@code shortestPath((a)-[r]->(b))}, the variable is an edge and not a list. */
@@ -122,31 +224,31 @@ final class RepeatPlanner {
   }
 
   /** Gives slots to all that the link binds. The caller adds the step that fills them. */
-  private Repetition bind(Builder target, Link link, boolean reversed, List<String> listNames) {
+  private Repetition bind(Link link, boolean reversed, List<String> listNames) {
     String far = link.to(reversed);
-    boolean into = target.scope.has(far);
+    boolean into = builder.scope.has(far);
     Repetition repetition =
         new Repetition(
-            target.vertex(link.from(reversed)).slot(),
-            into ? target.vertex(far).slot() : target.newSlot(),
+            builder.vertex(link.from(reversed)).slot(),
+            into ? builder.vertex(far).slot() : builder.newSlot(),
             into,
             repeatOf(link).min(),
             repeatOf(link).max(),
             reversed,
-            listNames.stream().mapToInt(_ -> target.newSlot()).toArray(),
-            target.newSlot(),
-            target.newSlot(),
+            listNames.stream().mapToInt(_ -> builder.newSlot()).toArray(),
+            builder.newSlot(),
+            builder.newSlot(),
             Text.of(link, reversed));
     if (!into) {
-      target.scope.bind(far, new Binding.Vertex(repetition.toSlot(), ReadSpec.ANY_LABEL, false));
+      builder.scope.bind(far, new Binding.Vertex(repetition.toSlot(), ReadSpec.ANY_LABEL, false));
     }
     for (int i = 0; i < listNames.size(); i++) {
-      target.scope.bind(listNames.get(i), new Binding.Value(new Slot(repetition.listSlots()[i])));
+      builder.scope.bind(listNames.get(i), new Binding.Value(new Slot(repetition.listSlots()[i])));
     }
     lengths.put(link.name(), new Slot(repetition.lengthSlot()));
-    target.scope.bind(
+    builder.scope.bind(
         link.name(),
-        new Binding.Path(target.scope.get(link.name()).value(), lengthOf(link.name())));
+        new Binding.Path(builder.scope.get(link.name()).value(), lengthOf(link.name())));
     return repetition;
   }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import keystone.cypher.Optimisation;
 import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expressions;
@@ -68,7 +69,9 @@ final class ScanPlanner {
 
   void scan(String node) {
     int label = predicates.labelOf(node);
-    if (label == ReadSpec.ANY_LABEL && scanEachLabel(node)) {
+    if (label == ReadSpec.ANY_LABEL
+        && context.uses(Optimisation.NARROW_SCANS)
+        && scanEachLabel(node)) {
       return;
     }
     List<PushedFilter> filters =
@@ -174,7 +177,7 @@ final class ScanPlanner {
   }
 
   private @Nullable PushedFilter takeJoin(String variable, Predicate<String> stored) {
-    for (Predicates.Test test : predicates.testsOn(variable)) {
+    for (Predicates.Test test : predicates.pushableOn(variable)) {
       if (test.comparison() == Comparison.EQUAL && stored.test(test.key())) {
         return predicates.take(test);
       }

@@ -1,8 +1,10 @@
 package keystone.query.plan;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import keystone.model.KeystoneException;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,13 @@ final class Scope {
 
   Map<String, Binding> variables() {
     return variables;
+  }
+
+  /** A new set of every name that is in scope. */
+  Set<String> names() {
+    Set<String> names = new HashSet<>(imports.keySet());
+    names.addAll(variables.keySet());
+    return names;
   }
 
   boolean has(String name) {

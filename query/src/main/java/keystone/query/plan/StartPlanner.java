@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.function.Operators;
 import keystone.model.VertexId;
@@ -16,7 +17,6 @@ import keystone.query.batch.Columns;
 import keystone.query.execution.Evaluator;
 import keystone.query.expression.Call;
 import keystone.query.expression.VertexByKey;
-import keystone.query.read.VertexRead;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the nodes of a MATCH that no link leads to: by their keys, or else by a scan. */
@@ -68,14 +68,15 @@ final class StartPlanner {
       return false;
     }
     Link link = remaining.stream().max(Comparator.comparingInt(scans::merit)).orElse(null);
-    if (link != null && scans.merit(link) > best) {
+    if (link != null && scans.merit(link) > best && context.uses(Optimisation.NARROW_SCANS)) {
       remaining.remove(link);
       scans.scan(link, uniqueness);
       return true;
     }
     Expression candidates = pattern.candidates.get(node);
     Predicates.Test keys = keyTest(node, Comparison.IN);
-    Expression elementIds = predicates.elementIdsOf(node);
+    Expression elementIds =
+        context.uses(Optimisation.KEY_LOOKUPS) ? predicates.elementIdsOf(node) : null;
     if (candidates != null) {
       bind(node, builder.unwind(builder.compile(candidates), node), ReadSpec.ANY_LABEL);
     } else if (keys != null) {
@@ -115,7 +116,9 @@ final class StartPlanner {
   private Predicates.@Nullable Test keyTest(String node, Comparison comparison) {
     int label = predicates.labelOf(node);
     for (Predicates.Test test : predicates.testsOn(node)) {
-      if (test.comparison() == comparison && context.isKey(label, test.key())) {
+      if (context.uses(Optimisation.KEY_LOOKUPS)
+          && test.comparison() == comparison
+          && context.isKey(label, test.key())) {
         return test;
       }
     }
@@ -154,11 +157,10 @@ final class StartPlanner {
 
   /** An edge shows that its ends exist, so a node that is expanded needs no read of its own. */
   private void checkExists(String node) {
-    if (pattern.links.stream().noneMatch(link -> link.proves(node))) {
-      int slot = builder.vertex(node).slot();
-      VertexRead read = builder.fetch(node, slot);
-      read.mustPass(List.of());
-      context.lookups.put(slot, read);
+    builder.presume(node);
+    if (!context.uses(Optimisation.PRESUMED_EXISTENCE)
+        || pattern.links.stream().noneMatch(link -> link.proves(node))) {
+      builder.confirm(node);
     }
   }
 }

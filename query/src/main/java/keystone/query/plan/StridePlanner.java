@@ -4,10 +4,12 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import keystone.cypher.Optimisation;
 import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expressions;
@@ -54,7 +56,9 @@ final class StridePlanner {
             Patterns.named(
                 new PathPattern(null, PathPattern.Selector.ALL, List.of(any, any), List.of(single)),
                 context);
-        predicates.pending().forEach(term -> takeOver(term, predicates));
+        if (context.uses(Optimisation.STEPWISE_CONDITIONS)) {
+          predicates.pending().forEach(term -> takeOver(term, predicates));
+        }
       }
     }
   }
@@ -64,6 +68,15 @@ final class StridePlanner {
     List<String> names = new ArrayList<>(List.of(link.name()));
     if (link.syntax() instanceof PathPattern.Group group) {
       names.addAll(MatchPattern.variablesOf(group));
+    }
+    return names;
+  }
+
+  /** The variables that it binds: its lists, and its path. */
+  Set<String> variables() {
+    Set<String> names = new HashSet<>(listNames());
+    if (link.path() != null) {
+      names.add(link.path());
     }
     return names;
   }

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import keystone.cypher.Optimisation;
 import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.ast.Expression;
 import keystone.query.execution.Evaluator;
@@ -40,9 +41,10 @@ final class Uniqueness {
   Uniqueness(Builder builder, List<Expression> predicates) {
     this.builder = builder;
     for (Expression predicate : predicates) {
-      if (predicate
-          instanceof
-          Expression.Binary(var operator, Expression.Property a, Expression.Property b)) {
+      if (builder.context.uses(Optimisation.ORDERED_EDGES)
+          && predicate
+              instanceof
+              Expression.Binary(var operator, Expression.Property a, Expression.Property b)) {
         if (operator == BinaryOperator.LESS) {
           greater.computeIfAbsent(a, _ -> new ArrayList<>()).add(b);
         } else if (operator == BinaryOperator.GREATER) {

@@ -114,8 +114,7 @@ final class Fetch {
       Column stored = Columns.gatherOrNull(answers[i], answerRows, answerRows.length);
       passed.set(
           target.properties().slotAt(i),
-          VertexRead.withKeys(
-              stored, tokens[i], passed.vertices(target.slot()), execution.catalog()));
+          VertexRead.withKeys(stored, tokens[i], passed.vertices(target.slot()), execution));
     }
   }
 

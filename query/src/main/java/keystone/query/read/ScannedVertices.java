@@ -71,8 +71,7 @@ public final class ScannedVertices implements Scanned {
     found.set(target.slot(), vertices);
     for (int i = 0; label == ReadSpec.ANY_LABEL && i < tokens.length; i++) {
       int slot = properties().slotAt(i);
-      found.set(
-          slot, VertexRead.withKeys(found.column(slot), tokens[i], vertices, execution.catalog()));
+      found.set(slot, VertexRead.withKeys(found.column(slot), tokens[i], vertices, execution));
     }
   }
 

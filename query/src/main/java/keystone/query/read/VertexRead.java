@@ -7,6 +7,7 @@ import keystone.model.column.Column;
 import keystone.model.column.ValueColumn;
 import keystone.model.column.VertexColumn;
 import keystone.query.execution.Entities;
+import keystone.query.execution.Execution;
 import keystone.query.execution.Pipeline;
 
 /** What a fetch or a scan does for the vertices in one slot. The planner adds to it as it goes. */
@@ -61,14 +62,15 @@ public final class VertexRead {
   }
 
   /** Keys are not stored as properties, so this puts them in where the property is a key. */
-  static Column withKeys(Column stored, int property, VertexColumn vertices, Catalog catalog) {
+  static Column withKeys(Column stored, int property, VertexColumn vertices, Execution execution) {
+    Catalog catalog = execution.catalog();
     if (!isAnyKey(property, catalog)) {
       return stored;
     }
     ValueColumn values = new ValueColumn(stored.size());
     for (int row = 0; row < stored.size(); row++) {
       boolean isKey = !vertices.isNull(row) && catalog.keyProperty(vertices.label(row)) == property;
-      values.add(isKey ? vertices.get(row).keyValue() : stored.value(row));
+      values.add(isKey ? execution.entities().key(vertices.get(row)) : stored.value(row));
     }
     return values;
   }

@@ -30,9 +30,11 @@ public final class UnionStep extends StreamingStep {
   @Override
   protected boolean process(Execution execution, Batch batch, Sink next) {
     for (Pipeline part : parts) {
+      int since = execution.replacements().count();
       if (!part.feed(execution, batch, next)) {
         return false;
       }
+      execution.replacements().update(batch, _ -> true, since);
     }
     return true;
   }

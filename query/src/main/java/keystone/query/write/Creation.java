@@ -1,6 +1,7 @@
 package keystone.query.write;
 
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,7 @@ final class Creation {
   static void run(Execution execution, List<NewElement> elements, Batch batch, Reason reason) {
     Creation creation = new Creation(execution, reason);
     for (NewElement element : elements) {
+      int since = execution.replacements().count();
       Column[] values = Evaluator.evaluateAll(element.properties().evaluators(), batch, execution);
       batch.set(
           element.slot(),
@@ -73,8 +75,31 @@ final class Creation {
             case NewElement.NewVertex vertex -> creation.vertices(vertex, values, batch);
             case NewElement.NewEdge edge -> creation.edges(edge, values, batch);
           });
+      if (execution.replacements().count() > since) {
+        execution
+            .replacements()
+            .update(batch, slot -> elements.stream().noneMatch(own -> own.slot() == slot), since);
+      }
     }
     creation.apply();
+  }
+
+  /** Gives their keys to the vertices that were created without, and have since had them set. */
+  static void takeOfferedKeys(Execution execution) {
+    List<VertexId> standIns = execution.mutations().takeOfferedKeys();
+    if (standIns.isEmpty()) {
+      return;
+    }
+    Creation creation = new Creation(execution, Reason.CREATE);
+    for (VertexId standIn : standIns) {
+      VertexId vertex = creation.keyed(standIn.label(), execution.entities().key(standIn));
+      if (creation.vertices.put(vertex, PropertyMap.EMPTY) != null) {
+        throw creation.alreadyExists(vertex);
+      }
+    }
+    creation.checkKeysAreFree();
+    Iterator<VertexId> keyed = creation.vertices.keySet().iterator();
+    standIns.forEach(standIn -> execution.mutations().giveKey(standIn, keyed.next()));
   }
 
   private Column vertices(NewElement.NewVertex element, Column[] values, Batch batch) {
@@ -86,6 +111,8 @@ final class Creation {
       VertexId vertex;
       if (key == Catalog.UNKNOWN) {
         vertex = VertexId.of(label, execution.graph().newId());
+      } else if (properties.get(key) == null) {
+        vertex = execution.mutations().newKeyless(label);
       } else {
         vertex = keyed(label, properties.get(key));
         properties = properties.without(key);
@@ -159,7 +186,8 @@ final class Creation {
   }
 
   private boolean isKeyed(VertexId vertex) {
-    return execution.catalog().key(vertex.label()) != null;
+    return execution.catalog().key(vertex.label()) != null
+        && !execution.entities().isKeyless(vertex);
   }
 
   private VertexId keyed(int label, @Nullable Object key) {

@@ -47,14 +47,13 @@ public final class MergeStep extends WritingStep {
   }
 
   @Override
+  protected boolean takesBatches() {
+    return plan.batched();
+  }
+
+  @Override
   protected void write(Execution execution, Batch batch, List<Batch> output) {
-    if (plan.batched()) {
-      output.add(merge(execution, batch));
-      return;
-    }
-    for (int row = 0; row < batch.size(); row++) {
-      output.add(merge(execution, batch.row(row)));
-    }
+    output.add(merge(execution, batch));
   }
 
   private Batch merge(Execution execution, Batch batch) {
@@ -78,7 +77,9 @@ public final class MergeStep extends WritingStep {
               memory.resize(patterns.sizeBytes());
               return true;
             });
+    int since = execution.replacements().count();
     BitSet creators = createMissing(execution, batch, signature, matches, patterns);
+    execution.replacements().update(batch, _ -> true, since);
 
     IntArrayList inputRows = new IntArrayList(batch.size());
     IntArrayList patternRows = new IntArrayList(batch.size());

@@ -36,17 +36,17 @@ public final class WritingApplyStep extends WritingStep {
   }
 
   @Override
+  protected boolean takesBatches() {
+    return batched;
+  }
+
+  @Override
   protected void write(Execution execution, Batch batch, List<Batch> output) {
-    for (int row = 0; row < (batched ? 1 : batch.size()); row++) {
-      Batch rows = batched ? batch : batch.row(row);
-      if (results == null) {
-        inner.run(execution, rows, _ -> true);
-      } else {
-        results.run(execution, rows, output::add);
-      }
-    }
     if (results == null) {
+      inner.run(execution, batch, _ -> true);
       output.add(batch);
+    } else {
+      results.run(execution, batch, output::add);
     }
   }
 

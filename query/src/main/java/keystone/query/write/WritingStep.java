@@ -1,13 +1,19 @@
 package keystone.query.write;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import keystone.query.batch.Batch;
 import keystone.query.batch.RowBuffer;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Execution;
+import keystone.query.execution.Gathering;
 import keystone.query.execution.Memory;
+import keystone.query.execution.Replacements;
 import keystone.query.execution.Sink;
 import keystone.query.execution.Step;
 import keystone.query.graph.Footprint;
@@ -20,9 +26,16 @@ public abstract class WritingStep implements Step {
   private int[] held = {};
   // The slots that it fills, and that later steps read.
   private int[] made = {};
+  private int[] passedOn = {};
+  private IntPredicate isHeld = _ -> false;
 
   /** Turns what later steps need into what this step needs. */
   protected abstract void requireInput(Demand demand);
+
+  /** False if it must be given one row at a time. */
+  protected boolean takesBatches() {
+    return true;
+  }
 
   /** Makes a batch's writes, and adds the rows that result. */
   protected abstract void write(Execution execution, Batch batch, List<Batch> output);
@@ -30,10 +43,11 @@ public abstract class WritingStep implements Step {
   @Override
   public final void require(Demand demand) {
     demand.consumeAll(Demand.Duplicates.KEPT);
-    int[] passedOn = demand.liveSlots();
+    passedOn = demand.liveSlots();
     requireInput(demand);
     held = demand.liveSlots();
     made = Arrays.stream(passedOn).filter(slot -> Arrays.binarySearch(held, slot) < 0).toArray();
+    isHeld = new IntOpenHashSet(held)::contains;
   }
 
   @Override
@@ -51,17 +65,7 @@ public abstract class WritingStep implements Step {
       @Override
       public void finish() {
         if (input.size() > 0) {
-          List<Batch> output = new ArrayList<>();
-          Sink writer =
-              batch -> {
-                execution.checkpoint();
-                writeAndHold(execution, batch, output, memory);
-                return true;
-              };
-          writer.acceptAll(input.take());
-          for (int i = 0; i < output.size() && next.accept(output.get(i)); i++) {
-            execution.checkpoint();
-          }
+          pass(execution, writeAll(execution, argument, input.take(), memory), next);
         }
         memory.release();
         next.finish();
@@ -84,5 +88,52 @@ public abstract class WritingStep implements Step {
       memory.grow(Footprint.ofList(batch.slotCount() + (long) output.get(i).size()));
     }
     memory.grow(footprint.heapBytes());
+  }
+
+  /** Writes, and returns the output with its vertices as they are at the end. */
+  private List<Batch> writeAll(
+      Execution execution, Batch argument, Batch input, Memory.Reservation memory) {
+    Replacements replacements = execution.replacements();
+    int atStart = replacements.count();
+    List<Batch> output = new ArrayList<>();
+    IntArrayList rightAt = new IntArrayList();
+    int pieceRows = takesBatches() ? Batch.ROWS : 1;
+    for (int from = 0; from < input.size(); from += pieceRows) {
+      execution.checkpoint();
+      int to = Math.min(input.size(), from + pieceRows);
+      Batch piece =
+          to - from == input.size()
+              ? input
+              : input.select(IntStream.range(from, to).toArray(), to - from);
+      replacements.update(piece, isHeld, atStart);
+      int before = replacements.count();
+      writeAndHold(execution, piece, output, memory);
+      for (Batch written : output.subList(rightAt.size(), output.size())) {
+        replacements.update(written, isHeld, before);
+        rightAt.add(replacements.count());
+      }
+      Creation.takeOfferedKeys(execution);
+    }
+    for (int i = 0; i < output.size(); i++) {
+      replacements.update(output.get(i), _ -> true, rightAt.getInt(i));
+    }
+    // An aggregation takes a subquery's imports from here.
+    replacements.update(argument, isHeld, atStart);
+    return output;
+  }
+
+  private void pass(Execution execution, List<Batch> output, Sink next) {
+    if (output.size() == 1) {
+      next.accept(output.getFirst());
+      return;
+    }
+    Gathering joined = new Gathering(passedOn, next);
+    for (Batch batch : output) {
+      execution.checkpoint();
+      if (!joined.accept(batch)) {
+        return;
+      }
+    }
+    joined.flush();
   }
 }

@@ -36,6 +36,9 @@ record ValueRange(
           && text.startsWith(start)) {
         return 0;
       }
+      if (Values.mayDifferOnlyInZone(entry[column], end.get(column))) {
+        return 0;
+      }
       int sign = Values.order(entry[column], end.get(column));
       if (sign != 0) {
         return sign;

@@ -84,6 +84,7 @@ public final class IndexCutoff {
   /** Whether a value comes after the cutoff. */
   public boolean excludes(@Nullable Object value) {
     return worst != null
+        && !Values.mayDifferOnlyInZone(value, worst)
         && (limit.descending() ? Values.order(value, worst) < 0 : Values.order(value, worst) > 0);
   }
 

@@ -1,0 +1,289 @@
+package keystone.query.plan;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import keystone.cypher.Optimisation;
+import keystone.cypher.ast.Assignment;
+import keystone.cypher.ast.Clause;
+import keystone.cypher.ast.Expression;
+import keystone.cypher.ast.Expressions;
+import keystone.cypher.ast.LabelExpression;
+import keystone.cypher.ast.PathPattern;
+import keystone.cypher.ast.Projection;
+import keystone.cypher.ast.Query;
+import keystone.cypher.function.ScalarFunction;
+import keystone.model.catalog.Catalog;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a clause may read of the graph and what it may change, as far as its text tells. Clauses
+ * whose effects do not meet can run in either order, and so for many rows at once.
+ */
+final class Effects {
+  private enum Kind {
+    PROPERTY,
+    VERTEX,
+    EDGE
+  }
+
+  /**
+   * The properties of a name, or the existence of a label's vertices or a type's edges. Null is
+   * any.
+   */
+  private record Part(Kind kind, @Nullable String name) {}
+
+  private final PlanContext context;
+  private final Set<Part> read = new HashSet<>();
+  private final Set<Part> changed = new HashSet<>();
+  private final Set<Part> created = new HashSet<>();
+  private final Set<String> bound;
+  private boolean deletes;
+  // Within an expression that declares variables, a name may not be the one that is known as data.
+  private boolean inLocalScope;
+
+  /** Starts with none, at a place where these variables are in scope. */
+  Effects(PlanContext context, Scope scope) {
+    this(context, scope.names());
+  }
+
+  private Effects(PlanContext context, Set<String> bound) {
+    this.context = context;
+    this.bound = bound;
+  }
+
+  /**
+   * Whether running each clause for all rows, and then the next, is the same as running all the
+   * clauses for each row.
+   */
+  static boolean canBatch(PlanContext context, Scope scope, List<Clause> body) {
+    Set<String> bound = scope.names();
+    Effects earlier = new Effects(context, bound);
+    for (Clause clause : body) {
+      Effects own = new Effects(context, bound).add(clause);
+      // These two evaluate all their rows before they write. The others take their rows in order.
+      boolean blindToItself = clause instanceof Clause.Create || clause instanceof Clause.Delete;
+      if ((blindToItself && own.disturbs(own)) || own.conflictsWith(earlier)) {
+        return false;
+      }
+      earlier.read.addAll(own.read);
+      earlier.changed.addAll(own.changed);
+      earlier.created.addAll(own.created);
+      earlier.deletes |= own.deletes;
+    }
+    return context.uses(Optimisation.BATCHED_WRITES);
+  }
+
+  /** Whether what this writes can change what the other reads. */
+  boolean disturbs(Effects other) {
+    return (deletes && !other.read.isEmpty())
+        || meet(changed, other.read)
+        || meet(created, other.read);
+  }
+
+  /** Creations commute with each other. No other two writes of one part do. */
+  private boolean conflictsWith(Effects other) {
+    return disturbs(other)
+        || other.disturbs(this)
+        || meet(changed, other.changed)
+        || (deletes && other.writes())
+        || (other.deletes && writes());
+  }
+
+  private boolean writes() {
+    return deletes || !changed.isEmpty() || !created.isEmpty();
+  }
+
+  private static boolean meet(Set<Part> some, Set<Part> others) {
+    return some.stream()
+        .anyMatch(part ->
+            part.name == null
+                ? others.stream().anyMatch(other -> other.kind == part.kind)
+                : others.contains(part) || others.contains(new Part(part.kind, null)));
+  }
+
+  Effects addAll(List<Clause> clauses) {
+    clauses.forEach(this::add);
+    return this;
+  }
+
+  private Effects add(Clause clause) {
+    switch (clause) {
+      case Clause.Match match -> {
+        match.patterns().forEach(this::match);
+        add(match.where());
+      }
+      case Clause.Unwind(var list, String name) -> {
+        add(list);
+        bound.add(name);
+      }
+      case Clause.With with -> add(with.where()).project(with.projection());
+      case Clause.Return last -> project(last.projection());
+      case Clause.Create create -> create.patterns().forEach(this::create);
+      case Clause.Merge(var pattern, var onCreate, var onMatch) -> {
+        Set<String> before = Set.copyOf(bound);
+        match(pattern);
+        bound.retainAll(before);
+        create(pattern);
+        addAssignments(onCreate).addAssignments(onMatch);
+      }
+      case Clause.Update update -> addAssignments(update.assignments());
+      case Clause.Delete delete -> {
+        delete.targets().forEach(this::add);
+        deletes = true;
+      }
+      case Clause.Foreach each -> add(each.list()).nested(new Query.Single(each.body()), bound);
+      case Clause.CallSubquery call -> {
+        nested(call.query(), Set.of());
+        bound.addAll(call.query().columns());
+      }
+      case Clause.CallProcedure call -> {
+        readAll();
+        call.arguments().forEach(this::add);
+      }
+    }
+    return this;
+  }
+
+  Effects addAssignments(List<Assignment> assignments) {
+    for (Assignment assignment : assignments) {
+      add(assignment.target()).add(assignment.value());
+      switch (assignment) {
+        case Assignment.SetProperty one -> changed.add(new Part(Kind.PROPERTY, one.key()));
+        case Assignment.SetComputed one -> {
+          add(one.key());
+          changed.add(new Part(Kind.PROPERTY, null));
+        }
+        case Assignment.SetProperties(_, Expression.MapLiteral(var entries), boolean replace)
+            when !replace ->
+            entries.keySet().forEach(key -> changed.add(new Part(Kind.PROPERTY, key)));
+        case Assignment.SetProperties(_, var value, _) -> {
+          changed.add(new Part(Kind.PROPERTY, null));
+          if (!(value instanceof Expression.MapLiteral) && mayHoldElement(value)) {
+            read.add(new Part(Kind.PROPERTY, null));
+          }
+        }
+      }
+    }
+    return this;
+  }
+
+  Effects add(@Nullable Expression expression) {
+    if (expression == null || !mayHoldElement(expression)) {
+      return this;
+    }
+    boolean outside = !inLocalScope;
+    inLocalScope |=
+        expression instanceof Expression.Subquery
+            || expression instanceof Expression.ListComprehension
+            || expression instanceof Expression.Quantified
+            || expression instanceof Expression.Reduce;
+    if (expression instanceof Expression.Subquery subquery) {
+      nested(subquery.query(), bound);
+    } else if (expression instanceof Expression.Property(var subject, String key)
+        && mayHoldElement(subject)) {
+      read.add(new Part(Kind.PROPERTY, key));
+    } else if (Expressions.readsUnnamedProperty(expression)) {
+      read.add(new Part(Kind.PROPERTY, null));
+    } else if (expression instanceof Expression.HasLabel
+        || (expression instanceof Expression.FunctionCall call
+            && call.function() == ScalarFunction.LABELS)) {
+      // Only a deletion changes a label, and no property has this name.
+      read.add(new Part(Kind.PROPERTY, ""));
+    }
+    Expressions.children(expression).forEach(this::add);
+    inLocalScope = !outside;
+    return this;
+  }
+
+  /** Parameters hold no vertex and no edge, so {@code row.amount} reads nothing from the graph. */
+  private boolean mayHoldElement(Expression expression) {
+    return inLocalScope || !context.isData(expression);
+  }
+
+  /** Adds a query that sees at least these variables, and whose own are forgotten afterwards. */
+  private void nested(Query query, Set<String> visible) {
+    Set<String> before = Set.copyOf(bound);
+    Set<String> start = Set.copyOf(visible);
+    for (Query.Single part :
+        query instanceof Query.Union union ? union.parts() : List.of((Query.Single) query)) {
+      bound.clear();
+      bound.addAll(start);
+      addAll(part.clauses());
+    }
+    bound.clear();
+    bound.addAll(before);
+  }
+
+  private void project(Projection projection) {
+    projection.items().forEach(item -> add(item.expression()));
+    projection.orderBy().forEach(key -> add(key.expression()));
+    bound.clear();
+    bound.addAll(projection.names());
+  }
+
+  private void match(PathPattern pattern) {
+    add(pattern.selector().where());
+    for (PathPattern.Node node : pattern.nodes()) {
+      String label = nameOf(node.labels());
+      // A new vertex has no edge, so a pattern with one finds it only through a new edge.
+      boolean needsEdge =
+          pattern.links().stream()
+              .anyMatch(
+                  link -> link instanceof PathPattern.Relationship edge && edge.repeat() == null);
+      if (isNew(node) && !needsEdge) {
+        read.add(new Part(Kind.VERTEX, label));
+      }
+      int token = label == null ? Catalog.UNKNOWN : context.catalog.labels().token(label);
+      add(node.properties());
+      for (String key : Patterns.entries(node.properties()).keySet()) {
+        // A key changes only with the vertices that exist.
+        read.add(
+            context.isKey(token, key)
+                ? new Part(Kind.VERTEX, label)
+                : new Part(Kind.PROPERTY, key));
+      }
+    }
+    for (PathPattern.Link link : pattern.links()) {
+      switch (link) {
+        case PathPattern.Relationship edge -> {
+          read.add(new Part(Kind.EDGE, nameOf(edge.types())));
+          add(edge.properties());
+          Patterns.entries(edge.properties())
+              .keySet()
+              .forEach(key -> read.add(new Part(Kind.PROPERTY, key)));
+        }
+        case PathPattern.Group _ -> readAll();
+      }
+    }
+  }
+
+  private void create(PathPattern pattern) {
+    for (PathPattern.Node node : pattern.nodes()) {
+      add(node.properties());
+      if (isNew(node)) {
+        created.add(new Part(Kind.VERTEX, Objects.requireNonNullElse(nameOf(node.labels()), "")));
+      }
+    }
+    for (PathPattern.Link link : pattern.links()) {
+      PathPattern.Relationship edge = (PathPattern.Relationship) link;
+      add(edge.properties());
+      created.add(new Part(Kind.EDGE, nameOf(edge.types())));
+    }
+  }
+
+  private boolean isNew(PathPattern.Node node) {
+    return node.variable() == null || bound.add(node.variable());
+  }
+
+  private void readAll() {
+    for (Kind kind : Kind.values()) {
+      read.add(new Part(kind, null));
+    }
+  }
+
+  private static @Nullable String nameOf(@Nullable LabelExpression labels) {
+    return labels instanceof LabelExpression.Name(String name) ? name : null;
+  }
+}

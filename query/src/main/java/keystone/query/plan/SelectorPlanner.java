@@ -1,0 +1,74 @@
+package keystone.query.plan;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import keystone.cypher.Optimisation;
+import keystone.cypher.ast.BinaryOperator;
+import keystone.cypher.ast.Clause;
+import keystone.cypher.ast.Expression;
+import keystone.cypher.ast.Expressions;
+import keystone.cypher.ast.PathPattern;
+import keystone.query.path.KeepShortestStep;
+import keystone.query.relational.ApplyStep;
+import keystone.query.relational.SortStep;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans a MATCH whose one pattern has a selector such as {@code SHORTEST 2}. The selector chooses
+ * among the paths that pass the predicates inside the pattern, and the WHERE filters what it chose.
+ */
+final class SelectorPlanner {
+  private SelectorPlanner() {}
+
+  static boolean suits(Clause.Match match) {
+    return match.patterns().getFirst().selector().form() == PathPattern.Selector.Form.PREFIX;
+  }
+
+  static void plan(Builder builder, Clause.Match match) {
+    PathPattern pattern = Patterns.named(match.patterns().getFirst(), builder.context);
+    String start = Patterns.nodeName(pattern, 0);
+    String end = Patterns.nodeName(pattern, pattern.links().size());
+    List<Expression> before = new ArrayList<>(Expressions.conjuncts(pattern.selector().where()));
+    List<Expression> after = new ArrayList<>();
+    for (Expression term : Expressions.conjuncts(match.where())) {
+      // A test of the ends alone keeps or drops all the paths between them, so it can come first.
+      Mentions mentions = Mentions.of(term);
+      boolean onEnds =
+          !mentions.unrepeatable
+              && mentions.variables.stream()
+                  .allMatch(
+                      name -> name.equals(start) || name.equals(end) || builder.scope.has(name));
+      (onEnds ? before : after).add(term);
+    }
+    Expression where = before.isEmpty() ? null : Expressions.join(BinaryOperator.AND, before);
+    if (pattern.links().size() == 1 && builder.context.uses(Optimisation.MEETING_SEARCHES)) {
+      new MatchPlanner(builder, List.of(pattern), where).plan();
+    } else {
+      listAll(builder, pattern, where, List.of(start, end));
+    }
+    after.forEach(builder::filter);
+  }
+
+  /** Matches every path, sorts them by length, and keeps the first for each pair of ends. */
+  private static void listAll(
+      Builder builder, PathPattern pattern, @Nullable Expression where, List<String> ends) {
+    String path = Objects.requireNonNullElseGet(pattern.variable(), builder.context::hiddenName);
+    Builder inner = builder.nested(builder.scope.copy());
+    new MatchPlanner(
+            inner,
+            List.of(
+                new PathPattern(path, PathPattern.Selector.ALL, pattern.nodes(), pattern.links())),
+            where)
+        .plan();
+    int length = inner.slotOf(((Binding.Path) inner.scope.get(path)).length(), path);
+    inner.add(new SortStep(List.of(new SortStep.Key(length, false)), "length"));
+    inner.add(
+        new KeepShortestStep(
+            ends.stream().map(name -> inner.scope.get(name).value()).toList(),
+            length,
+            RepeatPlanner.selection(inner, pattern.selector())));
+    builder.add(new ApplyStep(inner.pipeline, false));
+    builder.adopt(inner, false);
+  }
+}
