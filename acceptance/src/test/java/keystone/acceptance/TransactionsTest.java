@@ -59,7 +59,7 @@ class TransactionsTest {
             cluster.query(
                 "UNWIND range(1, 300) AS i CREATE (:Large {text: $text})",
                 Map.of("text", "x".repeat(1 << 20))))
-        .hasMessageContaining("at most 256 MiB");
+        .hasMessageContaining("at most 96 MiB");
     for (String thenRead : List.of("", "WITH DISTINCT n MATCH (n)-[e]->() RETURN count(e)")) {
       String fat =
           "CREATE (n:Large) WITH n UNWIND range(1, 50) AS i CREATE (n)-[:E {text: $text}]->(n) ";

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param listen where it takes Bolt connections
  * @param advertised the address that routing tables give drivers for it
  * @param directory the directory's members
+ * @param silenceSeconds how long drivers are told to wait for a proxy that sends nothing
  * @param certificate what it shows to clients, or null for Bolt without TLS
  */
 public record ProxySettings(
@@ -20,7 +21,11 @@ public record ProxySettings(
     List<Address> directory,
     int threads,
     TransactionLimits limits,
+    int silenceSeconds,
     @Nullable Certificate certificate) {
+  /** Far above any pause for garbage collection, since a driver that gives up may lose a commit's reply. */
+  public static final int DEFAULT_SILENCE_SECONDS = 20;
+
   /** PEM files: the certificate with its chain, and its PKCS #8 key. */
   public record Certificate(Path chain, Path key) {}
 }

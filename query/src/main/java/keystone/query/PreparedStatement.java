@@ -22,6 +22,11 @@ public interface PreparedStatement {
 
   List<String> columns();
 
+  /** The memory that it takes while it is kept. */
+  default int sizeBytes() {
+return 0;
+}
+
   /**
    * Runs the statement to its end on the calling fiber, leaving its changes in the graph's write
    * set. If it throws, the transaction must not commit. No other statement of the transaction may

@@ -13,16 +13,12 @@ import keystone.model.catalog.Catalog;
 /** Turns text into plans, and remembers them. Thread-safe; one serves a whole process. */
 public final class QueryEngine {
   private static final long CACHE_BYTES = 64L << 20;
-  // Rough sizes of a syntax tree and its plan.
-  private static final int BYTES_PER_PLAN = 4096;
-  private static final int BYTES_PER_CHAR = 48;
-
   private final Cache<String, PreparedStatement> cache =
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .maximumWeight(CACHE_BYTES)
           .<String, PreparedStatement>weigher(
-              (text, _) -> BYTES_PER_PLAN + text.length() * BYTES_PER_CHAR)
+              (text, _) -> sizeBytes(text))
           .build();
 
   /**
@@ -41,11 +37,16 @@ public final class QueryEngine {
     return prepared;
   }
 
+  /** An estimate of a statement's syntax tree and plan. */
+  private static int sizeBytes(String text) {
+    return 4096 + 48 * text.length();
+  }
+
   private static PreparedStatement compile(String text, Catalog catalog) {
     try {
       CheckedStatement checked = Cypher.compile(text);
       return switch (checked.statement()) {
-        case Query query -> new QueryStatement(checked, query, catalog);
+        case Query query -> new QueryStatement(checked, query, catalog, sizeBytes(text));
         case SchemaCommand command when checked.mode() == Mode.RUN -> new SchemaStatement(command);
         case SchemaCommand _ ->
             throw KeystoneException.unsupported(checked.mode() + " of a schema command");

@@ -27,9 +27,11 @@ final class QueryStatement implements PreparedStatement {
   private final CheckedStatement statement;
   private final Query query;
   private final List<String> columns;
+  private final int sizeBytes;
   private volatile Plan latest;
 
-  QueryStatement(CheckedStatement statement, Query query, Catalog catalog) {
+  QueryStatement(CheckedStatement statement, Query query, Catalog catalog, int sizeBytes) {
+this.sizeBytes = sizeBytes;
     this.statement = statement;
     this.query = query;
     this.columns = query.columns();
@@ -42,6 +44,11 @@ final class QueryStatement implements PreparedStatement {
       return Kind.READ;
     }
     return columns.isEmpty() ? Kind.WRITE : Kind.READ_WRITE;
+  }
+
+  @Override
+  public int sizeBytes() {
+    return sizeBytes;
   }
 
   @Override

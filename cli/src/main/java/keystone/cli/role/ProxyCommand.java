@@ -71,6 +71,13 @@ public final class ProxyCommand implements Callable<Integer> {
   private Duration timeout = Duration.ofMillis(TransactionLimits.DEFAULT.defaultTimeoutMillis());
 
   @Option(
+      names = "--silence-timeout",
+      paramLabel = "TIME",
+      converter = Units.Time.class,
+      description = "How long drivers wait for this proxy if it is paused or cut off (default: 20s).")
+  private Duration silence = Duration.ofSeconds(ProxySettings.DEFAULT_SILENCE_SECONDS);
+
+  @Option(
       names = "--max-running",
       paramLabel = "COUNT",
       description = "How many statements each thread runs at once (default: ${DEFAULT-VALUE}).")
@@ -104,6 +111,9 @@ public final class ProxyCommand implements Callable<Integer> {
     if (threads < 1 || runningPerLoop < 1) {
       throw new CommandFailure(name + ": --threads and --max-running must be at least 1");
     }
+    if (silence.toSeconds() < 1 || silence.toHours() > 24) {
+      throw new CommandFailure(name + ": --silence-timeout must be from 1s to 24h");
+    }
     ProxySettings settings =
         new ProxySettings(
             listen,
@@ -111,6 +121,7 @@ public final class ProxyCommand implements Callable<Integer> {
             directory,
             threads,
             new TransactionLimits(memoryBytes, timeout.toMillis(), runningPerLoop),
+(int) silence.toSeconds(),
             certificate == null || key == null
                 ? Security.boltCertificates().map(ProxyCommand::certificateIn).orElse(null)
                 : new ProxySettings.Certificate(certificate, key));

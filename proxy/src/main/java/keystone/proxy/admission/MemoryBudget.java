@@ -9,12 +9,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The memory that all of a proxy's requests and transactions share. Thread-safe.
  *
- * <p>Each takes a small allowance unasked, so ordinary queries never touch the shared counter, and
- * carry on when large ones have used the budget up. A team may hold at most its quota, and twice
- * what it leaves free, so there is always room for another team.
+ * <p>One account may hold half of the budget. A team may hold its quota, and two thirds of the
+ * memory that other teams are not using, so there is always room for another team. Small accounts
+ * share a further quarter, so ordinary queries carry on when large ones have used the budget up.
  */
 public final class MemoryBudget {
-  private static final long ALLOWANCE_BYTES = 256 << 10;
+  /** An account touches the shared counters only when it has grown by this much. */
+  private static final long STEP_BYTES = 32 << 10;
+
+  private static final long SMALL_BYTES = 256 << 10;
 
   private final long totalBytes;
   private final AtomicLong takenBytes = new AtomicLong();
@@ -43,7 +46,7 @@ public final class MemoryBudget {
 
   /** What one request or transaction holds. For one thread. */
   public final class Account {
-    private final @Nullable TeamAccount team;
+    private @Nullable TeamAccount team;
     private long usedBytes;
     private long heldBytes;
 
@@ -56,17 +59,30 @@ public final class MemoryBudget {
     }
 
     /**
-     * Counts more memory, or less if negative.
+     * Counts more memory.
      *
      * @throws KeystoneException permanent if this account alone is too large, and transient if the
      *     memory is only taken by others
      */
     public void charge(long bytes) {
       long wantedBytes = usedBytes + bytes;
-      if (wantedBytes > heldBytes + ALLOWANCE_BYTES) {
+      if (wantedBytes > heldBytes + STEP_BYTES) {
         take(wantedBytes);
       }
       usedBytes = wantedBytes;
+    }
+
+    /** Counts against this team from now on, with all that it holds. */
+    public void moveTo(@Nullable TeamAccount other) {
+      long bytes = heldBytes;
+      hold(0);
+      team = other;
+      hold(bytes);
+    }
+
+    /** Gives back this many bytes, or as many as it has. */
+    public void release(long bytes) {
+      shrinkTo(Math.max(0, usedBytes - bytes));
     }
 
     /** Gives back everything beyond this many bytes. */
@@ -92,9 +108,10 @@ public final class MemoryBudget {
       }
       long beforeBytes = heldBytes;
       hold(wantedBytes);
-      long freeBytes = totalBytes - takenBytes.get();
+      boolean small = wantedBytes <= SMALL_BYTES;
+      long freeBytes = totalBytes + (small ? totalBytes / 4 : 0) - takenBytes.get();
       long teamBytes = team == null || settings.id() == 0 ? 0 : team.memoryBytes.get();
-      if (freeBytes < 0 || teamBytes > Math.min(quotaBytes, 2 * freeBytes)) {
+      if (freeBytes < 0 || teamBytes > 2 * freeBytes || (!small && teamBytes > quotaBytes)) {
         hold(beforeBytes);
         throw new KeystoneException(
             ErrorCode.OVERLOADED,

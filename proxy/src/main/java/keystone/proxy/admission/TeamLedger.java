@@ -108,6 +108,12 @@ public final class TeamLedger {
         .toList();
   }
 
+  /** A team's account, under its latest settings. */
+  public TeamAccount currentAccount(String name) {
+    refresh();
+    return account(name);
+  }
+
   /** Takes up the teams' settings if they have changed, which is cheap to ask. */
   void refresh() {
     Settings latest = source.get();

@@ -22,23 +22,30 @@ public final class BoltConnection extends ChannelInboundHandlerAdapter {
   private final BoltSession session;
   private final Fiber fiber;
 
-  private BoltConnection(
-      Channel channel, Loop loop, Database database, MemoryBudget budget, int minorVersion) {
-    MemoryBudget.Account memory = budget.open();
+  private final KeepAlive keepAlive;
+
+  /**
+   * What all of a loop's connections are served with.
+   *
+   * @param silenceSeconds how long drivers are told to wait for a proxy that sends nothing
+   */
+  public record Service(Loop loop, Database database, MemoryBudget budget, int silenceSeconds) {}
+
+  private BoltConnection(Channel channel, Service service, int minorVersion) {
+    MemoryBudget.Account memory = service.budget.open();
     requests = new RequestQueue(channel.config(), memory);
     dechunker = new Dechunker(memory, requests::add);
-    Conversation client = new Conversation(requests, new Responses(channel, loop, minorVersion));
+    Conversation client = new Conversation(requests, new Responses(channel, service.loop, minorVersion, memory));
     String id = "bolt-" + channel.id().asShortText();
-    session = new BoltSession(client, database, loop, budget, id, minorVersion);
-    fiber = Fiber.start(loop, session);
+    session = new BoltSession(client, service, memory, id, minorVersion);
+    keepAlive = new KeepAlive(channel, service.loop, service.silenceSeconds,
+        () -> client.isSummaryOwed() || requests.hasNext() || dechunker.isInMessage());
+    fiber = Fiber.start(service.loop, session);
   }
 
-  /** Speaks Bolt on a new channel, whose event loop must be the database's loop. */
-  public static void serve(Channel channel, Loop loop, Database database, MemoryBudget budget) {
-    channel
-        .pipeline()
-        .addLast(
-            new Handshake(minor -> new BoltConnection(channel, loop, database, budget, minor)));
+  /** Speaks Bolt on a new channel, whose event loop must be the service's loop. */
+  public static void serve(Channel channel, Service service) {
+    channel.pipeline().addLast(new Handshake(minor -> new BoltConnection(channel, service, minor)));
   }
 
   @Override
@@ -50,6 +57,7 @@ public final class BoltConnection extends ChannelInboundHandlerAdapter {
           dechunker.trust();
         }
         dechunker.feed(bytes);
+keepAlive.heard();
       }
     } finally {
       bytes.release();

@@ -1,5 +1,6 @@
 package keystone.proxy.bolt;
 
+import keystone.proxy.admission.TeamAccount;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,11 @@ final class BoltSession implements Runnable {
   private final Conversation client;
   private final Database database;
   private final Loop loop;
+  private final long silenceSeconds;
+
+  /** For the requests and responses of the connection. */
+  private final MemoryBudget.Account memory;
+
   private final MemoryBudget.Account setAsideMemory;
   private final String connectionId;
   private final int minorVersion;
@@ -51,15 +57,16 @@ final class BoltSession implements Runnable {
 
   BoltSession(
       Conversation client,
-      Database database,
-      Loop loop,
-      MemoryBudget budget,
+      BoltConnection.Service service,
+      MemoryBudget.Account memory,
       String connectionId,
       int minorVersion) {
     this.client = client;
-    this.database = database;
-    this.loop = loop;
-    this.setAsideMemory = budget.open();
+    this.database = service.database();
+    this.loop = service.loop();
+this.silenceSeconds = service.silenceSeconds();
+this.memory = memory;
+    this.setAsideMemory = service.budget().open();
     this.connectionId = connectionId;
     this.minorVersion = minorVersion;
   }
@@ -74,9 +81,12 @@ final class BoltSession implements Runnable {
       while (state != State.CLOSED) {
         serve(client.take());
       }
+    } catch (RuntimeException | Error e) {
+      LOG.error("Closing {} after an internal error", connectionId, RedactedFailure.of(e));
     } finally {
       endTransaction();
       client.close();
+      memory.shrinkTo(0);
     }
   }
 
@@ -103,7 +113,8 @@ final class BoltSession implements Runnable {
       restNanos = e.code() == ErrorCode.OVERLOADED ? database.restAfterRefusalNanos() : 0;
     } catch (StackOverflowError e) {
       fail(new KeystoneException(ErrorCode.LIMIT_EXCEEDED, "A query or value nests too deeply"));
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
+// A full heap never gets here: the JVM exits at once.
       LOG.error("Internal error on {}", connectionId, RedactedFailure.of(e));
       fail(new KeystoneException(ErrorCode.INTERNAL, "Internal error: " + e, e));
     }
@@ -141,7 +152,7 @@ final class BoltSession implements Runnable {
   private void signIn(Request request) {
     if (state == State.AWAITING_HELLO && request instanceof Request.Hello hello) {
       if (minorVersion == 0) {
-        identity = database.signIn(hello.extra());
+        signInWith(hello.extra());
       }
       // Bolt 5.0 has no LOGON. Without the hint, a driver asks for a route before every query.
       state = minorVersion == 0 ? State.READY : State.AWAITING_LOGON;
@@ -152,14 +163,21 @@ final class BoltSession implements Runnable {
               "connection_id",
               connectionId,
               "hints",
-              Map.of("ssr.enabled", true)));
+              Map.of("ssr.enabled", true, "connection.recv_timeout_seconds", silenceSeconds)));
     } else if (state == State.AWAITING_LOGON && request instanceof Request.Logon logon) {
-      identity = database.signIn(logon.credentials());
+      signInWith(logon.credentials());
       state = State.READY;
       client.success(Map.of());
     } else {
       throw Request.invalid("A connection must begin with HELLO and LOGON");
     }
+  }
+
+  private void signInWith(Map<String, @Nullable Object> credentials) {
+    identity = database.signIn(credentials);
+    TeamAccount team = database.teamOf(identity);
+    memory.moveTo(team);
+    setAsideMemory.moveTo(team);
   }
 
   private void outsideTransaction(Request request) {

@@ -46,7 +46,9 @@ final class Conversation {
       transaction.awaitClient(hasRequest);
     }
     failIfInterrupted();
-    return requests.peek();
+    Request next = requests.peek();
+    failIfInterrupted();
+    return next;
   }
 
   boolean isInterrupted() {

@@ -1,5 +1,7 @@
 package keystone.proxy.bolt;
 
+import keystone.proxy.packstream.PackStreamReader;
+import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import keystone.model.ErrorCode;
@@ -17,28 +19,25 @@ final class Dechunker {
   /** So that strangers cannot take the memory that users need. */
   static final int MAX_STRANGERS_BYTES = 16 << 10;
 
-  /** About how much larger values are as objects than encoded. */
-  private static final int EXPANSION = 12;
-
+  /** A message that outgrows this takes its buffer along, and is not decoded on arrival. */
   private static final int KEPT_BUFFER_BYTES = 4096;
 
   private final MemoryBudget.Account memory;
-  private final Listener listener;
-  private ByteBuf message = Unpooled.buffer(256);
-  private long chargedBytes;
+  private final Consumer<Request.Charged> listener;
+  private MeteredBuffer message;
   private @Nullable KeystoneException refusal;
   private boolean trusted;
   private int headerBytes;
   private int chunkBytesLeft;
 
-  /** Takes each request, with the memory that was charged for it. */
-  interface Listener {
-    void accept(Request request, long chargedBytes);
-  }
-
-  Dechunker(MemoryBudget.Account memory, Listener listener) {
+  Dechunker(MemoryBudget.Account memory, Consumer<Request.Charged> listener) {
     this.memory = memory;
     this.listener = listener;
+    this.message = new MeteredBuffer(memory, KEPT_BUFFER_BYTES);
+  }
+
+  boolean isInMessage() {
+    return refusal != null || message.isReadable();
   }
 
   /** The client has signed in, and may send large messages. */
@@ -74,7 +73,8 @@ final class Dechunker {
         return;
       } catch (KeystoneException e) {
         refusal = e;
-        clear();
+        memory.release(message.takeCharge());
+message = new MeteredBuffer(memory, KEPT_BUFFER_BYTES);
       }
     }
     in.skipBytes(length);
@@ -89,23 +89,18 @@ final class Dechunker {
           ErrorCode.LIMIT_EXCEEDED,
           "A message may take at most " + (MAX_MESSAGE_BYTES >> 20) + " MiB; send smaller batches");
     }
-    memory.charge((long) length * EXPANSION);
-    chargedBytes += (long) length * EXPANSION;
   }
 
   private void endMessage() {
-    if (refusal == null && !message.isReadable()) {
-      return; // A keep-alive.
+    if (refusal != null) {
+      listener.accept(new Request.Charged(new Request.Refused(refusal), 0));
+      refusal = null;
+    } else if (message.capacity() > KEPT_BUFFER_BYTES) {
+      listener.accept(new Request.Charged(new Request.Encoded(message), message.takeCharge()));
+      message = new MeteredBuffer(memory, KEPT_BUFFER_BYTES);
+    } else if (message.isReadable()) { // An empty one is a keep-alive.
+      listener.accept(Request.decode(new PackStreamReader(message), memory));
+      message.clear();
     }
-    Request request = refusal == null ? Request.decode(message) : new Request.Refused(refusal);
-    long bytes = chargedBytes;
-    chargedBytes = 0;
-    refusal = null;
-    clear();
-    listener.accept(request, bytes);
-  }
-
-  private void clear() {
-    message = message.capacity() > KEPT_BUFFER_BYTES ? Unpooled.buffer(256) : message.clear();
   }
 }

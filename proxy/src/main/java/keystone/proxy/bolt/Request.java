@@ -1,5 +1,6 @@
 package keystone.proxy.bolt;
 
+import keystone.proxy.admission.MemoryBudget;
 import io.netty.buffer.ByteBuf;
 import java.util.Map;
 import keystone.model.ErrorCode;
@@ -46,16 +47,26 @@ sealed interface Request {
   /** Stands in the queue for a message that could not be taken, so that it fails in its turn. */
   record Refused(KeystoneException failure) implements Request {}
 
-  /** Decodes a whole message. */
-  static Request decode(ByteBuf message) {
+  /** Stands in the queue for a long message, which the session decodes when it comes to it. */
+  record Encoded(ByteBuf message) implements Request {}
+
+  /** A request, and what has been charged for it. */
+  record Charged(Request request, long bytes) {}
+
+  /** Decodes a whole message, if the account has room for its values. */
+  static Charged decode(PackStreamReader in, MemoryBudget.Account memory) {
+    long chargedBytes = 0;
     try {
-      PackStreamReader in = new PackStreamReader(message);
+      long bytes = in.footprint();
+      memory.charge(bytes);
+      chargedBytes = bytes;
       int fields = in.readStructureSize();
       Request request = decode(in, in.readTag(), fields);
       in.expectEnd();
-      return request;
+      return new Charged(request, bytes);
     } catch (KeystoneException e) {
-      return new Refused(e);
+      memory.release(chargedBytes);
+      return new Charged(new Refused(e), 0);
     }
   }
 

@@ -1,5 +1,7 @@
 package keystone.proxy.bolt;
 
+import keystone.proxy.packstream.PackStreamReader;
+import keystone.runtime.Fiber;
 import io.netty.channel.ChannelConfig;
 import java.util.ArrayDeque;
 import keystone.proxy.admission.MemoryBudget;
@@ -12,7 +14,7 @@ final class RequestQueue {
   private static final int MAX_REQUESTS = 1024;
   private static final long MAX_BYTES = 1 << 20;
 
-  private final ArrayDeque<Entry> entries = new ArrayDeque<>();
+  private final ArrayDeque<Request.Charged> entries = new ArrayDeque<>();
   private final ChannelConfig socket;
   private final MemoryBudget.Account memory;
   private long queuedBytes;
@@ -20,17 +22,16 @@ final class RequestQueue {
   private int resets;
   private boolean closed;
 
-  private record Entry(Request request, long bytes) {}
 
   RequestQueue(ChannelConfig socket, MemoryBudget.Account memory) {
     this.socket = socket;
     this.memory = memory;
   }
 
-  void add(Request request, long chargedBytes) {
-    entries.add(new Entry(request, chargedBytes));
-    queuedBytes += chargedBytes;
-    if (request == Request.Signal.RESET) {
+  void add(Request.Charged entry) {
+    entries.add(entry);
+    queuedBytes += entry.bytes();
+    if (entry.request() == Request.Signal.RESET) {
       resets++;
     }
     if (isFull()) {
@@ -42,7 +43,6 @@ final class RequestQueue {
   void close() {
     closed = true;
     entries.clear();
-    memory.shrinkTo(0);
   }
 
   /** Whether a RESET is waiting, so that everything before it is to be ignored. */
@@ -54,7 +54,11 @@ final class RequestQueue {
     return closed || !entries.isEmpty();
   }
 
+  /** For the session's fiber, which may wait here while a long message is decoded. */
   Request peek() {
+    if (!closed && entries.getFirst().request() instanceof Request.Encoded encoded) {
+      decodeFirst(encoded);
+    }
     return closed ? Request.Signal.GOODBYE : entries.getFirst().request();
   }
 
@@ -77,10 +81,25 @@ final class RequestQueue {
 
   /** Frees the requests taken so far. Until then a transaction may need them for a replay. */
   void releaseTaken() {
-    if (!closed) {
-      memory.shrinkTo(memory.usedBytes() - takenBytes);
-    }
+    memory.release(takenBytes);
     takenBytes = 0;
+  }
+
+  private void decodeFirst(Request.Encoded encoded) {
+    Request.Charged decoded = Request.decode(new PackStreamReader(encoded.message(), this::pause), memory);
+    if (!closed) {
+      long encodedBytes = entries.removeFirst().bytes();
+      memory.release(encodedBytes);
+      entries.addFirst(decoded);
+      queuedBytes += decoded.bytes() - encodedBytes;
+    }
+  }
+
+  private void pause() {
+    Fiber.giveWay();
+    if (closed) {
+      throw Conversation.interruption();
+    }
   }
 
   private boolean isFull() {

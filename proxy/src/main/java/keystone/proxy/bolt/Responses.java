@@ -1,5 +1,6 @@
 package keystone.proxy.bolt;
 
+import keystone.proxy.admission.MemoryBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -22,18 +23,27 @@ final class Responses {
   private static final int MAX_CHUNK_BYTES = 0xFFFF;
   private static final int FLUSH_BYTES = 32 << 10;
   private static final int KEPT_BUFFER_BYTES = 4096;
+  private static final int MAX_FAILURE_CHARS = 8192;
+
+  /** Room for the rows that gather between flushes. */
+  private static final int UNCHARGED_BYTES = 2 * FLUSH_BYTES;
+
   private static final int FIRST_MINOR_WITH_GQL = 7;
 
   private final Channel channel;
   private final Loop loop;
   private final int minorVersion;
   private final Runnable flush = this::flush;
-  private final ByteBuf buffer = Unpooled.buffer(256);
-  private final PackStreamWriter writer = new PackStreamWriter(buffer);
+  private final MemoryBudget.Account memory;
+  private final MeteredBuffer buffer;
+  private final PackStreamWriter writer;
   private int completeBytes;
   private boolean flushScheduled;
 
-  Responses(Channel channel, Loop loop, int minorVersion) {
+  Responses(Channel channel, Loop loop, int minorVersion, MemoryBudget.Account memory) {
+this.memory = memory;
+this.buffer = new MeteredBuffer(memory, UNCHARGED_BYTES);
+this.writer = new PackStreamWriter(buffer);
     this.channel = channel;
     this.loop = loop;
     this.minorVersion = minorVersion;
@@ -67,7 +77,8 @@ final class Responses {
     boolean gql = minorVersion >= FIRST_MINOR_WITH_GQL;
     start(FAILURE, 1).writeMapHeader(gql ? 5 : 2);
     writer.writeEntry(gql ? "neo4j_code" : "code", failure.code().status());
-    writer.writeEntry("message", failure.getMessage());
+    String message = failure.getMessage();
+    writer.writeEntry("message", message.length() <= MAX_FAILURE_CHARS ? message : message.substring(0, MAX_FAILURE_CHARS) + "...");
     if (gql) {
       GqlStatus status = GqlStatus.of(failure.code());
       writer.writeEntry("gql_status", status.code());
@@ -83,7 +94,7 @@ final class Responses {
     if (length <= MAX_CHUNK_BYTES) {
       buffer.setShort(completeBytes, length);
     } else {
-      split(buffer.copy(completeBytes + Short.BYTES, length));
+      split(length);
     }
     completeBytes = buffer.writeShort(0).writerIndex();
     if (completeBytes >= FLUSH_BYTES) {
@@ -112,17 +123,24 @@ final class Responses {
   }
 
   private PackStreamWriter start(int tag, int fields) {
+    // Only a row may be refused for its size. A summary may be that of a commit.
+    buffer.setFreeBytes(tag == RECORD ? UNCHARGED_BYTES : Integer.MAX_VALUE);
     // This also drops a message whose encoding failed halfway.
     buffer.writerIndex(completeBytes).writeShort(0);
     writer.writeStructureHeader(tag, fields);
     return writer;
   }
 
-  private void split(ByteBuf message) {
-    buffer.writerIndex(completeBytes);
-    while (message.isReadable()) {
-      int length = Math.min(MAX_CHUNK_BYTES, message.readableBytes());
-      buffer.writeShort(length).writeBytes(message, length);
+  /** Moves the unfinished message's chunks apart, the last first, to put their lengths between. */
+  private void split(int length) {
+    int chunks = Math.ceilDiv(length, MAX_CHUNK_BYTES);
+    buffer.writeZero((chunks - 1) * Short.BYTES);
+    for (int chunk = chunks - 1; chunk >= 0; chunk--) {
+      int chunkBytes = Math.min(MAX_CHUNK_BYTES, length - chunk * MAX_CHUNK_BYTES);
+      int from = completeBytes + Short.BYTES + chunk * MAX_CHUNK_BYTES;
+      int to = from + chunk * Short.BYTES;
+      System.arraycopy(buffer.array(), from, buffer.array(), to, chunkBytes);
+      buffer.setShort(to - Short.BYTES, chunkBytes);
     }
   }
 
@@ -132,11 +150,22 @@ final class Responses {
       return;
     }
     ByteBuf out = channel.alloc().ioBuffer(completeBytes).writeBytes(buffer, 0, completeBytes);
+    long chargedBytes = buffer.takeCharge();
     buffer.clear();
-    if (buffer.capacity() > Math.max(KEPT_BUFFER_BYTES, 4 * completeBytes)) {
+    if (chargedBytes > 0 || buffer.capacity() > Math.max(KEPT_BUFFER_BYTES, 4 * completeBytes)) {
       buffer.capacity(KEPT_BUFFER_BYTES);
     }
     completeBytes = 0;
-    channel.writeAndFlush(out, channel.voidPromise());
+    if (chargedBytes == 0) {
+      channel.writeAndFlush(out, channel.voidPromise());
+    } else {
+      // The copy is held for as long as the client takes to read it.
+      channel.writeAndFlush(out).addListener(sent -> {
+        memory.release(chargedBytes);
+        if (!sent.isSuccess()) {
+          channel.close();
+        }
+      });
+    }
   }
 }

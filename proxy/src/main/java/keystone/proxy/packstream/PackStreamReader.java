@@ -1,5 +1,6 @@
 package keystone.proxy.packstream;
 
+import keystone.query.graph.Footprint;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -24,11 +25,33 @@ public final class PackStreamReader {
 
   private static final int MAX_PRESIZED_ITEMS = 1024;
 
+/** About half a millisecond of decoding. */
+private static final int VALUES_PER_PAUSE = 1 << 14;
+
   private final ByteBuf in;
+  private final Runnable pause;
   private int depth;
+  private int values;
 
   public PackStreamReader(ByteBuf in) {
+    this(in, () -> {});
+  }
+
+  /** For a long message. The pause is run now and then, and may wait or throw. */
+  public PackStreamReader(ByteBuf in, Runnable pause) {
     this.in = in;
+    this.pause = pause;
+  }
+
+  /** The most that the rest of the message will take once decoded. It builds and consumes nothing. */
+  public long footprint() {
+    int start = in.readerIndex();
+    long bytes = 0;
+    while (in.isReadable()) {
+      bytes += skipMarked(readMarker());
+    }
+    in.readerIndex(start);
+    return bytes;
   }
 
   /** Reads the head of a structure, and returns its number of fields. Its tag comes next. */
@@ -74,7 +97,7 @@ public final class PackStreamReader {
   }
 
   public @Nullable Object readValue() {
-    int marker = readTag();
+    int marker = readMarker();
     if ((byte) marker >= Marker.MIN_TINY_INT) {
       return (long) (byte) marker;
     }
@@ -96,6 +119,48 @@ public final class PackStreamReader {
 
   static KeystoneException malformed(String why) {
     return new KeystoneException(ErrorCode.INVALID_REQUEST, "Malformed message: " + why);
+  }
+
+  private int readMarker() {
+    if (++values % VALUES_PER_PAUSE == 0) {
+      pause.run();
+    }
+    return readTag();
+  }
+
+  /** Passes over a value, or the head of one that has parts, and returns its own footprint. */
+  private long skipMarked(int marker) {
+    if ((byte) marker >= Marker.MIN_TINY_INT) {
+      return 0;
+    }
+    // Text takes two bytes a character at most, and each character took at least one here.
+    return switch (marker < Marker.NULL ? marker & 0xF0 : marker) {
+      case Marker.TINY_STRING -> Footprint.ofText(2L * skip(marker & 0x0F));
+      case Marker.TINY_LIST -> Footprint.ofList(marker & 0x0F);
+      case Marker.TINY_MAP -> Footprint.ofMap(marker & 0x0F);
+      case Marker.STRUCTURE -> {
+        skip(1);
+        yield Footprint.TEMPORAL_BYTES;
+      }
+      case Marker.FLOAT, Marker.INT_8, Marker.INT_16, Marker.INT_32, Marker.INT_64 -> {
+        skip(marker == Marker.FLOAT ? Double.BYTES : 1 << (marker - Marker.INT_8));
+        yield Footprint.NUMBER_BYTES;
+      }
+      case Marker.BYTES_8, Marker.BYTES_8 + 1, Marker.BYTES_8 + 2 ->
+          Footprint.ofText(skip(size(marker - Marker.BYTES_8)));
+      case Marker.STRING_8, Marker.STRING_8 + 1, Marker.STRING_8 + 2 ->
+          Footprint.ofText(2L * skip(size(marker - Marker.STRING_8)));
+      case Marker.LIST_8, Marker.LIST_8 + 1, Marker.LIST_8 + 2 ->
+          Footprint.ofList(size(marker - Marker.LIST_8));
+      case Marker.MAP_8, Marker.MAP_8 + 1, Marker.MAP_8 + 2 ->
+          Footprint.ofMap(size(marker - Marker.MAP_8));
+      default -> 0;
+    };
+  }
+
+  private int skip(int count) {
+    need(count).skipBytes(count);
+    return count;
   }
 
   private @Nullable Object sized(int marker) {

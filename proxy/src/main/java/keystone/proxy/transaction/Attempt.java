@@ -1,5 +1,7 @@
 package keystone.proxy.transaction;
 
+import java.util.IdentityHashMap;
+import java.util.Collections;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.EnumMap;
@@ -47,7 +49,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a transaction's statements at one snapshot: the graph as the executor sees it. */
 final class Attempt implements Graph {
-  private static final long MAX_WRITE_BYTES = 256 << 20;
+
+  // A connection to a storage node breaks when 128 MiB wait in it, and a message may be repeated.
+  private static final long MAX_READ_CHANGE_BYTES = 32 << 20;
+  private static final long MAX_COMMIT_BYTES = 96 << 20;
+
   private static final long CATALOG_POLL_NANOS = Duration.ofMillis(100).toNanos();
 
   private final Lane lane;
@@ -58,6 +64,7 @@ final class Attempt implements Graph {
   private final ReadView view;
   private final MemoryBudget.Account memory;
   private final WriteSet writes = new WriteSet();
+  private final Set<PreparedStatement> statements = Collections.newSetFromMap(new IdentityHashMap<>(1));
   private Catalog catalog;
 
   /** Those of the running statement. The system's own work runs none. */
@@ -111,6 +118,7 @@ final class Attempt implements Graph {
       case WRITE, READ_WRITE -> rights.require(User.Role.WRITE, "write");
       case SCHEMA -> rights.require(User.Role.ADMIN, "change the schema");
     }
+    chargePlan(statement);
     Summary summary = statement.run(this, parameters, sink);
     chargeWrites();
     return summary;
@@ -123,6 +131,7 @@ final class Attempt implements Graph {
       return changes;
     }
     Rights.of(identity, lane.latestCatalog()).checkWrites(changes, catalog);
+    requireFit(changes, MAX_COMMIT_BYTES, "A commit takes the transaction's changes to storage");
     long sizeBytes = writes.sizeBytes();
     StagedDelete.cancelFor(changes, this);
     if (key != null) {
@@ -186,7 +195,9 @@ final class Attempt implements Graph {
     lifeline.check();
     reviewRights();
     rights.checkRead(spec, input, catalog);
-    return lane.reads.open(view, spec, input, writes.visibleTo(spec, input.vertices()));
+    List<Change> own = OwnChanges.narrowedTo(spec, writes.visibleTo(spec, input.vertices()));
+    requireFit(own, MAX_READ_CHANGE_BYTES, "A read takes along the transaction's changes that it must see");
+    return lane.reads.open(view, spec, input, own);
   }
 
   @Override
@@ -298,7 +309,7 @@ final class Attempt implements Graph {
   @Override
   public void charge(long bytes) {
     if (bytes < 0) {
-      memory.shrinkTo(Math.max(0, memory.usedBytes() + bytes));
+      memory.release(-bytes);
     } else {
       memory.charge(bytes);
     }
@@ -341,15 +352,24 @@ final class Attempt implements Graph {
     }
   }
 
+  private void requireFit(List<Change> changes, long maxBytes, String what) {
+    // No change takes more than twice as much in a message as on the heap.
+    if (2 * writes.sizeBytes() > maxBytes && !OwnChanges.fit(changes, maxBytes, lifeline::checkpoint)) {
+      throw new KeystoneException(
+          ErrorCode.LIMIT_EXCEEDED,
+          what + ", and they may take at most " + (maxBytes >> 20) + " MiB as sent. Write in smaller transactions");
+    }
+  }
+
+  /** A transaction keeps its statements, to replay them, even once the cache has dropped them. */
+  private void chargePlan(PreparedStatement statement) {
+    if (statements.add(statement)) {
+      memory.charge(statement.sizeBytes());
+    }
+  }
+
   private void chargeWrites() {
     if (writes.sizeBytes() != chargedWriteBytes) {
-      if (writes.sizeBytes() > MAX_WRITE_BYTES) {
-        throw new KeystoneException(
-            ErrorCode.LIMIT_EXCEEDED,
-            "A transaction may write at most "
-                + (MAX_WRITE_BYTES >> 20)
-                + " MiB. Write in smaller batches, or use keystone import");
-      }
       memory.charge(writes.sizeBytes() - chargedWriteBytes);
       chargedWriteBytes = writes.sizeBytes();
     }

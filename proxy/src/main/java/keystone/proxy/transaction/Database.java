@@ -1,5 +1,6 @@
 package keystone.proxy.transaction;
 
+import keystone.proxy.admission.TeamAccount;
 import java.util.List;
 import java.util.Map;
 import keystone.model.ErrorCode;
@@ -14,6 +15,11 @@ public interface Database {
 
   /** Checks Bolt's credentials, blocking the calling fiber. */
   Identity signIn(Map<String, @Nullable Object> credentials);
+
+  /** The team that a connection's buffers count against, if any. */
+  default @Nullable TeamAccount teamOf(Identity identity) {
+    return null;
+  }
 
   /** Starts a transaction, without waiting. It takes its snapshot at its first statement. */
   Transaction begin(TransactionOptions options, Identity identity);

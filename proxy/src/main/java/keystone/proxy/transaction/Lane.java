@@ -1,5 +1,6 @@
 package keystone.proxy.transaction;
 
+import keystone.proxy.admission.TeamAccount;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -80,6 +81,11 @@ public final class Lane implements Database {
     try (Administration administration = administer()) {
       return shared.doorkeeper().signIn(credentials, latestCatalog(), administration::catalog);
     }
+  }
+
+  @Override
+  public TeamAccount teamOf(Identity identity) {
+    return shared.teams().currentAccount(identity.team());
   }
 
   @Override

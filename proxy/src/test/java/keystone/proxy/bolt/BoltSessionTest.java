@@ -1,5 +1,6 @@
 package keystone.proxy.bolt;
 
+import java.util.Collections;
 import static keystone.proxy.bolt.RawClient.BEGIN;
 import static keystone.proxy.bolt.RawClient.COMMIT;
 import static keystone.proxy.bolt.RawClient.DISCARD;
@@ -143,6 +144,57 @@ class BoltSessionTest {
     assertThat(client.briefly()).containsExactly("LimitExceeded", "ignored");
     assertThat(client.budget.takenBytes()).isZero();
     assertThat(client.add(RESET).run("echo", 1L).pull(-1).briefly()).contains("[1]");
+  }
+
+  @Test
+  void parametersAreChargedAtTheirDecodedSize() {
+    // Four bytes each in the message, and over two hundred as objects.
+    client.run("hang", Collections.nCopies(100_000, Map.of("a", 1L))).pull(-1).exchange();
+    assertThat(client.budget.takenBytes()).isBetween(20L << 20, 30L << 20);
+    client.add(RESET).exchange();
+    assertThat(client.budget.takenBytes()).isZero();
+
+    client.run("hang", Collections.nCopies(400_000, Map.of("a", 1L))).pull(-1);
+    assertThat(client.briefly()).containsExactly("LimitExceeded", "ignored");
+    assertThat(client.budget.takenBytes()).isZero();
+  }
+
+  @Test
+  void aLongMessageIsDecodedInSlicesAndMayBeAbandoned() {
+    client.run("count", Collections.nCopies(100_000, "a")).pull(-1);
+    client.channel.writeInbound(client.unsent.copy());
+    assertThat(client.database.open).as("begun within the read").isZero();
+    client.channel.close();
+    client.simulation.runFor(Duration.ofMillis(1));
+    assertThat(client.database.open).isZero();
+    assertThat(client.budget.takenBytes()).isZero();
+  }
+
+  @Test
+  void aRowThatIsTooLargeToEncodeFailsOnlyItsStatement() {
+    String text = "語".repeat(1 << 20);
+    assertThat(client.run("repeat", text).pull(-1).briefly()).containsExactly("ok", "LimitExceeded");
+    assertThat(client.budget.takenBytes()).isZero();
+    assertThat(client.add(RESET).run("echo", text).pull(-1).briefly()).contains("[" + text + "]");
+    assertThat(client.budget.takenBytes()).isZero();
+  }
+
+  @Test
+  void anErrorInAStatementFailsOnlyThatStatement() {
+    assertThat(client.run("break", 1L).pull(-1).briefly()).containsExactly("ok", "UnknownError");
+    assertThat(client.add(RESET).run("echo", 1L).pull(-1).briefly()).contains("[1]");
+  }
+
+  @Test
+  void aClientHearsKeepAlivesOnlyWhileItWaits() {
+    Duration timeout = Duration.ofSeconds(RawClient.SILENCE_SECONDS);
+    client.run("hang", 0L).pull(-1).exchange();
+    client.simulation.runFor(timeout);
+    client.add(RESET).exchange();
+    assertThat(client.keepAlives).isEqualTo(4);
+    client.simulation.runFor(timeout);
+    client.exchange();
+    assertThat(client.keepAlives).isEqualTo(4);
   }
 
   @Test

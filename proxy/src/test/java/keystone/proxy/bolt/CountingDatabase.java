@@ -1,5 +1,6 @@
 package keystone.proxy.bolt;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stands in for the cluster. The statement {@code count} returns {@code $n} rows, {@code echo}
- * returns {@code $n} itself, {@code fail} fails after {@code $n} rows and {@code hang} never ends.
+ * returns {@code $n} itself and {@code repeat} a thousand of it, {@code fail} fails after {@code $n} rows, {@code break} throws an {@link Error}, and {@code hang} never ends.
  */
 final class CountingDatabase implements Database {
   private final Watchdog watchdog;
@@ -89,7 +90,7 @@ final class CountingDatabase implements Database {
     @Override
     public PreparedStatement prepare(String text) {
       lifeline.check();
-      if (!List.of("count", "echo", "fail", "hang").contains(text)) {
+      if (!List.of("count", "echo", "repeat", "fail", "break", "hang").contains(text)) {
         throw new KeystoneException(ErrorCode.SYNTAX, "unknown statement");
       }
       return new Named(text);
@@ -103,6 +104,10 @@ final class CountingDatabase implements Database {
       try {
         if (text.equals("echo")) {
           sink.row(new @Nullable Object[] {parameters.get("n")});
+        } else if (text.equals("repeat")) {
+          sink.row(new Object[] {Collections.nCopies(1000, parameters.get("n"))});
+        } else if (text.equals("break")) {
+          throw new AssertionError("a bug");
         } else if (parameters.get("n") instanceof Long count) {
           for (long row = 0; row < Math.min(count, 1_000_000); row++) {
             rowsProduced++;

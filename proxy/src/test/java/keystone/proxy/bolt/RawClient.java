@@ -28,11 +28,14 @@ final class RawClient {
   static final int ROUTE = 0x66;
   static final int LOGON = 0x6A;
 
+  static final int SILENCE_SECONDS = 4;
+
   final Simulation simulation = new Simulation(1);
   final EmbeddedChannel channel = new EmbeddedChannel();
-  final MemoryBudget budget = new MemoryBudget(1L << 30);
+  final MemoryBudget budget = new MemoryBudget(128 << 20);
   final CountingDatabase database;
   final ByteBuf unsent = Unpooled.buffer();
+int keepAlives;
 
   /** One message from the server. */
   record Reply(int tag, @Nullable Object content) {
@@ -51,7 +54,7 @@ final class RawClient {
   RawClient() {
     SimProcess loop = simulation.newProcess("proxy");
     database = new CountingDatabase(loop);
-    BoltConnection.serve(channel, loop, database, budget);
+    BoltConnection.serve(channel, new BoltConnection.Service(loop, database, budget, SILENCE_SECONDS));
   }
 
   static RawClient signedIn() {
@@ -103,6 +106,10 @@ final class RawClient {
       for (int length = in.readUnsignedShort(); length > 0; length = in.readUnsignedShort()) {
         message.writeBytes(in, length);
       }
+      if (!message.isReadable()) {
+keepAlives++;
+continue;
+}
       PackStreamReader reader = new PackStreamReader(message);
       int fields = reader.readStructureSize();
       replies.add(new Reply(reader.readTag(), fields == 0 ? null : reader.readValue()));

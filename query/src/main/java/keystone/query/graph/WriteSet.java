@@ -22,7 +22,8 @@ import keystone.model.read.ReadSpec;
  * otherwise exclusive. Belongs to the transaction's fiber.
  */
 public final class WriteSet {
-  private static final int CHANGE_BYTES = 64;
+  private static final int CHANGE_BYTES = 48;
+private static final int VERTEX_BYTES = 128;
 
   private final Map<VertexId, VertexChanges> byVertex = new LinkedHashMap<>();
   private final ReadSet reads = new ReadSet();
@@ -32,7 +33,7 @@ public final class WriteSet {
     return byVertex.isEmpty();
   }
 
-  /** An estimate of the memory that the changes take. It only grows. */
+  /** The memory that the changes take, with a shared value counted each time. It only grows. */
   public long sizeBytes() {
     return sizeBytes;
   }
@@ -158,7 +159,11 @@ public final class WriteSet {
   }
 
   private VertexChanges of(VertexId vertex, PropertyMap written) {
-    sizeBytes += CHANGE_BYTES + Footprint.of(written);
-    return byVertex.computeIfAbsent(vertex, VertexChanges::new);
+    int vertexCount = byVertex.size();
+    VertexChanges changes = byVertex.computeIfAbsent(vertex, VertexChanges::new);
+    // The vertex counts twice, since an edge's other half names it too.
+    sizeBytes += CHANGE_BYTES + 2 * Footprint.of(vertex) + Footprint.of(written);
+    sizeBytes += byVertex.size() > vertexCount ? VERTEX_BYTES : 0;
+    return changes;
   }
 }
