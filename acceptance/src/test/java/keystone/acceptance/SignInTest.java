@@ -180,7 +180,7 @@ class SignInTest {
             directory,
             1,
             TransactionLimits.DEFAULT,
-ProxySettings.DEFAULT_SILENCE_SECONDS,
+            ProxySettings.DEFAULT_SILENCE_SECONDS,
             new ProxySettings.Certificate(
                 files.resolve(Security.CERTIFICATE_FILE), files.resolve(Security.KEY_FILE)));
     Config trusting =

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import keystone.directory.client.CommitOutcome;
 import keystone.directory.client.NodeAgent;
 import keystone.directory.client.ProxySession;
@@ -12,6 +13,8 @@ import keystone.directory.client.ReadVersion;
 import keystone.model.ErrorCode;
 import keystone.model.TransactionId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Team;
+import keystone.model.catalog.User;
 import keystone.wire.Address;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.KnownProxy;
@@ -186,6 +189,38 @@ final class SessionTest {
     assertThat(submit(writer, new SessionCommand.LeaseIds(-1)).error())
         .isEqualTo(ErrorCode.LIMIT_EXCEEDED);
     assertThat(read(writer).image().catalog()).isEqualTo(Catalog.EMPTY);
+  }
+
+  @Test
+  void aTeamsNamesAreCountedAgainstItsOwnQuota() {
+    for (String name : List.of("a", "b")) {
+      User user = new User(name, name, "", User.Role.ADMIN, null, null);
+      submit(writer, new SessionCommand.ReplaceUser(name, null, user)).orThrow();
+    }
+    Team seen = read(writer).image().catalog().teams().getFirst();
+    List<String> names = IntStream.range(0, 2000).mapToObj(i -> "p" + i).toList();
+    submit(writer, properties("a", names)).orThrow();
+    assertThat(submit(writer, properties("a", List.of("more"))).message()).contains("The team a");
+    submit(writer, properties("b", List.of("p0", "theirs"))).orThrow();
+
+    Team raised = new Team(seen.id(), "a", seen.share(), 0, 0, 0, 2001, 0);
+    submit(writer, new SessionCommand.ReplaceTeam(seen, raised)).orThrow();
+    submit(writer, properties("a", List.of("more"))).orThrow();
+    assertThat(read(writer).image().catalog().teams())
+        .extracting(Team::namesUsed)
+        .containsExactly(2001L, 1L);
+  }
+
+  @Test
+  void aLongNameInAnOldLogKeepsItsToken() {
+    List<String> names = List.of("x".repeat(16_000), "after");
+    submit(writer, new SessionCommand.MakeTokensInFormat1(List.of(), List.of(), names)).orThrow();
+    submit(writer, properties("", names)).orThrow();
+    assertThat(read(writer).image().catalog().properties().names()).isEqualTo(names);
+  }
+
+  private static SessionCommand properties(String team, List<String> names) {
+    return new SessionCommand.MakeTokens(List.of(), List.of(), names, team, false);
   }
 
   private ReadVersion read(ProxySession session) {

@@ -103,7 +103,12 @@ public final class ProxyServer implements Server, Monitored {
               channel.pipeline().addLast(tls.newHandler(channel.alloc()));
             }
             BoltConnection.serve(
-                channel, new BoltConnection.Service(server.loops.get(at), server.lanes.get(at), server.core.memory(), settings.silenceSeconds()));
+                channel,
+                new BoltConnection.Service(
+                    server.loops.get(at),
+                    server.lanes.get(at),
+                    server.core.memory(),
+                    settings.silenceSeconds()));
           });
     } catch (RuntimeException e) {
       server.close();

@@ -23,7 +23,10 @@ public record ProxySettings(
     TransactionLimits limits,
     int silenceSeconds,
     @Nullable Certificate certificate) {
-  /** Far above any pause for garbage collection, since a driver that gives up may lose a commit's reply. */
+  /**
+   * Far above any pause for garbage collection, since a driver that gives up may lose a commit's
+   * reply.
+   */
   public static final int DEFAULT_SILENCE_SECONDS = 20;
 
   /** PEM files: the certificate with its chain, and its PKCS #8 key. */

@@ -24,8 +24,8 @@ public interface PreparedStatement {
 
   /** The memory that it takes while it is kept. */
   default int sizeBytes() {
-return 0;
-}
+    return 0;
+  }
 
   /**
    * Runs the statement to its end on the calling fiber, leaving its changes in the graph's write

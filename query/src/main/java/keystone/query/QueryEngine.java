@@ -17,8 +17,7 @@ public final class QueryEngine {
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .maximumWeight(CACHE_BYTES)
-          .<String, PreparedStatement>weigher(
-              (text, _) -> sizeBytes(text))
+          .<String, PreparedStatement>weigher((text, _) -> sizeBytes(text))
           .build();
 
   /**

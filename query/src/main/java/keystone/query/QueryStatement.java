@@ -31,7 +31,7 @@ final class QueryStatement implements PreparedStatement {
   private volatile Plan latest;
 
   QueryStatement(CheckedStatement statement, Query query, Catalog catalog, int sizeBytes) {
-this.sizeBytes = sizeBytes;
+    this.sizeBytes = sizeBytes;
     this.statement = statement;
     this.query = query;
     this.columns = query.columns();

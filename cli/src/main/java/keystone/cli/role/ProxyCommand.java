@@ -74,7 +74,8 @@ public final class ProxyCommand implements Callable<Integer> {
       names = "--silence-timeout",
       paramLabel = "TIME",
       converter = Units.Time.class,
-      description = "How long drivers wait for this proxy if it is paused or cut off (default: 20s).")
+      description =
+          "How long drivers wait for this proxy if it is paused or cut off (default: 20s).")
   private Duration silence = Duration.ofSeconds(ProxySettings.DEFAULT_SILENCE_SECONDS);
 
   @Option(
@@ -121,7 +122,7 @@ public final class ProxyCommand implements Callable<Integer> {
             directory,
             threads,
             new TransactionLimits(memoryBytes, timeout.toMillis(), runningPerLoop),
-(int) silence.toSeconds(),
+            (int) silence.toSeconds(),
             certificate == null || key == null
                 ? Security.boltCertificates().map(ProxyCommand::certificateIn).orElse(null)
                 : new ProxySettings.Certificate(certificate, key));

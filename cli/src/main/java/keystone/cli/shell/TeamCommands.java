@@ -40,11 +40,19 @@ public final class TeamCommands {
         description = "Memory for its transactions, in each proxy; 0 for no quota.")
     private @Nullable Long memoryBytes;
 
+    @Option(
+        names = "--names",
+        paramLabel = "N",
+        description =
+            "How many labels, types and property names it may make (at first 2000); 0 for no quota.")
+    private @Nullable Long names;
+
     private Map<String, @Nullable Object> toMap() {
       Map<String, @Nullable Object> given = new HashMap<>();
       given.put("cpuMillis", cpuMillis);
       given.put("coldReads", coldReads);
       given.put("memoryBytes", memoryBytes);
+      given.put("names", names);
       given.values().removeIf(value -> value == null);
       given.replaceAll((_, quota) -> Long.valueOf(0).equals(quota) ? null : quota);
       if (share != null) {

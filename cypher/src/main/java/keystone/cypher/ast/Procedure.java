@@ -24,7 +24,17 @@ public enum Procedure {
   /** Takes a name, and a map of the settings to change. */
   SET_USER("keystone.setUser", 2, 2),
   DROP_USER("keystone.dropUser", 1, 1),
-  TEAMS("keystone.teams", 0, 0, "team", "share", "cpuMillis", "coldReads", "memoryBytes"),
+  TEAMS(
+      "keystone.teams",
+      0,
+      0,
+      "team",
+      "share",
+      "cpuMillis",
+      "coldReads",
+      "memoryBytes",
+      "names",
+      "namesUsed"),
   /** Takes a name, and a map of the settings to change. */
   SET_TEAM("keystone.setTeam", 2, 2),
   DROP_TEAM("keystone.dropTeam", 1, 1),

@@ -19,11 +19,11 @@ import keystone.wire.directory.SessionCommand;
  * nothing.
  */
 final class CatalogEditor {
-  private static final int MAX_TOKENS = 65_536;
   private static final int MAX_INDEXES = 1_024;
   private static final int MAX_USERS = 10_000;
   private static final int MAX_TEAMS = 10_000;
-  private static final int MAX_NAME_CHARS = 16_383;
+  private static final int FORMAT_1_NAMES = 65_536;
+  private static final int FORMAT_1_NAME_CHARS = 16_383;
 
   private final Catalog old;
   private final long version;
@@ -76,20 +76,29 @@ final class CatalogEditor {
   }
 
   void makeTokens(SessionCommand.MakeTokens names) {
+    Team maker = names.admitTo(old);
+    teams.replaceAll(team -> team.id() == maker.id() ? maker : team);
+    labels = labels.with(names.labels());
+    types = types.with(names.types());
+    properties = properties.with(names.properties());
+  }
+
+  void makeTokens(SessionCommand.MakeTokensInFormat1 names) {
     labels = extend(labels, names.labels(), "labels");
     types = extend(types, names.types(), "relationship types");
     properties = extend(properties, names.properties(), "property names");
   }
 
   private static Tokens extend(Tokens tokens, List<String> names, String kind) {
-    if (names.stream().anyMatch(name -> name.length() > MAX_NAME_CHARS)) {
+    if (names.stream().anyMatch(name -> name.length() > FORMAT_1_NAME_CHARS)) {
       throw new KeystoneException(
-          ErrorCode.LIMIT_EXCEEDED, "A name may have at most " + MAX_NAME_CHARS + " characters");
+          ErrorCode.LIMIT_EXCEEDED,
+          "A name may have at most " + FORMAT_1_NAME_CHARS + " characters");
     }
     Tokens extended = tokens.with(names);
-    if (extended.names().size() > MAX_TOKENS) {
+    if (extended.names().size() > FORMAT_1_NAMES) {
       throw new KeystoneException(
-          ErrorCode.LIMIT_EXCEEDED, "A database may have at most " + MAX_TOKENS + " " + kind);
+          ErrorCode.LIMIT_EXCEEDED, "A database may have at most " + FORMAT_1_NAMES + " " + kind);
     }
     return extended;
   }
@@ -197,16 +206,19 @@ final class CatalogEditor {
   void replaceTeam(SessionCommand.ReplaceTeam change) {
     String name = change.seen().name();
     Team current = old.team(name);
-    if (Objects.equals(current, change.team())) {
+    // The team may have made names since the proxy saw it.
+    long namesUsed = current == null ? 0 : current.namesUsed();
+    Team changed = change.team() == null ? null : change.team().withNamesUsed(namesUsed);
+    if (Objects.equals(current, changed)) {
       return;
     }
-    if (!change.seen().equals(current)) {
+    if (!change.seen().withNamesUsed(namesUsed).equals(current)) {
       throw new KeystoneException(
           ErrorCode.CONFLICT,
           "Someone else has just changed that team. Nothing was applied; retry");
     }
-    if (change.team() != null) {
-      teams.set(teams.indexOf(current), change.team());
+    if (changed != null) {
+      teams.set(teams.indexOf(current), changed);
     } else if (users.stream().anyMatch(user -> user.team().equals(name))) {
       throw new KeystoneException(ErrorCode.ARGUMENT, "The team " + name + " still has users");
     } else {

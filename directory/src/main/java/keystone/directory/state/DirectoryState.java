@@ -231,6 +231,7 @@ public final class DirectoryState {
         case SessionCommand.LeaseIds(long count) -> value = lease(count);
         case SessionCommand.Withdraw() -> sessions.withdraw(session);
         case SessionCommand.MakeTokens names -> edit(editor -> editor.makeTokens(names));
+        case SessionCommand.MakeTokensInFormat1 names -> edit(editor -> editor.makeTokens(names));
         case SessionCommand.CloseFence(int[] labels, int[] types) -> {
           edit(editor -> editor.close(new Catalog.Fence(session, labels, types)));
           value = session;

@@ -11,17 +11,38 @@ import keystone.model.io.ByteWriter;
  * @param cpuMillis processor time a second, in proxies and storage nodes together
  * @param coldReads reads a second from disk caches and the blob store
  * @param memoryBytes what its transactions may hold together in one proxy
+ * @param names how many labels, types and property names it may make, as {@link NameLimits} counts
+ * @param namesUsed how many it has made
  */
 public record Team(
-    int id, String name, int share, long cpuMillis, long coldReads, long memoryBytes) {
+    int id,
+    String name,
+    int share,
+    long cpuMillis,
+    long coldReads,
+    long memoryBytes,
+    long names,
+    long namesUsed) {
   public static final int DEFAULT_SHARE = 100;
   public static final int MAX_SHARE = 10_000;
+  public static final long DEFAULT_NAMES = 2_000;
   public static final long NO_QUOTA = 0;
 
   /** The system's own work, and every client of a cluster that has no users. */
   public static final Team NOBODY = withDefaults(0, "");
 
   private static final int SHARE_BITS = 14;
+
+  private static final int FORMAT = 2;
+
+  /** A team with the default quota of names, which has made none. */
+  public Team(int id, String name, int share, long cpuMillis, long coldReads, long memoryBytes) {
+    this(id, name, share, cpuMillis, coldReads, memoryBytes, DEFAULT_NAMES, 0);
+  }
+
+  public Team withNamesUsed(long used) {
+    return new Team(id, name, share, cpuMillis, coldReads, memoryBytes, names, used);
+  }
 
   public static Team withDefaults(int id, String name) {
     return new Team(id, name, DEFAULT_SHARE, NO_QUOTA, NO_QUOTA, NO_QUOTA);
@@ -36,29 +57,38 @@ public record Team(
     return badge == 0 ? DEFAULT_SHARE : Math.max(1, badge & ((1 << SHARE_BITS) - 1));
   }
 
+  /** Format 1 starts with the id, which is never 0. Later ones start with a 0 and their number. */
   public static Team read(ByteReader in) {
+    int first = in.readVarInt();
+    int format = first == 0 ? in.readFormat("a team", FORMAT) : 1;
     return new Team(
-        in.readVarInt(),
+        first == 0 ? in.readVarInt() : first,
         in.readString(),
         in.readVarInt(),
         in.readVarLong(),
         in.readVarLong(),
-        in.readVarLong());
+        in.readVarLong(),
+        format == 1 ? DEFAULT_NAMES : in.readVarLong(),
+        format == 1 ? 0 : in.readVarLong());
   }
 
   public void write(ByteWriter out) {
+    out.writeByte(0);
+    out.writeByte(FORMAT);
     out.writeVarInt(id);
     out.writeString(name);
     out.writeVarInt(share);
     out.writeVarLong(cpuMillis);
     out.writeVarLong(coldReads);
     out.writeVarLong(memoryBytes);
+    out.writeVarLong(names);
+    out.writeVarLong(namesUsed);
   }
 
   @Override
   public String toString() {
-    return "%s (share %d, cpuMillis %s, coldReads %s, memoryBytes %s)"
-        .formatted(name, share, text(cpuMillis), text(coldReads), text(memoryBytes));
+    return "%s (share %d, cpuMillis %s, coldReads %s, memoryBytes %s, names %s)"
+        .formatted(name, share, text(cpuMillis), text(coldReads), text(memoryBytes), text(names));
   }
 
   private static String text(long quota) {

@@ -43,10 +43,20 @@ public final class Tokens {
     return names;
   }
 
+  /** Those of these names that have no token, each once. */
+  List<String> missing(List<String> wanted) {
+    return wanted.stream().filter(name -> !tokens.containsKey(name)).distinct().toList();
+  }
+
+  /** How many names they count as, against {@link NameLimits}. */
+  long weight() {
+    return names.stream().mapToLong(NameLimits::weight).sum();
+  }
+
   /** These tokens and one for each new name; this same object if none is new. */
   public Tokens with(List<String> more) {
     List<String> all = new ArrayList<>(names);
-    more.stream().distinct().filter(name -> !tokens.containsKey(name)).forEach(all::add);
+    all.addAll(missing(more));
     return all.size() == names.size() ? this : new Tokens(all);
   }
 }

@@ -15,7 +15,7 @@ import keystone.wire.directory.SessionCommand;
 /** Administrators manage every team. Anyone else sees only its own. */
 public final class TeamChanges implements Teams {
   private static final Set<String> SETTINGS =
-      Set.of("share", "cpuMillis", "coldReads", "memoryBytes");
+      Set.of("share", "cpuMillis", "coldReads", "memoryBytes", "names");
   private static final long MIN_MEMORY_BYTES = 1 << 20;
   private static final long MAX_QUOTA = 1L << 50;
 
@@ -43,7 +43,7 @@ public final class TeamChanges implements Teams {
   public void set(String name, Map<?, ?> settings) {
     rights.require(User.Role.ADMIN, "change teams");
     if (!settings.keySet().stream().allMatch(SETTINGS::contains)) {
-      throw invalid("A team's settings are share, cpuMillis, coldReads and memoryBytes");
+      throw invalid("A team's settings are share, cpuMillis, coldReads, memoryBytes and names");
     }
     Team old = existing(name);
     Team team =
@@ -55,7 +55,9 @@ public final class TeamChanges implements Teams {
                 : old.share(),
             quota(settings, "cpuMillis", 1, old.cpuMillis()),
             quota(settings, "coldReads", 1, old.coldReads()),
-            quota(settings, "memoryBytes", MIN_MEMORY_BYTES, old.memoryBytes()));
+            quota(settings, "memoryBytes", MIN_MEMORY_BYTES, old.memoryBytes()),
+            quota(settings, "names", 1, old.names()),
+            old.namesUsed());
     directory.accept(new SessionCommand.ReplaceTeam(old, team));
     Audit.record(actor, "set the team " + team);
   }

@@ -35,11 +35,16 @@ public final class BoltConnection extends ChannelInboundHandlerAdapter {
     MemoryBudget.Account memory = service.budget.open();
     requests = new RequestQueue(channel.config(), memory);
     dechunker = new Dechunker(memory, requests::add);
-    Conversation client = new Conversation(requests, new Responses(channel, service.loop, minorVersion, memory));
+    Conversation client =
+        new Conversation(requests, new Responses(channel, service.loop, minorVersion, memory));
     String id = "bolt-" + channel.id().asShortText();
     session = new BoltSession(client, service, memory, id, minorVersion);
-    keepAlive = new KeepAlive(channel, service.loop, service.silenceSeconds,
-        () -> client.isSummaryOwed() || requests.hasNext() || dechunker.isInMessage());
+    keepAlive =
+        new KeepAlive(
+            channel,
+            service.loop,
+            service.silenceSeconds,
+            () -> client.isSummaryOwed() || requests.hasNext() || dechunker.isInMessage());
     fiber = Fiber.start(service.loop, session);
   }
 
@@ -57,7 +62,7 @@ public final class BoltConnection extends ChannelInboundHandlerAdapter {
           dechunker.trust();
         }
         dechunker.feed(bytes);
-keepAlive.heard();
+        keepAlive.heard();
       }
     } finally {
       bytes.release();

@@ -1,6 +1,5 @@
 package keystone.proxy.bolt;
 
-import keystone.proxy.admission.TeamAccount;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +8,7 @@ import keystone.model.KeystoneException;
 import keystone.model.RedactedFailure;
 import keystone.proxy.access.Identity;
 import keystone.proxy.admission.MemoryBudget;
+import keystone.proxy.admission.TeamAccount;
 import keystone.proxy.transaction.Database;
 import keystone.proxy.transaction.Transaction;
 import keystone.runtime.Fiber;
@@ -64,8 +64,8 @@ final class BoltSession implements Runnable {
     this.client = client;
     this.database = service.database();
     this.loop = service.loop();
-this.silenceSeconds = service.silenceSeconds();
-this.memory = memory;
+    this.silenceSeconds = service.silenceSeconds();
+    this.memory = memory;
     this.setAsideMemory = service.budget().open();
     this.connectionId = connectionId;
     this.minorVersion = minorVersion;
@@ -114,7 +114,7 @@ this.memory = memory;
     } catch (StackOverflowError e) {
       fail(new KeystoneException(ErrorCode.LIMIT_EXCEEDED, "A query or value nests too deeply"));
     } catch (RuntimeException | Error e) {
-// A full heap never gets here: the JVM exits at once.
+      // A full heap never gets here: the JVM exits at once.
       LOG.error("Internal error on {}", connectionId, RedactedFailure.of(e));
       fail(new KeystoneException(ErrorCode.INTERNAL, "Internal error: " + e, e));
     }

@@ -1,12 +1,11 @@
 package keystone.proxy.bolt;
 
-import keystone.proxy.packstream.PackStreamReader;
-import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import java.util.function.Consumer;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.proxy.admission.MemoryBudget;
+import keystone.proxy.packstream.PackStreamReader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,7 +73,7 @@ final class Dechunker {
       } catch (KeystoneException e) {
         refusal = e;
         memory.release(message.takeCharge());
-message = new MeteredBuffer(memory, KEPT_BUFFER_BYTES);
+        message = new MeteredBuffer(memory, KEPT_BUFFER_BYTES);
       }
     }
     in.skipBytes(length);

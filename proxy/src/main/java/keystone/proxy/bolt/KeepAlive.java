@@ -22,7 +22,8 @@ final class KeepAlive {
   KeepAlive(Channel channel, Loop loop, int silenceSeconds, BooleanSupplier clientWaits) {
     this.channel = channel;
     this.clientWaits = clientWaits;
-    this.sender = new Sweeper(loop, SECONDS.toNanos(silenceSeconds) / CHUNKS_PER_TIMEOUT, this::send);
+    this.sender =
+        new Sweeper(loop, SECONDS.toNanos(silenceSeconds) / CHUNKS_PER_TIMEOUT, this::send);
   }
 
   /** The client has sent something. An idle connection has no timer. */

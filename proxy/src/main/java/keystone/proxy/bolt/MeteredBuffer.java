@@ -24,8 +24,8 @@ final class MeteredBuffer extends UnpooledHeapByteBuf {
   }
 
   void setFreeBytes(int bytes) {
-freeBytes = bytes;
-}
+    freeBytes = bytes;
+  }
 
   @Override
   public ByteBuf capacity(int wantedBytes) {

@@ -1,10 +1,10 @@
 package keystone.proxy.bolt;
 
-import keystone.proxy.admission.MemoryBudget;
 import io.netty.buffer.ByteBuf;
 import java.util.Map;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.packstream.PackStreamReader;
 import org.jspecify.annotations.Nullable;
 

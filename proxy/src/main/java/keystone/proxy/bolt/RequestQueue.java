@@ -1,10 +1,10 @@
 package keystone.proxy.bolt;
 
-import keystone.proxy.packstream.PackStreamReader;
-import keystone.runtime.Fiber;
 import io.netty.channel.ChannelConfig;
 import java.util.ArrayDeque;
 import keystone.proxy.admission.MemoryBudget;
+import keystone.proxy.packstream.PackStreamReader;
+import keystone.runtime.Fiber;
 
 /**
  * The requests that a client has sent ahead. The socket is not read while there are too many, so a
@@ -21,7 +21,6 @@ final class RequestQueue {
   private long takenBytes;
   private int resets;
   private boolean closed;
-
 
   RequestQueue(ChannelConfig socket, MemoryBudget.Account memory) {
     this.socket = socket;
@@ -86,7 +85,8 @@ final class RequestQueue {
   }
 
   private void decodeFirst(Request.Encoded encoded) {
-    Request.Charged decoded = Request.decode(new PackStreamReader(encoded.message(), this::pause), memory);
+    Request.Charged decoded =
+        Request.decode(new PackStreamReader(encoded.message(), this::pause), memory);
     if (!closed) {
       long encodedBytes = entries.removeFirst().bytes();
       memory.release(encodedBytes);

@@ -1,12 +1,12 @@
 package keystone.proxy.bolt;
 
-import keystone.proxy.admission.MemoryBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import java.util.Map;
 import keystone.model.KeystoneException;
+import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.packstream.PackStreamWriter;
 import keystone.runtime.Loop;
 import org.jspecify.annotations.Nullable;
@@ -41,9 +41,9 @@ final class Responses {
   private boolean flushScheduled;
 
   Responses(Channel channel, Loop loop, int minorVersion, MemoryBudget.Account memory) {
-this.memory = memory;
-this.buffer = new MeteredBuffer(memory, UNCHARGED_BYTES);
-this.writer = new PackStreamWriter(buffer);
+    this.memory = memory;
+    this.buffer = new MeteredBuffer(memory, UNCHARGED_BYTES);
+    this.writer = new PackStreamWriter(buffer);
     this.channel = channel;
     this.loop = loop;
     this.minorVersion = minorVersion;
@@ -78,7 +78,11 @@ this.writer = new PackStreamWriter(buffer);
     start(FAILURE, 1).writeMapHeader(gql ? 5 : 2);
     writer.writeEntry(gql ? "neo4j_code" : "code", failure.code().status());
     String message = failure.getMessage();
-    writer.writeEntry("message", message.length() <= MAX_FAILURE_CHARS ? message : message.substring(0, MAX_FAILURE_CHARS) + "...");
+    writer.writeEntry(
+        "message",
+        message.length() <= MAX_FAILURE_CHARS
+            ? message
+            : message.substring(0, MAX_FAILURE_CHARS) + "...");
     if (gql) {
       GqlStatus status = GqlStatus.of(failure.code());
       writer.writeEntry("gql_status", status.code());
@@ -160,12 +164,14 @@ this.writer = new PackStreamWriter(buffer);
       channel.writeAndFlush(out, channel.voidPromise());
     } else {
       // The copy is held for as long as the client takes to read it.
-      channel.writeAndFlush(out).addListener(sent -> {
-        memory.release(chargedBytes);
-        if (!sent.isSuccess()) {
-          channel.close();
-        }
-      });
+      channel
+          .writeAndFlush(out)
+          .addListener(sent -> {
+            memory.release(chargedBytes);
+            if (!sent.isSuccess()) {
+              channel.close();
+            }
+          });
     }
   }
 }

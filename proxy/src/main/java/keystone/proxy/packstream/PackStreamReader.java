@@ -1,6 +1,5 @@
 package keystone.proxy.packstream;
 
-import keystone.query.graph.Footprint;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.query.graph.Footprint;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +25,8 @@ public final class PackStreamReader {
 
   private static final int MAX_PRESIZED_ITEMS = 1024;
 
-/** About half a millisecond of decoding. */
-private static final int VALUES_PER_PAUSE = 1 << 14;
+  /** About half a millisecond of decoding. */
+  private static final int VALUES_PER_PAUSE = 1 << 14;
 
   private final ByteBuf in;
   private final Runnable pause;
@@ -43,7 +43,9 @@ private static final int VALUES_PER_PAUSE = 1 << 14;
     this.pause = pause;
   }
 
-  /** The most that the rest of the message will take once decoded. It builds and consumes nothing. */
+  /**
+   * The most that the rest of the message will take once decoded. It builds and consumes nothing.
+   */
   public long footprint() {
     int start = in.readerIndex();
     long bytes = 0;

@@ -61,9 +61,9 @@ public final class Administration implements Transactor, AutoCloseable {
 
   /** Returns a catalog that has a token for each of these names. */
   public Catalog createTokens(List<String> labels, List<String> types, List<String> properties) {
-    lane.directory
-        .call(new SessionCommand.MakeTokens(labels, types, properties), lifeline)
-        .orThrow();
+    SessionCommand command = new SessionCommand.MakeTokens(labels, types, properties);
+    CatalogLimits.check(command, lane.latestCatalog());
+    lane.directory.call(command, lifeline).orThrow();
     return lane.directory.routing().image().catalog();
   }
 
@@ -174,6 +174,7 @@ public final class Administration implements Transactor, AutoCloseable {
 
   /** Applies a command that users can see the effect of, so that silence is an unknown outcome. */
   CommandResult change(SessionCommand command) {
+    CatalogLimits.check(command, lane.latestCatalog());
     CommandResult result;
     try {
       result = lane.directory.call(command, lifeline);

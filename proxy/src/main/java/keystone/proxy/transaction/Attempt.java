@@ -1,10 +1,10 @@
 package keystone.proxy.transaction;
 
-import java.util.IdentityHashMap;
-import java.util.Collections;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.EnumMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -64,7 +64,8 @@ final class Attempt implements Graph {
   private final ReadView view;
   private final MemoryBudget.Account memory;
   private final WriteSet writes = new WriteSet();
-  private final Set<PreparedStatement> statements = Collections.newSetFromMap(new IdentityHashMap<>(1));
+  private final Set<PreparedStatement> statements =
+      Collections.newSetFromMap(new IdentityHashMap<>(1));
   private Catalog catalog;
 
   /** Those of the running statement. The system's own work runs none. */
@@ -196,7 +197,10 @@ final class Attempt implements Graph {
     reviewRights();
     rights.checkRead(spec, input, catalog);
     List<Change> own = OwnChanges.narrowedTo(spec, writes.visibleTo(spec, input.vertices()));
-    requireFit(own, MAX_READ_CHANGE_BYTES, "A read takes along the transaction's changes that it must see");
+    requireFit(
+        own,
+        MAX_READ_CHANGE_BYTES,
+        "A read takes along the transaction's changes that it must see");
     return lane.reads.open(view, spec, input, own);
   }
 
@@ -212,9 +216,17 @@ final class Attempt implements Graph {
 
   @Override
   public void createTokens(List<String> labels, List<String> types, List<String> properties) {
-    lane.directory
-        .call(new SessionCommand.MakeTokens(labels, types, properties), lifeline)
-        .orThrow();
+    makeTokens(new SessionCommand.MakeTokens(labels, types, properties, identity.team(), false));
+  }
+
+  @Override
+  public void createTokensForKeys(List<String> keys) {
+    makeTokens(new SessionCommand.MakeTokens(List.of(), List.of(), keys, identity.team(), true));
+  }
+
+  private void makeTokens(SessionCommand.MakeTokens names) {
+    CatalogLimits.check(names, lane.latestCatalog());
+    lane.directory.call(names, lifeline).orThrow();
     catalog = lane.directory.routing().image().catalog();
     if (catalog.fenceVersion() != snapshot.catalog().fenceVersion()) {
       throw new StaleSnapshot(ErrorCode.CONFLICT, "The schema changed during the transaction");
@@ -354,10 +366,14 @@ final class Attempt implements Graph {
 
   private void requireFit(List<Change> changes, long maxBytes, String what) {
     // No change takes more than twice as much in a message as on the heap.
-    if (2 * writes.sizeBytes() > maxBytes && !OwnChanges.fit(changes, maxBytes, lifeline::checkpoint)) {
+    if (2 * writes.sizeBytes() > maxBytes
+        && !OwnChanges.fit(changes, maxBytes, lifeline::checkpoint)) {
       throw new KeystoneException(
           ErrorCode.LIMIT_EXCEEDED,
-          what + ", and they may take at most " + (maxBytes >> 20) + " MiB as sent. Write in smaller transactions");
+          what
+              + ", and they may take at most "
+              + (maxBytes >> 20)
+              + " MiB as sent. Write in smaller transactions");
     }
   }
 

@@ -1,10 +1,10 @@
 package keystone.proxy.transaction;
 
-import keystone.proxy.admission.TeamAccount;
 import java.util.List;
 import java.util.Map;
 import keystone.model.ErrorCode;
 import keystone.proxy.access.Identity;
+import keystone.proxy.admission.TeamAccount;
 import keystone.wire.directory.KnownProxy;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package keystone.proxy.transaction;
 
-import keystone.proxy.admission.TeamAccount;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +11,7 @@ import keystone.proxy.access.Doorkeeper;
 import keystone.proxy.access.Identity;
 import keystone.proxy.admission.Admission;
 import keystone.proxy.admission.MemoryBudget;
+import keystone.proxy.admission.TeamAccount;
 import keystone.proxy.admission.TeamLedger;
 import keystone.proxy.cluster.DirectoryAccess;
 import keystone.proxy.cluster.DirectoryHub;

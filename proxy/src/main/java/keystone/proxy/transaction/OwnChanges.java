@@ -73,9 +73,21 @@ final class OwnChanges {
       case Change.PatchVertex patch ->
           new Change.PatchVertex(patch.vertex(), only(patch.patch(), used), patch.shared());
       case Change.AddEdge edge ->
-          new Change.AddEdge(edge.vertex(), edge.direction(), edge.type(), edge.far(), edge.edgeId(), only(edge.properties(), used));
+          new Change.AddEdge(
+              edge.vertex(),
+              edge.direction(),
+              edge.type(),
+              edge.far(),
+              edge.edgeId(),
+              only(edge.properties(), used));
       case Change.ReplaceEdge edge ->
-          new Change.ReplaceEdge(edge.vertex(), edge.direction(), edge.type(), edge.far(), edge.edgeId(), only(edge.properties(), used));
+          new Change.ReplaceEdge(
+              edge.vertex(),
+              edge.direction(),
+              edge.type(),
+              edge.far(),
+              edge.edgeId(),
+              only(edge.properties(), used));
       default -> change;
     };
   }
@@ -90,6 +102,8 @@ final class OwnChanges {
         values[count++] = all.valueAt(i);
       }
     }
-    return count == all.size() ? all : new PropertyMap(Arrays.copyOf(keys, count), Arrays.copyOf(values, count));
+    return count == all.size()
+        ? all
+        : new PropertyMap(Arrays.copyOf(keys, count), Arrays.copyOf(values, count));
   }
 }

@@ -1,6 +1,5 @@
 package keystone.proxy.bolt;
 
-import java.util.Collections;
 import static keystone.proxy.bolt.RawClient.BEGIN;
 import static keystone.proxy.bolt.RawClient.COMMIT;
 import static keystone.proxy.bolt.RawClient.DISCARD;
@@ -12,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -173,7 +173,8 @@ class BoltSessionTest {
   @Test
   void aRowThatIsTooLargeToEncodeFailsOnlyItsStatement() {
     String text = "語".repeat(1 << 20);
-    assertThat(client.run("repeat", text).pull(-1).briefly()).containsExactly("ok", "LimitExceeded");
+    assertThat(client.run("repeat", text).pull(-1).briefly())
+        .containsExactly("ok", "LimitExceeded");
     assertThat(client.budget.takenBytes()).isZero();
     assertThat(client.add(RESET).run("echo", text).pull(-1).briefly()).contains("[" + text + "]");
     assertThat(client.budget.takenBytes()).isZero();

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stands in for the cluster. The statement {@code count} returns {@code $n} rows, {@code echo}
- * returns {@code $n} itself and {@code repeat} a thousand of it, {@code fail} fails after {@code $n} rows, {@code break} throws an {@link Error}, and {@code hang} never ends.
+ * returns {@code $n} itself and {@code repeat} a thousand of it, {@code fail} fails after {@code
+ * $n} rows, {@code break} throws an {@link Error}, and {@code hang} never ends.
  */
 final class CountingDatabase implements Database {
   private final Watchdog watchdog;

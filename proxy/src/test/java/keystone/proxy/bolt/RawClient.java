@@ -35,7 +35,7 @@ final class RawClient {
   final MemoryBudget budget = new MemoryBudget(128 << 20);
   final CountingDatabase database;
   final ByteBuf unsent = Unpooled.buffer();
-int keepAlives;
+  int keepAlives;
 
   /** One message from the server. */
   record Reply(int tag, @Nullable Object content) {
@@ -54,7 +54,8 @@ int keepAlives;
   RawClient() {
     SimProcess loop = simulation.newProcess("proxy");
     database = new CountingDatabase(loop);
-    BoltConnection.serve(channel, new BoltConnection.Service(loop, database, budget, SILENCE_SECONDS));
+    BoltConnection.serve(
+        channel, new BoltConnection.Service(loop, database, budget, SILENCE_SECONDS));
   }
 
   static RawClient signedIn() {
@@ -107,9 +108,9 @@ int keepAlives;
         message.writeBytes(in, length);
       }
       if (!message.isReadable()) {
-keepAlives++;
-continue;
-}
+        keepAlives++;
+        continue;
+      }
       PackStreamReader reader = new PackStreamReader(message);
       int fields = reader.readStructureSize();
       replies.add(new Reply(reader.readTag(), fields == 0 ? null : reader.readValue()));

@@ -38,6 +38,11 @@ public interface Graph {
   /** Returns once {@link #catalog()} has a token for each of these names. */
   void createTokens(List<String> labels, List<String> types, List<String> properties);
 
+  /** The same for property names that are the keys of a map, which have a lower limit. */
+  default void createTokensForKeys(List<String> keys) {
+    createTokens(List.of(), List.of(), keys);
+  }
+
   /** Waits until the cluster's latest catalog passes a test. Returns false if time runs out. */
   default boolean awaitCatalog(Predicate<Catalog> test, Duration timeout) {
     return test.test(catalog());

@@ -23,7 +23,7 @@ import keystone.model.read.ReadSpec;
  */
 public final class WriteSet {
   private static final int CHANGE_BYTES = 48;
-private static final int VERTEX_BYTES = 128;
+  private static final int VERTEX_BYTES = 128;
 
   private final Map<VertexId, VertexChanges> byVertex = new LinkedHashMap<>();
   private final ReadSet reads = new ReadSet();

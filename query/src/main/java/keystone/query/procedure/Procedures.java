@@ -112,7 +112,9 @@ final class Procedures {
         (long) team.share(),
         quota(team.cpuMillis()),
         quota(team.coldReads()),
-        quota(team.memoryBytes()));
+        quota(team.memoryBytes()),
+        quota(team.names()),
+        team.namesUsed());
   }
 
   private static @Nullable Long quota(long value) {

@@ -69,7 +69,7 @@ public sealed interface Properties {
         }
       });
       if (!missing.isEmpty()) {
-        execution.graph().createTokens(List.of(), List.of(), missing);
+        execution.graph().createTokensForKeys(missing);
       }
     }
   }

@@ -1,7 +1,9 @@
 package keystone.wire.directory;
 
 import java.util.List;
+import java.util.Objects;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.NameLimits;
 import keystone.model.catalog.Team;
 import keystone.model.catalog.User;
 import keystone.model.io.ByteReader;
@@ -13,15 +15,49 @@ import org.jspecify.annotations.Nullable;
 public sealed interface SessionCommand {
   void write(ByteWriter out);
 
-  /** Gives tokens to the names that have none. */
-  record MakeTokens(List<String> labels, List<String> types, List<String> properties)
+  /**
+   * Gives tokens to the names that have none, within {@link NameLimits}.
+   *
+   * @param team whose quota they count against; empty for none
+   */
+  record MakeTokens(
+      List<String> labels,
+      List<String> types,
+      List<String> properties,
+      String team,
+      boolean fromMap)
+      implements SessionCommand {
+    /** For an operator, who has no quota. */
+    public MakeTokens(List<String> labels, List<String> types, List<String> properties) {
+      this(labels, types, properties, "", false);
+    }
+
+    /** Returns its team as it will be afterwards, or throws if the names may not be made. */
+    public Team admitTo(Catalog catalog) {
+      Team maker = Objects.requireNonNullElse(catalog.team(team), Team.NOBODY);
+      return maker.withNamesUsed(
+          maker.namesUsed() + NameLimits.admit(catalog, maker, labels, types, properties, fromMap));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(40);
+      writeNames(out, labels, types, properties);
+      out.writeString(team);
+      out.writeBoolean(fromMap);
+    }
+  }
+
+  /**
+   * {@link MakeTokens} as a log in format 1 holds it. It is applied under the limits of that time,
+   * since stored data uses the tokens that it gave.
+   */
+  record MakeTokensInFormat1(List<String> labels, List<String> types, List<String> properties)
       implements SessionCommand {
     @Override
     public void write(ByteWriter out) {
       out.writeByte(0);
-      for (List<String> names : List.of(labels, types, properties)) {
-        out.writeList(names, (name, to) -> to.writeString(name));
-      }
+      writeNames(out, labels, types, properties);
     }
   }
 
@@ -165,14 +201,24 @@ public sealed interface SessionCommand {
     }
   }
 
+  private static void writeNames(
+      ByteWriter out, List<String> labels, List<String> types, List<String> properties) {
+    for (List<String> names : List.of(labels, types, properties)) {
+      out.writeList(names, (name, to) -> to.writeString(name));
+    }
+  }
+
+  private static List<String> readNames(ByteReader in) {
+    return in.readList(ByteReader::readString);
+  }
+
   static SessionCommand read(ByteReader in) {
     int kind = in.readByte();
     return switch (kind) {
-      case 0 ->
+      case 0 -> new MakeTokensInFormat1(readNames(in), readNames(in), readNames(in));
+      case 40 ->
           new MakeTokens(
-              in.readList(ByteReader::readString),
-              in.readList(ByteReader::readString),
-              in.readList(ByteReader::readString));
+              readNames(in), readNames(in), readNames(in), in.readString(), in.readBoolean());
       case 1 -> new LeaseIds(in.readVarLong());
       case 2 -> new CloseFence(in.readIntArray(), in.readIntArray());
       case 3 -> new OpenFence(in.readVarLong(), in.readIntArray(), in.readIntArray());
