@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Runs the {@code keystone} command as a user would. {@code keystone build} must have run first.
@@ -33,6 +34,17 @@ public final class Keystone {
   /** Runs the command with each argument's text. */
   public static Outcome run(Object... arguments) {
     return runProgram(HOME.resolve("keystone"), "", arguments);
+  }
+
+  /** Starts a server, whose output is dropped. The caller ends it. */
+  public static Process start(Object... arguments) throws IOException {
+    ProcessBuilder builder = new ProcessBuilder(HOME.resolve("keystone").toString());
+    Stream.of(arguments).forEach(argument -> builder.command().add(argument.toString()));
+    builder.environment().put("KEYSTONE_NO_BUILD", "1");
+    return builder
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+        .start();
   }
 
   /** Runs any program to its end, with this text as its input. */

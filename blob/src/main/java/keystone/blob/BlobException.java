@@ -69,6 +69,11 @@ public final class BlobException extends RuntimeException {
     return kind;
   }
 
+  /** Whether the store says that the bytes are not there. */
+  public boolean isLoss() {
+    return kind == Kind.MISSING || kind == Kind.TRUNCATED;
+  }
+
   /** Whether the same request may succeed later. */
   public boolean retryable() {
     return kind == Kind.THROTTLED || kind == Kind.TIMED_OUT || kind == Kind.UNAVAILABLE;

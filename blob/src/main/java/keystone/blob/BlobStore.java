@@ -36,6 +36,16 @@ public interface BlobStore extends AutoCloseable {
   /** Lists every object whose name starts with the prefix, in order of name. */
   CompletableFuture<List<BlobInfo>> list(String prefix);
 
+  /** The store beneath any cache and scheduler, which shows what the bucket itself holds. */
+  default BlobStore origin() {
+    return this;
+  }
+
+  /** The servers that hold the objects, in order. */
+  default List<Endpoint> endpoints() {
+    return List.of(new Endpoint("", "the blob store", origin()));
+  }
+
   /** Releases threads and connections. Requests still running may fail. */
   @Override
   default void close() {}

@@ -38,6 +38,16 @@ public class ForwardingBlobStore implements BlobStore {
   }
 
   @Override
+  public BlobStore origin() {
+    return below.origin();
+  }
+
+  @Override
+  public List<Endpoint> endpoints() {
+    return below.endpoints();
+  }
+
+  @Override
   public void close() {
     below.close();
   }

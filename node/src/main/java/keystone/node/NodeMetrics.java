@@ -15,6 +15,10 @@ final class NodeMetrics {
     addTiers(out, status.tiers());
     addWork(out, status.log(), status.work());
     addBlobs(out, blobs);
+    NodeStatus.Bucket bucket = status.bucket();
+    out.gauge("storage_bucket_proven", "1 while the node may write there.", bucket.proven() ? 1 : 0)
+        .gauge(
+            "storage_missing_objects", "Objects that the bucket lacks.", bucket.missingObjects());
     return out;
   }
 

@@ -3,6 +3,8 @@ package keystone.node;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import keystone.directory.client.NodeAgent;
+import keystone.node.bucket.BucketWatch;
+import keystone.node.bucket.ObjectAudit;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.Placement;
@@ -15,9 +17,13 @@ final class Readiness {
   private static final long SILENCE_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final NodeAgent agent;
+  private final BucketWatch bucket;
+  private final ObjectAudit audit;
   private boolean caughtUp;
 
-  Readiness(NodeAgent agent) {
+  Readiness(NodeAgent agent, BucketWatch bucket, ObjectAudit audit) {
+    this.bucket = bucket;
+    this.audit = audit;
     this.agent = agent;
   }
 
@@ -31,9 +37,12 @@ final class Readiness {
     }
     long lacking = caughtUp ? 0 : image.placements().stream().filter(this::waitsForUs).count();
     caughtUp = lacking == 0;
-    return caughtUp
-        ? Optional.empty()
-        : Optional.of("it has yet to catch up on " + lacking + " partitions");
+    if (!caughtUp) {
+      return Optional.of("it has yet to catch up on " + lacking + " partitions");
+    }
+    return bucket
+        .obstacle()
+        .or(() -> audit.missing().stream().findFirst().map(name -> "the bucket lacks " + name));
   }
 
   private boolean waitsForUs(Placement placement) {

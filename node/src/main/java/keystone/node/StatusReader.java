@@ -2,6 +2,8 @@ package keystone.node;
 
 import java.util.ArrayList;
 import java.util.List;
+import keystone.node.bucket.BucketWatch;
+import keystone.node.bucket.ObjectAudit;
 import keystone.node.primary.Primaries;
 import keystone.node.replica.Copy;
 import keystone.node.replica.NodeParts;
@@ -17,7 +19,13 @@ import keystone.wire.storage.NodeStatus;
 
 /** Gathers a node's figures for operators, on its loop. */
 record StatusReader(
-    NodeParts node, Primaries primaries, Jobs jobs, Garbage garbage, LoadReports loads) {
+    NodeParts node,
+    Primaries primaries,
+    Jobs jobs,
+    Garbage garbage,
+    LoadReports loads,
+    BucketWatch bucket,
+    ObjectAudit audit) {
   CopyStates copies() {
     List<CopyStates.Copy> copies = new ArrayList<>();
     for (Replica replica : node.replicas().all()) {
@@ -34,6 +42,7 @@ record StatusReader(
     long[] partitions = new long[Tier.values().length];
     copies().copies().forEach(copy -> partitions[copy.tier()]++);
     TierStatus store = node.store().status();
+    List<String> missing = audit.missing();
     WriteAheadLog wal = node.wal();
     return new NodeStatus(
         new NodeStatus.Memory(
@@ -52,6 +61,11 @@ record StatusReader(
             store.coldReadBytes()),
         new NodeStatus.Log(wal.sizeBytes(), wal.writtenBytes(), wal.syncCount()),
         new NodeStatus.Work(
-            jobs.flushCount(), jobs.mergeCount(), primaries.runningJoins(), garbage.size()));
+            jobs.flushCount(), jobs.mergeCount(), primaries.runningJoins(), garbage.size()),
+        new NodeStatus.Bucket(
+            bucket.permitsWrites(),
+            bucket.fault().orElse(""),
+            missing.size(),
+            missing.isEmpty() ? "" : missing.getFirst()));
   }
 }

@@ -14,6 +14,8 @@ import keystone.model.io.ByteReader;
 import keystone.model.io.FormatException;
 import keystone.node.backup.Backups;
 import keystone.node.backup.Joiners;
+import keystone.node.bucket.BucketWatch;
+import keystone.node.bucket.ObjectAudit;
 import keystone.node.log.LogEntries;
 import keystone.node.primary.Primaries;
 import keystone.node.primary.Stragglers;
@@ -79,6 +81,8 @@ public final class StorageNode {
   private final Joiners joiners;
   private final Backups backups;
   private final Membership membership;
+  private final ObjectAudit audit;
+  private final BucketWatch bucket;
   private final Garbage garbage;
   private final ImportSweeps importSweeps;
   private final FlushHorizon flushHorizon = new FlushHorizon();
@@ -125,7 +129,11 @@ public final class StorageNode {
     joiners = new Joiners(parts, primaries::leaveOffice);
     backups = new Backups(parts, joiners, primaries::leaveOffice);
     membership = new Membership(parts, agent, primaries, joiners);
-    garbage = new Garbage(host.loop, host.blobs, settings.deletionGrace().toNanos());
+    audit = new ObjectAudit(parts, agent, host.blobs);
+    bucket = new BucketWatch(parts, agent, host.blobs, audit, why -> fail(new IOException(why)));
+    garbage =
+        new Garbage(
+            host.loop, host.blobs, bucket::permitsWrites, settings.deletionGrace().toNanos());
     importSweeps = new ImportSweeps(garbage);
     stragglers = new Stragglers(primaries, agent, settings, importSweeps::request);
     pins = new Pins(parts, primaries, agent);
@@ -135,8 +143,8 @@ public final class StorageNode {
     loadReports = new LoadReports(parts.replicas(), primaries, agent);
     indexReports = new IndexReports(host.store, primaries, agent);
     warmUp = new WarmUp(parts);
-    status = new StatusReader(parts, primaries, jobs, garbage, loadReports);
-    readiness = new Readiness(agent);
+    status = new StatusReader(parts, primaries, jobs, garbage, loadReports, bucket, audit);
+    readiness = new Readiness(agent, bucket, audit);
   }
 
   /**
@@ -178,6 +186,11 @@ public final class StorageNode {
   /** Leaves its partitions, and tells whether that was done in time. Any thread may call. */
   public CompletableFuture<Boolean> handOver() {
     return Fiber.submit(parts.loop(), new Departure(agent)::run);
+  }
+
+  /** A read did not find this object in the bucket. Any thread may call. */
+  void suspectMissing(String object) {
+    parts.loop().execute(() -> audit.suspect(object));
   }
 
   /** Any thread may call. */
@@ -269,7 +282,9 @@ public final class StorageNode {
       stragglers.tick(TICK_NANOS);
       installer.tick();
       flushHorizon.tick();
-      jobs.tick();
+      bucket.tick();
+      jobs.tick(bucket.permitsWrites());
+      audit.tick();
       walCutter.tick();
       importSweeps.tick(agent.image());
       garbage.tick();

@@ -62,6 +62,7 @@ public final class StorageServer implements Server, Monitored {
             settings.profile(),
             settings.directory(),
             NodeSettings.withMemory(settings.unflushedBytes()));
+    tiers.scheduler().onMissing(node::suspectMissing);
     // Each of these may start work on the one after it, so they stop in this order.
     own(() -> {
       core.close();

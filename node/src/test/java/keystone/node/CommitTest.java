@@ -111,9 +111,9 @@ final class CommitTest {
     assertThat(writer.await(writer.prepare(prepare))).isEqualTo(Status.PREPARED);
     ledger.write(40);
     cluster.runFor(1_000);
-    assertThat(cluster.blobs.names()).isEmpty();
+    assertThat(cluster.objects()).isEmpty();
     cluster.runFor(5_000);
-    assertThat(cluster.blobs.names()).isNotEmpty();
+    assertThat(cluster.objects()).isNotEmpty();
     assertThat(writer.await(writer.commit(id))).isZero();
     ledger.checkAll();
   }

@@ -79,7 +79,7 @@ final class PinTest {
   private void assertReleased(ReadVersion version) {
     assertThat(refusalsAt(version)).as("every copy refuses").isEqualTo(6);
     assertThat(manifests()).allMatch(manifest -> manifest.pinned().isEmpty());
-    assertThat(cluster.blobs.names())
+    assertThat(cluster.objects())
         .containsExactlyInAnyOrderElementsOf(
             manifests().stream().flatMap(manifest -> manifest.objectNames().stream()).toList());
   }

@@ -262,7 +262,7 @@ final class RaceTest {
     strays.forEach(name -> cluster.blobs.put(name, ByteBuffer.allocate(1), Priority.BACKGROUND));
     ledger.write(40);
     cluster.runFor(5_000);
-    assertThat(cluster.blobs.names())
+    assertThat(cluster.objects())
         .doesNotContain(strays.getFirst())
         .containsAll(strays.subList(1, 3));
   }

@@ -1,5 +1,6 @@
 package keystone.node;
 
+import keystone.wire.storage.NodeStatus;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,9 +10,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import keystone.blob.BlobStore;
 import keystone.blob.MemoryBlobStore;
+import keystone.blob.claim.Markers;
 import keystone.directory.ClusterShape;
 import keystone.directory.DirectoryCore;
 import keystone.directory.client.AdminClient;
@@ -54,6 +57,7 @@ final class SimCluster {
     StorageNode node;
     long diskDelayNanos;
     boolean blobsReachable = true;
+    MemoryBlobStore bucket = blobs;
     @Nullable Exception failure;
 
     Machine(String name) {
@@ -78,7 +82,7 @@ final class SimCluster {
       SimProcess run = process;
       Executor diskThread = run.newWorker(MILLISECONDS.toNanos(2));
       Executor blobThread = run.newWorker(MILLISECONDS.toNanos(3));
-      BlobStore view = blobs.through(task -> whenBlobsReachable(run, blobThread, task));
+      BlobStore view = bucket.through(task -> whenBlobsReachable(run, blobThread, task));
       NodeProfile profile = new NodeProfile(name, "", new Address(name, 1), new Address(name, 2));
       StorageNode.Host host =
           new StorageNode.Host(
@@ -112,6 +116,16 @@ final class SimCluster {
   }
 
   SimCluster(long seed, int nodes, int partitions, NodeSettings settings) {
+    this(seed, nodes, partitions, settings, _ -> {});
+    settle();
+    while (!machines.stream().allMatch(machine -> bucketOf(machine.node).proven())) {
+      runFor(10);
+    }
+  }
+
+  /** Does not wait for the cluster to form. The machines can be changed before they have run. */
+  SimCluster(
+      long seed, int nodes, int partitions, NodeSettings settings, Consumer<List<Machine>> setUp) {
     this.simulation = new Simulation(seed);
     this.settings = settings;
     SimProcess process = simulation.newProcess("directory");
@@ -127,7 +141,7 @@ final class SimCluster {
     for (int i = 0; i < nodes; i++) {
       addMachine();
     }
-    settle();
+    setUp.accept(machines);
   }
 
   SimCluster(long seed, int nodes, int partitions) {
@@ -143,6 +157,15 @@ final class SimCluster {
     TestClient client = new TestClient(simulation, simulation.newProcess("client-" + clients++));
     simulation.runUntil(client::isReady, PATIENCE);
     return client;
+  }
+
+  /** The names of the bucket's segments and index files. */
+  List<String> objects() {
+    return blobs.names().stream().filter(name -> !Markers.isMarkerOrVote(name)).toList();
+  }
+
+  NodeStatus.Bucket bucketOf(StorageNode node) {
+    return simulation.await(node.status(), PATIENCE).bucket();
   }
 
   ClusterImage image() {

@@ -66,7 +66,7 @@ final class StallTest {
   void fromItsFirstInstantARestartedClusterRefusesOrIsRight() {
     ledger.write(65);
     cluster.runFor(2_000);
-    assertThat(cluster.blobs.names()).isNotEmpty();
+    assertThat(cluster.objects()).isNotEmpty();
     cluster.machines.forEach(Machine::losePower);
     cluster.machines.forEach(Machine::restart);
     List<Integer> refusals = new ArrayList<>();
@@ -91,18 +91,18 @@ final class StallTest {
       cluster.simulation.network().cut(peer.name, primary.name);
     }
     Set<String> everUsed = new HashSet<>();
-    cluster.simulation.afterEachStep(() -> everUsed.addAll(cluster.blobs.names()));
+    cluster.simulation.afterEachStep(() -> everUsed.addAll(cluster.objects()));
     ledger.write(200);
     cluster.runFor(6_000);
     cluster.simulation.afterEachStep(() -> {});
-    List<String> before = cluster.blobs.names();
+    List<String> before = cluster.objects();
     assertThat(everUsed).as("some names have been freed").hasSizeGreaterThan(before.size());
 
     primary.blobsReachable = true;
     cluster.runFor(1_000);
     List<String> late = primary.node.replicas().get(0).heldCopy().latestManifest().objectNames();
     assertThat(late).isNotEmpty().doesNotContainAnyElementsOf(everUsed);
-    assertThat(cluster.blobs.names()).containsAll(before).containsAll(late);
+    assertThat(cluster.objects()).containsAll(before).containsAll(late);
 
     cluster.simulation.network().healCuts();
     ledger.checkAll();

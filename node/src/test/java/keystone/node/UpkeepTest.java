@@ -31,7 +31,7 @@ final class UpkeepTest {
     ledger.stopWriting();
     cluster.runFor(10_000);
     assertThat(manifests(cluster)).allMatch(manifest -> manifest.segments().size() < 16);
-    assertThat(cluster.blobs.names()).containsExactlyInAnyOrderElementsOf(needed(cluster));
+    assertThat(cluster.objects()).containsExactlyInAnyOrderElementsOf(needed(cluster));
     ledger.checkAll();
   }
 
@@ -43,15 +43,15 @@ final class UpkeepTest {
     ledger.keepWriting(4);
     for (int round = 0; round < 4; round++) {
       cluster.runFor(3_000);
-      List<String> before = cluster.blobs.names();
+      List<String> before = cluster.objects();
       cluster.simulation.runUntil(
-          () -> !before.containsAll(cluster.blobs.names()), SimCluster.PATIENCE);
+          () -> !before.containsAll(cluster.objects()), SimCluster.PATIENCE);
       cluster.primaryOf(0).restart();
     }
     cluster.runFor(15_000);
     ledger.stopWriting();
     cluster.runFor(10_000);
-    assertThat(cluster.blobs.names()).containsExactlyInAnyOrderElementsOf(needed(cluster));
+    assertThat(cluster.objects()).containsExactlyInAnyOrderElementsOf(needed(cluster));
     ledger.checkAll();
   }
 
@@ -104,7 +104,7 @@ final class UpkeepTest {
     idler.holdSnapshot(idler.await(idler.version()).version());
     ledger.write(30);
     cluster.runFor(10_000);
-    assertThat(cluster.blobs.names()).isEmpty();
+    assertThat(cluster.objects()).isEmpty();
 
     long startNanos = cluster.simulation.nowNanos();
     ledger.write(100);
@@ -124,10 +124,10 @@ final class UpkeepTest {
     List.of(doomed, live)
         .forEach(name -> cluster.blobs.put(name, ByteBuffer.allocate(1), Priority.BACKGROUND));
     cluster.runFor(10_000);
-    assertThat(cluster.blobs.names()).containsExactlyInAnyOrder(doomed, live);
+    assertThat(cluster.objects()).containsExactlyInAnyOrder(doomed, live);
     importer.process.kill();
     cluster.runFor(10_000);
-    assertThat(cluster.blobs.names()).containsExactly(live);
+    assertThat(cluster.objects()).containsExactly(live);
   }
 
   @Test
@@ -140,10 +140,10 @@ final class UpkeepTest {
     cluster.simulation.runUntil(
         () -> !cluster.image().expiredSessions().isEmpty(), SimCluster.PATIENCE);
     cluster.runFor(1_000);
-    assertThat(cluster.blobs.names()).containsExactly(doomed);
+    assertThat(cluster.objects()).containsExactly(doomed);
     cluster.primaryOf(0).restart();
     cluster.runFor(15_000);
-    assertThat(cluster.blobs.names()).isEmpty();
+    assertThat(cluster.objects()).isEmpty();
     assertThat(cluster.image().expiredSessions()).isEmpty();
   }
 
@@ -173,7 +173,7 @@ final class UpkeepTest {
     cluster.runFor(10_000);
     leader.holdSnapshot(Long.MAX_VALUE);
     cluster.runFor(20_000);
-    assertThat(cluster.blobs.names()).containsExactly(folder + "0-0").isEqualTo(needed(cluster));
+    assertThat(cluster.objects()).containsExactly(folder + "0-0").isEqualTo(needed(cluster));
   }
 
   private static String folderOf(TestClient client, SimCluster cluster) {

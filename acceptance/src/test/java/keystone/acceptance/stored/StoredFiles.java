@@ -25,6 +25,10 @@ final class StoredFiles {
   static void unpack(Path folder, int boltPort) throws IOException {
     Files.createDirectories(folder);
     Keystone.runProgram("tar", "", "-xzf", ARCHIVE, "-C", folder).succeeded();
+    changePorts(folder, boltPort);
+  }
+
+  static void changePorts(Path folder, int boltPort) throws IOException {
     Path settings = folder.resolve("cluster.json");
     ObjectMapper json = new ObjectMapper();
     JsonNode layout = json.readTree(settings.toFile());

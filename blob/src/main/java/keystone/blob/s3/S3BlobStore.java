@@ -19,6 +19,7 @@ import keystone.blob.BlobException;
 import keystone.blob.BlobInfo;
 import keystone.blob.BlobStore;
 import keystone.blob.BlobUpload;
+import keystone.blob.Endpoint;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
 import keystone.wire.netty.NettyLoop;
@@ -100,6 +101,13 @@ public final class S3BlobStore implements BlobStore {
                     .flatMap(listing -> listing.join().stream())
                     .sorted(Comparator.comparing(BlobInfo::name))
                     .toList()));
+  }
+
+  @Override
+  public List<Endpoint> endpoints() {
+    return settings.endpoints().stream()
+        .map(at -> new Endpoint(settings.bucket(), at.toString(), open(settings.onlyAt(at), loop)))
+        .toList();
   }
 
   @Override

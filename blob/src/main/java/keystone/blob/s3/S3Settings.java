@@ -44,6 +44,10 @@ public record S3Settings(
         endpoints, LOCAL_BUCKET, LOCAL_REGION, LOCAL_CREDENTIAL, LOCAL_CREDENTIAL);
   }
 
+  S3Settings onlyAt(URI endpoint) {
+    return new S3Settings(List.of(endpoint), bucket, region, accessKey, secretKey);
+  }
+
   /** Whether an endpoint takes the cluster's certificates, and shows one in return. */
   static boolean isMember(URI endpoint) {
     return endpoint.getScheme().equals(OWN_SCHEME) && Security.isOn();

@@ -5,11 +5,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import keystone.blob.BlobException;
 import keystone.blob.BlobInfo;
 import keystone.blob.BlobStore;
 import keystone.blob.BlobUpload;
+import keystone.blob.Endpoint;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
 import keystone.runtime.Loop;
@@ -37,6 +39,11 @@ public final class BlobScheduler implements BlobStore {
 
   public BlobCounts counts() {
     return counts;
+  }
+
+  /** Has the listener told, on the loop, the name of each object that a read finds missing. */
+  public void onMissing(Consumer<String> listener) {
+    loop.execute(() -> reads.onMissing = listener);
   }
 
   /** Caps this node's traffic at its share of a budget. With 0, it takes a fair share of any. */
@@ -78,6 +85,16 @@ public final class BlobScheduler implements BlobStore {
   @Override
   public CompletableFuture<List<BlobInfo>> list(String prefix) {
     return send(Priority.BACKGROUND, 0, () -> store.list(prefix));
+  }
+
+  @Override
+  public BlobStore origin() {
+    return store.origin();
+  }
+
+  @Override
+  public List<Endpoint> endpoints() {
+    return store.endpoints();
   }
 
   @Override

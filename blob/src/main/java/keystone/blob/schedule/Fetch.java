@@ -185,6 +185,9 @@ final class Fetch extends Transfer {
   }
 
   private void failed(BlobException failure) {
+    if (failure.isLoss()) {
+      reads.onMissing.accept(name);
+    }
     long patienceNanos = lane.priority.isAwaited() ? QUERY_PATIENCE_NANOS : OTHER_PATIENCE_NANOS;
     if (failure.retryable() && reads.dispatcher.nowNanos() - startedNanos < patienceNanos) {
       reads.counts.retries.increment();

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import keystone.blob.BlobStore;
 
 /** Every {@link Fetch} that is queued or in flight, by object. For the scheduler's loop. */
@@ -17,6 +18,7 @@ final class Reads {
   final BlobStore store;
   final Dispatcher dispatcher;
   final BlobCounts counts;
+  Consumer<String> onMissing = _ -> {};
   final Hedging hedging = new Hedging();
   private final Map<String, List<Fetch>> byObject = new LinkedHashMap<>();
   private boolean checking;

@@ -3,20 +3,19 @@ package keystone.bulk.backup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
 import keystone.blob.BlobStore;
 import keystone.bulk.BulkException;
 import keystone.bulk.Progress;
 import keystone.bulk.Workers;
 import keystone.bulk.backup.BackupFile.Copy;
+import keystone.bulk.backup.BackupFile.Source;
+import keystone.bulk.cluster.BucketProof;
 import keystone.bulk.cluster.ClusterSession;
+import keystone.proxy.transaction.Administration;
 import keystone.runtime.FolderLock;
-import keystone.store.manifest.Manifest;
-import keystone.store.manifest.SegmentRef;
 
 /**
  * Adds a backup to a folder, while the cluster serves. It fetches only the objects of which the
@@ -28,9 +27,6 @@ public final class Backup {
   private final Progress progress;
   private final LongAdder copiedBytes = new LongAdder();
 
-  /** The copies that the folder's backups name. It is complete unless one could not be read. */
-  private record Known(Map<String, Copy> copies, boolean complete) {}
-
   private Backup(BackupFolder folder, BlobStore blobs, Progress progress) {
     this.folder = folder;
     this.blobs = blobs;
@@ -38,28 +34,37 @@ public final class Backup {
   }
 
   /**
-   * Takes the backup, and then removes all but the latest few. If it fails first, the earlier ones
-   * are as they were.
+   * Takes the backup, and then removes all but the cluster's latest few. If it fails first, the
+   * earlier ones are as they were.
    *
    * @param blobs tries failed reads again
    */
   public static BackupSummary run(
       ClusterSession session, BlobStore blobs, Path path, int keep, Instant now, Progress progress)
       throws IOException {
+    BucketProof.require(session, blobs);
+    Source source = new Source(session.call(Administration::clusterId), session.claim().tenure());
     Backup backup = new Backup(BackupFolder.forWriting(path), blobs, progress);
     try (var _ = new FolderLock(path)) {
-      Map<String, Copy> earlier = backup.known().copies;
+      Series earlier = Series.read(backup.folder);
+      earlier.unreadable().forEach(why -> progress.note("Passing over an earlier backup: " + why));
+      earlier.requireOpenTo(source);
       BackupFile taken =
           PinnedGraph.read(
-              session, progress, graph -> new BackupFile(now, graph, backup.copy(graph, earlier)));
+              session,
+              progress,
+              graph -> {
+                earlier.requireBefore(source, graph.version());
+                return new BackupFile(now, source, graph, backup.copy(graph, earlier.copies()));
+              });
       Path file = backup.folder.add(taken);
-      backup.prune(keep);
+      backup.prune(source, keep);
       return taken.summary(file, backup.copiedBytes.sum());
     }
   }
 
   private List<Copy> copy(PinnedGraph graph, Map<String, Copy> earlier) {
-    List<Map.Entry<String, Long>> objects = List.copyOf(sizesOfObjects(graph).entrySet());
+    List<Map.Entry<String, Long>> objects = List.copyOf(graph.objectSizes().entrySet());
     Copies files = new Copies(folder);
     Copy[] copies = new Copy[objects.size()];
     new Workers(Copies.WORKERS, progress)
@@ -85,42 +90,19 @@ public final class Backup {
     return List.of(copies);
   }
 
-  private static Map<String, Long> sizesOfObjects(PinnedGraph graph) {
-    Map<String, Long> sizes = new TreeMap<>();
-    for (Manifest manifest : graph.manifests()) {
-      for (SegmentRef segment : manifest.segments()) {
-        sizes.put(segment.name(), segment.sizeBytes());
-        segment.indexFiles().stream()
-            .filter(file -> !file.isEmpty())
-            .forEach(file -> sizes.put(file.name(), file.sizeBytes()));
-      }
-    }
-    return sizes;
-  }
-
   /** Also removes what a backup that failed has left. */
-  private void prune(int keep) throws IOException {
-    List<Path> backups = folder.backups();
-    for (Path old : backups.subList(0, Math.max(0, backups.size() - keep))) {
+  private void prune(Source source, int keep) throws IOException {
+    for (Path old : Series.read(folder).surplus(source, keep)) {
       folder.remove(old);
     }
-    Known known = known();
-    if (known.complete) {
-      folder.removeCopiesExcept(known.copies.keySet());
+    Series left = Series.read(folder);
+    long others = left.entries().stream().filter(entry -> !entry.source().equals(source)).count();
+    if (others > 0) {
+      progress.note(
+          others + " backups are not known to be this cluster's, and are never removed by --keep.");
     }
-  }
-
-  private Known known() throws IOException {
-    Map<String, Copy> copies = new HashMap<>();
-    boolean complete = true;
-    for (Path file : folder.backups()) {
-      try {
-        BackupFile.read(file).copies().forEach(copy -> copies.put(copy.name(), copy));
-      } catch (BulkException unreadable) {
-        progress.note("Passing over an earlier backup: " + unreadable.getMessage());
-        complete = false;
-      }
+    if (left.unreadable().isEmpty()) {
+      folder.removeCopiesExcept(left.copies().keySet());
     }
-    return new Known(copies, complete);
   }
 }

@@ -3,6 +3,7 @@ package keystone.bulk.backup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import keystone.bulk.BulkException;
 import keystone.model.io.ByteReader;
@@ -17,12 +18,26 @@ import keystone.runtime.Disk;
  *
  * <pre>
  * byte format, int64 when it was taken in epoch milliseconds,
+ * int64 cluster id, varint tenure of its bucket (these two from format 2),
  * varint version, varint next id, catalog, list of manifests,
  * list of (string object name, varint size, int32 CRC32C)
  * </pre>
  */
-record BackupFile(Instant taken, PinnedGraph graph, List<Copy> copies) {
-  private static final int FORMAT_VERSION = 1;
+record BackupFile(Instant taken, Source source, PinnedGraph graph, List<Copy> copies) {
+  private static final int FORMAT_VERSION = 2;
+
+  /** The cluster that a backup is of. Copies of one cluster differ in their tenure (B5). */
+  record Source(long clusterId, int tenure) {
+    /** That of a backup in format 1 that has no object. No cluster's id is 0. */
+    static final Source UNKNOWN = new Source(0, 0);
+
+    /** In format 1, only the names of the objects say whose they are. */
+    static Source namedBy(List<Copy> copies) {
+      return copies.isEmpty()
+          ? UNKNOWN
+          : new Source(HexFormat.fromHexDigitsToLong(copies.getFirst().name, 0, 16), 0);
+    }
+  }
 
   /** The copy of one object. */
   record Copy(String name, long sizeBytes, int checksum) {}
@@ -34,11 +49,13 @@ record BackupFile(Instant taken, PinnedGraph graph, List<Copy> copies) {
     }
     try {
       ByteReader in = new ByteReader(payload);
-      in.readFormat("the backup", FORMAT_VERSION);
-      return new BackupFile(
-          Instant.ofEpochMilli(in.readLong()),
-          PinnedGraph.decode(in),
-          in.readList(from -> new Copy(from.readString(), from.readVarLong(), from.readInt())));
+      int format = in.readFormat("the backup", FORMAT_VERSION);
+      Instant taken = Instant.ofEpochMilli(in.readLong());
+      Source stated = format == 1 ? null : new Source(in.readLong(), in.readVarInt());
+      PinnedGraph graph = PinnedGraph.decode(in);
+      List<Copy> copies =
+          in.readList(from -> new Copy(from.readString(), from.readVarLong(), from.readInt()));
+      return new BackupFile(taken, stated == null ? Source.namedBy(copies) : stated, graph, copies);
     } catch (FormatException e) {
       throw new BulkException("cannot read " + file + ": " + e.getMessage(), e);
     }
@@ -48,6 +65,8 @@ record BackupFile(Instant taken, PinnedGraph graph, List<Copy> copies) {
     ByteWriter out = new ByteWriter();
     out.writeByte(FORMAT_VERSION);
     out.writeLong(taken.toEpochMilli());
+    out.writeLong(source.clusterId);
+    out.writeVarInt(source.tenure);
     graph.encode(out);
     out.writeList(
         copies,

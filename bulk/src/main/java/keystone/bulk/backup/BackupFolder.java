@@ -47,18 +47,6 @@ record BackupFolder(Path root) {
     return new BackupFolder(root);
   }
 
-  /** The backup that a path means: itself, or a folder's latest. */
-  static Path find(Path path) throws IOException {
-    if (Files.isRegularFile(path)) {
-      return path;
-    }
-    List<Path> backups = Files.isDirectory(path) ? new BackupFolder(path).backups() : List.of();
-    if (backups.isEmpty()) {
-      throw new BulkException("there is no finished backup in " + path + ".");
-    }
-    return backups.getLast();
-  }
-
   static BackupFolder holding(Path backup) {
     return new BackupFolder(backup.toAbsolutePath().resolveSibling(""));
   }

@@ -1,6 +1,8 @@
 package keystone.bulk.backup;
 
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import keystone.bulk.Progress;
@@ -36,6 +38,13 @@ public record PinnedGraph(long version, long nextId, Catalog catalog, List<Manif
           return Fiber.await(
               CompletableFuture.supplyAsync(() -> work.apply(graph), Thread.ofPlatform()::start));
         }));
+  }
+
+  /** The size of each object, by name. */
+  SortedMap<String, Long> objectSizes() {
+    SortedMap<String, Long> sizes = new TreeMap<>();
+    manifests.forEach(manifest -> sizes.putAll(manifest.objectSizes()));
+    return sizes;
   }
 
   static PinnedGraph decode(ByteReader in) {

@@ -15,6 +15,7 @@ import keystone.bulk.BulkException;
 import keystone.bulk.Progress;
 import keystone.bulk.Workers;
 import keystone.bulk.backup.BackupFile.Copy;
+import keystone.bulk.cluster.BucketProof;
 import keystone.bulk.cluster.ClusterSession;
 import keystone.model.KeystoneException;
 import keystone.model.VertexId;
@@ -50,21 +51,26 @@ public final class Restore {
 
   /** Reads the description of a backup, or of a folder's latest. */
   public Restore(Path path, Progress progress) throws IOException {
-    file = BackupFolder.find(path);
+    file = Series.find(path);
     backup = BackupFile.read(file);
     copies = new Copies(BackupFolder.holding(file));
     workers = new Workers(Copies.WORKERS, progress);
   }
 
-  /** Reads every byte of the backup, and throws unless it is whole. */
+  /** Reads every byte of the backup, and throws unless it is whole and holds a graph. */
   public BackupSummary check() {
     List<Copy> all = backup.copies();
+    if (all.isEmpty()) {
+      throw new BulkException(
+          file + " holds no vertex and no edge. If the graph had any, this is not its backup.");
+    }
     workers.forEach("Checking", all.size(), (_, at) -> copies.requireWhole(all.get(at), _ -> {}));
     return backup.summary(file, 0);
   }
 
   public BackupSummary into(ClusterSession session, BlobStore blobs, Instant now) {
     requireFit(session);
+    BucketProof.require(session, blobs);
     // The session's end sweeps its objects away. The fence ends with it, and so stops the attach.
     Catalog.Fence uploading =
         session.call(cluster -> cluster.closeNames(new int[] {Catalog.UNLABELLED}, NO_TYPES));

@@ -12,6 +12,7 @@ import keystone.proxy.transaction.TransactionLimits;
 import keystone.runtime.Fiber;
 import keystone.wire.Address;
 import keystone.wire.Network;
+import keystone.wire.directory.BucketClaim;
 import keystone.wire.netty.NettyLoop;
 import keystone.wire.netty.NettyNetwork;
 
@@ -50,6 +51,11 @@ public final class ClusterSession implements AutoCloseable {
   /** For the work of a {@link #call} to talk to storage nodes by. */
   public Network network() {
     return network;
+  }
+
+  /** The directory's claim to its bucket, as of now. */
+  public BucketClaim claim() {
+    return call(cluster -> cluster.read(_ -> cluster.image().claim()));
   }
 
   public void run(Consumer<Administration> work) {

@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
  */
 @Command(
     name = "admin",
-    description = "Move partitions between storage nodes, or pin them.",
+    description = "Move or pin partitions, or hand the bucket over.",
     subcommands = {
       AdminCommands.Move.class,
       AdminCommands.Drain.class,
@@ -29,7 +29,8 @@ import picocli.CommandLine.Parameters;
       AdminCommands.Rebalance.class,
       AdminCommands.Churn.class,
       AdminCommands.Pin.class,
-      AdminCommands.Unpin.class
+      AdminCommands.Unpin.class,
+      TakeBucketCommand.class
     })
 public final class AdminCommands {
   private AdminCommands() {}

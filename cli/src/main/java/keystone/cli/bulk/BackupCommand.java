@@ -38,13 +38,15 @@ public final class BackupCommand implements Callable<Integer> {
       names = "--to",
       required = true,
       paramLabel = "FOLDER",
-      description = "A new folder, or one of earlier backups: only what they lack is copied.")
+      description =
+          "A new folder, or one of this cluster's backups: only what they lack is copied.")
   private Path folder;
 
   @Option(
       names = "--keep",
       paramLabel = "N",
-      description = "Afterwards, remove all but the latest N backups. Default: remove none.")
+      description =
+          "Afterwards, remove all but this cluster's latest N backups. Default: remove none.")
   private int keep = Integer.MAX_VALUE;
 
   @Mixin private BlobOptions blob;

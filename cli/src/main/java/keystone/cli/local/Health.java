@@ -3,10 +3,15 @@ package keystone.cli.local;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import keystone.blob.BlobStore;
+import keystone.blob.s3.S3BlobStore;
+import keystone.blob.s3.S3Settings;
+import keystone.cli.admin.HandOver;
 import keystone.directory.client.AdminClient;
 import keystone.wire.Address;
 import keystone.wire.directory.ClusterStatus;
@@ -60,6 +65,23 @@ final class Health implements AutoCloseable {
     return status.isServing()
         ? Optional.empty()
         : Optional.of(status.serving() + " of " + status.partitions() + " partitions take writes");
+  }
+
+  /**
+   * A local cluster's bucket is in its own folder. So if the folder was copied and given other
+   * ports, the bucket was copied with it, and nobody else uses it.
+   */
+  void followPorts(Layout layout) throws InterruptedException {
+    if (status().filter(status -> status.image().claim().isDisplaced()).isEmpty()) {
+      return;
+    }
+    List<URI> endpoints = layout.blobEndpoints().stream().map(URI::create).toList();
+    try (BlobStore blobs = S3BlobStore.open(S3Settings.local(endpoints))) {
+      HandOver handOver = new HandOver(admin, blobs);
+      if (handOver.hasOnlyMoved()) {
+        handOver.run(false, Duration.ZERO);
+      }
+    }
   }
 
   boolean isFullyReplicated() {

@@ -48,6 +48,7 @@ final class Startup {
                     health.obstacle(layout).orElse("it is unsteady"),
                     folder.root().resolve("logs")));
       }
+      health.followPorts(layout);
       // A short repair is worth waiting for, so that the next fault meets three copies.
       Polling.until(health::isFullyReplicated, REPAIR_LIMIT);
     }

@@ -81,6 +81,7 @@ public final class StatusCommand implements Callable<Integer> {
             : cluster == null
                 ? "Not serving: the directory has no leader, or none answered. A cluster with TLS answers only to --tls."
                 : "Not serving in full.");
+    StatusReport.troubles(cluster).forEach(out::println);
     if (cluster != null && cluster.absentMembers() > 0) {
       out.println(
           "Directory members that are down or not yet admitted: " + cluster.absentMembers() + ".");

@@ -63,11 +63,23 @@ record StatusReport(
         folder == null
             || processes.stream()
                 .anyMatch(process -> process.role == Role.PROXY && process.running);
+    Cluster cluster = status == null ? null : cluster(status);
     return new StatusReport(
-        status != null && status.isServing() && reachable,
+        status != null && status.isServing() && reachable && troubles(cluster).isEmpty(),
         processes,
         folder == null ? List.of() : folder.pages(),
-        status == null ? null : cluster(status));
+        cluster);
+  }
+
+  /** What the nodes find wrong with their bucket, a line for each. */
+  static List<String> troubles(@Nullable Cluster cluster) {
+    List<String> lines = new ArrayList<>();
+    for (Node node : cluster == null ? List.<Node>of() : cluster.nodes) {
+      if (node.detail != null) {
+        node.detail.bucket().trouble().ifPresent(why -> lines.add(node.name + ": " + why + "."));
+      }
+    }
+    return lines;
   }
 
   private static List<LocalProcess> processes(ClusterFolder folder, @Nullable ClusterStatus status)

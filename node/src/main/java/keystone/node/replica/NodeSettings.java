@@ -27,6 +27,11 @@ public record NodeSettings(
     Duration abortAfter,
     Duration deletionGrace) {
 
+  /** How long a proof that the bucket is this cluster's lasts (B2). */
+  public Duration bucketLease() {
+    return deletionGrace.dividedBy(3);
+  }
+
   /** The usual values, for a node with this much memory for unflushed writes. */
   public static NodeSettings withMemory(long unflushedBytes) {
     return new NodeSettings(

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import keystone.blob.BlobInfo;
 import keystone.blob.BlobStore;
@@ -26,13 +27,20 @@ public final class Garbage {
 
   private final Loop loop;
   private final BlobStore blobs;
+  private final BooleanSupplier permitted;
   private final long graceNanos;
   private final ArrayDeque<Doomed> queue = new ArrayDeque<>();
   private int deleting;
 
   private record Doomed(String name, long dueNanos, Runnable onDeleted) {}
 
-  public Garbage(Loop loop, BlobStore blobs, long graceNanos) {
+  /**
+   * Makes an empty queue.
+   *
+   * @param permitted whether the bucket is known to be this cluster's now (B2)
+   */
+  public Garbage(Loop loop, BlobStore blobs, BooleanSupplier permitted, long graceNanos) {
+    this.permitted = permitted;
     this.loop = loop;
     this.blobs = blobs;
     this.graceNanos = graceNanos;
@@ -50,6 +58,7 @@ public final class Garbage {
   private void deleteDue() {
     while (deleting < MAX_DELETES
         && !queue.isEmpty()
+        && permitted.getAsBoolean()
         && loop.nowNanos() - queue.peek().dueNanos >= 0) {
       Doomed doomed = queue.remove();
       deleting++;

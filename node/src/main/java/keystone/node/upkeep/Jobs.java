@@ -103,7 +103,12 @@ public final class Jobs {
     return mergeCount;
   }
 
-  public void tick() {
+  /**
+   * Starts the jobs that are due.
+   *
+   * @param bucketProven whether the bucket is known to be this cluster's now. If not, none starts
+   */
+  public void tick(boolean bucketProven) {
     if (terms.length == 0) {
       terms = new Term[node.replicas().count()];
     }
@@ -125,7 +130,7 @@ public final class Jobs {
       term.flushingBytes = term.flushing || !installed ? term.flushingBytes : 0;
       flushes += term.flushing ? 1 : 0;
       flushingBytes += term.flushingBytes;
-      if (mayStart(term, now)) {
+      if (bucketProven && mayStart(term, now)) {
         if (!term.flushing && needsFlush(term.primary)) {
           toFlush.add(term);
         } else if (!term.flushing && pins.isAwaitedAfter(term.primary.copy().data().manifest())) {
@@ -139,7 +144,7 @@ public final class Jobs {
     toFlush.addAll(
         awaited.subList(0, Math.min(awaited.size(), Math.ceilDiv(led, BACKUP_FLUSH_TICKS))));
     startFlushes(toFlush, flushes, flushingBytes);
-    if (toFlush.isEmpty() && flushes < MAX_EARLY_FLUSHES) {
+    if (bucketProven && toFlush.isEmpty() && flushes < MAX_EARLY_FLUSHES) {
       hand.tick(terms.length, led, primary -> flushEarly(termOf(primary.partition(), now), now));
     }
     sweepOne(now);

@@ -6,8 +6,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
@@ -62,6 +64,7 @@ public final class SimCluster {
   private final List<Machine> storage = new ArrayList<>();
   private final Map<String, Booted> booted = new HashMap<>();
   private final Map<String, SimDisk> cacheDisks = new HashMap<>();
+  private final Set<Machine> misconfigured = new HashSet<>();
   private final MemoryBlobStore blobs;
   private final AdminClient operator;
   private CompletableFuture<?> lastOrder = CompletableFuture.completedFuture(true);
@@ -133,6 +136,13 @@ public final class SimCluster {
 
   public void setBlobErrorRate(double rate) {
     blobErrorRate = rate;
+  }
+
+  /** Restarts a node with the cluster's bucket, or else with an empty one. */
+  public void restartWithBucket(Machine node, boolean right) {
+    var _ = right ? misconfigured.remove(node) : misconfigured.add(node);
+    node.kill();
+    node.start();
   }
 
   /** Gives the directory a command, once it has answered the one before. */
@@ -208,9 +218,10 @@ public final class SimCluster {
   }
 
   private void bootStorage(Machine machine, SimProcess process) {
+    MemoryBlobStore bucket = misconfigured.contains(machine) ? new MemoryBlobStore(process) : blobs;
     BlobStore direct =
         new UnreliableBlobStore(
-            blobs.through(
+            bucket.through(
                 task -> process.schedule(process.random().nextLong(BLOB_DELAY_NANOS), task)),
             () -> blobErrorRate,
             process.random());

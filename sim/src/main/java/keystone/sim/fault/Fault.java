@@ -25,5 +25,6 @@ public enum Fault {
   LOSSY,
   SLOW_DISK,
   STUTTER,
-  ZONE_CUT
+  ZONE_CUT,
+  WRONG_BUCKET
 }

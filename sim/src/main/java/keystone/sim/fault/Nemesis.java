@@ -115,6 +115,12 @@ public final class Nemesis {
         during(
             fault, rate, () -> cluster.setBlobErrorRate(rate), () -> cluster.setBlobErrorRate(0));
       }
+      case WRONG_BUCKET ->
+          during(
+              fault,
+              node,
+              () -> cluster.restartWithBucket(node, false),
+              () -> cluster.restartWithBucket(node, true));
       case MOVES ->
           during(
               fault,

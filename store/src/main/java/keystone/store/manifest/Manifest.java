@@ -1,6 +1,8 @@
 package keystone.store.manifest;
 
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import keystone.model.io.ByteReader;
@@ -56,6 +58,18 @@ public record Manifest(long version, List<SegmentRef> segments, List<Manifest> p
         .flatMap(segment -> segment.objectNames().stream())
         .distinct()
         .toList();
+  }
+
+  /** The size of each segment and index file, by name. Those of pinned snapshots are left out. */
+  public SortedMap<String, Long> objectSizes() {
+    SortedMap<String, Long> sizes = new TreeMap<>();
+    for (SegmentRef segment : segments) {
+      sizes.put(segment.name(), segment.sizeBytes());
+      segment.indexFiles().stream()
+          .filter(file -> !file.isEmpty())
+          .forEach(file -> sizes.put(file.name(), file.sizeBytes()));
+    }
+    return sizes;
   }
 
   /** The size of the segments and their index files. */

@@ -1,5 +1,6 @@
 package keystone.wire.storage;
 
+import java.util.Optional;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.wire.Message;
@@ -8,7 +9,8 @@ import keystone.wire.Message;
  * What a storage node holds and has done, for operators. It answers {@link Request} at its core
  * address. Counts run from the start of the process.
  */
-public record NodeStatus(Memory memory, Tiers tiers, Log log, Work work) implements Message {
+public record NodeStatus(Memory memory, Tiers tiers, Log log, Work work, Bucket bucket)
+    implements Message {
   /** Asks a node for its status. */
   public record Request() implements Message {
     @Override
@@ -44,6 +46,27 @@ public record NodeStatus(Memory memory, Tiers tiers, Log log, Work work) impleme
   /** Background work. The last two are what is under way or waiting now. */
   public record Work(long flushes, long merges, long joinsRunning, long objectsToDelete) {}
 
+  /**
+   * How the node finds its bucket.
+   *
+   * @param proven whether it has lately found the bucket to be this cluster's, and so writes there
+   * @param fault why it is not, unless the store is only out of reach. Otherwise empty
+   * @param firstMissing the name of one of the objects that the bucket lacks, or empty
+   */
+  public record Bucket(boolean proven, String fault, long missingObjects, String firstMissing) {
+    /** What an operator must put right, if anything. */
+    public Optional<String> trouble() {
+      if (!fault.isEmpty()) {
+        return Optional.of(fault);
+      }
+      return missingObjects == 0
+          ? Optional.empty()
+          : Optional.of(
+              "the bucket lacks %d of the objects that it needs, such as %s"
+                  .formatted(missingObjects, firstMissing));
+    }
+  }
+
   public static NodeStatus read(ByteReader in) {
     return new NodeStatus(
         new Memory(
@@ -61,7 +84,8 @@ public record NodeStatus(Memory memory, Tiers tiers, Log log, Work work) impleme
             in.readVarLong(),
             in.readVarLong()),
         new Log(in.readVarLong(), in.readVarLong(), in.readVarLong()),
-        new Work(in.readVarLong(), in.readVarLong(), in.readVarLong(), in.readVarLong()));
+        new Work(in.readVarLong(), in.readVarLong(), in.readVarLong(), in.readVarLong()),
+        new Bucket(in.readBoolean(), in.readString(), in.readVarLong(), in.readString()));
   }
 
   @Override
@@ -84,6 +108,10 @@ public record NodeStatus(Memory memory, Tiers tiers, Log log, Work work) impleme
         out, tiers.resident, tiers.onDisk, tiers.onDemand, tiers.coldReads, tiers.coldReadBytes);
     writeAll(out, log.sizeBytes, log.writtenBytes, log.syncs);
     writeAll(out, work.flushes, work.merges, work.joinsRunning, work.objectsToDelete);
+    out.writeBoolean(bucket.proven);
+    out.writeString(bucket.fault);
+    out.writeVarLong(bucket.missingObjects);
+    out.writeString(bucket.firstMissing);
   }
 
   private static void writeAll(ByteWriter out, long... values) {

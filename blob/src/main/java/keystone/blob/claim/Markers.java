@@ -1,0 +1,119 @@
+package keystone.blob.claim;
+
+import java.nio.ByteBuffer;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import keystone.blob.BlobException;
+import keystone.blob.BlobStore;
+import keystone.blob.Endpoint;
+import keystone.blob.Priority;
+import keystone.blob.Urgency;
+import keystone.wire.directory.BucketClaim;
+
+/** Reads and writes one cluster's markers and votes, on every endpoint. Any thread may call. */
+public final class Markers {
+  private static final Urgency PROMPT = new Urgency(Priority.DURABILITY, 5000);
+
+  private final List<Endpoint> endpoints;
+  private final String folder;
+
+  public Markers(BlobStore blobs, long clusterId) {
+    this.endpoints = blobs.endpoints();
+    this.folder = "%016x/".formatted(clusterId);
+  }
+
+  /** Each endpoint's marker, unless it is missing or damaged. */
+  public CompletableFuture<List<Optional<Marker>>> read() {
+    return onEach(position ->
+        get(position, markerName(position), Marker.SIZE_BYTES)
+            .thenApply(object -> object.map(Marker::decode)));
+  }
+
+  /**
+   * Compares the markers with the directory's claim. The future does not fail.
+   *
+   * @param claim gives the latest claim. It is called now, and then by the executor
+   */
+  public CompletableFuture<Standing> judge(Supplier<BucketClaim> claim, Executor executor) {
+    BucketClaim before = claim.get();
+    return read()
+        .handleAsync(
+            (found, failure) ->
+                failure == null ? worstOf(found, before, claim.get()) : Standing.ofFailure(failure),
+            executor);
+  }
+
+  public CompletableFuture<?> write(BucketClaim claim) {
+    return onEach(position -> {
+      Marker marker = new Marker(endpoints.get(position).bucket(), endpoints.size(), claim);
+      return store(position).put(markerName(position), marker.encode(), Priority.DURABILITY);
+    });
+  }
+
+  /**
+   * Shows other processes that this one was given this bucket, on these endpoints in this order.
+   */
+  public CompletableFuture<?> vote(long process) {
+    return onEach(position ->
+        store(position)
+            .put(voteName(process, position), ByteBuffer.allocate(1), Priority.DURABILITY));
+  }
+
+  public CompletableFuture<Boolean> hasVote(long process) {
+    return onEach(position -> get(position, voteName(process, position), 1))
+        .thenApply(found -> found.stream().allMatch(Optional::isPresent));
+  }
+
+  public CompletableFuture<?> deleteVote(long process) {
+    return onEach(position -> store(position).delete(voteName(process, position)));
+  }
+
+  /** Whether a name is a marker's or a vote's, and so not that of any data. */
+  public static boolean isMarkerOrVote(String name) {
+    return name.matches("[0-9a-f]{16}/(claim|vote)-[^/]*");
+  }
+
+  private Standing worstOf(List<Optional<Marker>> found, BucketClaim before, BucketClaim after) {
+    return IntStream.range(0, found.size())
+        .mapToObj(at ->
+            Standing.of(endpoints.get(at), found.size(), found.get(at).orElse(null), before, after))
+        .max(Comparator.comparing(Standing::kind))
+        .orElseThrow();
+  }
+
+  private String markerName(int position) {
+    return folder + "claim-" + position;
+  }
+
+  private String voteName(long process, int position) {
+    return folder + "vote-%016x-%d-of-%d".formatted(process, position, endpoints.size());
+  }
+
+  private BlobStore store(int position) {
+    return endpoints.get(position).store();
+  }
+
+  private CompletableFuture<Optional<byte[]>> get(int position, String name, int length) {
+    return store(position)
+        .get(name, 0, length, PROMPT)
+        .handle((bytes, failure) -> {
+          if (failure != null && !BlobException.of(failure).isLoss()) {
+            throw BlobException.of(failure);
+          }
+          return Optional.ofNullable(bytes);
+        });
+  }
+
+  private <T> CompletableFuture<List<T>> onEach(IntFunction<CompletableFuture<T>> request) {
+    List<CompletableFuture<T>> all =
+        IntStream.range(0, endpoints.size()).mapToObj(request).toList();
+    return CompletableFuture.allOf(all.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> all.stream().map(CompletableFuture::join).toList());
+  }
+}

@@ -1,0 +1,114 @@
+package keystone.blob.claim;
+
+import keystone.blob.BlobException;
+import keystone.blob.Endpoint;
+import keystone.model.io.FormatException;
+import keystone.wire.directory.BucketClaim;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a bucket's markers mean for a cluster (B2).
+ *
+ * @param reason a clause for operators. It is empty if the bucket is the cluster's
+ */
+public record Standing(Kind kind, String reason) {
+  private static final String TAKE = "'keystone admin take-bucket'";
+
+  /** With several endpoints, the last in this order counts. */
+  public enum Kind {
+    OURS,
+    /** The directory has renewed the claim, and the marker is yet to follow. */
+    LAGGING,
+    /** The cluster has no bucket yet, and this one has its first marker. */
+    CHOSEN,
+    /** The cluster has no bucket yet, and this one is nobody's. */
+    VACANT,
+    /** The store did not answer. */
+    UNKNOWN,
+    /** The marker is an old one of this cluster. */
+    OUTDATED,
+    /** Another copy of this cluster may be using it. */
+    IN_USE,
+    /** It is not this cluster's, or not as the flags describe it. */
+    WRONG,
+    HANDED_OVER
+  }
+
+  public boolean permitsWrites() {
+    return kind == Kind.OURS || kind == Kind.LAGGING;
+  }
+
+  /** Whether the same question may soon get a better answer, with no operator's help. */
+  public boolean isProvisional() {
+    return kind == Kind.CHOSEN || kind == Kind.VACANT || kind == Kind.UNKNOWN;
+  }
+
+  static Standing ofFailure(Throwable failure) {
+    return BlobException.unwrap(failure) instanceof FormatException unreadable
+        ? new Standing(Kind.WRONG, String.valueOf(unreadable.getMessage()))
+        : new Standing(
+            BlobException.of(failure).retryable() ? Kind.UNKNOWN : Kind.WRONG,
+            "cannot read the bucket's marker: " + BlobException.of(failure).getMessage());
+  }
+
+  /**
+   * Judges one endpoint's marker. The claim may be renewed while the marker is read, so it is given
+   * as it was before and after.
+   */
+  static Standing of(
+      Endpoint at, int endpoints, @Nullable Marker marker, BucketClaim before, BucketClaim after) {
+    if (marker == null) {
+      return before.serial() == 0
+          ? new Standing(Kind.VACANT, "the storage nodes have yet to agree on a bucket")
+          : new Standing(
+              Kind.WRONG,
+              at
+                  + " lacks this cluster's marker. Check --blob-bucket, and the list and order of --blob-endpoint");
+    }
+    BucketClaim found = marker.claim();
+    if (found.tenure() > after.tenure() && !found.holder().equals(after.members())) {
+      return new Standing(
+          Kind.HANDED_OVER,
+          "an operator has handed %s over to the cluster whose directory is at %s"
+              .formatted(at, found.holder()));
+    }
+    if (!marker.bucket().equals(at.bucket()) || marker.endpoints() != endpoints) {
+      return new Standing(
+          Kind.WRONG,
+          "the cluster's objects are in the bucket '%s' on %d endpoints, but the flags name '%s' on %d"
+              .formatted(marker.bucket(), marker.endpoints(), at.bucket(), endpoints));
+    }
+    return ofClaim(at, found, before, after);
+  }
+
+  private static Standing ofClaim(
+      Endpoint at, BucketClaim found, BucketClaim before, BucketClaim after) {
+    if (after.isDisplaced()) {
+      return inUse(
+          "%s is in use by a cluster whose directory is at %s, and this one's is at %s"
+              .formatted(at, after.holder(), after.members()));
+    }
+    boolean forked = found.serial() == after.serial() && found.token() != after.token();
+    if (found.tenure() != after.tenure() || found.serial() > after.serial() || forked) {
+      return inUse(
+          "%s has been used by another or a later copy of this cluster, whose directory is at %s"
+              .formatted(at, found.holder()));
+    }
+    if (after.serial() == 0) {
+      return new Standing(Kind.CHOSEN, "the directory has yet to record the cluster's bucket");
+    }
+    if (found.serial() < before.serial() - 1) {
+      return new Standing(
+          Kind.OUTDATED,
+          "%s is an old copy of this cluster's bucket. If the cluster is to use it even so, run %s"
+              .formatted(at, TAKE));
+    }
+    return new Standing(found.serial() == after.serial() ? Kind.OURS : Kind.LAGGING, "");
+  }
+
+  private static Standing inUse(String reason) {
+    return new Standing(
+        Kind.IN_USE,
+        reason + ". This cluster writes and deletes nothing there until an operator runs " + TAKE);
+  }
+}

@@ -1,0 +1,94 @@
+package keystone.bulk.backup;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import keystone.bulk.BulkException;
+import keystone.bulk.backup.BackupFile.Copy;
+import keystone.bulk.backup.BackupFile.Source;
+
+/**
+ * What a folder's backups are, and whose. A backup may replace only earlier ones of its own
+ * cluster: those of another may be all that is left of it.
+ *
+ * @param entries the backups that could be read, oldest first
+ * @param copies the copies that they name, by object
+ * @param unreadable why each of the others could not be read
+ */
+record Series(
+    BackupFolder folder, List<Entry> entries, Map<String, Copy> copies, List<String> unreadable) {
+  record Entry(Path file, Source source, long version) {}
+
+  static Series read(BackupFolder folder) throws IOException {
+    Series series = new Series(folder, new ArrayList<>(), new HashMap<>(), new ArrayList<>());
+    for (Path file : folder.backups()) {
+      try {
+        BackupFile backup = BackupFile.read(file);
+        series.entries.add(new Entry(file, backup.source(), backup.graph().version()));
+        backup.copies().forEach(copy -> series.copies.put(copy.name(), copy));
+      } catch (BulkException e) {
+        series.unreadable.add(String.valueOf(e.getMessage()));
+      }
+    }
+    return series;
+  }
+
+  /** The backup that a path means: itself, or the latest in a folder of one cluster's backups. */
+  static Path find(Path path) throws IOException {
+    if (Files.isRegularFile(path)) {
+      return path;
+    }
+    BackupFolder folder = new BackupFolder(path);
+    List<Path> backups = Files.isDirectory(path) ? folder.backups() : List.of();
+    if (backups.isEmpty()) {
+      throw new BulkException("there is no finished backup in " + path + ".");
+    }
+    Map<Long, Path> latest = new LinkedHashMap<>();
+    read(folder).entries.forEach(entry -> latest.put(entry.source.clusterId(), entry.file));
+    // Release 0.1.0 let any cluster add to a folder. An empty backup of its names no cluster.
+    Path ofNoCluster = latest.get(Source.UNKNOWN.clusterId());
+    if (ofNoCluster != null && !ofNoCluster.equals(backups.getLast())) {
+      latest.remove(Source.UNKNOWN.clusterId());
+    }
+    if (latest.size() > 1) {
+      throw new BulkException(
+          "%s may hold backups of several clusters. Name the one to use. The latest of each are %s."
+              .formatted(path, latest.values()));
+    }
+    return backups.getLast();
+  }
+
+  /** Throws unless the folder is this cluster's, or nobody's yet. */
+  void requireOpenTo(Source source) {
+    List<Entry> named =
+        entries.stream().filter(entry -> !entry.source.equals(Source.UNKNOWN)).toList();
+    if (!named.isEmpty() && named.getLast().source.clusterId() != source.clusterId()) {
+      throw new BulkException(
+          "%s holds the backups of another cluster, such as %s. Give this cluster a folder of its own."
+              .formatted(folder.root(), named.getLast().file.getFileName()));
+    }
+  }
+
+  /** Throws if the cluster has gone back to before one of its own backups. */
+  void requireBefore(Source source, long version) {
+    for (Entry entry : entries) {
+      if (entry.source.equals(source) && entry.version > version) {
+        throw new BulkException(
+            "the cluster is at version %d, which is before its backup %s. Give it a new folder."
+                .formatted(version, entry.file));
+      }
+    }
+  }
+
+  /** The backups of this cluster, but for the latest few. */
+  List<Path> surplus(Source source, int keep) {
+    List<Path> own =
+        entries.stream().filter(entry -> entry.source.equals(source)).map(Entry::file).toList();
+    return own.subList(0, Math.max(0, own.size() - keep));
+  }
+}

@@ -1,0 +1,78 @@
+package keystone.cli.admin;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import keystone.blob.BlobStore;
+import keystone.blob.claim.Marker;
+import keystone.blob.claim.Markers;
+import keystone.blob.claim.Standing;
+import keystone.cli.CommandFailure;
+import keystone.directory.client.AdminClient;
+import keystone.wire.directory.AdminCommand;
+import keystone.wire.directory.BucketClaim;
+import keystone.wire.directory.ClusterImage;
+
+/** Makes a bucket the given cluster's, whichever copy of that cluster has it now (B5). */
+public final class HandOver {
+  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(10);
+  private static final int MAX_ATTEMPTS = 5;
+
+  private final AdminClient admin;
+  private final BlobStore blobs;
+  private final BucketClaim claim;
+  private final Markers markers;
+
+  public HandOver(AdminClient admin, BlobStore blobs) {
+    ClusterImage image = admin.status(REPLY_TIMEOUT).join().image();
+    this.admin = admin;
+    this.blobs = blobs;
+    this.claim = image.claim();
+    this.markers = new Markers(blobs, image.clusterId());
+  }
+
+  /** Whether the bucket would be the cluster's, but that its directory has other addresses now. */
+  public boolean hasOnlyMoved() {
+    BucketClaim asHolder = claim.locatedAt(claim.holder());
+    Standing standing = markers.judge(() -> asHolder, Runnable::run).join();
+    return claim.isDisplaced()
+        && (standing.permitsWrites() || standing.kind() == Standing.Kind.CHOSEN);
+  }
+
+  /**
+   * Writes the markers of a later tenure, and then tells the directory.
+   *
+   * @param unmarkedToo whether to take a bucket that shows no sign of being this cluster's
+   * @param notice how long the other copy may go on writing after the markers have changed
+   */
+  public void run(boolean unmarkedToo, Duration notice) throws InterruptedException {
+    List<Optional<Marker>> found = markers.read().join();
+    int tenure = claim.tenure();
+    for (int position = 0; position < found.size(); position++) {
+      Optional<Marker> marker = found.get(position);
+      if (!unmarkedToo && marker.filter(one -> one.endpoints() == found.size()).isEmpty()) {
+        throw new CommandFailure(
+            blobs.endpoints().get(position)
+                + " lacks this cluster's marker. Check --blob-bucket, and the list and order of"
+                + " --blob-endpoint. If they are right and the marker is lost, add --unmarked");
+      }
+      tenure = Math.max(tenure, marker.map(one -> one.claim().tenure()).orElse(0));
+    }
+    BucketClaim next = claim.takenOver(tenure + 1, ThreadLocalRandom.current().nextLong());
+    mark(next, notice);
+    admin.call(new AdminCommand.TakeBucket(next.tenure(), next.token()), REPLY_TIMEOUT).join();
+  }
+
+  /** The other copy may be in the middle of a renewal, and write its own marker once more. */
+  private void mark(BucketClaim next, Duration notice) throws InterruptedException {
+    for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+      markers.write(next).join();
+      Thread.sleep(notice);
+      if (markers.judge(() -> next, Runnable::run).join().permitsWrites()) {
+        return;
+      }
+    }
+    throw new CommandFailure("the bucket's markers do not stay as they are written");
+  }
+}

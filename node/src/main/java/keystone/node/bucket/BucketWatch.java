@@ -1,0 +1,128 @@
+package keystone.node.bucket;
+
+import java.util.Optional;
+import java.util.function.Consumer;
+import keystone.blob.BlobStore;
+import keystone.blob.claim.Markers;
+import keystone.blob.claim.Standing;
+import keystone.blob.claim.Standing.Kind;
+import keystone.directory.client.NodeAgent;
+import keystone.node.replica.NodeParts;
+import keystone.runtime.Loop;
+import keystone.wire.directory.BucketClaim;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads the bucket's markers again and again, and says whether this node may write and delete there
+ * (B2). Call it on the node's loop only.
+ */
+public final class BucketWatch {
+  /** How many times the markers are read in the time that one proof lasts. */
+  private static final int CHECKS_A_LEASE = 4;
+
+  private static final Logger LOG = LoggerFactory.getLogger(BucketWatch.class);
+
+  private final Loop loop;
+  private final NodeAgent agent;
+  private final BlobStore blobs;
+  private final ObjectAudit audit;
+  private final Consumer<String> stop;
+  private final long leaseNanos;
+  private @Nullable Markers markers;
+  private @Nullable Steward steward;
+  private Standing standing = new Standing(Kind.UNKNOWN, "it has yet to read the bucket's marker");
+  private BucketClaim checkedClaim = BucketClaim.NONE;
+  private String logged = "";
+  private boolean checking;
+  private boolean everProven;
+  private long nextCheckNanos;
+  private long leaseEndNanos;
+
+  /**
+   * Makes a watch that permits nothing yet.
+   *
+   * @param stop is told why the process must end
+   */
+  public BucketWatch(
+      NodeParts node, NodeAgent agent, BlobStore blobs, ObjectAudit audit, Consumer<String> stop) {
+    this.loop = node.loop();
+    this.agent = agent;
+    this.blobs = blobs;
+    this.audit = audit;
+    this.stop = stop;
+    leaseNanos = node.settings().bucketLease().toNanos();
+    nextCheckNanos = loop.nowNanos();
+    leaseEndNanos = loop.nowNanos();
+  }
+
+  public boolean permitsWrites() {
+    return leaseEndNanos - loop.nowNanos() > 0;
+  }
+
+  /** What an operator must put right. An outage of the store is not such a thing. */
+  public Optional<String> fault() {
+    if (standing.kind() == Kind.VACANT && steward != null) {
+      return steward.objection();
+    }
+    return permitsWrites() || standing.permitsWrites() || standing.isProvisional()
+        ? Optional.empty()
+        : Optional.of(standing.reason());
+  }
+
+  /** Why the node is not ready. Once it has had a proof, an outage of the store is no reason. */
+  public Optional<String> obstacle() {
+    return fault().or(() -> everProven ? Optional.empty() : Optional.of(standing.reason()));
+  }
+
+  /** Call it once the node is registered, and the partitions are placed. */
+  public void tick() {
+    if (markers == null || steward == null) {
+      markers = new Markers(blobs, agent.image().clusterId());
+      steward = new Steward(loop, agent, markers, audit, leaseNanos);
+    }
+    BucketClaim claim = agent.image().claim();
+    // All nodes hear of a renewal at once, and must not all read one object at that moment.
+    boolean news = !claim.equals(checkedClaim) && (steward.holdsOffice() || !permitsWrites());
+    if (!checking && (news || loop.nowNanos() - nextCheckNanos >= 0)) {
+      checkedClaim = claim;
+      check(markers, steward);
+    }
+  }
+
+  private void check(Markers markers, Steward steward) {
+    long startNanos = loop.nowNanos();
+    checking = true;
+    markers
+        .judge(() -> agent.image().claim(), loop)
+        .thenCompose(found -> {
+          take(found, startNanos);
+          return steward.act(found, everProven);
+        })
+        .whenCompleteAsync((_, _) -> checking = false, loop);
+  }
+
+  private void take(Standing found, long startNanos) {
+    standing = found;
+    long gapNanos = leaseNanos / CHECKS_A_LEASE / (found.isProvisional() ? 10 : 1);
+    nextCheckNanos = startNanos + loop.random().nextLong(gapNanos / 2, gapNanos);
+    if (found.permitsWrites()) {
+      everProven = true;
+      leaseEndNanos = startNanos + leaseNanos;
+    } else if (found.kind() == Kind.HANDED_OVER || found.kind() == Kind.WRONG) {
+      leaseEndNanos = startNanos;
+      // A node whose bucket goes wrong beneath it stays up: its caches may be the last copy.
+      if (found.kind() == Kind.HANDED_OVER || !everProven) {
+        // Not from within the future, which would swallow what ends the process.
+        loop.execute(() -> stop.accept(found.reason()));
+        return;
+      }
+    }
+    String fault = fault().orElse("");
+    if (!fault.isEmpty() && !fault.equals(logged)) {
+      LOG.error("Flushes, merges and deletes are suspended: {}", fault);
+    }
+    logged = fault;
+  }
+}
