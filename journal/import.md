@@ -106,3 +106,20 @@ How several machines share an import is in [shared-import.md](shared-import.md).
 - A second round, of 139 re-savings, showed two more. With the columns in another order, the first was
   taken as the key though another was named `id`. And `1 234,5` stayed text, where `1.234,5` was
   refused. Both are fixed, and the import now prints the columns that it chose.
+
+## Types across imports
+
+Inference looked only at one import's files, so `sortCode` was text on a day with `040004` and an integer on a day without. A column now follows what the
+cluster holds. Keeping each property's type in the catalog would have saved the scan that asks, but Cypher writes any type, so the catalog would be wrong
+or every write would have to check it. The question is asked again behind the fence, since two imports can both find a label empty.
+
+For decimals there were three options. Making any column with a trailing zero text would turn every column of money into text. Finding real collisions, such as `1.10` with
+`1.1`, needs memory for every value. What was built keeps two bit masks: the numbers of decimals that the column has, and those that its zero-padded cells could be shortened
+to. If they meet, two different cells could be one number, and the import asks. `10.50` with `7.25` passes, and so does `1.0` with `2.5`. It also asks about `100` with
+`50.0`, which is the price. A column of references that all have two decimals still reads as money.
+
+The zone in `datetime{timezone:...}` was dropped because options were checked only in headers that had an id column. Every option is now either used or refused, and a
+`--type` that repeats the heading's type keeps its zone.
+
+Export still writes `=1+1` as it is. A leading quote would come back as data, and moving such text to an `encoded` column would hide every phone number and negative amount held
+as text from other readers of the files. `query --format csv` is the output for people.

@@ -7,6 +7,11 @@ import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.change.Change;
 import keystone.model.column.VertexColumn;
+import keystone.model.read.Comparison;
+import keystone.model.read.Filter;
+import keystone.model.read.Limit;
+import keystone.model.read.Projection;
+import keystone.model.read.ReadSpec;
 import org.jspecify.annotations.Nullable;
 
 /** What an import needs of a cluster. Calls block, and any thread may make them. */
@@ -38,6 +43,21 @@ public interface ImportTarget {
 
   /** Any one vertex that has the label now, or null. */
   @Nullable VertexId anyVertex(int label);
+
+  /**
+   * A few of the values that a property has on a label or an edge type. None only if it has none.
+   */
+  List<Object> someValues(boolean ofEdges, int labelOrType, int property);
+
+  /** The scan that {@link #someValues} makes. */
+  static ReadSpec scanForValues(boolean ofEdges, int labelOrType, int property) {
+    List<Filter> present = List.of(new Filter(property, Comparison.IS_NOT_NULL, null));
+    Limit few = new Limit(16, Limit.ANY_ORDER, false);
+    Projection value = new Projection(false, false, new int[] {property}, false, false);
+    return ofEdges
+        ? new ReadSpec.EdgeScan(labelOrType, false, present, few, value)
+        : new ReadSpec.Scan(labelOrType, present, few, value);
+  }
 
   /** The rows whose vertices exist now. */
   BitSet existing(VertexColumn vertices);

@@ -130,6 +130,14 @@ final class MemoryCluster implements ImportTarget {
   }
 
   @Override
+  public synchronized List<Object> someValues(boolean ofEdges, int labelOrType, int property) {
+    return read(ImportTarget.scanForValues(ofEdges, labelOrType, property), VertexColumn.of())
+        .stream()
+        .flatMap(rows -> IntStream.range(0, rows.size()).mapToObj(rows.property(0)::get))
+        .toList();
+  }
+
+  @Override
   public synchronized BitSet existing(VertexColumn vertices) {
     assertThat(fenced).isTrue();
     BitSet found = new BitSet();
@@ -253,7 +261,7 @@ final class MemoryCluster implements ImportTarget {
   }
 
   private List<Rows> read(ReadSpec spec, VertexColumn vertices) {
-    boolean scan = spec instanceof ReadSpec.Scan;
+    boolean scan = spec.isScan();
     int[] targets =
         IntStream.range(0, scan ? PARTITIONS : vertices.size())
             .map(target -> scan ? target : vertices.get(target).partition(PARTITIONS))

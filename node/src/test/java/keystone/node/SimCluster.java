@@ -1,6 +1,5 @@
 package keystone.node;
 
-import keystone.wire.storage.NodeStatus;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,6 +33,7 @@ import keystone.wire.directory.CopyId;
 import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.NodeProfile;
 import keystone.wire.directory.Placement;
+import keystone.wire.storage.NodeStatus;
 import org.jspecify.annotations.Nullable;
 
 /** Real storage nodes and a real directory, in a simulation. */

@@ -1,5 +1,8 @@
 package keystone.bulk.cell;
 
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.nio.CharBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +20,12 @@ public final class Cell {
     /** Digits that no integer prints back as: a leading zero or plus sign, or more than 64 bits. */
     DIGITS,
     DECIMAL,
+    /** A decimal that ends in a zero, which its value does not keep. */
+    PADDED_DECIMAL,
+    /** A decimal with digits that a double would lose. */
+    LONG_DECIMAL,
+    /** Such as 12E3, with neither a point nor a signed exponent. Programs print no number so. */
+    CODE,
     /** A number with a comma in it, whose value depends on the writer's country. */
     COMMA_NUMBER,
     BOOLEAN,
@@ -25,6 +34,10 @@ public final class Cell {
 
   private static final long MAX_EXACT_IN_DOUBLE = 1L << 53;
   private static final int MAX_SAFE_DIGITS = 18;
+  private static final int DIGITS_OF_A_DOUBLE = 15;
+
+  /** No program prints a double with more, and checking them would take quadratic time. */
+  private static final int MAX_DECIMAL_CHARS = 1100;
 
   private final boolean decimalComma;
   private char[] chars = new char[0];
@@ -34,6 +47,8 @@ public final class Cell {
   private int trimmedEnd;
   private boolean quoted;
   private long integer;
+  private int scale;
+  private int trailingZeros;
 
   public Cell(boolean decimalComma) {
     this.decimalComma = decimalComma;
@@ -113,7 +128,17 @@ public final class Cell {
 
   /** The value of a cell that looks like any kind of number. */
   double decimal() {
-    return Double.parseDouble(decimalComma ? trimmed().replace(',', '.') : trimmed());
+    return Double.parseDouble(withPoint());
+  }
+
+  /** How many digits follow the point, in the decimal that {@link #look} has just classified. */
+  int scale() {
+    return scale;
+  }
+
+  /** How many of those are zeros at the end. */
+  int trailingZeros() {
+    return trailingZeros;
   }
 
   /** The value of a cell that looks like a boolean. */
@@ -164,14 +189,63 @@ public final class Cell {
     if (digits == 0) {
       return isWord("true") || isWord("false") ? Look.BOOLEAN : Look.TEXT;
     }
+    int afterFraction = at;
     if (at + 1 < trimmedEnd && (chars[at] | ' ') == 'e') {
       int exponent = chars[at + 1] == '-' || chars[at + 1] == '+' ? at + 2 : at + 1;
       at = exponent < trimmedEnd ? skipDigits(exponent) : at;
     }
     if (at == trimmedEnd) {
-      return leadingZero ? Look.DIGITS : Look.DECIMAL;
+      return leadingZero ? Look.DIGITS : lookAtDecimal(afterDigits, afterFraction, digits);
     }
     return isCommaNumber(firstDigit) ? Look.COMMA_NUMBER : Look.TEXT;
+  }
+
+  private Look lookAtDecimal(int point, int afterFraction, int digits) {
+    boolean hasExponent = afterFraction < trimmedEnd;
+    scale = Math.max(0, afterFraction - point - 1);
+    trailingZeros = 0;
+    if (hasExponent && afterFraction == point && isDigit(chars[afterFraction + 1])) {
+      return Look.CODE;
+    }
+    if ((hasExponent || digits > DIGITS_OF_A_DOUBLE) && !survivesAsDouble()) {
+      return Look.LONG_DECIMAL;
+    }
+    if (hasExponent) {
+      // Programs turn to an exponent by a number's size, so it says nothing of the column's style.
+      scale = -1;
+      return Look.DECIMAL;
+    }
+    while (trailingZeros < scale && chars[afterFraction - 1 - trailingZeros] == '0') {
+      trailingZeros++;
+    }
+    return trailingZeros > 0 ? Look.PADDED_DECIMAL : Look.DECIMAL;
+  }
+
+  /** Whether the nearest double prints as this number: at its shortest, or to as many digits. */
+  private boolean survivesAsDouble() {
+    String text = withPoint();
+    double value = Double.parseDouble(text);
+    String shortest = Double.toString(value);
+    if (shortest.equals(text)) {
+      return true;
+    }
+    if (Double.isInfinite(value) || text.length() > MAX_DECIMAL_CHARS) {
+      return false;
+    }
+    try {
+      BigDecimal written = new BigDecimal(text);
+      return written.compareTo(new BigDecimal(shortest)) == 0
+          || written.compareTo(
+                  new BigDecimal(value)
+                      .round(new MathContext(written.precision(), RoundingMode.HALF_EVEN)))
+              == 0;
+    } catch (NumberFormatException exponentTooLarge) {
+      return false;
+    }
+  }
+
+  private String withPoint() {
+    return decimalComma ? trimmed().replace(',', '.') : trimmed();
   }
 
   private boolean isCommaNumber(int from) {

@@ -1,6 +1,7 @@
 package keystone.bulk.cell;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.Map;
@@ -13,7 +14,8 @@ import keystone.model.io.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The type of a column that declares none: the narrowest that changes none of its values.
+ * The type of a column that declares none: the one that its property has already, or else the
+ * narrowest that changes none of its values.
  *
  * <p>A reading goes by the current guess, and counts what all cells look like. If the counts then
  * call for another type, the column is read again. So the type depends on the whole column, never
@@ -27,23 +29,40 @@ public final class InferredType implements ColumnType {
   private static final Look[] LOOKS = Look.values();
 
   private final String column;
-  private final boolean isKey;
+  private final @Nullable SeenTypes seenTypes;
   private final long[] counts = new long[LOOKS.length];
   private final Map<Look, Example> examples = new EnumMap<>(Look.class);
   private ScalarType guess = ScalarType.STRING;
+  private @Nullable ColumnType followed;
 
-  public InferredType(String column, boolean isKey) {
+  // Bit n stands for numbers with n decimals: those that the column has, and those by which one of
+  // its padded decimals could be written shorter.
+  private long scales;
+  private long shorterScales;
+
+  /** Makes the type of a property's column, or with no seen types that of a column of keys. */
+  public InferredType(String column, @Nullable SeenTypes seenTypes) {
     this.column = column;
-    this.isKey = isKey;
+    this.seenTypes = seenTypes;
   }
 
   public synchronized ScalarType type() {
     return guess;
   }
 
+  /** Takes the type that the property has already, if any. Call it before anything is read. */
+  public synchronized void follow() {
+    followed = seenTypes == null ? null : seenTypes.settledType();
+  }
+
+  /** The name of the type that {@link #follow} took. */
+  public synchronized String followed() {
+    return String.valueOf(followed);
+  }
+
   @Override
-  public CellParser newParser(String file) {
-    return new Counting(file, type());
+  public synchronized CellParser newParser(String file) {
+    return followed != null && isImposed() ? followed.newParser(file) : new Counting(file, guess);
   }
 
   /**
@@ -53,11 +72,16 @@ public final class InferredType implements ColumnType {
    * @param whole every cell was counted, so a mostly numeric column with strays can be refused
    */
   public synchronized boolean settle(boolean whole) {
-    if (whole) {
-      refuseStrays();
-    }
     ScalarType before = guess;
     guess = narrowest();
+    if (whole && count(LOOKS) > 0) {
+      refuseStrays();
+      if (seenTypes != null) {
+        seenTypes.addFound(guess, Collections.min(examples.values(), EARLIEST).file);
+      }
+    }
+    scales = 0;
+    shorterScales = 0;
     examples.clear();
     Arrays.fill(counts, 0);
     return guess != before;
@@ -65,6 +89,8 @@ public final class InferredType implements ColumnType {
 
   /** Writes what has been counted, for another process to add to its own. */
   public synchronized void writeCounts(ByteWriter out) {
+    out.writeLong(scales);
+    out.writeLong(shorterScales);
     out.writeVarInt(examples.size());
     examples.forEach((look, example) -> {
       out.writeEnum(look);
@@ -76,6 +102,7 @@ public final class InferredType implements ColumnType {
   }
 
   public void addCounts(ByteReader in) {
+    addScales(in.readLong(), in.readLong());
     for (int looks = in.readVarInt(); looks > 0; looks--) {
       add(
           in.readEnum(LOOKS),
@@ -85,8 +112,19 @@ public final class InferredType implements ColumnType {
   }
 
   @Override
-  public String toString() {
-    return type().toString();
+  public synchronized String toString() {
+    return followed != null && isImposed() ? followed + " (as before)" : guess.toString();
+  }
+
+  /** A number or a truth value must still look like one, or it may be a reference after all. */
+  private boolean isImposed() {
+    return followed != ScalarType.LONG
+        && followed != ScalarType.DOUBLE
+        && followed != ScalarType.BOOLEAN;
+  }
+
+  private boolean isKey() {
+    return seenTypes == null;
   }
 
   private ScalarType narrowest() {
@@ -94,13 +132,15 @@ public final class InferredType implements ColumnType {
     if (all == 0) {
       return ScalarType.STRING;
     }
-    if (all == count(Look.INTEGER, Look.LARGE_INTEGER)) {
+    boolean doubles = !isKey() && all == count(Look.INTEGER, Look.DECIMAL, Look.PADDED_DECIMAL);
+    if (all == count(Look.INTEGER, Look.LARGE_INTEGER)
+        && !(doubles && followed == ScalarType.DOUBLE)) {
       return ScalarType.LONG;
     }
-    if (!isKey && all == count(Look.INTEGER, Look.DECIMAL)) {
+    if (doubles) {
       return ScalarType.DOUBLE;
     }
-    return !isKey && all == count(Look.BOOLEAN) ? ScalarType.BOOLEAN : ScalarType.STRING;
+    return !isKey() && all == count(Look.BOOLEAN) ? ScalarType.BOOLEAN : ScalarType.STRING;
   }
 
   /** One "N/A" must not quietly turn a million amounts into text. */
@@ -109,7 +149,10 @@ public final class InferredType implements ColumnType {
     if (count(Look.BOOLEAN) * 2 > all && count(Look.BOOLEAN) < all) {
       throw stray("true or false", Stream.of(LOOKS).filter(look -> look != Look.BOOLEAN));
     }
-    if (count(Look.INTEGER, Look.LARGE_INTEGER, Look.DECIMAL, Look.COMMA_NUMBER) * 2 <= all) {
+    long decimals = count(Look.DECIMAL, Look.PADDED_DECIMAL, Look.LONG_DECIMAL);
+    long codes = isKey() ? 0 : count(Look.CODE);
+    if ((count(Look.INTEGER, Look.LARGE_INTEGER, Look.COMMA_NUMBER) + decimals + codes) * 2
+        <= all) {
       return;
     }
     if (count(Look.TEXT, Look.BOOLEAN) > 0) {
@@ -121,16 +164,32 @@ public final class InferredType implements ColumnType {
           "could be read in more than one way. Remove thousands separators, and pass"
               + " --decimal-comma if a comma marks the decimals");
     }
-    if (count(Look.DECIMAL) > 0 && isKey) {
-      throw refusal(Stream.of(Look.DECIMAL), "is no key: those are integers or text. Correct it");
-    }
-    if (count(Look.DECIMAL) > 0 && count(Look.LARGE_INTEGER, Look.DIGITS) > 0) {
+    if (decimals > 0 && isKey()) {
       throw refusal(
-          Stream.of(Look.LARGE_INTEGER, Look.DIGITS),
-          "would change if read as a decimal number like others in its column. To allow that,"
-              + " pass --type "
-              + column
-              + "=double");
+          Stream.of(Look.DECIMAL, Look.PADDED_DECIMAL, Look.LONG_DECIMAL),
+          "is no key: those are integers or text. Correct it");
+    }
+    if (decimals + codes > 0) {
+      refuseLosses();
+    }
+  }
+
+  /** A column of numbers must not hold two that differ only as text, as references can. */
+  private void refuseLosses() {
+    String allow = ". To read it as a number even so, pass --type " + column + "=double";
+    if (count(Look.LARGE_INTEGER, Look.DIGITS, Look.LONG_DECIMAL) > 0) {
+      throw refusal(
+          Stream.of(Look.LARGE_INTEGER, Look.DIGITS, Look.LONG_DECIMAL),
+          "would change if read as a decimal number" + allow);
+    }
+    if (count(Look.CODE) > 0) {
+      throw refusal(Stream.of(Look.CODE), "may be a reference, and not a power of ten" + allow);
+    }
+    if ((scales & shorterScales) != 0 && followed != ScalarType.DOUBLE) {
+      throw refusal(
+          Stream.of(Look.PADDED_DECIMAL),
+          "ends in a zero that other numbers in its column do without, so it may be a reference"
+              + allow);
     }
   }
 
@@ -159,11 +218,18 @@ public final class InferredType implements ColumnType {
     examples.merge(look, example, (a, b) -> EARLIEST.compare(a, b) <= 0 ? a : b);
   }
 
+  private synchronized void addScales(long seen, long shorter) {
+    scales |= seen;
+    shorterScales |= shorter;
+  }
+
   private final class Counting implements CellParser {
     private final String file;
     private final ScalarType type;
     private final long[] seen = new long[LOOKS.length];
     private final @Nullable Example[] first = new Example[LOOKS.length];
+    private long seenScales;
+    private long seenShorter;
     private boolean fits = true;
 
     Counting(String file, ScalarType type) {
@@ -194,14 +260,26 @@ public final class InferredType implements ColumnType {
       if (seen[look.ordinal()]++ == 0) {
         first[look.ordinal()] = new Example(file, line, cell.trimmed());
       }
+      if (look == Look.INTEGER) {
+        seenScales |= 1;
+      } else if ((look == Look.DECIMAL || look == Look.PADDED_DECIMAL) && cell.scale() >= 0) {
+        long own = bitOf(cell.scale());
+        seenScales |= own;
+        seenShorter |= own - bitOf(cell.scale() - cell.trailingZeros());
+      }
       if (!type.append(cell, look, values)) {
         fits = false;
         values.addNull();
       }
     }
 
+    private static long bitOf(int scale) {
+      return 1L << Math.min(scale, Long.SIZE - 2);
+    }
+
     @Override
     public boolean finish() {
+      addScales(seenScales, seenShorter);
       for (Look look : LOOKS) {
         Example example = first[look.ordinal()];
         if (example != null) {

@@ -5,7 +5,7 @@ import java.util.stream.IntStream;
 import keystone.model.column.ValueColumn;
 
 /** A list in one cell, with semicolons between its items, as neo4j-admin writes them. */
-public record ListType(ScalarType itemType) implements ColumnType, CellParser {
+public record ListType(CellParser itemType) implements ColumnType, CellParser {
   @Override
   public CellParser newParser(String file) {
     return this;

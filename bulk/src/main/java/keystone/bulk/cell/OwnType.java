@@ -2,29 +2,39 @@ package keystone.bulk.cell;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Objects;
 import keystone.model.KeystoneException;
 import keystone.model.column.ValueColumn;
 import keystone.model.value.PropertyValues;
 
 /** The type of a column in a file that has types: each value is stored as what it is. */
-public enum OwnType implements ColumnType, CellParser {
-  INSTANCE;
-
+public record OwnType(SeenTypes seenTypes) implements ColumnType {
   @Override
   public CellParser newParser(String file) {
-    return this;
+    return new CellParser() {
+      private boolean noted;
+
+      @Override
+      public void parse(Cell cell, long line, ValueColumn column) {
+        take(cell.text(), line, column);
+      }
+
+      @Override
+      public void take(Object value, long line, ValueColumn column) {
+        Object stored = storable(value);
+        column.add(stored);
+        if (!noted) {
+          noted = true;
+          seenTypes.addFound(SeenTypes.typeOf(stored), file);
+        }
+      }
+    };
   }
 
-  @Override
-  public void parse(Cell cell, long line, ValueColumn column) {
-    column.add(cell.text());
-  }
-
-  @Override
-  public void take(Object value, long line, ValueColumn column) {
+  private static Object storable(Object value) {
     check(value);
     try {
-      column.add(PropertyValues.storable(value));
+      return Objects.requireNonNull(PropertyValues.storable(value));
     } catch (KeystoneException e) {
       throw new BadCell(e.getMessage());
     }

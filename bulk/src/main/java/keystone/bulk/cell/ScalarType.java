@@ -1,9 +1,15 @@
 package keystone.bulk.cell;
 
 import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetTime;
+import java.time.ZonedDateTime;
 import java.util.Locale;
 import keystone.bulk.cell.Cell.Look;
 import keystone.model.column.ValueColumn;
+import keystone.model.value.CypherDuration;
 import org.jspecify.annotations.Nullable;
 
 /** The types that a column can be declared to have. An empty cell is no value. */
@@ -38,6 +44,23 @@ public enum ScalarType implements ColumnType, CellParser {
       case "duration" -> DURATION;
       case "encoded" -> ENCODED;
       default -> null;
+    };
+  }
+
+  /** The type of a property's value that is not a list. Bytes have no type but the encoded. */
+  public static ScalarType of(Object value) {
+    return switch (value) {
+      case Long _ -> LONG;
+      case Double _ -> DOUBLE;
+      case Boolean _ -> BOOLEAN;
+      case String _ -> STRING;
+      case LocalDate _ -> DATE;
+      case LocalTime _ -> LOCALTIME;
+      case OffsetTime _ -> TIME;
+      case LocalDateTime _ -> LOCALDATETIME;
+      case ZonedDateTime _ -> DATETIME;
+      case CypherDuration _ -> DURATION;
+      default -> ENCODED;
     };
   }
 
@@ -78,8 +101,8 @@ public enum ScalarType implements ColumnType, CellParser {
       column.addLong(cell.integer());
     } else if (this == DOUBLE && look == Look.INTEGER) {
       column.addDouble((double) cell.integer());
-    } else if (this == DOUBLE && look == Look.DECIMAL) {
-      column.addDouble(finite(cell));
+    } else if (this == DOUBLE && (look == Look.DECIMAL || look == Look.PADDED_DECIMAL)) {
+      column.addDouble(cell.decimal());
     } else if (this == BOOLEAN && look == Look.BOOLEAN) {
       column.addBoolean(cell.truth());
     } else if (this == STRING || this == INTEGER_OR_TEXT) {
@@ -107,11 +130,15 @@ public enum ScalarType implements ColumnType, CellParser {
   }
 
   private static Double unusualDouble(Cell cell, String text) {
-    boolean digits = cell.look() == Look.DIGITS || cell.look() == Look.LARGE_INTEGER;
-    if (!digits && !text.matches("NaN|-?Infinity")) {
-      throw new IllegalArgumentException();
-    }
-    return cell.decimal();
+    return switch (cell.look()) {
+      case DIGITS, LARGE_INTEGER, LONG_DECIMAL, CODE -> finite(cell);
+      default -> {
+        if (!text.matches("NaN|-?Infinity")) {
+          throw new IllegalArgumentException();
+        }
+        yield cell.decimal();
+      }
+    };
   }
 
   private static double finite(Cell cell) {

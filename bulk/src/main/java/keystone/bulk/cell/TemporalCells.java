@@ -14,6 +14,10 @@ final class TemporalCells {
 
   private TemporalCells() {}
 
+  static String withT(String text) {
+    return SPACE_BEFORE_TIME.matcher(text).replaceFirst("T");
+  }
+
   static Object parse(ScalarType type, String text) {
     try {
       return type == ScalarType.DURATION
@@ -21,7 +25,7 @@ final class TemporalCells {
           : InstantText.parse(
               InstantType.valueOf(
                   type.name().replace("LOCAL", "LOCAL_").replace("DATETIME", "DATE_TIME")),
-              SPACE_BEFORE_TIME.matcher(text).replaceFirst("T"),
+              withT(text),
               Instant.EPOCH);
     } catch (KeystoneException e) {
       throw new DateTimeException(e.getMessage(), e);

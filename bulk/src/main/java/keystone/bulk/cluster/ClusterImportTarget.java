@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import keystone.bulk.ImportTarget;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
@@ -98,8 +100,14 @@ public final class ClusterImportTarget implements ImportTarget {
   @Override
   public @Nullable VertexId anyVertex(int label) {
     ReadSpec scan = new ReadSpec.Scan(label, List.of(), ONE, KEYS);
-    VertexColumn found = session.call(cluster -> cluster.read(reader -> firstChunk(reader, scan)));
-    return found.size() == 0 ? null : found.get(0);
+    return firstRows(scan).map(rows -> rows.vertices().get(0)).orElse(null);
+  }
+
+  @Override
+  public List<Object> someValues(boolean ofEdges, int labelOrType, int property) {
+    return firstRows(ImportTarget.scanForValues(ofEdges, labelOrType, property)).stream()
+        .flatMap(rows -> IntStream.range(0, rows.size()).mapToObj(rows.property(0)::get))
+        .toList();
   }
 
   @Override
@@ -149,13 +157,17 @@ public final class ClusterImportTarget implements ImportTarget {
     return Objects.requireNonNull(fence, "no fence is held");
   }
 
-  private static VertexColumn firstChunk(Administration.Reader reader, ReadSpec scan) {
+  private Optional<Rows> firstRows(ReadSpec scan) {
+    return session.call(cluster -> cluster.read(reader -> firstRows(reader, scan)));
+  }
+
+  private static Optional<Rows> firstRows(Administration.Reader reader, ReadSpec scan) {
     try (Read read = reader.open(scan, ReadInput.NONE)) {
       Rows rows = read.next();
       while (rows != null && rows.size() == 0) {
         rows = read.next();
       }
-      return rows == null ? VertexColumn.of() : rows.vertices();
+      return Optional.ofNullable(rows);
     }
   }
 

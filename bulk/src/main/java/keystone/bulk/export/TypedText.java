@@ -1,10 +1,5 @@
 package keystone.bulk.export;
 
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.LocalTime;
-import java.time.OffsetTime;
-import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.stream.Collectors;
 import keystone.bulk.cell.BadCell;
@@ -14,20 +9,19 @@ import keystone.bulk.cell.EncodedValues;
 import keystone.bulk.cell.ListType;
 import keystone.bulk.cell.ScalarType;
 import keystone.model.column.ValueColumn;
-import keystone.model.value.CypherDuration;
 
 /** A value as a cell, with the type of column from which import reads exactly it back. */
 record TypedText(CellParser type, String text) {
   static TypedText of(Object value) {
     if (value instanceof Long || value instanceof String || value instanceof Boolean) {
-      return new TypedText(typeOf(value), value.toString());
+      return new TypedText(ScalarType.of(value), value.toString());
     }
     TypedText readable =
         value instanceof List<?> items
             ? new TypedText(
-                new ListType(items.isEmpty() ? ScalarType.STRING : typeOf(items.getFirst())),
+                new ListType(items.isEmpty() ? ScalarType.STRING : ScalarType.of(items.getFirst())),
                 items.stream().map(String::valueOf).collect(Collectors.joining(";")))
-            : new TypedText(typeOf(value), value.toString());
+            : new TypedText(ScalarType.of(value), value.toString());
     return value instanceof Double || readable.readsBackAs(value)
         ? readable
         : new TypedText(ScalarType.ENCODED, EncodedValues.encode(value));
@@ -41,20 +35,5 @@ record TypedText(CellParser type, String text) {
     } catch (BadCell e) {
       return false;
     }
-  }
-
-  private static ScalarType typeOf(Object value) {
-    return switch (value) {
-      case Long _ -> ScalarType.LONG;
-      case Double _ -> ScalarType.DOUBLE;
-      case Boolean _ -> ScalarType.BOOLEAN;
-      case LocalDate _ -> ScalarType.DATE;
-      case LocalTime _ -> ScalarType.LOCALTIME;
-      case OffsetTime _ -> ScalarType.TIME;
-      case LocalDateTime _ -> ScalarType.LOCALDATETIME;
-      case ZonedDateTime _ -> ScalarType.DATETIME;
-      case CypherDuration _ -> ScalarType.DURATION;
-      default -> ScalarType.STRING;
-    };
   }
 }

@@ -56,7 +56,8 @@ final class FileScan<L extends Layout> {
     shares.requireSameCopies();
     for (L layout : layouts) {
       try (Table start = layout.cells().file().open()) {
-        Table.Chunk chunk = inferred.isEmpty() ? null : start.next();
+        Table.Chunk chunk =
+            inferred.isEmpty() && !layout.cells().file().isTyped() ? null : start.next();
         if (chunk != null) {
           chunk.parse(layout.cells().types(), new Problems());
         }

@@ -11,6 +11,7 @@ import keystone.bulk.ImportSummary;
 import keystone.bulk.ImportTarget;
 import keystone.bulk.Progress;
 import keystone.bulk.Workers;
+import keystone.bulk.cell.InferredType;
 import keystone.bulk.crew.Crew;
 import keystone.bulk.mapping.Fingerprint;
 import keystone.bulk.mapping.Labels;
@@ -73,6 +74,10 @@ public final class Importer {
     crew.requireSame(
         Fingerprint.of(request, mapping),
         "were given different flags, or files that differ in their sizes or headers");
+    mapping.followStoredTypes(target);
+    crew.requireSame(
+        mapping.inferredTypes().values().stream().map(InferredType::followed).toList().toString(),
+        "found the stored properties to have different types. Declare them with --type");
     mapping.choices().forEach(progress::note);
     FileScan<Layout.Vertices> vertexScan =
         new FileScan<>("Reading vertices", mapping.vertices(), crew, progress);
@@ -110,6 +115,7 @@ public final class Importer {
     long edgesRead = crew.numbers(buckets.total(buckets.outgoing) + dangling.count()).sum();
     Catalog catalog = target.catalog();
     labels.recheck(catalog);
+    mapping.requireStoredTypes(target);
     EdgeIds edgeIds = new EdgeIds(target, buckets);
     Linker linker = link(catalog, buckets, edgeIds, dangling);
     SegmentBuilder builder = new SegmentBuilder(buckets, edgeIds, catalog, uploads);

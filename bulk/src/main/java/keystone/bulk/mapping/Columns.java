@@ -14,6 +14,7 @@ import keystone.bulk.cell.ColumnType;
 import keystone.bulk.cell.InferredType;
 import keystone.bulk.cell.OwnType;
 import keystone.bulk.cell.ScalarType;
+import keystone.bulk.cell.SeenTypes;
 import keystone.bulk.mapping.Field.Role;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,8 @@ final class Columns {
   private final Set<String> unusedOptions = new TreeSet<>();
   private final Map<String, InferredType> inferred = new LinkedHashMap<>();
 
+  private final PropertyTypes propertyTypes = new PropertyTypes();
+
   Columns(ColumnOptions options) {
     this.options = options;
     unusedOptions.addAll(options.types().keySet());
@@ -44,6 +47,10 @@ final class Columns {
   /** The types that are taken from values, by {@code Label.property}. */
   Map<String, InferredType> inferred() {
     return inferred;
+  }
+
+  PropertyTypes propertyTypes() {
+    return propertyTypes;
   }
 
   @Nullable ScalarType idType() {
@@ -60,7 +67,12 @@ final class Columns {
     if (name == null) {
       return field.type();
     }
-    ColumnType type = name.equalsIgnoreCase("ignore") ? IGNORED : Field.typeNamed(name);
+    ColumnType type;
+    try {
+      type = name.equalsIgnoreCase("ignore") ? IGNORED : Field.typeNamed(name);
+    } catch (BadCell e) {
+      throw new BulkException("--type %s=%s: %s".formatted(field.name(), name, e.getMessage()), e);
+    }
     if (type == null) {
       throw new BulkException(
           "--type "
@@ -71,13 +83,16 @@ final class Columns {
               + " date, time, localtime, datetime, localdatetime, duration, lists such as long[],"
               + " and ignore");
     }
-    return type;
+    // A flag that only repeats the heading's type must not drop the heading's zone.
+    return !name.contains("{") && type.toString().equals(String.valueOf(field.type()))
+        ? field.type()
+        : type;
   }
 
   /** Files of one label or edge type share an inferred type, so that they agree. */
-  InferredType inferredType(String owner, Field field, boolean isKey) {
+  InferredType inferredKeyType(String label, Field field) {
     return inferred.computeIfAbsent(
-        owner + "." + propertyOf(field), _ -> new InferredType(field.name(), isKey));
+        label + "." + propertyOf(field), _ -> new InferredType(field.name(), null));
   }
 
   /**
@@ -87,7 +102,11 @@ final class Columns {
    * @param reserved a property that one of those stands for, or an empty string
    */
   Layout.Cells layOut(
-      Header header, String owner, Map<Integer, ColumnType> special, String reserved) {
+      Header header,
+      boolean ofEdges,
+      String owner,
+      Map<Integer, ColumnType> special,
+      String reserved) {
     List<ColumnType> types = new ArrayList<>();
     List<Layout.Property> properties = new ArrayList<>();
     Set<String> seen = new HashSet<>(Set.of(reserved));
@@ -97,7 +116,9 @@ final class Columns {
         throw header.failure(BadCell.quote(field.heading()) + " has no use in this file");
       }
       if (type == null && field.role() == Role.PROPERTY && !field.name().isEmpty()) {
-        type = propertyType(header, owner, field);
+        type =
+            propertyType(
+                header, new PropertyTypes.Property(ofEdges, owner, propertyOf(field)), field);
         // Export gives a property of mixed types one typed column for each.
         boolean repeats = !seen.add(propertyOf(field) + (field.type() == null ? "" : ":" + type));
         if (!type.equals(IGNORED) && (repeats || propertyOf(field).equals(reserved))) {
@@ -120,15 +141,31 @@ final class Columns {
     }
   }
 
-  private ColumnType propertyType(Header header, String owner, Field field) {
+  private ColumnType propertyType(Header header, PropertyTypes.Property property, Field field) {
     ColumnType declared = declaredType(field);
     if (declared != null) {
+      if (!declared.equals(IGNORED)) {
+        propertyTypes
+            .ofDeclared(property, field.name())
+            .addDeclared(declared, header.file().name());
+      }
       return declared;
     }
-    if (header.file().isTyped()) {
-      return OwnType.INSTANCE;
+    if (property.owner().isEmpty()) {
+      // Its rows are of many labels or types, and what one of them holds says nothing of another.
+      SeenTypes alone = new SeenTypes(property.name(), field.name());
+      return header.file().isTyped() ? new OwnType(alone) : ScalarType.STRING;
     }
-    return header.isAnnotated() ? ScalarType.STRING : inferredType(owner, field, false);
+    SeenTypes seenTypes = propertyTypes.ofUndeclared(property, field.name());
+    if (header.file().isTyped()) {
+      return new OwnType(seenTypes);
+    }
+    if (header.isAnnotated()) {
+      seenTypes.addFound(ScalarType.STRING, header.file().name());
+      return ScalarType.STRING;
+    }
+    return inferred.computeIfAbsent(
+        property.toString(), _ -> new InferredType(field.name(), seenTypes));
   }
 
   private @Nullable String option(Map<String, String> byColumn, Field field) {

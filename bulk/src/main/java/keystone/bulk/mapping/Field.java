@@ -1,11 +1,17 @@
 package keystone.bulk.mapping;
 
+import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import keystone.bulk.cell.BadCell;
 import keystone.bulk.cell.ColumnType;
 import keystone.bulk.cell.ListType;
 import keystone.bulk.cell.ScalarType;
+import keystone.bulk.cell.ZonedType;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,38 +42,59 @@ record Field(
   }
 
   private static final Pattern ANNOTATED =
-      Pattern.compile("(?s)(.*?):\\s*([A-Za-z_]+(?:\\[])?)(?:\\((.*)\\))?\\s*(\\{[^{}]*})?");
-  private static final Pattern OPTION =
-      Pattern.compile("([\\w-]+)\\s*:\\s*['\"]?([^,'\"}]*)['\"]?");
+      Pattern.compile("(?s)(.*?):\\s*([A-Za-z_]+(?:\\[])?)(?:\\((.*)\\))?\\s*(\\{[^{}]*}?)?");
+  private static final Pattern OPTION = Pattern.compile("([\\w-]+)\\s*:\\s*['\"]?([^'\"]*)['\"]?");
 
-  /** Reads a heading. One whose suffix is no known role or type is a plain name, colon and all. */
+  /**
+   * Reads a heading. One whose suffix is no known role or type is a plain name, colon and all.
+   *
+   * @throws BadCell if it has an option that would be ignored
+   */
   static Field parse(int index, String heading) {
     Matcher parts = ANNOTATED.matcher(heading);
-    if (parts.matches()) {
-      Role role = roleNamed(parts.group(2));
-      ColumnType type = typeNamed(parts.group(2));
-      String options = parts.group(4) == null ? "" : parts.group(4);
-      String idType = option(options, "id-type");
-      if (role != null || type != null) {
-        return new Field(
-            index,
-            heading,
-            parts.group(1).strip(),
-            role == null ? Role.PROPERTY : role,
-            idType == null ? type : typeNamed(idType),
-            parts.group(3) == null ? "" : parts.group(3),
-            option(options, "label"));
-      }
+    Role role = parts.matches() ? roleNamed(parts.group(2)) : null;
+    if (role == null && !(parts.matches() && typeNamed(parts.group(2)) != null)) {
+      return new Field(index, heading, heading, Role.PROPERTY, null, "", null);
     }
-    return new Field(index, heading, heading, Role.PROPERTY, null, "", null);
+    String name = parts.group(1).strip();
+    String options = Objects.requireNonNullElse(parts.group(4), "");
+    if (role == null) {
+      if (parts.group(3) != null) {
+        throw new BadCell("only a column of ids has an id space");
+      }
+      return new Field(
+          index, heading, name, Role.PROPERTY, typeNamed(parts.group(2) + options), "", null);
+    }
+    Map<String, String> given = options(options, "id-type", "label");
+    String idType = given.get("id-type");
+    ColumnType type = idType == null ? null : typeNamed(idType);
+    if (idType != null && type == null) {
+      throw new BadCell("ids are of the type long or string");
+    }
+    String space = Objects.requireNonNullElse(parts.group(3), "");
+    return new Field(index, heading, name, role, type, space, given.get("label"));
   }
 
-  static @Nullable ColumnType typeNamed(String name) {
-    if (!name.endsWith("[]")) {
-      return ScalarType.named(name);
+  /**
+   * The type that a text such as {@code long}, {@code date[]} or {@code datetime{timezone:UTC}}
+   * names, or null.
+   *
+   * @throws BadCell if it has an option that would be ignored
+   */
+  static @Nullable ColumnType typeNamed(String text) {
+    int brace = text.indexOf('{');
+    String name = brace < 0 ? text : text.substring(0, brace);
+    boolean list = name.endsWith("[]");
+    ScalarType item = ScalarType.named(list ? name.substring(0, name.length() - 2) : name);
+    if (item == null) {
+      return null;
     }
-    ScalarType item = ScalarType.named(name.substring(0, name.length() - 2));
-    return item == null ? null : new ListType(item);
+    String zone = options(text.substring(name.length()), "timezone").get("timezone");
+    ZonedType zoned = zone == null ? null : ZonedType.of(item, zone);
+    if (zoned != null) {
+      return list ? new ListType(zoned) : zoned;
+    }
+    return list ? new ListType(item) : item;
   }
 
   /** Tells the user how to say what kind of key this column of ids holds. */
@@ -80,8 +107,7 @@ record Field(
 
   /** Whether the heading asks for something that would be ignored. */
   boolean hasUnknownAnnotation() {
-    return role == Role.PROPERTY
-        && (type == null ? ANNOTATED.matcher(heading).matches() : heading.endsWith("}"));
+    return role == Role.PROPERTY && type == null && ANNOTATED.matcher(heading).matches();
   }
 
   private static @Nullable Role roleNamed(String name) {
@@ -93,13 +119,20 @@ record Field(
     return null;
   }
 
-  private static @Nullable String option(String options, String name) {
-    return OPTION
-        .matcher(options)
-        .results()
-        .filter(option -> option.group(1).equalsIgnoreCase(name))
-        .map(option -> option.group(2).strip())
-        .findFirst()
-        .orElse(null);
+  private static Map<String, String> options(String braces, String... known) {
+    Map<String, String> options = new HashMap<>();
+    if (!braces.isEmpty() && !braces.endsWith("}")) {
+      throw new BadCell("its { is not closed. A heading with a comma in it needs quotes");
+    }
+    String inside = braces.isEmpty() ? "" : braces.substring(1, braces.length() - 1);
+    for (String item : inside.isBlank() ? new String[0] : inside.split(",", -1)) {
+      Matcher option = OPTION.matcher(item.strip());
+      String name = option.matches() ? option.group(1).toLowerCase(Locale.ROOT) : "";
+      if (!List.of(known).contains(name)) {
+        throw new BadCell("the option " + BadCell.quote(item.strip()) + " is not supported there");
+      }
+      options.put(name, option.group(2).strip());
+    }
+    return options;
   }
 }

@@ -8,16 +8,22 @@ import keystone.bulk.mapping.Field.Role;
 import keystone.bulk.table.InputFile;
 import org.jspecify.annotations.Nullable;
 
-/** A file's columns, and ways to find them. */
-record Header(InputFile file, List<Field> fields) {
+/**
+ * A file's columns, and ways to find them.
+ *
+ * @param isAnnotated whether it is in neo4j-admin's style, in which a column without a type holds
+ *     text
+ */
+record Header(InputFile file, List<Field> fields, boolean isAnnotated) {
   static Header of(InputFile file) {
     List<String> headings = file.header();
+    List<Field> fields =
+        IntStream.range(0, headings.size()).mapToObj(index -> field(file, index)).toList();
     Header header =
         new Header(
             file,
-            IntStream.range(0, headings.size())
-                .mapToObj(index -> Field.parse(index, headings.get(index)))
-                .toList());
+            fields,
+            fields.stream().anyMatch(f -> f.role() != Role.PROPERTY && f.role() != Role.IGNORE));
     if (headings.isEmpty()) {
       throw header.failure("it has no columns");
     }
@@ -36,9 +42,16 @@ record Header(InputFile file, List<Field> fields) {
     return header;
   }
 
-  /** Whether it is in neo4j-admin's style, in which a column without a type holds text. */
-  boolean isAnnotated() {
-    return fields.stream().anyMatch(f -> f.role() != Role.PROPERTY && f.role() != Role.IGNORE);
+  private static Field field(InputFile file, int index) {
+    String heading = file.header().get(index);
+    try {
+      return Field.parse(index, heading);
+    } catch (BadCell e) {
+      throw new BulkException(
+          "%s, header, column %s: %s"
+              .formatted(file.name(), BadCell.quote(heading), e.getMessage()),
+          e);
+    }
   }
 
   @Nullable Field withRole(Role role) {

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import keystone.bulk.ImportRequest;
+import keystone.bulk.ImportTarget;
 import keystone.bulk.cell.ColumnType;
 import keystone.bulk.cell.InferredType;
 import keystone.bulk.cell.ScalarType;
@@ -66,6 +67,19 @@ public final class Mapping {
     return choices;
   }
 
+  /** Has each column without a type take the one that its property has. Call it before reading. */
+  public void followStoredTypes(ImportTarget target) {
+    columns.propertyTypes().lookUp(target);
+    columns.propertyTypes().requireAgreement();
+    columns.inferred().values().forEach(InferredType::follow);
+  }
+
+  /** Checks the types that were read. Call it behind the fence, which keeps the answer true. */
+  public void requireStoredTypes(ImportTarget target) {
+    columns.propertyTypes().lookUp(target);
+    columns.propertyTypes().requireAgreement();
+  }
+
   /** Once each member has read its vertices: tells all of them what any has found. */
   public void poolVertices(Crew crew) {
     labels.pool(crew);
@@ -106,7 +120,7 @@ public final class Mapping {
     if (!label.isEmpty() || labelField == null) {
       labels.check(label, key, header.file().name());
     }
-    Layout.Cells cells = columns.layOut(header, label, special, key == null ? "" : key);
+    Layout.Cells cells = columns.layOut(header, false, label, special, key == null ? "" : key);
     return new Layout.Vertices(cells, label, indexOf(labelField), idColumn, key);
   }
 
@@ -151,7 +165,7 @@ public final class Mapping {
     if (space == null) {
       ColumnType type = declared != null ? declared : labels.storedKeyType(label);
       if (type == null) {
-        type = id.role() == Role.ID ? ScalarType.STRING : columns.inferredType(label, id, true);
+        type = id.role() == Role.ID ? ScalarType.STRING : columns.inferredKeyType(label, id);
       }
       space = new IdSpace(name, type, tableBytesLeft);
       spaces.put(name, space);
@@ -186,7 +200,7 @@ public final class Mapping {
               .formatted(type, headings.get(from.column()), headings.get(to.column())));
     }
     return new Layout.Edges(
-        columns.layOut(header, ":" + type, special, ""), type, indexOf(typeField), from, to);
+        columns.layOut(header, true, type, special, ""), type, indexOf(typeField), from, to);
   }
 
   private IdColumn end(

@@ -101,8 +101,8 @@ public final class ObjectAudit {
 
   private boolean holdsAllItsPartitions() {
     return agent.image().placements().stream()
-            .filter(placement -> placement.targets().contains(agent.node()))
-            .allMatch(placement -> currentCopy(placement.partition()) != null);
+        .filter(placement -> placement.targets().contains(agent.node()))
+        .allMatch(placement -> currentCopy(placement.partition()) != null);
   }
 
   CompletableFuture<Optional<String>> firstMissingOfSample() {
