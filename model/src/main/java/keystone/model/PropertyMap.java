@@ -24,6 +24,15 @@ public final class PropertyMap {
   }
 
   public static PropertyMap read(ByteReader in) {
+    return read(in, false);
+  }
+
+  /** Reads as a storage node does: see {@link ValueCodec#readPacked}. */
+  public static PropertyMap readPacked(ByteReader in) {
+    return read(in, true);
+  }
+
+  private static PropertyMap read(ByteReader in, boolean packed) {
     int size = in.readCount();
     if (size == 0) {
       return EMPTY;
@@ -32,7 +41,7 @@ public final class PropertyMap {
     @Nullable Object[] values = new Object[size];
     for (int i = 0; i < size; i++) {
       keys[i] = in.readVarInt();
-      values[i] = ValueCodec.read(in);
+      values[i] = packed ? ValueCodec.readPacked(in) : ValueCodec.read(in);
     }
     return new PropertyMap(keys, values);
   }

@@ -124,7 +124,7 @@ public final class StorageNode {
     parts = recover(host, settings, this::fail);
     agent = new NodeAgent(host.loop, network, host.disk, directory, profile, new DirectoryNews());
     primaries = new Primaries(parts, network, agent);
-    writes = new Writes(primaries, settings);
+    writes = new Writes(primaries, host.store, settings);
 
     joiners = new Joiners(parts, primaries::leaveOffice);
     backups = new Backups(parts, joiners, primaries::leaveOffice);

@@ -6,19 +6,26 @@ import java.util.List;
 import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import keystone.blob.BlobStore;
 import keystone.blob.Priority;
+import keystone.model.TransactionId;
 import keystone.model.catalog.Catalog;
+import keystone.model.change.Change;
+import keystone.model.value.RowLimit;
 import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
 import keystone.store.column.Shapes;
 import keystone.store.job.BackfillPace;
 import keystone.store.job.FlushJob;
+import keystone.store.job.HeapReserve;
 import keystone.store.job.IndexJob;
 import keystone.store.job.JobContext;
+import keystone.store.job.JobMemory;
 import keystone.store.job.MergeJob;
 import keystone.store.job.MergePlan;
+import keystone.store.job.RowSizes;
 import keystone.store.manifest.Manifest;
 import keystone.store.manifest.ManifestEdit;
 import keystone.store.memory.Conflicts;
@@ -38,6 +45,9 @@ import org.jspecify.annotations.Nullable;
  * loading run on a worker loop, where their futures complete.
  */
 public final class Store {
+  /** Twice the largest row. */
+  private static final int RESERVE_BYTES = 2 * RowLimit.BYTES;
+
   private final StoreSettings settings;
   private final Loop worker;
   private final Shapes shapes = new Shapes();
@@ -46,6 +56,10 @@ public final class Store {
   private final Partition.Tools tools;
   private final LongAdder readCount = new LongAdder();
   private final BackfillPace backfillPace;
+  private final JobMemory flushMemory;
+  private final JobMemory mergeMemory;
+  private final HeapReserve reserve;
+  private final RowSizes rowSizes = new RowSizes(this::measure);
 
   public Store(BlobStore blobs, StoreSettings settings, Loop worker) {
     this.settings = settings;
@@ -55,6 +69,10 @@ public final class Store {
         new Tiers(
             blobs, shapes, Math.max(0, settings.memoryBytes() - values.memoryBytes()), worker);
     backfillPace = new BackfillPace(worker, readCount::sum);
+    flushMemory = new JobMemory(settings.memoryBytes(), settings.workingBytes());
+    mergeMemory = new JobMemory(settings.memoryBytes(), settings.workingBytes());
+    reserve =
+        new HeapReserve(settings.workingBytes() == StoreSettings.UNCHECKED ? 0 : RESERVE_BYTES);
     tools = new Partition.Tools(tiers, new EntryEncoder(shapes), new Conflicts());
   }
 
@@ -98,7 +116,26 @@ public final class Store {
     List<Long> passed = List.copyOf(pins.subSet(view.snapshotVersion(), version));
     JobContext context = newJob(partition, namePrefix, catalog, Priority.DURABILITY);
     Layer absorbable = partition.claimNewestForFlush();
-    return run(context, () -> FlushJob.run(context, view, version, passed, absorbable));
+    long absorbedBytes =
+        absorbable == null
+            ? 0
+            : Math.min(absorbable.ref().sizeBytes(), settings.segmentLimits().absorbedBytes());
+    return run(
+        context,
+        () ->
+            flushMemory.flush(
+                context,
+                view,
+                absorbedBytes,
+                () -> FlushJob.run(context, view, version, passed, absorbable)));
+  }
+
+  /**
+   * Whether a partition's share of a transaction, of so many encoded bytes, leaves rows too large.
+   */
+  public RowSizes.Verdict checkRows(
+      Partition partition, TransactionId id, List<Change> changes, int encodedBytes) {
+    return rowSizes.check(partition, id, changes, encodedBytes);
   }
 
   /**
@@ -120,9 +157,13 @@ public final class Store {
     return run(
         context,
         () ->
-            plan != null
-                ? new MergeJob(context, plan).run()
-                : IndexJob.run(context, layers, backfillPace));
+            mergeMemory.merge(
+                context,
+                layers,
+                () ->
+                    plan != null
+                        ? new MergeJob(context, plan).run()
+                        : IndexJob.run(context, layers, backfillPace)));
   }
 
   /** The slowest place that any of a partition's objects has to be read from. */
@@ -138,6 +179,7 @@ public final class Store {
   public void maintain() {
     worker.execute(backfillPace::observe);
     worker.execute(tiers::rebalance);
+    worker.execute(() -> reserve.renew(flushMemory.isInUse() || mergeMemory.isInUse()));
   }
 
   /** Keeps a partition resident ahead of all others, or stops doing so. */
@@ -174,7 +216,21 @@ public final class Store {
   private JobContext newJob(
       Partition partition, String namePrefix, Catalog catalog, Priority priority) {
     return new JobContext(
-        tiers, shapes, settings.segmentLimits(), catalog, partition.id(), namePrefix, priority);
+        tiers,
+        shapes,
+        settings.segmentLimits(),
+        catalog,
+        partition.id(),
+        namePrefix,
+        priority,
+        reserve);
+  }
+
+  private CompletableFuture<RowSizes.Measure> measure(
+      Partition partition, PartitionView view, Function<JobContext, RowSizes.Measure> job) {
+    JobContext context = newJob(partition, "", Catalog.EMPTY, Priority.DURABILITY);
+    return Fiber.submit(
+        worker, () -> flushMemory.flush(context, view, 0, () -> job.apply(context)));
   }
 
   private CompletableFuture<ManifestEdit> run(JobContext context, Supplier<ManifestEdit> job) {

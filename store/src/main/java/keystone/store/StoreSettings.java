@@ -8,8 +8,17 @@ import keystone.store.segment.SegmentLimits;
  *
  * @param memoryBytes the budget for segments' footers, resident segments and the cache. The node
  *     bounds the memory tables itself, by flushing
+ * @param workingBytes what the heap has beside all data, or {@link #UNCHECKED} where the store
+ *     shares its process
  */
-public record StoreSettings(long memoryBytes, SegmentLimits segmentLimits, ReadLimits readLimits) {
+public record StoreSettings(
+    long memoryBytes, long workingBytes, SegmentLimits segmentLimits, ReadLimits readLimits) {
+  public static final long UNCHECKED = Long.MAX_VALUE;
+
+  public StoreSettings(long memoryBytes, SegmentLimits segmentLimits, ReadLimits readLimits) {
+    this(memoryBytes, UNCHECKED, segmentLimits, readLimits);
+  }
+
   /** Half of the heap for data, which leaves room for memory tables, jobs and the collector. */
   public static StoreSettings defaults() {
     return withMemory(Runtime.getRuntime().maxMemory() / 2);
@@ -17,5 +26,9 @@ public record StoreSettings(long memoryBytes, SegmentLimits segmentLimits, ReadL
 
   public static StoreSettings withMemory(long memoryBytes) {
     return new StoreSettings(memoryBytes, SegmentLimits.DEFAULT, ReadLimits.DEFAULT);
+  }
+
+  public StoreSettings withWorkingBytes(long bytes) {
+    return new StoreSettings(memoryBytes, bytes, segmentLimits, readLimits);
   }
 }

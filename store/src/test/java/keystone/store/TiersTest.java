@@ -310,13 +310,13 @@ class TiersTest {
     ByteWriter footer = new ByteWriter();
     footer.writeRaw(
         bytes, bytes.length - segment.footerBytes(), segment.footerBytes() - Page.TRAILER_BYTES);
-    footer.setInt(Integer.BYTES, 2);
+    footer.setInt(Integer.BYTES, 99);
     Page.seal(footer);
 
     assertThatThrownBy(
             () -> new SegmentFooter(Page.open(footer.array(), 0, footer.size()), new Shapes()))
         .isInstanceOf(FormatException.class)
-        .hasMessageContaining("format version 2");
+        .hasMessageContaining("format version 99");
   }
 
   @ParameterizedTest

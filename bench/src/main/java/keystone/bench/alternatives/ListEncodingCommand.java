@@ -91,8 +91,8 @@ public final class ListEncodingCommand implements Runnable {
     for (int edge = 0; edge < edges.size(); edge++) {
       long id = Long.remainderUnsigned(VertexHash.mix(account.hash() + edge), EDGE_IDS);
       rows.addEdge(0, graph.accountId(edges.far(edge)), null, id);
-      rows.cell(TS).addLong(edges.tsSeconds(edge));
-      rows.cell(AMOUNT).addLong(edges.amountCents(edge));
+      rows.putLong(TS, edges.tsSeconds(edge));
+      rows.putLong(AMOUNT, edges.amountCents(edge));
     }
     return rows;
   }

@@ -7,6 +7,7 @@ import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.io.EncodedList;
 import keystone.model.io.FormatException;
 
 /**
@@ -24,6 +25,9 @@ public final class ChangeCodec {
   private static final int HOLD_NAME = 7;
   private static final int ATTACH_SEGMENT = 8;
 
+  /** Decoded changes take ten times their bytes, so more than this are left encoded. */
+  private static final int MAX_DECODED_BYTES = 1 << 20;
+
   private ChangeCodec() {}
 
   public static void writeAll(ByteWriter out, List<? extends Change> changes) {
@@ -37,6 +41,9 @@ public final class ChangeCodec {
     int count = in.readCount();
     if (count <= 1) {
       return count == 0 ? List.of() : List.of(read(in));
+    }
+    if (in.remaining() > MAX_DECODED_BYTES) {
+      return new EncodedList<>(in, count, ChangeCodec::read, ChangeCodec::read);
     }
     List<Change> changes = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
@@ -84,8 +91,9 @@ public final class ChangeCodec {
     VertexId vertex = VertexId.read(in);
     int kind = in.readByte();
     return switch (kind) {
-      case PUT_VERTEX -> new Change.PutVertex(vertex, PropertyMap.read(in));
-      case PATCH_VERTEX -> new Change.PatchVertex(vertex, PropertyMap.read(in), in.readBoolean());
+      case PUT_VERTEX -> new Change.PutVertex(vertex, PropertyMap.readPacked(in));
+      case PATCH_VERTEX ->
+          new Change.PatchVertex(vertex, PropertyMap.readPacked(in), in.readBoolean());
       case DELETE_VERTEX -> new Change.DeleteVertex(vertex);
       case ADD_EDGE, REPLACE_EDGE, DELETE_EDGE -> readEdge(in, kind, vertex);
       case HOLD_PAIR -> new Change.HoldPair(vertex, in.readVarInt(), VertexId.read(in));
@@ -109,9 +117,10 @@ public final class ChangeCodec {
     VertexId far = VertexId.read(in);
     long id = in.readVarLong();
     return switch (kind) {
-      case ADD_EDGE -> new Change.AddEdge(vertex, direction, type, far, id, PropertyMap.read(in));
+      case ADD_EDGE ->
+          new Change.AddEdge(vertex, direction, type, far, id, PropertyMap.readPacked(in));
       case REPLACE_EDGE ->
-          new Change.ReplaceEdge(vertex, direction, type, far, id, PropertyMap.read(in));
+          new Change.ReplaceEdge(vertex, direction, type, far, id, PropertyMap.readPacked(in));
       default -> new Change.DeleteEdge(vertex, direction, type, far, id);
     };
   }

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A growing little-endian buffer, which {@link ByteReader} reads back. For one thread. */
 public final class ByteWriter {
+  private static final int KEPT_BYTES = 4 << 20;
+
   private byte[] bytes;
   private int size;
 
@@ -42,6 +44,14 @@ public final class ByteWriter {
   /** Forgets everything after the first bytes. */
   public void truncate(int sizeBytes) {
     size = sizeBytes;
+  }
+
+  /** Forgets everything, and gives back the room that something large has taken. */
+  public void clear() {
+    size = 0;
+    if (bytes.length > KEPT_BYTES) {
+      bytes = new byte[0];
+    }
   }
 
   public void writeByte(int value) {
@@ -167,7 +177,11 @@ public final class ByteWriter {
 
   private void reserve(int count) {
     if (bytes.length - size < count) {
-      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, count), bytes.length * 2));
+      int needed = Math.addExact(size, count);
+      // A large value is mostly followed by a few more bytes, which must not double the buffer.
+      long capacity =
+          needed > KEPT_BYTES ? needed + needed / 4L : Math.max(needed, bytes.length * 2);
+      bytes = Arrays.copyOf(bytes, Math.clamp(capacity, needed, Integer.MAX_VALUE));
     }
   }
 }

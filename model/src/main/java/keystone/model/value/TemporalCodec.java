@@ -29,7 +29,7 @@ final class TemporalCodec {
   private static final int LOCAL_DATE_TIME = 11;
 
   /** Seconds since 1970, nanoseconds, then the zone's name or offset as a string. */
-  private static final int DATE_TIME = 12;
+  static final int DATE_TIME = 12;
 
   /** Months, days, seconds, nanoseconds. */
   private static final int DURATION = 13;

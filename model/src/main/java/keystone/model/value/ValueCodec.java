@@ -2,8 +2,10 @@ package keystone.model.value;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.io.EncodedList;
 import org.jspecify.annotations.Nullable;
 
 /** Property values as messages, logs and segments carry them: a tag byte, then the value. */
@@ -39,6 +41,11 @@ public final class ValueCodec {
         out.writeByte(BYTES);
         out.writeBytes(bytes);
       }
+      case EncodedList<?> list -> {
+        out.writeByte(LIST);
+        out.writeVarInt(list.size());
+        list.writeItems(out);
+      }
       case List<?> list -> {
         out.writeByte(LIST);
         out.writeVarInt(list.size());
@@ -61,6 +68,49 @@ public final class ValueCodec {
       case LIST -> readList(in);
       default -> TemporalCodec.read(in, tag);
     };
+  }
+
+  /** As {@link #read}, but a list stays encoded, so no value takes much over twice its bytes. */
+  public static @Nullable Object readPacked(ByteReader in) {
+    if (peek(in) != LIST) {
+      return read(in);
+    }
+    in.skip(1);
+    return new EncodedList<@Nullable Object>(
+        in, in.readCount(), ValueCodec::skip, ValueCodec::read);
+  }
+
+  /** Moves past a value. */
+  public static void skip(ByteReader in) {
+    int tag = in.readByte();
+    switch (tag) {
+      case NULL, FALSE, TRUE -> {}
+      case INTEGER -> in.readVarLong();
+      case FLOAT -> in.skip(Double.BYTES);
+      case STRING, BYTES -> in.skip(in.readVarInt());
+      case LIST -> {
+        for (int left = in.readCount(); left > 0; left--) {
+          skip(in);
+        }
+      }
+      default -> TemporalCodec.read(in, tag);
+    }
+  }
+
+  /** Whether the next value is null, a boolean or a number. */
+  public static boolean isPrimitive(ByteReader in) {
+    return peek(in) <= FLOAT;
+  }
+
+  /** The next value's whole seconds since 1970, if it is a datetime. The input is used up. */
+  public static OptionalLong epochSecond(ByteReader in) {
+    return in.readByte() == TemporalCodec.DATE_TIME
+        ? OptionalLong.of(in.readSignedVarLong())
+        : OptionalLong.empty();
+  }
+
+  private static int peek(ByteReader in) {
+    return in.remaining() == 0 ? NULL : in.array()[in.position()];
   }
 
   private static List<@Nullable Object> readList(ByteReader in) {

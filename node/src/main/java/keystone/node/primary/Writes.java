@@ -6,6 +6,8 @@ import keystone.model.change.Change;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.node.replica.NodeSettings;
+import keystone.store.Store;
+import keystone.store.job.RowSizes;
 import keystone.wire.Peer;
 import keystone.wire.storage.Outcome;
 import keystone.wire.storage.OutcomeReply;
@@ -22,9 +24,13 @@ public final class Writes {
   private static final int MAX_WAITERS = 1 << 16;
 
   private final Primaries primaries;
+  private final Store store;
   private final long maxLogBytes;
+  private final int maxPrepareBytes;
 
-  public Writes(Primaries primaries, NodeSettings settings) {
+  public Writes(Primaries primaries, Store store, NodeSettings settings) {
+    this.store = store;
+    this.maxPrepareBytes = settings.requestBytes();
     this.primaries = primaries;
     this.maxLogBytes = 4L * settings.partitionLogBytes();
   }
@@ -76,7 +82,7 @@ public final class Writes {
     if (encoded.remaining() > Prepare.MAX_BYTES) {
       return Status.TOO_LARGE;
     }
-    if (primaries.pressure().isFilledBy(id)) {
+    if (encoded.remaining() > maxPrepareBytes || primaries.pressure().isFilledBy(id)) {
       return Status.FILLS_NODE;
     }
     if (primary.isFull()
@@ -87,6 +93,11 @@ public final class Writes {
     List<Change> changes = prepare.changes();
     if (primary.copy().data().conflict(snapshot, changes) != null) {
       return Status.CONFLICT;
+    }
+    RowSizes.Verdict rows =
+        store.checkRows(primary.copy().data(), id, changes, encoded.remaining());
+    if (rows != RowSizes.Verdict.FITS) {
+      return rows == RowSizes.Verdict.TOO_LARGE ? Status.ROW_TOO_LARGE : Status.OVERLOADED;
     }
     ByteWriter body = primaries.body();
     body.writeRaw(encoded.array(), encoded.position(), encoded.remaining());

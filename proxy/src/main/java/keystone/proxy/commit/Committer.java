@@ -15,6 +15,7 @@ import keystone.model.KeystoneException;
 import keystone.model.TransactionId;
 import keystone.model.change.Change;
 import keystone.model.io.ByteReader;
+import keystone.model.value.RowLimit;
 import keystone.proxy.cluster.DirectoryAccess;
 import keystone.proxy.cluster.Snapshot;
 import keystone.proxy.cluster.StaleSnapshot;
@@ -193,6 +194,7 @@ public final class Committer {
           commit.refusal =
               new StaleSnapshot(
                   ErrorCode.CONFLICT, "The transaction's version is too old to commit");
+      case ROW_TOO_LARGE -> commit.refusal = RowLimit.exceeded();
       case TOO_LARGE -> commit.refusal = tooLarge();
       case FILLS_NODE ->
           commit.refusal =

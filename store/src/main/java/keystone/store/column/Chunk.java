@@ -90,14 +90,27 @@ public final class Chunk {
       case Shape.LONG -> (Object) bits;
       case Shape.DOUBLE -> (Object) Double.longBitsToDouble(bits);
       case Shape.BOOLEAN -> (Object) (bits != 0);
-      default -> {
-        if (bits == 0) {
-          yield null;
-        }
-        int at = start + shape.packedBytes(rows) + (int) bits - 1;
-        yield ValueCodec.read(new ByteReader(data, at, data.length - at));
-      }
+      default -> bits == 0 ? null : ValueCodec.readPacked(heapAt(bits));
     };
+  }
+
+  /**
+   * A reader at a row's value in a column of the kind {@link Shape#VALUE}, or null if it has none.
+   */
+  public @Nullable ByteReader encoded(int column, int row) {
+    long bits = bits(column, row);
+    return bits == 0 ? null : heapAt(bits);
+  }
+
+  /** What a row's value takes of the heap. */
+  public int heapBytes(int column, int row) {
+    ByteReader value = shape.kind(column) == Shape.VALUE ? encoded(column, row) : null;
+    if (value == null) {
+      return 0;
+    }
+    int from = value.position();
+    ValueCodec.skip(value);
+    return value.position() - from;
   }
 
   /** Narrows a selection to the rows whose stored number is in a range that is not empty. */
@@ -190,7 +203,10 @@ public final class Chunk {
     @Nullable Object[] values = new Object[tokens.length];
     int size = 0;
     for (int column = 0; column < tokens.length; column++) {
-      Object value = shape.token(column) < 0 ? null : value(column, row);
+      Object value =
+          shape.token(column) < 0 || Shape.isDerived(shape.token(column))
+              ? null
+              : value(column, row);
       if (value != null) {
         tokens[size] = shape.token(column);
         values[size++] = value;
@@ -199,6 +215,11 @@ public final class Chunk {
     return size == 0
         ? PropertyMap.EMPTY
         : new PropertyMap(Arrays.copyOf(tokens, size), Arrays.copyOf(values, size));
+  }
+
+  private ByteReader heapAt(long bits) {
+    int at = start + shape.packedBytes(rows) + (int) bits - 1;
+    return new ByteReader(data, at, data.length - at);
   }
 
   /** 1 if a <= b, otherwise 0, by arithmetic alone. */

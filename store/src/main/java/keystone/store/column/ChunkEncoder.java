@@ -1,18 +1,26 @@
 package keystone.store.column;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import keystone.model.column.ValueColumn;
 import keystone.model.io.ByteWriter;
-import keystone.model.value.ValueCodec;
 
 /**
  * Packs rows as a {@link Chunk} reads them. {@link #measure} takes the rows in; then they can be
- * written with their own exact shape, or with any wider one.
+ * written with their own exact shape, or with any wider one, until their buffer changes.
  */
 public final class ChunkEncoder {
+  private static final int NO_TOKEN = Integer.MAX_VALUE;
+
   private final Shape exact = new Shape();
-  private final ByteWriter heap = new ByteWriter();
+  private final ByteWriter scratch = new ByteWriter(16);
+  private final IntArrayList heapCells = new IntArrayList();
+  private RowBuffer source = new RowBuffer();
+  private int heapBytes;
   private long[] numbers = new long[64];
+  // For each row, the next cell to take, and the one that the column in hand has.
+  private int[] nextCells = new int[1];
+  private int[] cells = new int[1];
   private int rows;
 
   /**
@@ -22,20 +30,25 @@ public final class ChunkEncoder {
   public Shape measure(int tag, RowBuffer buffer, int[] order, int from, int to) {
     rows = to - from;
     exact.reset(tag);
-    heap.truncate(0);
-    numbers = LongArrays.grow(numbers, rows * buffer.columns(), 0);
-    for (int column = 0; column < buffer.columns(); column++) {
-      ValueColumn values = buffer.column(column);
-      byte common = values.allLongs() ? ValueColumn.LONG : commonKind(values, order, from, to);
-      if (common != ValueColumn.NULL) {
-        addColumn(buffer.token(column), values, storedKind(common), order, from);
-      }
+    source = buffer;
+    heapCells.clear();
+    heapBytes = 0;
+    nextCells = IntArrays.grow(nextCells, rows, 0);
+    cells = IntArrays.grow(cells, rows, 0);
+    int token = NO_TOKEN;
+    for (int i = 0; i < rows; i++) {
+      int row = order[from + i];
+      nextCells[i] = buffer.start(row);
+      token = buffer.cellCount(row) == 0 ? token : Math.min(token, buffer.token(nextCells[i]));
+    }
+    while (token != NO_TOKEN) {
+      token = addColumn(token, buffer, order, from);
     }
     return exact;
   }
 
   public int heapBytes() {
-    return heap.size();
+    return heapBytes;
   }
 
   /** Writes the columns and the heap, packed with a shape that covers the exact one. */
@@ -58,56 +71,59 @@ public final class ChunkEncoder {
     }
     out.writeLong(word);
     out.truncate(out.size() - Long.BYTES + ((used + 7) >>> 3));
-    out.writeRaw(heap.array(), 0, heap.size());
+    for (int i = 0; i < heapCells.size(); i++) {
+      source.encode(heapCells.getInt(i), out);
+    }
   }
 
   public void writeFramed(ByteWriter out) {
     out.writeVarInt(rows);
     exact.write(out);
-    out.writeVarInt(heap.size());
+    out.writeVarInt(heapBytes);
     write(exact, out);
   }
 
-  private void addColumn(int token, ValueColumn values, int kind, int[] order, int from) {
-    long[] bits = values.bits();
+  /** Takes in each row's cell for a token, and returns the next token that any row has. */
+  private int addColumn(int token, RowBuffer buffer, int[] order, int from) {
+    int nextToken = NO_TOKEN;
+    int kind = 0;
+    for (int i = 0; i < rows; i++) {
+      int end = buffer.start(order[from + i] + 1);
+      int cell = nextCells[i];
+      boolean present = cell < end && buffer.token(cell) == token;
+      int own = present ? buffer.kind(cell) : Shape.VALUE;
+      kind = i == 0 || own == kind ? own : Shape.VALUE;
+      cells[i] = present ? cell++ : RowBuffer.NO_CELL;
+      nextCells[i] = cell;
+      nextToken = cell < end ? Math.min(nextToken, buffer.token(cell)) : nextToken;
+    }
     int at = exact.columns() * rows;
+    numbers = LongArrays.grow(numbers, at + rows);
     long min = Long.MAX_VALUE;
     long max = Long.MIN_VALUE;
     for (int i = 0; i < rows; i++) {
-      int row = order[from + i];
-      long number = kind == Shape.VALUE ? addToHeap(values, row) : bits[row];
+      long number = kind == Shape.VALUE ? addToHeap(buffer, cells[i]) : buffer.bits(cells[i]);
       numbers[at + i] = number;
       min = Math.min(min, number);
       max = Math.max(max, number);
     }
     exact.add(token, kind, min, max);
+    return nextToken;
   }
 
-  private long addToHeap(ValueColumn values, int row) {
-    if (values.isNull(row)) {
+  private long addToHeap(RowBuffer buffer, int cell) {
+    if (cell == RowBuffer.NO_CELL) {
       return 0;
     }
-    int offset = heap.size();
-    ValueCodec.write(heap, values.get(row));
-    return offset + 1L;
-  }
-
-  private static byte commonKind(ValueColumn values, int[] order, int from, int to) {
-    byte kind = values.kind(order[from]);
-    for (int i = from + 1; i < to; i++) {
-      if (values.kind(order[i]) != kind) {
-        return ValueColumn.OBJECT;
-      }
+    int offset = heapBytes;
+    heapCells.add(cell);
+    if (buffer.kind(cell) == Shape.VALUE) {
+      heapBytes += buffer.valueBytes(cell);
+    } else {
+      scratch.truncate(0);
+      buffer.encode(cell, scratch);
+      heapBytes += scratch.size();
     }
-    return kind;
-  }
-
-  private static int storedKind(byte kind) {
-    return switch (kind) {
-      case ValueColumn.LONG -> Shape.LONG;
-      case ValueColumn.DOUBLE -> Shape.DOUBLE;
-      case ValueColumn.BOOLEAN -> Shape.BOOLEAN;
-      default -> Shape.VALUE;
-    };
+    return offset + 1L;
   }
 }

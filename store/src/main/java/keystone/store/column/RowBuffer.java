@@ -1,195 +1,302 @@
 package keystone.store.column;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Objects;
 import keystone.model.PropertyMap;
 import keystone.model.VertexHash;
-import keystone.model.column.ValueColumn;
+import keystone.model.io.ByteReader;
+import keystone.model.io.ByteWriter;
+import keystone.model.value.ValueCodec;
 import org.jspecify.annotations.Nullable;
 
-/** Unpacked rows on their way into chunks. It is reused from list to list, by one thread. */
+/**
+ * Rows on their way into chunks. A row is only the <em>cells</em> that it has, ascending by token,
+ * and a value that is no number or boolean stays encoded. So {@link #memoryBytes} is exact,
+ * whatever the rows are like. It is reused from list to list, by one thread.
+ */
 public final class RowBuffer {
-  private int[] tokens = new int[8];
-  private ValueColumn[] values = new ValueColumn[0];
-  private int columns;
+  /** What {@link #find} gives for a token that a row lacks. */
+  public static final int NO_CELL = -1;
+
+  private static final int CELL_BYTES = Integer.BYTES + 1 + Long.BYTES;
+
+  // Row r's cells start at starts[r], and end where the next row's start.
+  private int[] starts = new int[8];
+  private int[] tokens = new int[16];
+  private byte[] kinds = new byte[16];
+  // For the kind VALUE, its offset in the heap above its length.
+  private long[] bits = new long[16];
+  private final ByteWriter heap = new ByteWriter();
+  private long[] gathered = LongArrays.EMPTY_ARRAY;
   private int rows;
-  private int hint;
-  private long objectBytes;
 
   public int rows() {
     return rows;
   }
 
-  public int columns() {
-    return columns;
-  }
-
   public void clear() {
-    for (int column = 0; column < columns; column++) {
-      values[column].truncate(0);
-    }
-    columns = 0;
     rows = 0;
-    objectBytes = 0;
+    heap.clear();
   }
 
-  /** Roughly what the rows take, so that a writer can bound it. */
   public long memoryBytes() {
-    return 9L * rows * columns + objectBytes;
+    return (long) rows * Integer.BYTES + (long) starts[rows] * CELL_BYTES + heap.size();
   }
 
-  /** Counts a value that was added through {@link #cell} towards {@link #memoryBytes}. */
-  public void countObject(@Nullable Object value) {
-    objectBytes +=
-        switch (value) {
-          case String text -> 40 + text.length();
-          case byte[] bytes -> 16 + bytes.length;
-          case List<?> list -> 32L * list.size();
-          case null, default -> 0;
-        };
-  }
-
-  /** Starts a row with no values. */
+  /** Starts a row with no values. The {@code put} methods then set its properties, in any order. */
   public void addRow() {
+    starts = IntArrays.grow(starts, rows + 2);
+    starts[rows + 1] = starts[rows];
     rows++;
-    hint = 0;
+  }
+
+  /** Starts a row with a vertex in the place of a far end. */
+  public void addVertex(int label, long key, @Nullable String text) {
+    addRow();
+    putLong(Shape.FAR_LABEL, label);
+    if (text == null) {
+      putLong(Shape.FAR_KEY, key);
+    } else {
+      put(Shape.FAR_KEY, text);
+    }
   }
 
   public void addEdge(int farLabel, long farKey, @Nullable String farText, long edgeId) {
+    addVertex(farLabel, farKey, farText);
+    putLong(Shape.EDGE_ID, edgeId);
+  }
+
+  /** Appends a row of a chunk, without what its writer derived from it. */
+  public void addFrom(Chunk chunk, int row) {
     addRow();
-    cell(Shape.FAR_LABEL).addLong(farLabel);
-    if (farText == null) {
-      cell(Shape.FAR_KEY).addLong(farKey);
-    } else {
-      cell(Shape.FAR_KEY).add(farText);
-    }
-    cell(Shape.EDGE_ID).addLong(edgeId);
-  }
-
-  /** The column to which the caller adds exactly one value, for the last row. */
-  public ValueColumn cell(int token) {
-    int index = indexOf(token);
-    ValueColumn column = values[index];
-    if (column.size() == rows) {
-      column.truncate(rows - 1);
-    }
-    return padded(column, rows - 1);
-  }
-
-  /** Sets properties of the last row. */
-  public void putAll(PropertyMap properties) {
-    for (int i = 0; i < properties.size(); i++) {
-      cell(properties.keyAt(i)).add(properties.valueAt(i));
-      countObject(properties.valueAt(i));
-    }
-  }
-
-  /** Appends the selected rows of a chunk. */
-  public void addAll(Chunk chunk, int[] selection, int count) {
     Shape shape = chunk.shape();
-    hint = 0;
-    for (int column = 0; count > 0 && column < shape.columns(); column++) {
-      extend(shape.token(column), chunk, column, selection, count);
-    }
-    addRows(count);
-  }
-
-  /** A column with a value for each row so far, to append to before calling {@link #addRows}. */
-  public ValueColumn columnToExtend(int token) {
-    int index = indexOf(token);
-    return padded(values[index], rows);
-  }
-
-  /** Appends one property of a chunk's selected rows, ahead of {@link #addRows}. */
-  public void extendFrom(Chunk chunk, int token, int[] selection, int count) {
-    extend(token, chunk, chunk.shape().find(token), selection, count);
-  }
-
-  /** Takes in rows whose columns have been extended. */
-  public void addRows(int count) {
-    rows += count;
-    hint = 0;
-  }
-
-  private void extend(int token, Chunk chunk, int column, int[] selection, int count) {
-    ValueColumn target = columnToExtend(token);
-    if (target.size() > rows) {
-      return;
-    }
-    chunk.appendValues(column, selection, count, target);
-    for (int row = rows; !target.allLongs() && row < rows + count; row++) {
-      countObject(target.kind(row) == ValueColumn.OBJECT ? target.get(row) : null);
+    for (int column = 0;
+        column < shape.columns() && !Shape.isDerived(shape.token(column));
+        column++) {
+      putFrom(chunk, column, row);
     }
   }
 
   /** Appends a row of another buffer. */
   public void addFrom(RowBuffer source, int row) {
     addRow();
-    for (int column = 0; column < source.columns; column++) {
-      ValueColumn from = source.column(column);
-      cell(source.token(column)).addFrom(from, row);
-      if (from.kind(row) == ValueColumn.OBJECT) {
-        countObject(from.get(row));
+    int to = starts[rows];
+    reserve(to + source.cellCount(row));
+    for (int from = source.starts[row], end = source.starts[row + 1]; from < end; from++, to++) {
+      tokens[to] = source.tokens[from];
+      kinds[to] = source.kinds[from];
+      bits[to] = source.bits[from];
+      if (kinds[to] == Shape.VALUE) {
+        int start = heap.size();
+        source.encode(from, heap);
+        bits[to] = heapSince(start);
+      }
+    }
+    starts[rows] = to;
+  }
+
+  public void putLong(int token, long value) {
+    set(token, Shape.LONG, value);
+  }
+
+  public void putDouble(int token, double value) {
+    set(token, Shape.DOUBLE, Double.doubleToRawLongBits(value));
+  }
+
+  public void putBoolean(int token, boolean value) {
+    set(token, Shape.BOOLEAN, value ? 1 : 0);
+  }
+
+  /** A null sets nothing. */
+  public void put(int token, @Nullable Object value) {
+    switch (value) {
+      case null -> {}
+      case Long number -> putLong(token, number);
+      case Double number -> putDouble(token, number);
+      case Boolean truth -> putBoolean(token, truth);
+      default -> {
+        int start = heap.size();
+        ValueCodec.write(heap, value);
+        set(token, Shape.VALUE, heapSince(start));
       }
     }
   }
 
-  public int token(int column) {
-    return tokens[column];
-  }
-
-  /** A column with a value, or null, for every row. */
-  public ValueColumn column(int column) {
-    return padded(values[column], rows);
-  }
-
-  /** A token's values if every row has an integer there, or null. */
-  public long @Nullable [] longs(int token) {
-    int column = Arrays.binarySearch(tokens, 0, columns, token);
-    return column >= 0 && column(column).allLongs() ? values[column].bits() : null;
-  }
-
-  private int indexOf(int token) {
-    if (hint < columns && tokens[hint] == token) {
-      return hint++;
+  public void putAll(PropertyMap properties) {
+    for (int i = 0; i < properties.size(); i++) {
+      put(properties.keyAt(i), properties.valueAt(i));
     }
-    int found = Arrays.binarySearch(tokens, 0, columns, token);
-    int index = found >= 0 ? found : insert(-found - 1, token);
-    hint = index + 1;
-    return index;
   }
 
-  private int insert(int index, int token) {
-    if (columns == values.length) {
-      values = Arrays.copyOf(values, columns + 1);
-      values[columns] = new ValueColumn(16);
-      tokens = Arrays.copyOf(tokens, columns + 1);
+  /** Copies one value of a chunk to the last row. */
+  public void putFrom(Chunk chunk, int column, int row) {
+    Shape shape = chunk.shape();
+    int token = shape.token(column);
+    if (shape.kind(column) != Shape.VALUE) {
+      set(token, shape.kind(column), chunk.bits(column, row));
+      return;
     }
-    if (index < columns) {
-      ValueColumn spare = values[columns];
-      System.arraycopy(values, index, values, index + 1, columns - index);
-      System.arraycopy(tokens, index, tokens, index + 1, columns - index);
-      values[index] = spare;
+    ByteReader value = chunk.encoded(column, row);
+    if (value == null || ValueCodec.isPrimitive(value)) {
+      put(token, value == null ? null : ValueCodec.read(value));
+      return;
     }
-    tokens[index] = token;
-    columns++;
-    return index;
+    int from = value.position();
+    int start = heap.size();
+    ValueCodec.skip(value);
+    heap.writeRaw(value.array(), from, value.position() - from);
+    set(token, Shape.VALUE, heapSince(start));
   }
 
-  private static ValueColumn padded(ValueColumn column, int size) {
-    while (column.size() < size) {
-      column.addNull();
+  /** If the last row has a datetime under a token, gives it {@link Shape#secondsOf} that too. */
+  public void deriveSeconds(int token) {
+    int cell = find(rows - 1, token);
+    if (cell != NO_CELL && kinds[cell] == Shape.VALUE) {
+      ValueCodec.epochSecond(reader(cell))
+          .ifPresent(seconds -> putLong(Shape.secondsOf(token), seconds));
     }
-    return column;
+  }
+
+  /** A row's cell for a token, or {@link #NO_CELL}. */
+  public int find(int row, int token) {
+    return Math.max(NO_CELL, Arrays.binarySearch(tokens, starts[row], starts[row + 1], token));
+  }
+
+  /** A row's value for a token, with any list left encoded. */
+  public @Nullable Object value(int row, int token) {
+    int cell = find(row, token);
+    return cell == NO_CELL
+        ? null
+        : switch (kinds[cell]) {
+          case Shape.LONG -> (Object) bits[cell];
+          case Shape.DOUBLE -> (Object) Double.longBitsToDouble(bits[cell]);
+          case Shape.BOOLEAN -> (Object) (bits[cell] != 0);
+          default -> ValueCodec.readPacked(reader(cell));
+        };
+  }
+
+  /** The id in a row of edges. */
+  public long edgeId(int row) {
+    return bits[starts[row] + Chunk.ID_COLUMN];
+  }
+
+  /**
+   * A token's values in a range of rows, from the start of an array that is valid until the next
+   * call; or null unless each has an integer there.
+   */
+  public long @Nullable [] longs(int token, int from, int to) {
+    gathered = LongArrays.grow(gathered, to - from, 0);
+    for (int row = from, place = 0; row < to; row++) {
+      int cell = starts[row] + place;
+      if (cell >= starts[row + 1] || tokens[cell] != token) {
+        cell = find(row, token);
+        place = cell - starts[row];
+      }
+      if (cell == NO_CELL || kinds[cell] != Shape.LONG) {
+        return null;
+      }
+      gathered[row - from] = bits[cell];
+    }
+    return gathered;
   }
 
   /** The hash of the vertex that a row of edges leads to. */
   public long farHash(int row) {
-    ValueColumn keys = column(Chunk.FAR_KEY_COLUMN);
-    long key =
-        keys.kind(row) != ValueColumn.LONG && keys.get(row) instanceof String text
-            ? VertexHash.ofText(text)
-            : keys.getLong(row);
-    return VertexHash.of((int) column(Chunk.FAR_LABEL_COLUMN).getLong(row), key);
+    int key = starts[row] + Chunk.FAR_KEY_COLUMN;
+    return VertexHash.of(
+        (int) bits[starts[row] + Chunk.FAR_LABEL_COLUMN],
+        kinds[key] == Shape.LONG
+            ? bits[key]
+            : VertexHash.ofText((String) Objects.requireNonNull(ValueCodec.read(reader(key)))));
+  }
+
+  /** What a row's values take that are neither numbers nor booleans. */
+  public long heapBytes(int row) {
+    long bytes = 0;
+    for (int cell = starts[row]; heap.size() > 0 && cell < starts[row + 1]; cell++) {
+      bytes += kinds[cell] == Shape.VALUE ? (int) bits[cell] : 0;
+    }
+    return bytes;
+  }
+
+  int cellCount(int row) {
+    return starts[row + 1] - starts[row];
+  }
+
+  /** A row's first cell. Its last is just before the next row's first. */
+  int start(int row) {
+    return starts[row];
+  }
+
+  boolean haveSameTokens(int row, int other) {
+    return Arrays.equals(
+        tokens, starts[row], starts[row + 1], tokens, starts[other], starts[other + 1]);
+  }
+
+  int token(int cell) {
+    return tokens[cell];
+  }
+
+  /** One of {@link Shape}'s kinds. */
+  public int kind(int cell) {
+    return kinds[cell];
+  }
+
+  public long bits(int cell) {
+    return bits[cell];
+  }
+
+  /** The size of a cell of the kind {@link Shape#VALUE}. */
+  int valueBytes(int cell) {
+    return (int) bits[cell];
+  }
+
+  /** Writes a cell as {@link ValueCodec} does. */
+  void encode(int cell, ByteWriter out) {
+    switch (kinds[cell]) {
+      case Shape.LONG -> ValueCodec.write(out, bits[cell]);
+      case Shape.DOUBLE -> ValueCodec.write(out, Double.longBitsToDouble(bits[cell]));
+      case Shape.BOOLEAN -> ValueCodec.write(out, bits[cell] != 0);
+      default -> out.writeRaw(heap.array(), (int) (bits[cell] >>> 32), (int) bits[cell]);
+    }
+  }
+
+  private ByteReader reader(int cell) {
+    return new ByteReader(heap.array(), (int) (bits[cell] >>> 32), (int) bits[cell]);
+  }
+
+  private long heapSince(int start) {
+    return (long) start << 32 | heap.size() - start;
+  }
+
+  private void set(int token, int kind, long value) {
+    int end = starts[rows];
+    int cell = end;
+    while (cell > starts[rows - 1] && tokens[cell - 1] >= token) {
+      cell--;
+    }
+    if (cell == end || tokens[cell] != token) {
+      reserve(end + 1);
+      for (int moved = end; moved > cell; moved--) {
+        tokens[moved] = tokens[moved - 1];
+        kinds[moved] = kinds[moved - 1];
+        bits[moved] = bits[moved - 1];
+      }
+      starts[rows] = end + 1;
+    }
+    tokens[cell] = token;
+    kinds[cell] = (byte) kind;
+    bits[cell] = value;
+  }
+
+  private void reserve(int cells) {
+    if (cells > tokens.length) {
+      int capacity = cells + cells / 2;
+      tokens = Arrays.copyOf(tokens, capacity);
+      kinds = Arrays.copyOf(kinds, capacity);
+      bits = Arrays.copyOf(bits, capacity);
+    }
   }
 }

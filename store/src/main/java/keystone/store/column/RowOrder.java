@@ -2,6 +2,7 @@ package keystone.store.column;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.Objects;
 
 /** A reusable permutation of row numbers. */
 public final class RowOrder {
@@ -15,6 +16,15 @@ public final class RowOrder {
     }
     for (int row = 0; row < count; row++) {
       rows[row] = row;
+    }
+    return rows;
+  }
+
+  /** A range of a buffer's rows, in ascending order of a token under which each has an integer. */
+  public int[] sortedBy(RowBuffer buffer, int token, int from, int to) {
+    sortedBy(Objects.requireNonNull(buffer.longs(token, from, to)), to - from);
+    for (int i = 0; from > 0 && i < to - from; i++) {
+      rows[i] += from;
     }
     return rows;
   }

@@ -34,7 +34,9 @@ public final class Shape {
   /** Any mix: 0 for an absent value, or one more than the value's offset in the chunk's heap. */
   public static final int VALUE = 3;
 
+  private static final int FIRST_DERIVED = 1 << 29;
   private static final int MAX_SUMMARY_COLUMNS = 64;
+  private static final int FEW_COLUMNS = 16;
   private static final int STRIDE = 4;
 
   // One array, so that a shape is a cache line or three. For each column: kind and token; the bits
@@ -47,6 +49,20 @@ public final class Shape {
 
   public Shape() {
     spec = new long[6 * STRIDE];
+  }
+
+  /**
+   * The token under which a segment repeats a time property's datetimes as whole seconds since
+   * 1970, so that they are sorted and skipped as integers are. If one row of a list type has it, so
+   * do all of that segment that have a datetime there.
+   */
+  public static int secondsOf(int token) {
+    return FIRST_DERIVED + token;
+  }
+
+  /** Whether a token is one of {@link #secondsOf}. Those sort after all real ones. */
+  public static boolean isDerived(int token) {
+    return token >= FIRST_DERIVED;
   }
 
   /** Empties the shape, and says which of a vertex's lists it is for. */
@@ -120,7 +136,17 @@ public final class Shape {
 
   /** The column of a token, or -1. */
   public int find(int token) {
-    for (int column = 0; column < columns; column++) {
+    int column = 0;
+    // Halving pays only in wide rows.
+    for (int end = columns; end - column > FEW_COLUMNS; ) {
+      int middle = (column + end) >>> 1;
+      if (token(middle) <= token) {
+        column = middle;
+      } else {
+        end = middle;
+      }
+    }
+    for (int end = Math.min(columns, column + FEW_COLUMNS); column < end; column++) {
       if (token(column) == token) {
         return column;
       }

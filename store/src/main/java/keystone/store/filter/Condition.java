@@ -1,5 +1,6 @@
 package keystone.store.filter;
 
+import java.time.ZonedDateTime;
 import keystone.model.column.ValueColumn;
 import keystone.model.read.Comparison;
 import keystone.store.column.Chunk;
@@ -107,6 +108,24 @@ public final class Condition {
     hasLongRange = true;
     low = newLow;
     high = newHigh;
+  }
+
+  /**
+   * On a column of {@link Shape#secondsOf}, drops the rows whose datetime is sure to fail a
+   * comparison. Against any other operand it passes everything.
+   */
+  public void setSeconds(Comparison newComparison, @Nullable Object value) {
+    if (!(value instanceof ZonedDateTime time)) {
+      clear();
+      return;
+    }
+    long seconds = time.toEpochSecond();
+    switch (newComparison) {
+      case EQUAL -> setLenient(seconds, seconds);
+      case LESS, LESS_OR_EQUAL -> setLenient(Long.MIN_VALUE, seconds);
+      case GREATER, GREATER_OR_EQUAL -> setLenient(seconds, Long.MAX_VALUE);
+      default -> clear();
+    }
   }
 
   /** No integer below this passes. */

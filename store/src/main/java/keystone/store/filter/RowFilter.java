@@ -1,5 +1,6 @@
 package keystone.store.filter;
 
+import java.time.ZonedDateTime;
 import java.util.Arrays;
 import java.util.List;
 import keystone.model.PropertyMap;
@@ -18,6 +19,11 @@ public final class RowFilter {
   public RowFilter(List<Filter> filters) {
     // Numbers are tested without unpacking, and leave fewer rows for the tests that unpack.
     addAll(filters, true);
+    for (Filter filter : filters) {
+      if (filter.operand() instanceof ZonedDateTime && filter.property() >= 0) {
+        add(Shape.secondsOf(filter.property())).setSeconds(filter.comparison(), filter.operand());
+      }
+    }
     addAll(filters, false);
   }
 

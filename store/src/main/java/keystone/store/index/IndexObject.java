@@ -20,13 +20,16 @@ import org.jspecify.annotations.Nullable;
  * page is one framed {@link Chunk}, whose columns are the vertex's label and key, the edge's id if
  * edges are indexed, and the indexed properties. A row without the first property has no entry.
  *
+ * <p>Since version 2, an entry whose values are long goes without them into a <em>bare</em> run,
+ * whose fences are null. Only its filter can rule such a run out.
+ *
  * <pre>
  * footer = magic:int version:int everyRowHasEntry:byte runCount run*
  * </pre>
  */
 public final class IndexObject extends StoredObject {
   static final int MAGIC = 0x5844494B;
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
 
   /** An entry's vertex has the place that a far end has in an edge's row. */
   static final int LABEL = Shape.FAR_LABEL;

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import keystone.model.read.Comparison;
 import keystone.model.read.Filter;
 import keystone.store.column.Chunk;
@@ -76,8 +77,11 @@ public final class IndexProbe {
     return needsFirstProperty;
   }
 
-  /** The rows of a page that pass the filters on the indexed properties. */
+  /** The rows of a page that pass the filters on the indexed properties, or that are bare. */
   public int[] select(Chunk page) {
+    if (page.shape().find(firstProperty()) < 0) {
+      return IntStream.range(0, page.rows()).toArray();
+    }
     int from = 0;
     int to = page.rows();
     int integers = page.shape().findLongs(firstProperty());

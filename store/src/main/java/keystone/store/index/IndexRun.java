@@ -34,7 +34,7 @@ public final class IndexRun {
         sizes[page] = in.readVarInt();
       }
       for (int column = 0; column < columns; column++) {
-        fences[page][column] = ValueCodec.read(in);
+        fences[page][column] = ValueCodec.readPacked(in);
       }
     }
     filter = BloomFilter.read(in);
@@ -63,6 +63,11 @@ public final class IndexRun {
     return fences[page + 1][0];
   }
 
+  /** Whether its entries lack their values, and so are in no order. */
+  public boolean isBare() {
+    return fences[0][0] == null;
+  }
+
   BloomFilter filter() {
     return filter;
   }
@@ -74,6 +79,10 @@ public final class IndexRun {
   /** Marks the pages that may hold an entry in a range. */
   void markPages(ValueRange range, BitSet pages) {
     if (range.isHashed() && !filter.mayContain(range.hash())) {
+      return;
+    }
+    if (isBare()) {
+      pages.set(0, pageCount());
       return;
     }
     int low = Bisection.first(0, pageCount(), page -> !range.isAfter(fences[page + 1]));

@@ -5,12 +5,13 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import keystone.model.catalog.Catalog;
-import keystone.model.column.ValueColumn;
 import keystone.model.io.ByteWriter;
 import keystone.model.value.ValueCodec;
 import keystone.model.value.Values;
 import keystone.store.column.Chunk;
+import keystone.store.column.ChunkCuts;
 import keystone.store.column.ChunkEncoder;
 import keystone.store.column.RowBuffer;
 import keystone.store.column.RowOrder;
@@ -31,56 +32,54 @@ public final class IndexWriter {
    */
   private static final int FILTER_BITS_PER_KEY = 24;
 
-  private static final long MAX_RUN_BYTES = 32 << 20;
+  /** The footer repeats the values with which each page starts, so longer ones are left out. */
+  private static final int MAX_VALUE_BYTES = 4096;
+
+  /** What a value takes while its run is sorted, beside twice its bytes. */
+  private static final int BOXED_BYTES = 48;
 
   private final Catalog.Index index;
   private final int[] properties;
   private final int pageEntries;
   private final int runEntries;
+  private final long runBytes;
   private final PageWriter pages;
   private final RowBuffer entries = new RowBuffer();
+  private final RowBuffer bareEntries = new RowBuffer();
+  private final LongArrayList bareHashes = new LongArrayList();
   private final ChunkEncoder encoder = new ChunkEncoder();
   private final RowOrder sorter = new RowOrder();
   private final ByteWriter page = new ByteWriter();
   private final ByteWriter runs = new ByteWriter();
   private final int[] selection = new int[Chunk.MAX_ROWS];
+  private final int[] columns;
+  private long boxedBytes;
   private int runCount;
   private boolean everyRowHasEntry = true;
 
   public IndexWriter(Catalog.Index index, PageSink sink, SegmentLimits limits) {
     this.index = index;
     properties = index.properties().stream().mapToInt(Integer::intValue).toArray();
+    columns = new int[properties.length];
     pageEntries = Math.max(1, limits.chunkRows() / 2);
     runEntries = limits.groupRows() * 4;
+    runBytes = limits.bufferBytes() * 2;
     pages = new PageWriter(sink, IndexObject.MAGIC, IndexObject.FORMAT_VERSION);
   }
 
   /** Adds a vertex's row, or some of its outgoing edges. */
   public void add(VertexKey vertex, Chunk rows) {
+    Arrays.setAll(columns, i -> rows.shape().find(properties[i]));
     int count = selectWithFirstProperty(rows);
     everyRowHasEntry &= count == rows.rows();
-    if (count == 0) {
-      return;
-    }
-    ValueColumn labels = entries.columnToExtend(IndexObject.LABEL);
-    ValueColumn keys = entries.columnToExtend(IndexObject.KEY);
     for (int i = 0; i < count; i++) {
-      labels.addLong(vertex.label());
-      if (vertex.text() == null) {
-        keys.addLong(vertex.key());
-      } else {
-        keys.add(vertex.text());
+      add(vertex, rows, selection[i]);
+      if (entries.rows() >= runEntries || entries.memoryBytes() + boxedBytes > runBytes) {
+        endRun();
       }
-    }
-    if (index.onEdges()) {
-      entries.extendFrom(rows, Shape.EDGE_ID, selection, count);
-    }
-    for (int token : properties) {
-      entries.extendFrom(rows, token, selection, count);
-    }
-    entries.addRows(count);
-    if (entries.rows() >= runEntries || entries.memoryBytes() > MAX_RUN_BYTES) {
-      endRun();
+      if (bareEntries.memoryBytes() > runBytes / 8) {
+        endBareRun();
+      }
     }
   }
 
@@ -90,6 +89,9 @@ public final class IndexWriter {
   public IndexFile finish() {
     if (entries.rows() > 0) {
       endRun();
+    }
+    if (bareEntries.rows() > 0) {
+      endBareRun();
     }
     if (runCount == 0 && everyRowHasEntry) {
       return IndexFile.of(index, "", 0, 0);
@@ -103,44 +105,88 @@ public final class IndexWriter {
   }
 
   private int selectWithFirstProperty(Chunk rows) {
-    int column = rows.shape().find(properties[0]);
-    int count = column < 0 ? 0 : rows.selectAll(selection);
-    return count > 0 && rows.shape().kind(column) == Shape.VALUE
-        ? rows.keepBetween(column, 1, Long.MAX_VALUE, selection, count)
+    int count = columns[0] < 0 ? 0 : rows.selectAll(selection);
+    return count > 0 && rows.shape().kind(columns[0]) == Shape.VALUE
+        ? rows.keepBetween(columns[0], 1, Long.MAX_VALUE, selection, count)
         : count;
   }
 
-  private void endRun() {
-    ValueColumn[] values = new ValueColumn[properties.length];
-    Arrays.setAll(values, i -> entries.columnToExtend(properties[i]));
-    int count = entries.rows();
-    int[] order = sorted(values, count);
-    runs.writeVarInt(Math.ceilDiv(count, pageEntries));
-    for (int from = 0; from < count; from += pageEntries) {
-      encoder.measure(0, entries, order, from, Math.min(count, from + pageEntries));
-      page.truncate(0);
-      encoder.writeFramed(page);
-      runs.writeVarLong(pages.append(page));
-      runs.writeVarInt(page.size());
-      writeFence(values, order[from]);
+  private void add(VertexKey vertex, Chunk rows, int row) {
+    long valueBytes = 0;
+    for (int column : columns) {
+      valueBytes += column < 0 ? 0 : rows.heapBytes(column, row);
     }
-    writeFence(values, order[count - 1]);
-    filterOf(values, order, count).write(runs);
-    runCount++;
-    entries.clear();
+    RowBuffer target = valueBytes > MAX_VALUE_BYTES ? bareEntries : entries;
+    target.addVertex(vertex.label(), vertex.key(), vertex.text());
+    if (index.onEdges()) {
+      target.putFrom(rows, Chunk.ID_COLUMN, row);
+    }
+    if (valueBytes > MAX_VALUE_BYTES) {
+      addHashes(i -> columns[i] < 0 ? null : rows.value(columns[i], row), bareHashes);
+      return;
+    }
+    for (int column : columns) {
+      if (column >= 0) {
+        entries.putFrom(rows, column, row);
+      }
+    }
+    boolean isInteger = columns.length == 1 && rows.shape().kind(columns[0]) == Shape.LONG;
+    boxedBytes += isInteger ? 0 : (long) BOXED_BYTES * columns.length + 2 * valueBytes;
   }
 
-  private int[] sorted(ValueColumn[] values, int count) {
-    if (values.length == 1 && values[0].allLongs()) {
-      return sorter.sortedBy(values[0].bits(), count);
+  private void endRun() {
+    int count = entries.rows();
+    LongArrayList hashes = new LongArrayList();
+    int[] order;
+    long[] integers = properties.length == 1 ? entries.longs(properties[0], 0, count) : null;
+    if (integers != null) {
+      order = sorter.sortedBy(integers, count);
+      for (int i = 0; i < count; i++) {
+        addUnlessRepeated(ValueHash.ofLong(integers[order[i]]), hashes);
+      }
+    } else {
+      @Nullable Object[][] values = new Object[properties.length][count];
+      for (int column = 0; column < values.length; column++) {
+        int token = properties[column];
+        Arrays.setAll(values[column], row -> entries.value(row, token));
+      }
+      order = sorter.identity(count);
+      IntArrays.mergeSort(order, 0, count, (a, b) -> compare(values, a, b));
+      for (int i = 0; i < count; i++) {
+        int row = order[i];
+        addHashes(column -> values[column][row], hashes);
+      }
     }
-    @Nullable Object[][] boxed = new Object[values.length][count];
-    for (int column = 0; column < values.length; column++) {
-      Arrays.setAll(boxed[column], values[column]::get);
+    writeRun(entries, order, hashes);
+    boxedBytes = 0;
+  }
+
+  private void endBareRun() {
+    writeRun(bareEntries, sorter.identity(bareEntries.rows()), bareHashes);
+    bareHashes.clear();
+  }
+
+  private void writeRun(RowBuffer rows, int[] order, LongArrayList hashes) {
+    int count = rows.rows();
+    ByteWriter listed = new ByteWriter();
+    int pageCount = 0;
+    for (int from = 0, to; from < count; from = to, pageCount++) {
+      to = ChunkCuts.end(rows, order, from, count, pageEntries);
+      encoder.measure(0, rows, order, from, to);
+      page.truncate(0);
+      encoder.writeFramed(page);
+      listed.writeVarLong(pages.append(page));
+      listed.writeVarInt(page.size());
+      writeFence(rows, order[from], listed);
     }
-    int[] order = sorter.identity(count);
-    IntArrays.mergeSort(order, 0, count, (a, b) -> compare(boxed, a, b));
-    return order;
+    writeFence(rows, order[count - 1], listed);
+    runs.writeVarInt(pageCount);
+    runs.writeRaw(listed.array(), 0, listed.size());
+    BloomFilter filter = new BloomFilter(hashes.size(), FILTER_BITS_PER_KEY);
+    hashes.forEach(filter::add);
+    filter.write(runs);
+    runCount++;
+    rows.clear();
   }
 
   private static int compare(@Nullable Object[][] columns, int a, int b) {
@@ -151,42 +197,35 @@ public final class IndexWriter {
     return sign;
   }
 
-  private void writeFence(ValueColumn[] values, int row) {
-    for (ValueColumn column : values) {
-      ValueCodec.write(runs, column.get(row));
+  private void writeFence(RowBuffer rows, int row, ByteWriter out) {
+    for (int token : properties) {
+      ValueCodec.write(out, rows.value(row, token));
     }
   }
 
-  /** Holds each first value and, for a composite index, each whole entry. */
-  private static BloomFilter filterOf(ValueColumn[] values, int[] order, int count) {
-    LongArrayList hashes = new LongArrayList();
-    List<@Nullable Object> entry = new ArrayList<>();
-    long lastFirst = 0;
-    long lastWhole = 0;
-    for (int i = 0; i < count; i++) {
-      int row = order[i];
-      long first =
-          values[0].allLongs()
-              ? ValueHash.ofLong(values[0].getLong(row))
-              : ValueHash.of(values[0].get(row));
-      if (i == 0 || first != lastFirst) {
-        hashes.add(first);
-      }
-      lastFirst = first;
-      if (values.length > 1) {
-        entry.clear();
-        for (ValueColumn column : values) {
-          entry.add(column.get(row));
-        }
-        long whole = ValueHash.ofAll(entry);
-        if (i == 0 || whole != lastWhole) {
-          hashes.add(whole);
-        }
-        lastWhole = whole;
-      }
+  /** A run's filter holds each first value and, for a composite index, each whole entry. */
+  private void addHashes(IntFunction<@Nullable Object> values, LongArrayList hashes) {
+    long first = ValueHash.of(values.apply(0));
+    if (properties.length == 1) {
+      addUnlessRepeated(first, hashes);
+      return;
     }
-    BloomFilter filter = new BloomFilter(hashes.size(), FILTER_BITS_PER_KEY);
-    hashes.forEach(filter::add);
-    return filter;
+    List<@Nullable Object> entry = new ArrayList<>();
+    for (int column = 0; column < properties.length; column++) {
+      entry.add(values.apply(column));
+    }
+    // The first value's hash is kept last, where the next entry looks for it.
+    long whole = ValueHash.ofAll(entry);
+    if (!hashes.isEmpty() && hashes.topLong() == first) {
+      hashes.popLong();
+    }
+    addUnlessRepeated(whole, hashes);
+    hashes.add(first);
+  }
+
+  private static void addUnlessRepeated(long hash, LongArrayList hashes) {
+    if (hashes.isEmpty() || hashes.topLong() != hash) {
+      hashes.add(hash);
+    }
   }
 }

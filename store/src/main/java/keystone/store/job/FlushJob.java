@@ -1,19 +1,17 @@
 package keystone.store.job;
 
-import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
-import keystone.blob.Urgency;
 import keystone.model.Direction;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.column.VertexSet;
-import keystone.runtime.Fiber;
 import keystone.store.column.Chunk;
+import keystone.store.column.RowBuffer;
 import keystone.store.manifest.ManifestEdit;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.memory.Entry;
@@ -22,10 +20,9 @@ import keystone.store.memory.Visibility;
 import keystone.store.page.MemorySink;
 import keystone.store.partition.Layer;
 import keystone.store.partition.PartitionView;
-import keystone.store.read.RowResolver;
+import keystone.store.segment.ListTag;
 import keystone.store.segment.SegmentWriter;
 import keystone.store.segment.VertexKey;
-import keystone.store.tier.Fetches;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  * needs an older one to make sense of a row.
  */
 public final class FlushJob {
-  private static final int VERTICES_PER_ROUND = 512;
   private static final long ALWAYS_ABSORBED_BYTES = 32 * 1024;
 
   /** A changed vertex adds about 25 bytes, so this allows some twenty times the writing. */
@@ -46,15 +42,11 @@ public final class FlushJob {
   private final long afterVersion;
   private final int layersBefore;
   private final @Nullable Layer absorbable;
-  private final ListMerge list = new ListMerge();
+  private final ListMerge list;
+  private final LongArrayList edges = new LongArrayList();
   private final VertexKey vertex = new VertexKey();
   private final Entry entry = new Entry();
   private final Chunk chunk = new Chunk();
-
-  /** A vertex's row after the flush. A deleted one is changed, and has no properties. */
-  private record NewRow(boolean changed, @Nullable PropertyMap properties) {
-    static final NewRow UNCHANGED = new NewRow(false, null);
-  }
 
   private FlushJob(
       JobContext context,
@@ -65,6 +57,7 @@ public final class FlushJob {
     this.afterVersion = afterVersion;
     this.absorbable = absorbable;
     this.context = context;
+    list = new ListMerge(context);
     visibility = new Visibility(version, Map.of());
     layersBefore = view.seenBy(new Visibility(afterVersion, Map.of())).layers().size();
     this.view = view.seenBy(visibility);
@@ -138,6 +131,7 @@ public final class FlushJob {
   private boolean isWorthAbsorbing(Layer top, int changedVertices) {
     long topBytes = top.ref().sizeBytes();
     return changedVertices > 0
+        && writesLittle()
         && top.ref().age() == SegmentRef.Age.FRESH
         && top.segment().slabs() != null
         && topBytes <= context.limits.absorbedBytes()
@@ -145,14 +139,26 @@ public final class FlushJob {
             <= Math.max(ALWAYS_ABSORBED_BYTES, (long) changedVertices * ABSORBED_BYTES_PER_VERTEX);
   }
 
+  /** What is folded in is first written to memory. A patch writes its whole row. */
+  private boolean writesLittle() {
+    long patchedBytes = (long) view.memory().rowCount() * view.largestStoredRowBytes();
+    return view.memory().end() + patchedBytes <= context.limits.bufferBytes();
+  }
+
   private void writeAll(SegmentWriter writer, List<VertexId> vertices) {
-    for (int from = 0; from < vertices.size(); from += VERTICES_PER_ROUND) {
-      List<VertexId> round =
-          vertices.subList(from, Math.min(vertices.size(), from + VERTICES_PER_ROUND));
-      List<NewRow> rows = changedRows(round);
-      for (int i = 0; i < round.size(); i++) {
-        writeVertex(writer, round.get(i), rows.get(i));
+    RowStream rows =
+        new RowStream(
+            context.tiers,
+            view,
+            visibility,
+            vertices.stream().filter(id -> hasRowChange(vertex.set(id))).toList());
+    for (VertexId id : vertices) {
+      vertex.set(id);
+      writer.vertex(id.label(), id.key(), id.text());
+      if (rows.isNext(id)) {
+        writeRow(writer, rows.next());
       }
+      writeLists(writer);
     }
   }
 
@@ -170,30 +176,6 @@ public final class FlushJob {
         .toList();
   }
 
-  /** Each vertex's new row. Those that need a cold segment are fetched in one round. */
-  private List<NewRow> changedRows(List<VertexId> vertices) {
-    Fetches fetches = new Fetches(context.tiers);
-    RowResolver resolver = new RowResolver(visibility, fetches, null, RowResolver.ALL_TOKENS);
-    while (true) {
-      List<NewRow> rows = new ArrayList<>();
-      for (VertexId id : vertices) {
-        if (!hasRowChange(vertex.set(id))) {
-          rows.add(NewRow.UNCHANGED);
-        } else {
-          rows.add(new NewRow(true, resolver.resolve(view, vertex) ? resolver.properties() : null));
-        }
-      }
-      Throwable failure = fetches.takeFailure();
-      if (failure != null) {
-        throw new CompletionException(failure);
-      }
-      if (fetches.wantedCount() == 0) {
-        return rows;
-      }
-      Fiber.await(fetches.load(Urgency.DURABILITY));
-    }
-  }
-
   private boolean hasRowChange(VertexKey key) {
     view.memory().newest(MemoryTable.rowChain(key.hash()), entry);
     while (entry.exists() && !(entry.isRow() && entry.isOf(key) && isVisible(entry))) {
@@ -202,52 +184,68 @@ public final class FlushJob {
     return entry.exists();
   }
 
-  private void writeVertex(SegmentWriter writer, VertexId id, NewRow row) {
-    vertex.set(id);
-    writer.vertex(id.label(), id.key(), id.text());
-    if (row.properties != null) {
-      writer.row();
-      writer.putAll(row.properties);
-    } else if (row.changed && (!view.layers().isEmpty() || afterVersion > view.snapshotVersion())) {
+  private void writeRow(SegmentWriter writer, @Nullable PropertyMap row) {
+    if (row != null) {
+      RowBuffer buffer = writer.nextRowOf(ListTag.ROW);
+      buffer.addRow();
+      buffer.putAll(row);
+      context.worked(1, buffer.memoryBytes());
+    } else if (!view.layers().isEmpty() || afterVersion > view.snapshotVersion()) {
       writer.rowTombstone();
-    }
-    for (Direction direction : Direction.values()) {
-      int chain = MemoryTable.edgeChain(vertex.hash(), direction);
-      IntSet tags = new IntAVLTreeSet();
-      for (view.memory().newest(chain, entry); entry.exists(); entry.moveBack()) {
-        if (entry.isEdge() && entry.isOf(vertex)) {
-          tags.add(entry.tag());
-        }
-      }
-      tags.forEach(tag -> writeList(writer, chain, tag));
     }
   }
 
-  private void writeList(SegmentWriter writer, int chain, int tag) {
-    list.reset(Long.MIN_VALUE, Long.MAX_VALUE);
-    for (view.memory().newest(chain, entry); entry.exists(); entry.moveBack()) {
-      if (!entry.isEdge() || entry.tag() != tag || !entry.isOf(vertex) || !isVisible(entry)) {
-        continue;
+  private void writeLists(SegmentWriter writer) {
+    for (Direction direction : Direction.values()) {
+      // Each is a tag above an entry's offset, so that sorting brings a list's entries together.
+      edges.clear();
+      view.memory().newest(MemoryTable.edgeChain(vertex.hash(), direction), entry);
+      for (; entry.exists(); entry.moveBack()) {
+        if (entry.isEdge() && entry.isOf(vertex) && isVisible(entry)) {
+          edges.add((long) entry.tag() << 32 | entry.offset());
+        }
       }
-      if (entry.kind() == Entry.DELETE_EDGE) {
-        list.addTombstone(entry.deletedEdgeId());
-      } else {
-        list.addRows(entry.edge(context.shapes, chunk));
-        if (entry.kind() == Entry.REPLACE_EDGE) {
-          list.addTombstone(chunk.bits(Chunk.ID_COLUMN, 0));
+      Arrays.sort(edges.elements(), 0, edges.size());
+      for (int from = 0, to = 0; from < edges.size(); from = to) {
+        int tag = (int) (edges.getLong(from) >>> 32);
+        while (to < edges.size() && edges.getLong(to) >>> 32 == tag) {
+          to++;
+        }
+        list.run(tag, new Entries(writer, from, to), writer);
+      }
+    }
+  }
+
+  /** One list's entries: a range of {@link #edges}. */
+  private final class Entries implements ListMerge.Ends {
+    private final SegmentWriter writer;
+    private final int from;
+    private final int to;
+
+    Entries(SegmentWriter writer, int from, int to) {
+      this.writer = writer;
+      this.from = from;
+      this.to = to;
+    }
+
+    @Override
+    public void addLayers(int tag) {
+      for (int i = to - 1; i >= from; i--) {
+        if (entry.moveTo((int) edges.getLong(i)).kind() == Entry.DELETE_EDGE) {
+          list.addTombstone(entry.deletedEdgeId());
+        } else {
+          list.addRows(entry.edge(context.shapes, chunk));
+          if (entry.kind() == Entry.REPLACE_EDGE) {
+            list.addTombstone(chunk.bits(Chunk.ID_COLUMN, 0));
+          }
         }
       }
     }
-    int[] order = list.rowsById();
-    for (int i = 0; i < list.rows().rows(); i++) {
-      writer.nextRowOf(tag).addFrom(list.rows(), order[i]);
+
+    @Override
+    public void write(int tag, RowBuffer rows, int row) {
+      writer.nextRowOf(tag).addFrom(rows, row);
     }
-    if (list.hasTombstones()) {
-      for (long id : list.tombstones()) {
-        writer.edgeTombstone(tag, id);
-      }
-    }
-    context.worked(list.rows().rows());
   }
 
   private boolean isVisible(Entry change) {

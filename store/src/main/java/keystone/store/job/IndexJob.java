@@ -44,7 +44,7 @@ public final class IndexJob {
     for (Layer layer : layers) {
       indexed.add(withFiles(context, layer.ref(), layer.segment()));
     }
-    context.worked(ROWS_PER_FILE * context.writtenNames().size());
+    context.worked(ROWS_PER_FILE * context.writtenNames().size(), 0);
     context.pause();
     return new ManifestEdit.Replace(
         layers.stream().map(Layer::ref).toList(), indexed, context.writtenNames());
@@ -86,7 +86,7 @@ public final class IndexJob {
             Long.MAX_VALUE,
             rows -> {
               writer.add(cursor.vertex, rows);
-              context.worked(rows.rows());
+              context.worked(rows.rows(), 0);
             });
       }
     }

@@ -19,6 +19,9 @@ import keystone.store.tier.Tiers;
 public final class JobContext {
   private static final int WORK_BETWEEN_PAUSES = 50_000;
 
+  /** Copying this much costs about as much as handling a small row. */
+  private static final int BYTES_PER_ROW = 256;
+
   final Tiers tiers;
   final Shapes shapes;
   final SegmentLimits limits;
@@ -28,6 +31,8 @@ public final class JobContext {
   private final Priority priority;
   private final List<BlobSink> sinks = new ArrayList<>();
   private final List<String> written = new ArrayList<>();
+  private final HeapReserve reserve;
+
   private int namesUsed;
   private long workSincePause;
   private LongConsumer pace = _ -> {};
@@ -47,7 +52,9 @@ public final class JobContext {
       Catalog catalog,
       int partition,
       String namePrefix,
-      Priority priority) {
+      Priority priority,
+      HeapReserve reserve) {
+    this.reserve = reserve;
     this.tiers = tiers;
     this.shapes = shapes;
     this.limits = limits;
@@ -100,8 +107,9 @@ public final class JobContext {
   }
 
   /** Counts rows handled, and now and then lets other jobs run, so a merge cannot stall a flush. */
-  void worked(int rows) {
-    workSincePause += rows;
+  void worked(int rows, long bytes) {
+    reserve.check();
+    workSincePause += rows + bytes / BYTES_PER_ROW;
     if (workSincePause > WORK_BETWEEN_PAUSES) {
       pause();
     }

@@ -2,96 +2,145 @@ package keystone.store.job;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
-import java.util.Objects;
 import keystone.store.column.Chunk;
 import keystone.store.column.RowBuffer;
 import keystone.store.column.RowOrder;
 import keystone.store.column.Shape;
+import keystone.store.segment.SegmentWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Folds the layers of one list, or of a range of its ids, into one. Give it the layers from the
- * newest, and each layer's rows before its tombstones.
+ * Folds the layers of one list into one, a range of its ids at a time. A range ends early if its
+ * rows outgrow the buffer.
  *
  * <p>A tombstone hides exactly one row, and the two cancel when they meet. So the tombstones that
  * are left each hide one row of an older segment, which is what lets a degree be counted by
  * subtraction.
  */
 final class ListMerge {
-  private final RowBuffer rows = new RowBuffer();
+  private final JobContext context;
   private final RowOrder sorter = new RowOrder();
   private final int[] selection = new int[Chunk.MAX_ROWS];
+  private RowBuffer rows = new RowBuffer();
   private LongOpenHashSet tombstones = new LongOpenHashSet(0);
   private long from;
   private long to;
 
-  /** Starts on the ids in a range. */
-  void reset(long fromId, long toId) {
-    from = fromId;
-    to = toId;
-    rows.clear();
-    if (!tombstones.isEmpty()) {
-      tombstones = new LongOpenHashSet(0);
+  /** What is folded, and where it goes. */
+  interface Ends {
+    /** Adds the layers from the newest, and each layer's rows before its tombstones. */
+    void addLayers(int tag);
+
+    /** Takes a surviving row. They come in ascending order of id. */
+    void write(int tag, RowBuffer rows, int row);
+  }
+
+  ListMerge(JobContext context) {
+    this.context = context;
+  }
+
+  /**
+   * Folds a whole list.
+   *
+   * @param tombstoneWriter takes the surviving tombstones, unless it is null
+   */
+  void run(int tag, Ends ends, @Nullable SegmentWriter tombstoneWriter) {
+    boolean tombstonesSurvive = false;
+    int ranges = 0;
+    do {
+      fold(tag, ends, ranges++ == 0);
+      int[] order = sorter.sortedBy(rows, Shape.EDGE_ID, 0, rows.rows());
+      for (int i = 0; i < rows.rows(); i++) {
+        ends.write(tag, rows, order[i]);
+      }
+      tombstonesSurvive |= !tombstones.isEmpty();
+    } while (to != Long.MAX_VALUE);
+    if (tombstoneWriter == null || !tombstonesSurvive) {
+      return;
     }
+    // A list's tombstones follow all its rows, and may be too many to hold, so fold it again.
+    boolean first = true;
+    do {
+      if (ranges > 1) {
+        fold(tag, ends, first);
+      }
+      first = false;
+      long[] ids = tombstones.toLongArray();
+      Arrays.sort(ids);
+      for (long id : ids) {
+        tombstoneWriter.edgeTombstone(tag, id);
+      }
+    } while (to != Long.MAX_VALUE);
+  }
+
+  /** The first id of the range in hand. */
+  long from() {
+    return from;
+  }
+
+  /** Its last, which may fall as rows are added. */
+  long to() {
+    return to;
+  }
+
+  /** Ends the range at an id at the latest, before anything has been added. */
+  void endAt(long id) {
+    to = Math.min(to, id);
   }
 
   void addRows(Chunk chunk) {
-    int count = selectRange(chunk, Chunk.ID_COLUMN);
-    if (!tombstones.isEmpty()) {
-      int kept = 0;
-      for (int i = 0; i < count; i++) {
-        if (!tombstones.remove(chunk.bits(Chunk.ID_COLUMN, selection[i]))) {
-          selection[kept++] = selection[i];
+    int count = chunk.selectAll(selection);
+    if (from != Long.MIN_VALUE || to != Long.MAX_VALUE) {
+      count = chunk.keepBetween(Chunk.ID_COLUMN, from, to, selection, count);
+    }
+    for (int i = 0; i < count; i++) {
+      long id = chunk.bits(Chunk.ID_COLUMN, selection[i]);
+      if (id <= to && (tombstones.isEmpty() || !tombstones.remove(id))) {
+        rows.addFrom(chunk, selection[i]);
+        if (rows.memoryBytes() > context.limits.bufferBytes() && rows.rows() > 1) {
+          halveRange();
         }
       }
-      count = kept;
     }
-    rows.addAll(chunk, selection, count);
   }
 
   void addTombstone(long id) {
-    tombstones.add(id);
-  }
-
-  void addTombstones(Chunk chunk) {
-    int count = selectRange(chunk, 0);
-    for (int i = 0; i < count; i++) {
-      tombstones.add(chunk.bits(0, selection[i]));
+    if (id >= from && id <= to) {
+      tombstones.add(id);
     }
   }
 
-  RowBuffer rows() {
-    return rows;
-  }
-
-  /** The surviving rows' positions, in ascending order of id. */
-  int[] rowsById() {
-    return rows.rows() == 0 ? sorter.identity(0) : sorter.sortedBy(ids(), rows.rows());
+  void addTombstones(Chunk chunk) {
+    for (int row = 0; row < chunk.rows(); row++) {
+      addTombstone(chunk.bits(0, row));
+    }
   }
 
   /** Whether a surviving row replaces one in an older segment. */
   boolean isReplacement(int row) {
-    return !tombstones.isEmpty() && tombstones.contains(ids()[row]);
+    return !tombstones.isEmpty() && tombstones.contains(rows.edgeId(row));
   }
 
-  boolean hasTombstones() {
-    return !tombstones.isEmpty();
+  private void fold(int tag, Ends ends, boolean first) {
+    from = first ? Long.MIN_VALUE : to + 1;
+    to = Long.MAX_VALUE;
+    rows.clear();
+    if (!tombstones.isEmpty()) {
+      tombstones = new LongOpenHashSet(0);
+    }
+    ends.addLayers(tag);
+    context.worked(rows.rows() + tombstones.size() + 1, rows.memoryBytes());
   }
 
-  /** The surviving tombstones, ascending. */
-  long[] tombstones() {
-    long[] ids = tombstones.toLongArray();
-    Arrays.sort(ids);
-    return ids;
-  }
-
-  private long[] ids() {
-    return Objects.requireNonNull(rows.longs(Shape.EDGE_ID));
-  }
-
-  private int selectRange(Chunk chunk, int idColumn) {
-    int count = chunk.selectAll(selection);
-    return from == Long.MIN_VALUE && to == Long.MAX_VALUE
-        ? count
-        : chunk.keepBetween(idColumn, from, to, selection, count);
+  private void halveRange() {
+    int kept = rows.rows() / 2;
+    int[] order = sorter.sortedBy(rows, Shape.EDGE_ID, 0, rows.rows());
+    to = rows.edgeId(order[kept]) - 1;
+    RowBuffer lower = new RowBuffer();
+    for (int i = 0; i < kept; i++) {
+      lower.addFrom(rows, order[i]);
+    }
+    rows = lower;
+    tombstones.removeIf((long id) -> id > to);
   }
 }

@@ -22,12 +22,11 @@ import keystone.store.segment.VertexRecord;
  * and so must the rows that replace what they hide, since a tombstone hides rows in any segment
  * below its own.
  */
-public final class MergeJob {
-  private static final int[] FIRST_ROW = {0};
+public final class MergeJob implements ListMerge.Ends {
 
   private final JobContext context;
   private final MergePlan plan;
-  private final ListMerge list = new ListMerge();
+  private final ListMerge list;
   private final Chunk chunk = new Chunk();
   private final IntArrayList tags = new IntArrayList();
   private final JobContext.Output lower;
@@ -40,6 +39,7 @@ public final class MergeJob {
   public MergeJob(JobContext context, MergePlan plan) {
     this.context = context;
     this.plan = plan;
+    list = new ListMerge(context);
     upper = context.newSegment(plan.age());
     lower = plan.splits() ? context.newSegment(SegmentRef.Age.OLD) : upper;
   }
@@ -105,9 +105,9 @@ public final class MergeJob {
     // Outgoing lists are read most, so they go first, in the cache lines after the directory.
     tags.unstableSort((a, b) -> Integer.compare(placeOf(a), placeOf(b)));
     for (int i = 0; i < tags.size(); i++) {
-      mergeList(tags.getInt(i));
+      list.run(tags.getInt(i), this, plan.includesOldest() ? null : upper.writer());
     }
-    context.worked(4);
+    context.worked(4, holders.getFirst().record.sizeBytes());
   }
 
   private static int placeOf(int tag) {
@@ -121,7 +121,7 @@ public final class MergeJob {
       if (record.seekRow()) {
         SegmentWriter writer = (isRecent ? upper : lower).writer();
         if (record.tag() == ListTag.ROW) {
-          writer.nextRowOf(ListTag.ROW).addAll(record.firstChunk(chunk), FIRST_ROW, 1);
+          writer.nextRowOf(ListTag.ROW).addFrom(record.firstChunk(chunk), 0);
         } else if (!plan.includesOldest()) {
           writer.rowTombstone();
         }
@@ -130,42 +130,24 @@ public final class MergeJob {
     }
   }
 
-  private void mergeList(int tag) {
-    boolean tombstonesSurvive = false;
-    int ranges = 0;
-    for (long from = Long.MIN_VALUE, to = 0; to != Long.MAX_VALUE; from = to + 1, ranges++) {
-      to = foldRange(tag, from);
-      writeRows(tag);
-      tombstonesSurvive |= list.hasTombstones();
-    }
-    if (!tombstonesSurvive || plan.includesOldest()) {
-      return;
-    }
-    if (ranges == 1) {
-      writeTombstones(tag);
-      return;
-    }
-    // A list's tombstones follow all its rows, and may be too many to hold, so fold it again.
-    for (long from = Long.MIN_VALUE, to = 0; to != Long.MAX_VALUE; from = to + 1) {
-      to = foldRange(tag, from);
-      writeTombstones(tag);
+  @Override
+  public void addLayers(int tag) {
+    list.endAt(endOfGroup(tag, list.from()));
+    list.endAt(endOfGroup(ListTag.tombstonesOf(tag), list.from()));
+    for (SegmentCursor holder : holders) {
+      if (holder.record.seek(tag)) {
+        holder.forEachChunk(list.from(), list.to(), list::addRows);
+      }
+      if (holder.record.seek(ListTag.tombstonesOf(tag))) {
+        holder.forEachChunk(list.from(), list.to(), list::addTombstones);
+      }
     }
   }
 
-  /** Folds the ids from one on, up to the first end of a group, and returns the last of them. */
-  private long foldRange(int tag, long from) {
-    long to = Math.min(endOfGroup(tag, from), endOfGroup(ListTag.tombstonesOf(tag), from));
-    list.reset(from, to);
-    for (SegmentCursor holder : holders) {
-      if (holder.record.seek(tag)) {
-        holder.forEachChunk(from, to, list::addRows);
-      }
-      if (holder.record.seek(ListTag.tombstonesOf(tag))) {
-        holder.forEachChunk(from, to, list::addTombstones);
-      }
-    }
-    context.worked(list.rows().rows() + 1);
-    return to;
+  @Override
+  public void write(int tag, RowBuffer rows, int row) {
+    boolean isRecent = !plan.splits() || window.isRecent(tag, rows, row) || list.isReplacement(row);
+    (isRecent ? upper : lower).writer().nextRowOf(tag).addFrom(rows, row);
   }
 
   private long endOfGroup(int tag, long from) {
@@ -180,22 +162,5 @@ public final class MergeJob {
       }
     }
     return end;
-  }
-
-  private void writeRows(int tag) {
-    RowBuffer rows = list.rows();
-    int[] order = list.rowsById();
-    for (int i = 0; i < rows.rows(); i++) {
-      int row = order[i];
-      boolean isRecent =
-          !plan.splits() || window.isRecent(tag, rows, row) || list.isReplacement(row);
-      (isRecent ? upper : lower).writer().nextRowOf(tag).addFrom(rows, row);
-    }
-  }
-
-  private void writeTombstones(int tag) {
-    for (long id : list.tombstones()) {
-      upper.writer().edgeTombstone(tag, id);
-    }
   }
 }

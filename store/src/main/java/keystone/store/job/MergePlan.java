@@ -2,6 +2,7 @@ package keystone.store.job;
 
 import java.util.List;
 import keystone.model.catalog.Catalog;
+import keystone.model.value.RowLimit;
 import keystone.store.manifest.SegmentRef.Age;
 import keystone.store.partition.Layer;
 import keystone.store.segment.SegmentWriter;
@@ -29,6 +30,9 @@ public record MergePlan(List<Layer> inputs, boolean includesOldest, boolean spli
 
   /** Below this size a segment costs less to rewrite than to keep looking into. */
   private static final long SMALL_BYTES = 16 * 1024;
+
+  /** A merge holds a page of each input, so inputs with very large ones go two at a time. */
+  private static final long MAX_PAGE_BYTES = 3L * RowLimit.BYTES;
 
   /** The next merge for these layers, oldest first, or null if none is due. */
   public static @Nullable MergePlan choose(List<Layer> layers, Catalog catalog) {
@@ -76,6 +80,11 @@ public record MergePlan(List<Layer> inputs, boolean includesOldest, boolean spli
 
   private static MergePlan of(List<Layer> layers, int start, int end, boolean hasWindow) {
     List<Layer> inputs = layers.subList(start, end);
+    if (end - start > 2
+        && inputs.stream().mapToLong(layer -> layer.ref().contents().largestPageBytes()).sum()
+            > MAX_PAGE_BYTES) {
+      return new MergePlan(layers.subList(end - 2, end), false, false, Age.ANY);
+    }
     boolean oldest = start == 0;
     if (inputs.stream().allMatch(layer -> layer.ref().age() == Age.OLD) && hasWindow) {
       return new MergePlan(

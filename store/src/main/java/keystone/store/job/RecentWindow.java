@@ -47,8 +47,9 @@ final class RecentWindow {
 
   boolean isRecent(int tag, RowBuffer rows, int row) {
     int type = ListTag.type(tag);
-    long[] times = earliestByType.containsKey(type) ? rows.longs(catalog.timeProperty(type)) : null;
-    return times != null && times[row] >= earliestByType.get(type);
+    return earliestByType.containsKey(type)
+        && rows.value(row, catalog.timeProperty(type)) instanceof Long time
+        && time >= earliestByType.get(type);
   }
 
   /** Whether the cursor's record has a recent edge, in which case its row is wanted with it. */

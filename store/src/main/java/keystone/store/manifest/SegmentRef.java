@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param footerBytes the size of the footer, with which the object ends
  * @param version nothing in the segment is newer; for an import, its commit version
  * @param layout a digest of the time properties that its lists were ordered by
+ * @param contents absent from version 1 of the encoding
  * @param indexFiles the files that index this segment, one for each index that has reached it
  */
 public record SegmentRef(
@@ -25,8 +26,9 @@ public record SegmentRef(
     long version,
     Age age,
     int layout,
+    Contents contents,
     List<IndexFile> indexFiles) {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final Age[] AGES = Age.values();
 
   /** Which edges a segment holds, as a hint for what is worth keeping in memory. */
@@ -39,6 +41,33 @@ public record SegmentRef(
     RECENT,
     /** What is left when the recent part has been taken out. */
     OLD
+  }
+
+  /**
+   * What jobs need to know of a segment without opening it.
+   *
+   * @param rows vertices' rows and halves of edges
+   * @param tombstones each hides a row of an older segment
+   * @param largestRowBytes of any vertex
+   */
+  public record Contents(long rows, long tombstones, int largestPageBytes, int largestRowBytes) {
+    /** Those of a segment that release 0.1.0 wrote. */
+    public static final Contents UNKNOWN = new Contents(0, 0, 0, 0);
+
+    public boolean isKnown() {
+      return largestPageBytes > 0;
+    }
+
+    static Contents read(ByteReader in) {
+      return new Contents(in.readVarLong(), in.readVarLong(), in.readVarInt(), in.readVarInt());
+    }
+
+    void write(ByteWriter out) {
+      out.writeVarLong(rows);
+      out.writeVarLong(tombstones);
+      out.writeVarInt(largestPageBytes);
+      out.writeVarInt(largestRowBytes);
+    }
   }
 
   /**
@@ -98,7 +127,7 @@ public record SegmentRef(
   }
 
   public static SegmentRef read(ByteReader in) {
-    in.readFormat("a segment reference", FORMAT_VERSION);
+    int format = in.readFormat("a segment reference", FORMAT_VERSION);
     return new SegmentRef(
         in.readString(),
         in.readVarLong(),
@@ -106,6 +135,7 @@ public record SegmentRef(
         in.readVarLong(),
         in.readEnum(AGES),
         in.readInt(),
+        format == 1 ? Contents.UNKNOWN : Contents.read(in),
         in.readList(IndexFile::read));
   }
 
@@ -121,6 +151,7 @@ public record SegmentRef(
     out.writeVarLong(version);
     out.writeEnum(age);
     out.writeInt(layout);
+    contents.write(out);
     out.writeList(indexFiles, IndexFile::write);
   }
 
@@ -131,12 +162,19 @@ public record SegmentRef(
     return new Change.AttachSegment(anyVertex, out.toArray());
   }
 
+  /** No vertex's row in it is larger. */
+  public long largestRowBytes() {
+    return contents.isKnown() ? contents.largestRowBytes : sizeBytes;
+  }
+
   public SegmentRef at(long newVersion) {
-    return new SegmentRef(name, sizeBytes, footerBytes, newVersion, age, layout, indexFiles);
+    return new SegmentRef(
+        name, sizeBytes, footerBytes, newVersion, age, layout, contents, indexFiles);
   }
 
   public SegmentRef withIndexFiles(List<IndexFile> files) {
-    return new SegmentRef(name, sizeBytes, footerBytes, version, age, layout, List.copyOf(files));
+    return new SegmentRef(
+        name, sizeBytes, footerBytes, version, age, layout, contents, List.copyOf(files));
   }
 
   /** The same segment and index files, as copied to other names. */
@@ -145,7 +183,8 @@ public record SegmentRef(
         indexFiles.stream()
             .map(file -> file.isEmpty() ? file : file.named(newName.apply(file.name)))
             .toList();
-    return new SegmentRef(newName.apply(name), sizeBytes, footerBytes, version, age, layout, files);
+    return new SegmentRef(
+        newName.apply(name), sizeBytes, footerBytes, version, age, layout, contents, files);
   }
 
   public @Nullable IndexFile indexFile(long indexId) {

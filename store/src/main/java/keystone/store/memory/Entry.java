@@ -151,7 +151,7 @@ public final class Entry {
 
   /** The row that a put or a patch carries. */
   public PropertyMap properties() {
-    return PropertyMap.read(payload());
+    return PropertyMap.readPacked(payload());
   }
 
   /** The row that an added or replaced edge carries. */
@@ -166,6 +166,10 @@ public final class Entry {
     return Bits.getLong(arena, payloadStart());
   }
 
+  public boolean isPending() {
+    return state() == PENDING;
+  }
+
   /** The version is valid once this has returned {@link #COMMITTED}. */
   byte state() {
     byte state = arena[at];
@@ -177,7 +181,7 @@ public final class Entry {
     return Bits.getLong(arena, at + VERSION);
   }
 
-  int size() {
+  public int size() {
     return Bits.getInt(arena, at + SIZE);
   }
 

@@ -69,7 +69,7 @@ public final class EntryEncoder {
 
   private void start(TransactionId id, VertexId vertex, int kind, int tag) {
     String text = vertex.text();
-    out.truncate(0);
+
     out.writeInt(Entry.PENDING | (text == null ? kind : kind | Entry.TEXT_FLAG) << 8);
     out.writeInt(Entry.NONE);
     out.writeLong(0);
@@ -89,12 +89,13 @@ public final class EntryEncoder {
   private void finish(MemoryTable table) {
     out.setInt(Entry.SIZE, out.size());
     table.append(out.array(), 0, out.size());
+    out.clear();
+    row.clear();
   }
 
   private void writeEdge(
       TransactionId id, int kind, Change.EdgeChange edge, PropertyMap properties) {
     start(id, edge.vertex(), kind, ListTag.of(edge.type(), edge.direction()));
-    row.clear();
     row.addEdge(edge.far().label(), edge.far().key(), edge.far().text(), edge.edgeId());
     row.putAll(properties);
     int number = shapes.number(widen(encoder.measure(0, row, FIRST_ROW, 0, 1)));

@@ -67,15 +67,26 @@ public final class RowChanges {
   /** A row as of a version, after the later changes. Null stands for an absent vertex. */
   public @Nullable PropertyMap applyTo(@Nullable PropertyMap base, long baseVersion) {
     PropertyMap row = base;
+    // Patches are combined in pairs, as in a merge sort. One by one, each would copy the whole row.
+    List<PropertyMap> patches = new ArrayList<>(0);
     for (Seen change : changes) {
-      if (change.version > baseVersion) {
-        row =
-            switch (entry.moveTo(change.offset).kind()) {
-              case Entry.PUT -> entry.properties();
-              case Entry.DELETE -> null;
-              default -> row == null ? null : row.patched(entry.properties());
-            };
+      if (change.version <= baseVersion) {
+        continue;
       }
+      int kind = entry.moveTo(change.offset).kind();
+      if (kind == Entry.PUT || kind == Entry.DELETE) {
+        row = kind == Entry.PUT ? entry.properties() : null;
+        patches.clear();
+      } else {
+        PropertyMap patch = entry.properties();
+        while (!patches.isEmpty() && patches.getLast().size() <= 2 * patch.size()) {
+          patch = patches.removeLast().then(patch);
+        }
+        patches.add(patch);
+      }
+    }
+    for (int i = 0; row != null && i < patches.size(); i++) {
+      row = row.patched(patches.get(i));
     }
     return row;
   }

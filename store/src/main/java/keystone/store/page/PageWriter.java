@@ -17,6 +17,7 @@ public final class PageWriter {
   private final ByteWriter slab = new ByteWriter(4096);
   private long slabOffset;
   private int footerBytes;
+  private int largestPageBytes;
 
   public PageWriter(PageSink sink, int magic, int formatVersion) {
     this.sink = sink;
@@ -26,15 +27,17 @@ public final class PageWriter {
     slab.writeInt(formatVersion);
   }
 
-  /** Checks the two ints with which a footer starts. */
+  /**
+   * Checks the two ints with which a footer starts. Earlier versions than the given one pass too.
+   */
   public static void checkFormat(ByteReader footer, int magic, int formatVersion, String what) {
     if (footer.readInt() != magic) {
       throw new FormatException("the object is not a Keystone " + what);
     }
     int found = footer.readInt();
-    if (found != formatVersion) {
+    if (found < 1 || found > formatVersion) {
       throw new FormatException(
-          "the %s has format version %d, and this program reads only %d"
+          "the %s has format version %d, and this program reads only up to %d"
               .formatted(what, found, formatVersion));
     }
   }
@@ -42,6 +45,7 @@ public final class PageWriter {
   /** Seals a payload and appends it. Returns the page's offset; the buffer then has its size. */
   public long append(ByteWriter payload) {
     Page.seal(payload);
+    largestPageBytes = Math.max(largestPageBytes, payload.size());
     if (payload.size() <= Page.SLAB_BYTES && !Page.withinOneSlab(sizeBytes(), payload.size())) {
       emit(Page.SLAB_BYTES);
     }
@@ -79,6 +83,11 @@ public final class PageWriter {
 
   public int footerBytes() {
     return footerBytes;
+  }
+
+  /** The footer aside. */
+  public int largestPageBytes() {
+    return largestPageBytes;
   }
 
   private void copy(ByteWriter page) {

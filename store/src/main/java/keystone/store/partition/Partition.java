@@ -35,6 +35,7 @@ public final class Partition implements AutoCloseable {
   private @Nullable Prepared newestPending;
   private @Nullable SegmentRef claimedByFlush;
   private @Nullable SegmentRef newestAtLastMerge;
+  private long writtenRowBytes;
   private boolean closed;
   private final Runnable forgetFilters = this::forgetIndexFilters;
 
@@ -100,6 +101,11 @@ public final class Partition implements AutoCloseable {
     newestAtLastMerge = layers.isEmpty() ? null : layers.getLast().ref();
   }
 
+  /** A count of the bytes of all changes to vertices' rows, flushed or not. */
+  public long writtenRowBytes() {
+    return writtenRowBytes;
+  }
+
   /** What the changes above the snapshot take. */
   public long memoryBytes() {
     return view.memory().memoryBytes();
@@ -137,7 +143,9 @@ public final class Partition implements AutoCloseable {
         imports.add(layerOf(SegmentRef.of(attach), transaction));
         publish(memory, view.layers(), imports);
       } else {
+        int before = memory.end();
         tools.encoder.append(memory, transaction, change);
+        writtenRowBytes += change instanceof Change.EdgeChange ? 0 : memory.end() - before;
       }
     }
     Prepared prepared = new Prepared(transaction, from, memory.end());

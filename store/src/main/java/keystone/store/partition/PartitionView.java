@@ -12,6 +12,7 @@ import keystone.store.index.UnflushedValues;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.memory.MemoryTable;
 import keystone.store.memory.Visibility;
+import keystone.store.segment.SegmentFooter;
 import keystone.store.tier.Segment;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ public final class PartitionView {
   private final List<Layer> layers;
   private final List<Layer> imports;
   private final boolean hasImports;
+  private final long largestStoredRowBytes;
   // Filled in by readers. A race only makes one of them do it again.
   private volatile IndexFilters[] indexFilters = NO_FILTERS;
   private volatile UnflushedValues[] unflushed = NO_SEARCHES;
@@ -49,6 +51,11 @@ public final class PartitionView {
     this.layers = layers;
     this.imports = imports;
     hasImports = !imports.isEmpty();
+    largestStoredRowBytes =
+        Stream.concat(layers.stream(), imports.stream())
+            .mapToLong(layer -> layer.ref().largestRowBytes())
+            .max()
+            .orElse(0);
     segments = layers.reversed().stream().map(Layer::segment).toArray(Segment[]::new);
   }
 
@@ -150,6 +157,30 @@ public final class PartitionView {
             .limit(MOST_UNFLUSHED_SEARCHES)
             .toArray(UnflushedValues[]::new);
     return added;
+  }
+
+  /** No row in a segment is larger. */
+  public long largestStoredRowBytes() {
+    return largestStoredRowBytes;
+  }
+
+  /** The same for one vertex's row, as far as the footers that are in memory can tell. */
+  public long storedRowBytesAtMost(long vertexHash) {
+    long most = 0;
+    for (List<Layer> some : List.of(layers, imports)) {
+      for (Layer layer : some) {
+        SegmentFooter footer = layer.segment().footer();
+        if (footer == null || footer.mayContain(vertexHash)) {
+          most =
+              Math.max(
+                  most,
+                  footer == null
+                      ? layer.ref().largestRowBytes()
+                      : footer.blockBytes(footer.blockOf(vertexHash)));
+        }
+      }
+    }
+    return most;
   }
 
   List<Layer> imports() {

@@ -26,11 +26,13 @@ final class EdgeFilter {
   private final ReadInput input;
   private final RowFilter conditions;
   private final @Nullable VertexSet farEnds;
+  private final @Nullable Condition boundSeconds;
   private final @Nullable Condition bound;
   private final @Nullable Condition partnerLabel;
   private final @Nullable Condition partnerKey;
   private @Nullable Condition ids;
   private @Nullable Condition cutoff;
+  private @Nullable Condition secondsCutoff;
   private long @Nullable [] storedIds;
   private int target;
 
@@ -39,6 +41,15 @@ final class EdgeFilter {
     this.input = input;
     farEnds = spec.farEnds();
     conditions = new RowFilter(spec.filters());
+    boolean mayBeDated =
+        spec.bound() != null
+            && spec.bound().property() >= 0
+            && input.bounds() != null
+            && !input.bounds().allLongs();
+    boundSeconds =
+        mayBeDated && spec.bound() != null
+            ? conditions.add(Shape.secondsOf(spec.bound().property()))
+            : null;
     bound = spec.bound() == null ? null : conditions.add(spec.bound().property());
     partnerKey = input.partners() == null ? null : conditions.add(Shape.FAR_KEY);
     partnerLabel = input.partners() == null ? null : conditions.add(Shape.FAR_LABEL);
@@ -66,6 +77,9 @@ final class EdgeFilter {
     ValueColumn bounds = input.bounds();
     if (bound != null && boundFilter != null && bounds != null) {
       bound.set(boundFilter.comparison(), bounds, target);
+      if (boundSeconds != null) {
+        boundSeconds.setSeconds(boundFilter.comparison(), bounds.get(target));
+      }
     }
     VertexColumn partners = input.partners();
     if (partners != null && partnerKey != null && partnerLabel != null) {
@@ -87,13 +101,23 @@ final class EdgeFilter {
     ids.setLenient(low, high);
   }
 
-  /** Also drops the integers that come after this one in the limit's order. */
-  void narrowToCutoff(long worst) {
-    if (cutoff == null) {
-      cutoff = conditions.add(spec.limit().orderBy());
+  /** Also drops the integers and datetimes that come after a cutoff in the limit's order. */
+  void narrowTo(Cutoff worst) {
+    int token = spec.limit().orderBy();
+    cutoff = narrowed(cutoff, token, worst.integer());
+    if (token >= 0) {
+      secondsCutoff = narrowed(secondsCutoff, Shape.secondsOf(token), worst.seconds());
     }
+  }
+
+  private @Nullable Condition narrowed(@Nullable Condition known, int token, long worst) {
+    if (known == null && worst == Cutoff.none(spec.limit()).integer()) {
+      return null;
+    }
+    Condition condition = known != null ? known : conditions.add(token);
     boolean descending = spec.limit().descending();
-    cutoff.setLenient(descending ? worst : Long.MIN_VALUE, descending ? Long.MAX_VALUE : worst);
+    condition.setLenient(descending ? worst : Long.MIN_VALUE, descending ? Long.MAX_VALUE : worst);
+    return condition;
   }
 
   void clearNarrowing() {
@@ -102,6 +126,9 @@ final class EdgeFilter {
     }
     if (cutoff != null) {
       cutoff.clear();
+    }
+    if (secondsCutoff != null) {
+      secondsCutoff.clear();
     }
   }
 

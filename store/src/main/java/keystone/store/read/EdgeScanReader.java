@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class EdgeScanReader implements TargetReader {
   private final ReadContext context;
-  private final ReadLimits limits;
+
   private final ReadSpec.EdgeScan spec;
   private final int tag;
   private final long anyOrderLimit;
@@ -65,9 +65,9 @@ final class EdgeScanReader implements TargetReader {
     boolean unknown;
   }
 
-  EdgeScanReader(ReadContext context, ReadLimits limits, ReadSpec.EdgeScan spec) {
+  EdgeScanReader(ReadContext context, ReadSpec.EdgeScan spec) {
     this.context = context;
-    this.limits = limits;
+
     this.spec = spec;
     tag = spec.type() < 0 ? -1 : ListTag.of(spec.type(), Direction.OUT);
     anyOrderLimit =
@@ -76,7 +76,7 @@ final class EdgeScanReader implements TargetReader {
     best = new BestSoFar(spec.limit(), spec.projection(), context.rows);
     planner = new SourcePlanner(context.fetches, true, spec.type(), spec.filters(), this::hasRows);
     ReadSpec.Expand expand = outgoing(spec.filters(), spec.limit(), spec.projection());
-    expander = new ExpandReader(context, limits, expand, ReadInput.of(start));
+    expander = new ExpandReader(context, expand, ReadInput.of(start));
   }
 
   @Override
@@ -119,11 +119,17 @@ final class EdgeScanReader implements TargetReader {
       VertexId id = candidate.getKey();
       Position within =
           from != null && id.equals(resumed) ? from : Position.beforeLists(id, emitted);
-      if (advanced && context.rows.size() >= context.rowBudget) {
+      if (advanced && (context.rows.size() >= context.rowBudget || context.isOutOfBytes())) {
         return within;
       }
       int rowsBefore = context.rows.size();
+      int groupsBefore = context.rows.groupCount();
+      boolean mayEnd = advanced && context.fetches.wantedCount() == 0;
       Position reached = expand(partition, view, id, candidate.getValue(), within);
+      if (mayEnd && context.withdrawsMiss()) {
+        context.rows.truncate(groupsBefore);
+        return within;
+      }
       emitted += context.rows.size() - rowsBefore;
       advanced = true;
       if (reached != null) {
@@ -140,6 +146,9 @@ final class EdgeScanReader implements TargetReader {
       Partition partition, PartitionView view, VertexId id, Matches matches, Position within) {
     start.truncate(0);
     start.add(id);
+    if (spec.starts()) {
+      expander.countStart(id);
+    }
     matches.ids.unstableSort(null);
     expander.hintStoredIds(matches.unknown ? null : matches.ids.toLongArray());
     int rowsBefore = context.rows.size();
@@ -159,7 +168,6 @@ final class EdgeScanReader implements TargetReader {
     ExpandReader witness =
         new ExpandReader(
             context,
-            limits,
             outgoing(filters, Limit.NONE, Projection.COUNT),
             ReadInput.of(VertexColumn.of(owner)));
     int wantedBefore = context.fetches.wantedCount();

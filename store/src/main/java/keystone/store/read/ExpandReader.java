@@ -2,6 +2,7 @@ package keystone.store.read;
 
 import java.util.ArrayList;
 import java.util.List;
+import keystone.model.VertexId;
 import keystone.model.column.VertexColumn;
 import keystone.model.read.Limit;
 import keystone.model.read.ReadInput;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An ordinary vertex takes one step. A long list is read in windows of edge ids. The first try
  * is all of them, which is enough for a selective read; when a window turns out to hold too much,
- * it is thrown away and a narrower one is tried, and the width then follows what windows yield.
+ * it is thrown away and a narrower one is tried, and the width then follows what windows yield. Any
+ * list whose rows take too many bytes is read in windows too, which end where the reply is full.
  */
 final class ExpandReader implements TargetReader, EdgeSink {
 
@@ -58,10 +60,11 @@ final class ExpandReader implements TargetReader, EdgeSink {
   private boolean mayOverflow;
   private long maxExaminedRows;
   private long maxWantedBytes;
+  private long maxReplyBytes;
 
-  ExpandReader(ReadContext context, ReadLimits limits, ReadSpec.Expand spec, ReadInput input) {
+  ExpandReader(ReadContext context, ReadSpec.Expand spec, ReadInput input) {
     this.context = context;
-    this.limits = limits;
+    limits = context.limits;
     this.spec = spec;
     vertices = input.vertices();
     lists = ListChoice.of(spec);
@@ -83,6 +86,7 @@ final class ExpandReader implements TargetReader, EdgeSink {
     emitted = from == null ? 0 : from.emitted();
     open = 0;
     mayOverflow = false;
+    maxReplyBytes = Long.MAX_VALUE;
     filter.moveTo(target);
     int wantedBefore = context.fetches.wantedCount();
     // A degree subtracts tombstones from counts, so it cannot leave out the rows that they hide.
@@ -91,15 +95,25 @@ final class ExpandReader implements TargetReader, EdgeSink {
       return null;
     }
     int[] fixedTags = lists.fixedTags();
+    boolean begun = false;
     for (int tag : fixedTags != null ? fixedTags : layers.tags(view, vertex)) {
       if (from == null || tag >= from.tag()) {
-        Position reached = readList(view, tag, from != null && tag == from.tag() ? from : null);
+        Position reached =
+            begun && context.replyBytes >= limits.replyBytes()
+                ? Position.beforeList(tag, emitted)
+                : readList(view, tag, from != null && tag == from.tag() ? from : null);
         if (reached != null) {
           return emitted >= anyOrderLimit ? null : reached;
         }
+        begun = true;
       }
     }
     return null;
+  }
+
+  /** Says that the caller appends this start vertex to each row of the steps to come. */
+  void countStart(VertexId start) {
+    emitter.countStart(start);
   }
 
   /** Says which ids in long lists can pass, ascending, for the steps to come. Null if unknown. */
@@ -116,7 +130,7 @@ final class ExpandReader implements TargetReader, EdgeSink {
 
   @Override
   public boolean isSatisfied() {
-    return emitted + open >= anyOrderLimit || (mayOverflow && hasOverflowed());
+    return emitted + open >= anyOrderLimit || hasTooManyBytes() || (mayOverflow && hasOverflowed());
   }
 
   /** Returns where to go on from, or null if the list is finished. */
@@ -128,11 +142,17 @@ final class ExpandReader implements TargetReader, EdgeSink {
           : readWindow(view, tag, from != null ? from : startOfLongList(view, tag));
     }
     if (hasOrderedLimit && storedRows > 2 * spec.limit().rows()) {
-      filter.narrowToCutoff(findCutoff(view, tag));
+      filter.narrowTo(findCutoff(view, tag));
     }
+    long bytesBefore = context.replyBytes;
+    maxReplyBytes = bytesBefore + limits.replyBytes();
     walk.walk(view, tag, this);
-    endGroup(tag);
     filter.clearNarrowing();
+    if (hasTooManyBytes()) {
+      takeBack(bytesBefore);
+      return readWindow(view, tag, startOfLongList(view, tag));
+    }
+    endGroup(tag);
     return null;
   }
 
@@ -186,11 +206,11 @@ final class ExpandReader implements TargetReader, EdgeSink {
   }
 
   private Position startOfLongList(PartitionView view, int tag) {
-    long cutoff = hasOrderedLimit ? findCutoff(view, tag) : 0;
+    Cutoff cutoff = hasOrderedLimit ? findCutoff(view, tag) : Cutoff.LEAST;
     return Position.inList(tag, Long.MIN_VALUE, IdWindow.ALL_IDS, emitted, cutoff);
   }
 
-  private long findCutoff(PartitionView view, int tag) {
+  private Cutoff findCutoff(PartitionView view, int tag) {
     int wantedBefore = context.fetches.wantedCount();
     BestValues best = new BestValues(context, filter, spec.limit(), limits.examinedRows());
     walk.walk(view, tag, best);
@@ -199,49 +219,77 @@ final class ExpandReader implements TargetReader, EdgeSink {
     }
     // With pages still wanted this attempt is lost, so let it look for nothing more.
     return context.fetches.wantedCount() > wantedBefore
-        ? ~BestValues.noCutoff(spec.limit())
+        ? Cutoff.strictest(spec.limit())
         : best.cutoff();
   }
 
   private @Nullable Position readWindow(PartitionView view, int tag, Position start) {
     if (hasOrderedLimit) {
-      filter.narrowToCutoff(start.cutoff());
+      filter.narrowTo(start.cutoff());
     }
     IdWindow window = new IdWindow(longLists(tag), start.from(), start.span());
     long examinedBefore = context.examinedRows;
+    long bytesBefore = context.replyBytes;
+    int wantedBefore = context.fetches.wantedCount();
     while (!tryWindow(view, tag, window)) {
       window.narrow(hasTooManyRows() ? (double) context.rowBudget / (double) storedRows : 1);
-      open = 0;
+      takeBack(bytesBefore);
+      context.fetches.truncateWanted(wantedBefore);
       examinedBefore = context.examinedRows;
     }
-    boolean fewRows = open < Math.ceilDiv(context.rowBudget, 2) || spec.projection().countOnly();
+    long to = window.to();
+    if (hasTooManyBytes()) {
+      takeBack(bytesBefore);
+      FittingIds fitting = new FittingIds(context, filter, emitter, window.from(), to);
+      walk.walk(view, tag, fitting);
+      to = fitting.to();
+      walk.walk(view, tag, this);
+    }
+    boolean fewRows =
+        (open < Math.ceilDiv(context.rowBudget, 2)
+                && context.replyBytes - bytesBefore < limits.replyBytes() / 2)
+            || spec.projection().countOnly();
     boolean littleWork = context.examinedRows - examinedBefore < limits.examinedRows() / 2;
     long nextSpan = window.nextSpan(fewRows && (littleWork || !window.spansGroups()));
     endGroup(tag);
     filter.clearNarrowing();
-    return window.isLast()
+    return to == Long.MAX_VALUE
         ? null
-        : Position.inList(tag, window.to() + 1, nextSpan, emitted, start.cutoff());
+        : Position.inList(tag, to + 1, nextSpan, emitted, start.cutoff());
   }
 
-  /** Walks a window, and returns false, taking back its rows and wants, if it held too much. */
+  /**
+   * Walks a window, and returns false if it held too much. One that lies within a group may be left
+   * with too many bytes.
+   */
   private boolean tryWindow(PartitionView view, int tag, IdWindow window) {
-    int wantedBefore = context.fetches.wantedCount();
     mayOverflow = window.canNarrow();
     // A group is sorted by time, so any part of its ids costs as much work as all of them.
     boolean boundsWork = window.spansGroups();
     maxExaminedRows = boundsWork ? context.examinedRows + limits.examinedRows() : Long.MAX_VALUE;
     maxWantedBytes =
         boundsWork ? context.fetches.wantedBytes() + limits.fetchBytes() : Long.MAX_VALUE;
+    maxReplyBytes = context.replyBytes + limits.replyBytes();
     filter.narrowToIds(window.from(), window.to());
     walk.walk(view, tag, this);
-    boolean overflowed = mayOverflow && emitted + open < anyOrderLimit && hasOverflowed();
+    boolean overflowed =
+        mayOverflow
+            && ((emitted + open < anyOrderLimit && hasOverflowed())
+                || (boundsWork && hasTooManyBytes()));
     mayOverflow = false;
-    if (overflowed) {
-      context.rows.truncate(context.rows.groupCount());
-      context.fetches.truncateWanted(wantedBefore);
-    }
     return !overflowed;
+  }
+
+  /** Drops the rows of the open group. */
+  private void takeBack(long bytesBefore) {
+    context.rows.truncate(context.rows.groupCount());
+    context.replyBytes = bytesBefore;
+    maxReplyBytes = Long.MAX_VALUE;
+    open = 0;
+  }
+
+  private boolean hasTooManyBytes() {
+    return context.replyBytes > maxReplyBytes;
   }
 
   private boolean hasOverflowed() {

@@ -60,12 +60,15 @@ public final class PartitionReader {
   /** Fetched bytes are dropped with the reply, so a read that has some is let use more of them. */
   private static final int COLD_BUDGET_FACTOR = 8;
 
+  /** Every row has a cell for each, and rows are appended hundreds at a time. */
+  private static final int MAX_PROPERTIES = 4096;
+
   private final Tiers tiers;
   private final ValueCache values;
   private final Shapes shapes;
   private final ReadLimits limits;
   private final LongAdder readCount;
-  private final EntryEncoder encoder;
+
   private final Prefetcher prefetcher = new Prefetcher();
   private final int[] selection = new int[Chunk.MAX_ROWS];
   private long reads;
@@ -79,7 +82,6 @@ public final class PartitionReader {
     this.values = values;
     this.shapes = shapes;
     this.limits = limits;
-    encoder = new EntryEncoder(shapes);
   }
 
   /**
@@ -92,6 +94,11 @@ public final class PartitionReader {
       task.fetches = new Fetches(tiers);
     }
     int rowsPerTarget = request.spec() instanceof ReadSpec.Fetch ? 1 : 8;
+    int rowBudget =
+        Math.clamp(
+            limits.replyBytes() / Math.max(1, RowEmitter.fixedBytes(request.spec().projection())),
+            1,
+            task.attempts == 0 ? limits.rows() : limits.rows() * COLD_BUDGET_FACTOR);
     ReadContext context =
         new ReadContext(
             new Visibility(request.version(), request.verdicts()),
@@ -100,8 +107,10 @@ public final class PartitionReader {
             ownChanges(request.ownChanges()),
             selection,
             new Rows(
-                request.spec().projection(), Math.min(task.partitions.length, 512) * rowsPerTarget),
-            task.attempts == 0 ? limits.rows() : limits.rows() * COLD_BUDGET_FACTOR,
+                request.spec().projection(),
+                Math.min(rowBudget, Math.min(task.partitions.length, 512) * rowsPerTarget)),
+            limits,
+            rowBudget,
             task.attempts++);
     boolean sampled = ++reads % READS_PER_HEAT_SAMPLE == 0;
     if (sampled) {
@@ -140,6 +149,7 @@ public final class PartitionReader {
       return null;
     }
     MemoryTable table = new MemoryTable();
+    EntryEncoder encoder = new EntryEncoder(shapes);
     int from = table.end();
     changes.forEach(change -> encoder.append(table, OWN, change));
     table.commit(from, table.end(), 0);
@@ -186,10 +196,9 @@ public final class PartitionReader {
                 when CachedFetchReader.suits(fetch, request.input().vertices()) ->
                 new CachedFetchReader(context, values, fetch, request.input());
             case ReadSpec.Fetch fetch -> new FetchReader(context, fetch, request.input());
-            case ReadSpec.Expand expand ->
-                new ExpandReader(context, limits, expand, request.input());
+            case ReadSpec.Expand expand -> new ExpandReader(context, expand, request.input());
             case ReadSpec.Scan scan -> new ScanReader(context, scan);
-            case ReadSpec.EdgeScan scan -> new EdgeScanReader(context, limits, scan);
+            case ReadSpec.EdgeScan scan -> new EdgeScanReader(context, scan);
           };
     }
 
@@ -220,6 +229,10 @@ public final class PartitionReader {
     }
 
     private void readTarget(int target, @Nullable Position start) {
+      if (request.spec().projection().properties().length > MAX_PROPERTIES) {
+        refused.add(new Refusal(target, Reason.TOO_LARGE));
+        return;
+      }
       Partition partition = task.partitions[target];
       PartitionView view = partition == null ? null : partition.viewAt(request.version());
       if (partition == null || view == null) {
@@ -285,7 +298,7 @@ public final class PartitionReader {
       int size = request.spec().projection().countOnly() ? rows.groupCount() : rows.size();
       return size >= context.rowBudget
           || context.examinedRows >= limits.examinedRows()
-          || fetches.wantedBytes() >= limits.fetchBytes()
+          || context.isOutOfBytes()
           || (task.isTimeUp != null && hasHadItsTurn(task.isTimeUp));
     }
 

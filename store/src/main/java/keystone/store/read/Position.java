@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param from the least edge id not yet read
  * @param span how many ids to try next
  * @param emitted the rows already given for this target, which count towards its limit
- * @param cutoff the worst value of the limit's order column that is still wanted
+ * @param cutoff matters only under an ordered limit
  */
 record Position(
     long hash,
@@ -24,18 +24,23 @@ record Position(
     long from,
     long span,
     long emitted,
-    long cutoff) {
+    Cutoff cutoff) {
   private static final int BEFORE_LISTS = 0;
 
   static Position atHash(long hash, long emitted) {
-    return new Position(hash, null, BEFORE_LISTS, 0, 0, emitted, 0);
+    return new Position(hash, null, BEFORE_LISTS, 0, 0, emitted, Cutoff.LEAST);
   }
 
   static Position beforeLists(VertexId vertex, long emitted) {
     return atHash(0, emitted).in(vertex);
   }
 
-  static Position inList(int tag, long from, long span, long emitted, long cutoff) {
+  /** No list has an odd tag, so this lies between two. */
+  static Position beforeList(int tag, long emitted) {
+    return inList(tag - 1, 0, 0, emitted, Cutoff.LEAST);
+  }
+
+  static Position inList(int tag, long from, long span, long emitted, Cutoff cutoff) {
     return new Position(0, null, tag, from, span, emitted, cutoff);
   }
 
@@ -53,7 +58,7 @@ record Position(
         in.readLong(),
         in.readVarLong(),
         in.readVarLong(),
-        in.readLong());
+        new Cutoff(in.readLong(), in.readLong()));
   }
 
   byte[] encode() {
@@ -64,7 +69,8 @@ record Position(
     out.writeLong(from);
     out.writeVarLong(span);
     out.writeVarLong(emitted);
-    out.writeLong(cutoff);
+    out.writeLong(cutoff.integer());
+    out.writeLong(cutoff.seconds());
     return out.toArray();
   }
 }

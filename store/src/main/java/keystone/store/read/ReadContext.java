@@ -20,11 +20,15 @@ public final class ReadContext {
   final @Nullable MemoryTable ownChanges;
   final int[] selection;
   final Rows rows;
+  final ReadLimits limits;
   final int rowBudget;
   final int attempt;
 
   /** The stored rows looked at so far, which bounds the time that one reply takes. */
   long examinedRows;
+
+  /** What {@link #rows} take, as {@link RowEmitter} counts. */
+  long replyBytes;
 
   ReadContext(
       Visibility visibility,
@@ -33,8 +37,10 @@ public final class ReadContext {
       @Nullable MemoryTable ownChanges,
       int[] selection,
       Rows rows,
+      ReadLimits limits,
       int rowBudget,
       int attempt) {
+    this.limits = limits;
     this.visibility = visibility;
     this.fetches = fetches;
     this.shapes = shapes;
@@ -43,5 +49,22 @@ public final class ReadContext {
     this.rows = rows;
     this.rowBudget = rowBudget;
     this.attempt = attempt;
+  }
+
+  /** Whether the reply, or the round of fetches, should take no more. */
+  boolean isOutOfBytes() {
+    return replyBytes >= limits.replyBytes() || fetches.wantedBytes() >= limits.fetchBytes();
+  }
+
+  /**
+   * Whether a step that has just missed for the first time should end with what it had before. If
+   * so, the miss is withdrawn: the read holds enough fetched bytes already.
+   */
+  boolean withdrawsMiss() {
+    boolean withdraws = fetches.wantedCount() > 0 && fetches.heldBytes() >= limits.fetchBytes();
+    if (withdraws) {
+      fetches.truncateWanted(0);
+    }
+    return withdraws;
   }
 }

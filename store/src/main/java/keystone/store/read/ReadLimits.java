@@ -6,7 +6,13 @@ package keystone.store.read;
  * @param rows rows in a reply
  * @param examinedRows stored rows looked at, so that no reply holds its thread for long
  * @param fetchBytes bytes asked of the blob store in one round
+ * @param replyBytes what a reply's rows take, decoded or on the wire
  */
-public record ReadLimits(int rows, long examinedRows, long fetchBytes) {
+public record ReadLimits(int rows, long examinedRows, long fetchBytes, long replyBytes) {
   public static final ReadLimits DEFAULT = new ReadLimits(16_384, 1 << 21, 8 << 20);
+
+  /** Allows a reply 512 bytes for each of its rows. */
+  public ReadLimits(int rows, long examinedRows, long fetchBytes) {
+    this(rows, examinedRows, fetchBytes, 512L * rows);
+  }
 }

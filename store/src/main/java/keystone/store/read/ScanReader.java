@@ -1,5 +1,6 @@
 package keystone.store.read;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -13,6 +14,7 @@ import keystone.model.read.Projection;
 import keystone.model.read.ReadSpec;
 import keystone.model.value.Values;
 import keystone.store.column.Chunk;
+import keystone.store.column.RowOrder;
 import keystone.store.filter.Condition;
 import keystone.store.filter.RowFilter;
 import keystone.store.index.IndexObject;
@@ -197,15 +199,28 @@ final class ScanReader implements TargetReader {
     }
   }
 
+  /** Goes in order of hash, and ends the range early if the reply or the round has no more room. */
   private void resolveAll(PartitionView view, VertexColumn vertices) {
+    long[] hashes = new long[vertices.size()];
+    Arrays.setAll(hashes, row -> vertices.hash(row) + Long.MIN_VALUE);
+    int[] order = new RowOrder().sortedBy(hashes, hashes.length);
     int wantedBefore = context.fetches.wantedCount();
     // Under a limit, each candidate that is being fetched is expected to pass.
-    for (int row = 0;
-        row < vertices.size() && emitted + context.fetches.wantedCount() - wantedBefore < wanted;
-        row++) {
+    for (int i = 0;
+        i < hashes.length && emitted + context.fetches.wantedCount() - wantedBefore < wanted;
+        i++) {
+      vertex.set(vertices, order[i]);
+      boolean mayEnd = i > 0 && hashes[order[i - 1]] != hashes[order[i]];
+      boolean ends = mayEnd && context.isOutOfBytes();
+      boolean hadAll = context.fetches.wantedCount() == 0;
       context.examinedRows += COST_OF_A_RECORD;
-      if (resolver.resolve(view, vertex.set(vertices, row))
-          && emitter.vertex(vertex, resolver, filter)) {
+      boolean exists = !ends && resolver.resolve(view, vertex);
+      if (ends || (mayEnd && hadAll && context.withdrawsMiss())) {
+        range = new HashRange(range.from(), vertex.hash() - 1);
+        ahead = null;
+        return;
+      }
+      if (exists && emitter.vertex(vertex, resolver, filter)) {
         emitted++;
       }
     }

@@ -92,13 +92,16 @@ public final class IndexCutoff {
   public boolean excludes(Source.Entries source, Chunk entries, int row) {
     return worst != null
         && source.probe().firstProperty() == property()
+        && entries.shape().find(property()) >= 0
         && excludes(valueOf(entries, row));
   }
 
   /** Tightens the cutoff from a file whose first property is the one to order by. */
   void learnFrom(Source.Entries source) {
     for (int run = 0; run < source.runs().size(); run++) {
-      learnFrom(source, run, source.chosen().get(run));
+      if (!source.runs().get(run).isBare()) {
+        learnFrom(source, run, source.chosen().get(run));
+      }
     }
   }
 
@@ -106,7 +109,7 @@ public final class IndexCutoff {
   void prune(Source.Entries source) {
     for (int run = 0; worst != null && run < source.runs().size(); run++) {
       IndexRun pages = source.runs().get(run);
-      int count = pages.pageCount();
+      int count = pages.isBare() ? 0 : pages.pageCount();
       if (limit.descending()) {
         source.chosen().get(run).clear(0, Bisection.first(0, count, page -> !isPast(pages, page)));
       } else {

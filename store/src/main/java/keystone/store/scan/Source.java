@@ -21,10 +21,17 @@ public sealed interface Source {
   record Blocks(SegmentFooter footer, Pages pages) implements Source {
     private static final int ROWS_PER_BLOCK = 256;
     private static final int MAX_BLOCKS = 64;
+    private static final int MAX_BYTES = 1 << 20;
 
     @Override
     public long endOfRange(long from, int rows) {
-      int end = footer.blockOf(from) + Math.clamp(rows / ROWS_PER_BLOCK, 1, MAX_BLOCKS);
+      int end = footer.blockOf(from);
+      int most =
+          Math.min(footer.blockCount(), end + Math.clamp(rows / ROWS_PER_BLOCK, 1, MAX_BLOCKS));
+      long bytes = footer.blockBytes(end++);
+      while (end < most && bytes + footer.blockBytes(end) <= MAX_BYTES) {
+        bytes += footer.blockBytes(end++);
+      }
       return end < footer.blockCount() ? footer.firstHash(end) - 1 : HashRange.LAST_HASH;
     }
 
@@ -59,6 +66,14 @@ public sealed interface Source {
         count += run.cardinality();
       }
       return count;
+    }
+
+    long chosenBytes() {
+      long bytes = 0;
+      for (int run = 0; run < runs.size(); run++) {
+        bytes += chosen.get(run).stream().mapToLong(runs.get(run)::sizeBytes).sum();
+      }
+      return bytes;
     }
 
     @Override

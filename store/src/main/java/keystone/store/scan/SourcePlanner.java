@@ -29,6 +29,8 @@ public final class SourcePlanner {
   /** The chosen pages are read again for each range of hashes, so they must fit in memory. */
   private static final int MAX_PAGES = 4096;
 
+  private static final long MAX_PAGE_BYTES = 32 << 20;
+
   private static final int NO_PROPERTY = -1;
   private static final Plan NO_MATCH = new Plan(List.of(), true);
 
@@ -189,7 +191,8 @@ public final class SourcePlanner {
     }
     int pages = source.chosenPages();
     if (!hasAllRows
-        || pages > Math.clamp(allPages / SCAN_ADVANTAGE, ALWAYS_WORTH_PAGES, MAX_PAGES)) {
+        || pages > Math.clamp(allPages / SCAN_ADVANTAGE, ALWAYS_WORTH_PAGES, MAX_PAGES)
+        || (pages > ALWAYS_WORTH_PAGES && source.chosenBytes() > MAX_PAGE_BYTES)) {
       return false;
     }
     return pages == 0 || sources.add(source);

@@ -45,7 +45,8 @@ final class BlockWriter {
         summaries.put(rows.tag(), new Shape().reset(rows.tag()));
       }
     } else {
-      summaries.put(rows.tag(), before == null ? rows.copy() : before.union(rows));
+      summaries.put(
+          rows.tag(), (before == null ? new Shape().reset(rows.tag()) : before).union(rows));
     }
   }
 
@@ -87,7 +88,7 @@ final class BlockWriter {
     blockIndex.writeVarInt(block.size());
     lastBlockEnd = offset + block.size();
     blockCount++;
-    block.truncate(0);
+    block.clear();
   }
 
   private static void writeShapes(ByteWriter footer, Collection<Shape> shapes) {

@@ -1,10 +1,11 @@
 package keystone.store.segment;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import keystone.model.io.ByteWriter;
+import keystone.store.column.ChunkCuts;
 import keystone.store.column.ChunkEncoder;
 import keystone.store.column.RowBuffer;
 import keystone.store.column.RowOrder;
@@ -32,32 +33,52 @@ final class LongListWriter {
     return !groups.isEmpty();
   }
 
-  /** Writes the rows as the next group. Their ids must be above those of all earlier groups. */
-  void addGroup(int tag, RowBuffer rows, int timeToken) {
-    int orderToken = timeToken >= 0 && rows.longs(timeToken) != null ? timeToken : Shape.EDGE_ID;
-    long[] keys = Objects.requireNonNull(rows.longs(orderToken));
-    int count = rows.rows();
-    int[] order = sorter.sortedBy(keys, count);
+  /**
+   * Writes the rows as the next group, or as several if they need too many chunks. Their ids must
+   * ascend, from above those of all earlier groups.
+   */
+  void addGroups(int tag, RowBuffer rows, int timeToken) {
+    addGroups(tag, rows, 0, rows.rows(), timeToken);
+  }
+
+  private void addGroups(int tag, RowBuffer rows, int first, int end, int timeToken) {
+    int count = end - first;
+    int orderToken = TimeOrder.tokenOf(rows, first, end, timeToken);
+    int[] order = sorter.sortedBy(rows, orderToken, first, end);
+    IntArrayList cuts = IntArrayList.of(0);
+    while (cuts.topInt() < count) {
+      cuts.add(ChunkCuts.end(rows, order, cuts.topInt(), count, limits.chunkRows()));
+    }
+    int chunkCount = cuts.size() - 1;
+    if (chunkCount > limits.groupChunks()) {
+      addGroups(tag, rows, first, first + count / 2, timeToken);
+      addGroups(tag, rows, first + count / 2, end, timeToken);
+      return;
+    }
     int bucketCount = ListTag.isTombstones(tag) ? 0 : Math.ceilDiv(count, BUCKET_ENTRIES);
     directory.truncate(0);
-    directory.writeInt(Math.ceilDiv(count, limits.chunkRows()));
+    directory.writeInt(chunkCount);
     directory.writeInt(bucketCount);
     Shape summary = new Shape().reset(tag);
-    for (int from = 0; from < count; from += limits.chunkRows()) {
-      int to = Math.min(count, from + limits.chunkRows());
-      summary = summary.union(encoder.measure(tag, rows, order, from, to));
+    for (int chunk = 0; chunk < chunkCount; chunk++) {
+      Shape shape = encoder.measure(tag, rows, order, cuts.getInt(chunk), cuts.getInt(chunk + 1));
+      summary = summary.union(shape);
       encoder.writeFramed(page);
       appendPage();
-      directory.writeLong(keys[order[from]]);
-      directory.writeLong(keys[order[to - 1]]);
+      directory.writeLong(shape.min(shape.find(orderToken)));
+      directory.writeLong(shape.max(shape.find(orderToken)));
     }
     if (bucketCount > 0) {
-      writeFarIndex(rows, order, bucketCount);
+      writeFarIndex(rows, order, cuts, bucketCount);
     }
     long offset = pages.append(directory);
     LongList.Group group =
         new LongList.Group(
-            count, completeColumns(summary, rows), orderToken, offset, directory.size());
+            count,
+            completeColumns(summary, rows, first, end),
+            orderToken,
+            offset,
+            directory.size());
     if (isStarted() && groups.getLast().maxId() >= group.minId()) {
       throw new IllegalArgumentException("the edge ids of a long list must ascend");
     }
@@ -72,23 +93,25 @@ final class LongListWriter {
   }
 
   /** The summary, saying nothing of the columns in which some row has no integer. */
-  private static Shape completeColumns(Shape summary, RowBuffer rows) {
+  private static Shape completeColumns(Shape summary, RowBuffer rows, int first, int end) {
     Shape complete = new Shape().reset(summary.tag());
     for (int column = 0; column < summary.columns(); column++) {
       int token = summary.token(column);
-      int kind = rows.longs(token) == null ? Shape.VALUE : Shape.LONG;
+      int kind = rows.longs(token, first, end) == null ? Shape.VALUE : Shape.LONG;
       complete.add(token, kind, summary.min(column), summary.max(column));
     }
     return complete;
   }
 
-  private void writeFarIndex(RowBuffer rows, int[] order, int bucketCount) {
-    long[] entries = new long[rows.rows()];
-    for (int i = 0; i < entries.length; i++) {
+  private void writeFarIndex(RowBuffer rows, int[] order, IntArrayList cuts, int bucketCount) {
+    long[] entries = new long[cuts.topInt()];
+    for (int i = 0, chunk = 0; i < entries.length; i++) {
+      chunk += i == cuts.getInt(chunk + 1) ? 1 : 0;
+
       long hash = rows.farHash(order[i]);
       entries[i] =
           ((long) GroupDirectory.bucketOf(hash, bucketCount) << 33)
-              + GroupDirectory.entryOf(hash, i / limits.chunkRows());
+              + GroupDirectory.entryOf(hash, chunk);
     }
     Arrays.sort(entries);
     int next = 0;
@@ -105,6 +128,6 @@ final class LongListWriter {
   private void appendPage() {
     directory.writeLong(pages.append(page));
     directory.writeInt(page.size());
-    page.truncate(0);
+    page.clear();
   }
 }

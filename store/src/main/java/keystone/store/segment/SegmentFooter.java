@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Arrays;
 import keystone.model.io.ByteReader;
 import keystone.store.column.Shape;
 import keystone.store.column.Shapes;
@@ -25,11 +26,12 @@ import org.jspecify.annotations.Nullable;
  *          (tag filter)*                           {@link PairFilters}, to the end
  * </pre>
  *
- * <p>Records with equal hashes are always in one block.
+ * <p>Records with equal hashes are always in one block. Version 2 adds the columns of {@link
+ * Shape#secondsOf}.
  */
 public final class SegmentFooter implements Footer {
   static final int MAGIC = 0x4745534B;
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
 
   private static final int FIXED_OVERHEAD_BYTES = 600;
 
@@ -145,11 +147,15 @@ public final class SegmentFooter implements Footer {
     return sizes[block];
   }
 
+  public int largestBlockBytes() {
+    return Arrays.stream(sizes).max().orElse(0);
+  }
+
   @Override
   public long memoryBytes() {
     return FIXED_OVERHEAD_BYTES
         + 48L * shapes.length
-        + 200L * summaries.size()
+        + summaries.values().stream().mapToLong(summary -> 64 + 32L * summary.columns()).sum()
         + 20L * firstHashes.length
         + filter.sizeBytes()
         + pairs.memoryBytes();

@@ -29,4 +29,9 @@ public record SegmentLimits(
   public int groupRows() {
     return chunkRows * groupChunks;
   }
+
+  /** A group, or any other buffer of rows, ends once it takes this much: 16 MiB by default. */
+  public long bufferBytes() {
+    return 128L * groupRows();
+  }
 }

@@ -7,6 +7,8 @@ import keystone.model.PropertyMap;
 import keystone.model.VertexHash;
 import keystone.model.catalog.Catalog;
 import keystone.model.io.ByteWriter;
+import keystone.model.value.RowLimit;
+import keystone.store.column.ChunkCuts;
 import keystone.store.column.ChunkEncoder;
 import keystone.store.column.RowBuffer;
 import keystone.store.column.RowOrder;
@@ -27,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentWriter {
   private static final int NO_LIST = -1;
 
-  /** Bounds the memory of a group whose rows have many different properties, or long values. */
-  private static final long MAX_GROUP_BYTES = 32 << 20;
-
   private final Catalog catalog;
   private final SegmentLimits limits;
   private final SegmentRef.Age age;
@@ -48,6 +47,10 @@ public final class SegmentWriter {
   private VertexKey previous = new VertexKey();
   private boolean started;
   private int tag = NO_LIST;
+  private int timeToken;
+  private int largestRowBytes;
+  private long rowCount;
+  private long tombstoneCount;
 
   public SegmentWriter(PageSink sink, Catalog catalog) {
     this(sink, catalog, SegmentLimits.DEFAULT);
@@ -118,38 +121,44 @@ public final class SegmentWriter {
   }
 
   public void putLong(int token, long value) {
-    rows.cell(token).addLong(value);
+    rows.putLong(token, value);
   }
 
   public void putDouble(int token, double value) {
-    rows.cell(token).addDouble(value);
+    rows.putDouble(token, value);
   }
 
   public void putBoolean(int token, boolean value) {
-    rows.cell(token).addBoolean(value);
+    rows.putBoolean(token, value);
   }
 
+  /** Refuses a value that takes its row past the {@link RowLimit}. */
   public void put(int token, @Nullable Object value) {
-    rows.cell(token).add(value);
-    rows.countObject(value);
+    rows.put(token, value);
+    checkRow();
   }
 
   public void putAll(PropertyMap properties) {
     rows.putAll(properties);
+    checkRow();
   }
 
-  /**
-   * The buffer to which the caller adds the next row of a list, or as many as there is room for.
-   */
+  /** The buffer to which the caller adds the next row of a list. */
   public RowBuffer nextRowOf(int listTag) {
+    endRow();
     if (listTag != tag) {
       endList();
       startList(listTag);
     } else if (!ListTag.isEdges(tag)) {
       throw new IllegalArgumentException("a second row for " + vertex.toId());
-    } else if (rows.rows() >= limits.groupRows() || rows.memoryBytes() > MAX_GROUP_BYTES) {
+    } else if (rows.rows() >= limits.groupRows() || rows.memoryBytes() > limits.bufferBytes()) {
       notePairs();
       endGroup();
+    }
+    if (ListTag.isTombstones(tag)) {
+      tombstoneCount++;
+    } else {
+      rowCount++;
     }
     return rows;
   }
@@ -170,6 +179,8 @@ public final class SegmentWriter {
         0,
         age,
         layoutOf(catalog),
+        new SegmentRef.Contents(
+            rowCount, tombstoneCount, pages.largestPageBytes(), largestRowBytes),
         List.of());
   }
 
@@ -180,19 +191,39 @@ public final class SegmentWriter {
     }
     tagsOfVertex.add(listTag);
     tag = listTag;
+    timeToken =
+        ListTag.isEdges(tag) && !ListTag.isTombstones(tag)
+            ? catalog.timeProperty(ListTag.type(tag))
+            : Catalog.UNKNOWN;
+  }
+
+  private void checkRow() {
+    if (rows.memoryBytes() > RowLimit.BYTES && rows.heapBytes(rows.rows() - 1) > RowLimit.BYTES) {
+      throw RowLimit.exceeded();
+    }
+  }
+
+  private void endRow() {
+    if (timeToken >= 0 && rows.rows() > 0) {
+      rows.deriveSeconds(timeToken);
+    }
   }
 
   private void endVertex() {
+    endRow();
     endList();
     if (directory.size() > 0) {
       blocks.addRecord(vertex, directory, payloads);
     }
     directory.truncate(0);
-    payloads.truncate(0);
+    payloads.clear();
     tagsOfVertex.clear();
   }
 
   private void endList() {
+    if (tag == ListTag.ROW) {
+      largestRowBytes = Math.max(largestRowBytes, Math.toIntExact(rows.memoryBytes()));
+    }
     notePairs();
     if (rows.rows() > 0 && (longList.isStarted() || !writeInline())) {
       endGroup();
@@ -217,20 +248,23 @@ public final class SegmentWriter {
   }
 
   private void endGroup() {
-    longList.addGroup(tag, rows, timeToken());
+    longList.addGroups(tag, rows, timeToken);
     rows.clear();
   }
 
   /** Writes the buffered list into the record, unless it is too large. */
   private boolean writeInline() {
     int count = rows.rows();
-    if (count > limits.inlineRows()) {
+    if (count > limits.inlineRows()
+        || (ListTag.isEdges(tag) && rows.memoryBytes() > limits.bufferBytes() / 8)) {
       return false;
     }
     int start = payloads.size();
     int directoryStart = directory.size();
-    if (count > limits.chunkRows() || !writeWithSharedShape(count)) {
-      writeFramed(count);
+    boolean oneChunk =
+        ChunkCuts.end(rows, sorter.identity(count), 0, count, limits.chunkRows()) == count;
+    if (!oneChunk || !writeWithSharedShape(count)) {
+      writeFramed(count, oneChunk);
       addEntry(VertexRecord.FRAMED, count, start);
     }
     if (payloads.size() > limits.recordBytes() && ListTag.isEdges(tag)) {
@@ -257,11 +291,14 @@ public final class SegmentWriter {
     return true;
   }
 
-  private void writeFramed(int count) {
-    long[] times = count > limits.chunkRows() ? rows.longs(timeToken()) : null;
-    int[] order = times == null ? sorter.identity(count) : sorter.sortedBy(times, count);
-    for (int from = 0; from < count; from += limits.chunkRows()) {
-      int to = Math.min(count, from + limits.chunkRows());
+  private void writeFramed(int count, boolean oneChunk) {
+    int[] order =
+        oneChunk
+            ? sorter.identity(count)
+            : sorter.sortedBy(rows, TimeOrder.tokenOf(rows, 0, count, timeToken), 0, count);
+    for (int from = 0, to; from < count; from = to) {
+      to = ChunkCuts.end(rows, order, from, count, limits.chunkRows());
+
       blocks.summarise(vertex.label(), encoder.measure(tag, rows, order, from, to));
       encoder.writeFramed(payloads);
     }
@@ -272,9 +309,5 @@ public final class SegmentWriter {
     directory.writeVarInt(tag);
     directory.writeVarLong(count);
     directory.writeVarInt(payloads.size() - payloadStart);
-  }
-
-  private int timeToken() {
-    return ListTag.isTombstones(tag) ? Catalog.UNKNOWN : catalog.timeProperty(ListTag.type(tag));
   }
 }

@@ -113,6 +113,10 @@ public final class VertexRecord {
     return end;
   }
 
+  public int sizeBytes() {
+    return end - keyStart;
+  }
+
   public int label() {
     return head >>> 4;
   }

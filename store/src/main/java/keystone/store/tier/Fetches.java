@@ -106,6 +106,18 @@ public final class Fetches {
     return wantedBytes;
   }
 
+  /** What earlier rounds of {@link #loadIfRoom} have fetched. */
+  public long heldBytes() {
+    return heldBytes;
+  }
+
+  /** Lets go of all that was fetched, but for footers. */
+  public void forgetPages() {
+    if (loaded != null) {
+      loaded.values().removeIf(byte[].class::isInstance);
+    }
+  }
+
   /** Withdraws all but the first wants. */
   public void truncateWanted(int count) {
     while (wanted.size() > count) {

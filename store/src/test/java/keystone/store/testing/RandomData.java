@@ -1,5 +1,7 @@
 package keystone.store.testing;
 
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -41,6 +43,7 @@ public final class RandomData {
           "\uFFFD",
           "a long text that shares its start 1",
           "a long text that shares its start 2",
+          "too long for an index ".repeat(200),
           List.of(1L, 2L),
           List.of(1.0, 2.0),
           List.of("x"));
@@ -48,12 +51,14 @@ public final class RandomData {
   public final Random random;
   private final int keys;
   private final boolean tidy;
+  private final boolean dated;
   private long edgeIds;
 
   public RandomData(long seed) {
     random = new Random(seed);
     keys = 2 + random.nextInt(pick(List.of(3, 3, 30, 150)));
     tidy = random.nextBoolean();
+    dated = Long.remainderUnsigned(seed >>> 8, 4) == 0;
   }
 
   public <T> T pick(List<T> items) {
@@ -75,10 +80,13 @@ public final class RandomData {
         : VertexId.of(label, key * 0x9E3779B97F4A7C15L);
   }
 
-  /** Property 0 is nearly always an integer, 1 a float, and the others anything. */
+  /** Property 0 is nearly always an integer or a datetime, 1 a float, and the others anything. */
   public Object value(int token) {
     if (token == 0 && (tidy || !oneIn(30))) {
-      return (long) random.nextInt(100);
+      int time = random.nextInt(100);
+      return dated && (tidy || time % 31 != 0)
+          ? (Object) Instant.ofEpochMilli(time * 400L - 9000).atZone(ZoneOffset.ofHours(time % 3))
+          : (Object) (long) time;
     }
     if (token == 1 && (tidy || !oneIn(10))) {
       return random.nextInt(40) / 2.0 - 3;

@@ -1,5 +1,6 @@
 package keystone.store.testing;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,6 +12,7 @@ import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import keystone.blob.BlobStore;
 import keystone.blob.MemoryBlobStore;
 import keystone.blob.Priority;
 import keystone.model.TransactionId;
@@ -37,6 +39,7 @@ import keystone.store.segment.SegmentWriter;
 import keystone.wire.storage.Read;
 import keystone.wire.storage.ReadCursor;
 import keystone.wire.storage.ReadReply;
+import org.jspecify.annotations.Nullable;
 
 /** A store with one partition on a simulated loop, and the steps that a node and a proxy take. */
 public final class TestStore {
@@ -56,16 +59,24 @@ public final class TestStore {
   public final NavigableSet<Long> pins = new TreeSet<>();
   public long version;
   public int fetchRounds;
+  public int largestReplyBytes;
 
   /** Whether every read is told that its turn is over. */
   public boolean hurried;
 
   private PartitionReader reader;
   private long names;
+  private final BlobStore backing;
 
   public TestStore(StoreSettings settings) {
+    this(settings, null);
+  }
+
+  /** Keeps its objects in files, if it is given a folder. */
+  public TestStore(StoreSettings settings, @Nullable Path folder) {
     this.settings = settings;
-    store = new Store(blobs, settings, process);
+    backing = folder == null ? blobs : new FileBlobStore(folder, process);
+    store = new Store(backing, settings, process);
     partition = store.newPartition(0, 1);
     reader = store.newReader();
   }
@@ -87,7 +98,7 @@ public final class TestStore {
   /** Starts again from the manifest, with nothing in memory. */
   public void restart() {
     Manifest manifest = partition.manifest();
-    store = new Store(blobs, settings, process);
+    store = new Store(backing, settings, process);
     partition = store.newPartition(0, 1);
     reader = store.newReader();
     partition.install(manifest);
@@ -116,7 +127,7 @@ public final class TestStore {
             process,
             () -> {
               BlobSink sink =
-                  new BlobSink(blobs, "import" + ++names, Priority.BACKGROUND, Fiber::await);
+                  new BlobSink(backing, "import" + ++names, Priority.BACKGROUND, Fiber::await);
               SegmentWriter writer = new SegmentWriter(sink, catalog, settings.segmentLimits());
               contents.accept(writer);
               return writer.finish();
@@ -169,6 +180,18 @@ public final class TestStore {
   public List<ReadReply> read(
       ReadSpec spec, ReadInput input, long at, List<Change> own, Runnable betweenChunks) {
     List<ReadReply> replies = new ArrayList<>();
+    forEachReply(spec, input, at, own, betweenChunks, replies::add);
+    return replies;
+  }
+
+  /** The same, keeping no chunk. */
+  public void forEachReply(
+      ReadSpec spec,
+      ReadInput input,
+      long at,
+      List<Change> own,
+      Runnable betweenChunks,
+      Consumer<ReadReply> replies) {
     Map<TransactionId, Long> verdicts = new HashMap<>();
     ReadCursor cursor = ReadCursor.START;
     while (cursor != null) {
@@ -194,12 +217,11 @@ public final class TestStore {
               .toList();
       missed.forEach(id -> verdicts.put(id, Objects.requireNonNull(decisions.get(id))));
       if (missed.isEmpty()) {
-        replies.add(reply);
+        replies.accept(reply);
         cursor = reply.next();
       }
       betweenChunks.run();
     }
-    return replies;
   }
 
   /** A read of the latest version, for a test to run by itself. */
@@ -241,6 +263,7 @@ public final class TestStore {
     }
     ByteWriter out = new ByteWriter();
     reply.write(out);
-    return ReadReply.read(new ByteReader(out.toArray()));
+    largestReplyBytes = Math.max(largestReplyBytes, out.size());
+    return ReadReply.read(new ByteReader(out.array(), 0, out.size()));
   }
 }

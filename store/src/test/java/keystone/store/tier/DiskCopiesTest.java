@@ -91,7 +91,10 @@ class DiskCopiesTest {
   private Segment object(String name, SegmentRef.Age age, DiskCopies copies, boolean standby) {
     blobs.put(name, ByteBuffer.allocate(OBJECT_BYTES), Priority.BACKGROUND);
     Segment segment =
-        new Segment(new SegmentRef(name, OBJECT_BYTES, 100, 1, age, 0, List.of()), new Shapes());
+        new Segment(
+            new SegmentRef(
+                name, OBJECT_BYTES, 100, 1, age, 0, SegmentRef.Contents.UNKNOWN, List.of()),
+            new Shapes());
     segment.heat.setStandby(standby);
     copies.add(segment);
     return segment;

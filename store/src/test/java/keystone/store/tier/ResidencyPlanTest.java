@@ -23,6 +23,8 @@ class ResidencyPlanTest {
 
   private static Segment segment(long sizeBytes, Age age) {
     return new Segment(
-        new SegmentRef(age.name(), sizeBytes, 100, 1, age, 0, List.of()), new Shapes());
+        new SegmentRef(
+            age.name(), sizeBytes, 100, 1, age, 0, SegmentRef.Contents.UNKNOWN, List.of()),
+        new Shapes());
   }
 }

@@ -31,7 +31,9 @@ public record PrepareReply(
     OVERLOADED,
     /** It is larger than {@link Prepare#MAX_BYTES}. */
     TOO_LARGE,
-    /** Its other prepares have taken most of the node's room for unflushed data. Give up. */
+    /** It would take a row past {@link keystone.model.value.RowLimit}. Give up. */
+    ROW_TOO_LARGE,
+    /** It, or its other prepares, take most of the node's room for unflushed data. Give up. */
     FILLS_NODE
   }
 

@@ -1,0 +1,147 @@
+package keystone.store.job;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.function.Supplier;
+import keystone.blob.Urgency;
+import keystone.model.value.RowLimit;
+import keystone.runtime.Fiber;
+import keystone.store.manifest.SegmentRef;
+import keystone.store.partition.Layer;
+import keystone.store.partition.PartitionView;
+import keystone.store.segment.SegmentFooter;
+
+/**
+ * Bounds what one kind of job holds at a time. Each claims the most that it can need before it
+ * starts, and waits its turn for that. Small jobs have room of their own, so they never wait behind
+ * a large one. Call it on a fiber of the store's worker.
+ */
+public final class JobMemory {
+  private static final long SMALL_JOB_BYTES = 4 << 20;
+  private static final long SMALL_ROOM_BYTES = 48 << 20;
+  private static final long LEAST_LARGE_ROOM_BYTES = 64 << 20;
+
+  /** A job's buffers stop growing at about this much, whatever its input. */
+  private static final long MOST_BUFFER_BYTES = 64 << 20;
+
+  private static final long LEAST_BUFFER_BYTES = 64 << 10;
+
+  /** Unpacked rows take up to this many times their stored bytes. */
+  private static final int UNPACKING = 8;
+
+  /** How many times a row is held on its way from an input to an output. */
+  private static final int COPIES_OF_A_ROW = 8;
+
+  private final Room small = new Room(SMALL_ROOM_BYTES);
+  private final Room large;
+  private final long mostBytes;
+
+  /**
+   * Sizes the room.
+   *
+   * @param budgetBytes the node's budget for data, with which its heap grows
+   * @param mostBytes a job that needs more fails without starting
+   */
+  public JobMemory(long budgetBytes, long mostBytes) {
+    this.large = new Room(LEAST_LARGE_ROOM_BYTES + budgetBytes / 8);
+    this.mostBytes = mostBytes;
+  }
+
+  public boolean isInUse() {
+    return small.usedBytes > 0 || large.usedBytes > 0;
+  }
+
+  /** Runs a job that reads some segments from end to end. */
+  public <T> T merge(JobContext context, List<Layer> inputs, Supplier<T> job) {
+    LongSummaryStatistics pages =
+        inputs.stream().mapToLong(layer -> largestPage(context, layer)).summaryStatistics();
+    long inputBytes = inputs.stream().mapToLong(layer -> layer.ref().sizeBytes()).sum();
+    return run(inputBytes, pages.getSum() + COPIES_OF_A_ROW * Math.max(0, pages.getMax()), job);
+  }
+
+  /**
+   * Runs a job that reads a memory table, the stored rows that it patches, and one more segment.
+   */
+  public <T> T flush(JobContext context, PartitionView view, long absorbedBytes, Supplier<T> job) {
+    int rows = view.memory().rowCount();
+    long storedRowBytes = 0;
+    for (Layer layer : rows == 0 ? List.<Layer>of() : view.layers()) {
+      SegmentRef ref = layer.ref();
+      storedRowBytes =
+          Math.max(
+              storedRowBytes,
+              ref.contents().isKnown() ? ref.largestRowBytes() : largestPage(context, layer));
+    }
+    long tableBytes = view.memory().end();
+    long rowBytes =
+        Math.max(storedRowBytes, Math.min(RowLimit.BYTES, tableBytes / 2 + storedRowBytes));
+    long fetchedBytes =
+        Math.min(RowStream.BYTES_PER_ROUND, (long) rows * context.limits.blockBytes());
+    return run(
+        (tableBytes + absorbedBytes + rows * storedRowBytes) / 2,
+        fetchedBytes + COPIES_OF_A_ROW * rowBytes,
+        job);
+  }
+
+  private static long largestPage(JobContext context, Layer layer) {
+    SegmentRef.Contents contents = layer.ref().contents();
+    return contents.isKnown()
+        ? contents.largestPageBytes()
+        : ((SegmentFooter)
+                Fiber.await(context.tiers.footers().fetch(layer.segment(), Urgency.DURABILITY)))
+            .largestBlockBytes();
+  }
+
+  private <T> T run(long inputBytes, long otherBytes, Supplier<T> job) {
+    long bytes =
+        Math.clamp(inputBytes * UNPACKING, LEAST_BUFFER_BYTES, MOST_BUFFER_BYTES) + otherBytes;
+    if (bytes > mostBytes) {
+      throw new IllegalStateException(
+          "the job needs %d MiB, and the heap has %d beside --memory"
+              .formatted(bytes >> 20, mostBytes >> 20));
+    }
+
+    Room room = bytes <= SMALL_JOB_BYTES ? small : large;
+    room.take(bytes);
+    try {
+      return job.get();
+    } finally {
+      room.giveBack(bytes);
+    }
+  }
+
+  /** First come, first served. A claim for more than all of it waits until it is alone. */
+  private static final class Room {
+    private final long sizeBytes;
+    private final ArrayDeque<Fiber> waiting = new ArrayDeque<>();
+    private long usedBytes;
+
+    Room(long sizeBytes) {
+      this.sizeBytes = sizeBytes;
+    }
+
+    void take(long bytes) {
+      Fiber self = Fiber.current();
+      waiting.add(self);
+      while (!self.equals(waiting.peek()) || (usedBytes > 0 && usedBytes + bytes > sizeBytes)) {
+        Fiber.park();
+      }
+      waiting.remove();
+      usedBytes += bytes;
+      wakeFirst();
+    }
+
+    void giveBack(long bytes) {
+      usedBytes -= bytes;
+      wakeFirst();
+    }
+
+    private void wakeFirst() {
+      Fiber first = waiting.peek();
+      if (first != null) {
+        first.unpark();
+      }
+    }
+  }
+}
