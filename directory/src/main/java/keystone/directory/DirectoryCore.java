@@ -1,8 +1,14 @@
 package keystone.directory;
 
 import java.util.List;
-import keystone.directory.consensus.MemoryLogGroup;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import keystone.directory.admission.Admission;
+import keystone.directory.consensus.Confirmations;
+import keystone.directory.consensus.Departure;
+import keystone.directory.consensus.ElectionTimeout;
 import keystone.directory.consensus.ReplicatedLog;
+import keystone.directory.consensus.RollCall;
 import keystone.directory.leader.Leader;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
@@ -12,17 +18,20 @@ import keystone.wire.Address;
 import keystone.wire.Network;
 import keystone.wire.Peer;
 import keystone.wire.Receiver;
+import keystone.wire.directory.AdminRequest;
 import keystone.wire.directory.ClusterStatus;
+import keystone.wire.directory.Heartbeat;
+import keystone.wire.directory.Standstill;
+import keystone.wire.directory.Tick;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One member of the directory, as a deterministic state machine on one loop. It applies the log,
- * and while it leads, serves the clients whose messages its owner passes to it. Followers ignore
- * them.
+ * One member of the directory, as a deterministic state machine on one loop. Once admitted it
+ * applies the log, and while it leads, it serves clients.
  */
-public final class DirectoryCore implements Receiver, ReplicatedLog.Machine {
+public final class DirectoryCore implements Receiver {
   private static final Logger LOG = LoggerFactory.getLogger(DirectoryCore.class);
 
   private final Loop loop;
@@ -30,17 +39,35 @@ public final class DirectoryCore implements Receiver, ReplicatedLog.Machine {
   private final List<Address> members;
   private final int position;
   private final ClusterShape shape;
+  private final Admission admission;
+  private final RollCall rollCall;
+  private final Confirmations confirmations;
+  private final Departure departure;
+  private final ElectionTimeout electionTimeout;
   private DirectoryState state = new DirectoryState();
+  private int leaderPosition = ReplicatedLog.NOBODY;
   private @Nullable Leader leader;
 
-  /** Makes a member, which begins once it is given to {@link ReplicatedLog#start}. */
-  public DirectoryCore(
-      Loop loop, ReplicatedLog log, List<Address> members, int position, ClusterShape shape) {
+  /** Makes a member. Its owner calls {@link #begin} on the loop, and then passes it messages. */
+  DirectoryCore(
+      Loop loop,
+      Network network,
+      List<Address> members,
+      ReplicatedLog log,
+      int position,
+      ClusterShape shape) {
     this.loop = loop;
     this.log = log;
     this.members = members;
     this.position = position;
     this.shape = shape;
+    electionTimeout = new ElectionTimeout(loop, log::setElectionTimeout);
+    admission =
+        new Admission(
+            loop, network, members, position, new AdmissionHost(log, new Machine(), this));
+    rollCall = new RollCall(network, members, position, this::report);
+    confirmations = new Confirmations(loop, rollCall, log::leadingTerm);
+    departure = new Departure(loop, rollCall, log);
   }
 
   /**
@@ -53,15 +80,42 @@ public final class DirectoryCore implements Receiver, ReplicatedLog.Machine {
       ReplicatedLog log,
       int position,
       ClusterShape shape) {
-    DirectoryCore core = new DirectoryCore(loop, log, members, position, shape);
+    DirectoryCore core = new DirectoryCore(loop, network, members, log, position, shape);
     network.listen(members.get(position), core);
-    log.start(core);
+    core.begin();
     return core;
+  }
+
+  void begin() {
+    admission.start(log.found());
   }
 
   /** What this member has applied, for checks of invariants. */
   public DirectoryState state() {
     return state;
+  }
+
+  /** Completes once the others can do without this member. */
+  public CompletableFuture<Boolean> handOver() {
+    return departure.begin();
+  }
+
+  boolean hasLeader() {
+    return leaderPosition != ReplicatedLog.NOBODY;
+  }
+
+  /** What keeps this member from counting towards a quorum, if anything does. */
+  Optional<String> obstacle() {
+    Standstill standstill = admission.standstill();
+    if (standstill != null) {
+      return Optional.of("the directory does not serve: " + standstill.reason());
+    }
+    if (!hasLeader()) {
+      return Optional.of("it is in no group with a leader");
+    }
+    return log.isFed()
+        ? Optional.empty()
+        : Optional.of("it lacks entries that the leader has committed");
   }
 
   /** The cluster as this member sees it, if it leads. */
@@ -71,8 +125,25 @@ public final class DirectoryCore implements Receiver, ReplicatedLog.Machine {
 
   @Override
   public void receive(Peer from, int tag, ByteReader body) {
-    if (leader != null) {
+    if (tag == RollCall.ASK) {
+      rollCall.receive(from, tag, body);
+    } else if (Admission.takes(tag)) {
+      admission.receive(from, tag, body);
+    } else if (leader != null) {
       leader.receive(from, tag, body);
+    } else if (admission.phase() != Admission.Phase.RUNNING) {
+      receiveWhileWaiting(from, tag, body);
+    }
+  }
+
+  private void receiveWhileWaiting(Peer from, int tag, ByteReader body) {
+    Standstill standstill = admission.standstill();
+    if (tag == Heartbeat.TAG) {
+      admission.hear(Heartbeat.read(body).witness());
+    } else if (tag == Tick.TAG) {
+      admission.hear(Tick.read(body).witness());
+    } else if (tag == AdminRequest.TAG && standstill != null) {
+      from.send(standstill);
     }
   }
 
@@ -83,46 +154,68 @@ public final class DirectoryCore implements Receiver, ReplicatedLog.Machine {
     }
   }
 
-  @Override
-  public void apply(long version, byte[] entry) {
-    state.apply(version, entry);
-    if (leader != null) {
-      leader.applied();
-    }
+  private RollCall.Report report() {
+    return new RollCall.Report(log.term(), log.isFed(), false, departure.intent());
   }
 
-  @Override
-  public byte[] snapshot() {
-    return state.snapshot();
-  }
-
-  @Override
-  public void restore(byte[] snapshot) {
-    lostLeadership();
-    state = snapshot.length == 0 ? new DirectoryState() : DirectoryState.restore(snapshot);
-  }
-
-  @Override
-  public void becameLeader() {
-    lostLeadership();
+  private void takeOffice() {
     LOG.info("Member {} leads, from version {}", position, state.version());
     long clusterId = loop.random().nextLong() | 1;
     leader =
         new Leader(
             loop,
             log,
+            confirmations,
             state,
             members,
             position,
-            new Command.Found(clusterId, shape.partitions(), shape.expectedNodes()));
+            new Command.Found(clusterId, shape.partitions(), shape.expectedNodes()),
+            admission::stopFor);
   }
 
-  @Override
-  public void lostLeadership() {
+  private void leaveOffice() {
     if (leader != null) {
       LOG.info("Member {} no longer leads", position);
       leader.stop();
       leader = null;
     }
+  }
+
+  private final class Machine implements ReplicatedLog.Machine {
+    @Override
+    public void apply(long version, byte[] entry) {
+      state.apply(version, entry);
+      if (leader != null) {
+        leader.applied();
+      }
+    }
+
+    @Override
+    public byte[] snapshot() {
+      return state.snapshot();
+    }
+
+    @Override
+    public void restore(byte[] snapshot) {
+      leaveOffice();
+      state = DirectoryState.restore(snapshot);
+    }
+
+    @Override
+    public void leaderChanged(int next) {
+      leaveOffice();
+      if (next != ReplicatedLog.NOBODY) {
+        electionTimeout.leaderFound();
+      } else if (hasLeader()) {
+        electionTimeout.leaderLost();
+      }
+      leaderPosition = next;
+      if (next == position) {
+        takeOffice();
+      }
+    }
+
+    @Override
+    public void refusedCandidate() {}
   }
 }

@@ -50,7 +50,7 @@ record DirectoryMetrics(long version, @Nullable ClusterStatus status) {
     out.gauge("proxies", "Proxies with a live session.", status.image().proxies().size())
         .gauge(
             "directory_absent_members",
-            "Members that are down, cut off or not yet admitted.",
+            "Members that are down, cut off, behind or not yet admitted.",
             status.absentMembers());
   }
 

@@ -10,10 +10,10 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import keystone.directory.raft.RaftLog;
 import keystone.model.io.ByteReader;
-import keystone.runtime.Fiber;
 import keystone.runtime.FileDisk;
 import keystone.runtime.Monitored;
 import keystone.runtime.Readings;
@@ -35,15 +35,9 @@ public final class DirectoryServer implements Server, Monitored {
   private final RaftLog log;
   private final DirectoryCore core;
   private final FileChannel lock;
-  private final List<Address> members;
 
   private DirectoryServer(
-      List<NettyLoop> loops,
-      RaftLog log,
-      DirectoryCore core,
-      FileChannel lock,
-      List<Address> members) {
-    this.members = members;
+      List<NettyLoop> loops, RaftLog log, DirectoryCore core, FileChannel lock) {
     this.loops = loops;
     this.log = log;
     this.core = core;
@@ -68,32 +62,35 @@ public final class DirectoryServer implements Server, Monitored {
               settings.position(),
               settings.snapshotSeconds());
       DirectoryCore core =
-          new DirectoryCore(loop, log, settings.members(), settings.position(), settings.shape());
+          new DirectoryCore(
+              loop, network, settings.members(), log, settings.position(), settings.shape());
+      CompletableFuture.runAsync(core::begin, loop).join();
       listen(settings.listen(), loops, new Switch(log, core));
-      loop.execute(() -> log.start(core));
-      return new DirectoryServer(loops, log, core, lock, settings.members());
+      return new DirectoryServer(loops, log, core, lock);
     } catch (IOException e) {
       release(loops, lock);
       throw new UncheckedIOException(
           "cannot use the folder " + settings.folder() + ": " + e.getMessage(), e);
+    } catch (CompletionException e) {
+      release(loops, lock);
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
     } catch (RuntimeException e) {
       release(loops, lock);
       throw e;
     }
   }
 
-  /** Only waits for the others to be able to spare it. Closing then passes on the lead. */
+  /** Waits, without limit, until the others can spare it. Closing then passes on the lead. */
   @Override
   public void handOver() {
-    NettyLoop loop = loops.getFirst();
-    Fiber.submit(loop, () -> Departure.await(loop, new NettyNetwork(loop), members, log)).join();
+    CompletableFuture.supplyAsync(core::handOver, loops.getFirst())
+        .thenCompose(gone -> gone)
+        .join();
   }
 
   @Override
   public CompletableFuture<Optional<String>> obstacle() {
-    return CompletableFuture.supplyAsync(
-        () -> log.hasLeader() ? Optional.empty() : Optional.of("it is in no group with a leader"),
-        loops.getFirst());
+    return CompletableFuture.supplyAsync(core::obstacle, loops.getFirst());
   }
 
   @Override

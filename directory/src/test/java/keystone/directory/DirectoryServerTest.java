@@ -46,6 +46,7 @@ final class DirectoryServerTest {
   private ProxySession session =
       new ProxySession(loop, network, members, null, () -> Long.MAX_VALUE);
   private long nextFreeId;
+  private int snapshotSeconds = 1;
 
   @BeforeEach
   void startCluster() throws Exception {
@@ -136,16 +137,70 @@ final class DirectoryServerTest {
   }
 
   @Test
-  void aFollowerThatGetsOnlyHeartbeatsEndsTheTermAndCatchesUp() throws Exception {
+  void aFollowerThatGetsOnlyHeartbeatsIsNotReadyUntilItCatchesUp() throws Exception {
     int laggard = (admin.status(LIMIT).join().leader() + 1) % 3;
     SnapshotGate gate = restartBehindAGate(laggard);
-    int leader = admin.status(LIMIT).join().leader();
+    while (admin.status(LIMIT).join().leader() == laggard) {
+      stop(laggard);
+      startBehind(gate, laggard);
+      awaitAdmission();
+    }
 
-    gate.starving = leader != laggard;
-    while (gate.starving) {
+    gate.starving = true;
+    while (!obstacle(laggard).contains("lacks entries")) {
+      leaseFreshIds();
+    }
+    while (admin.status(LIMIT).join().absentMembers() == 0) {
+      leaseFreshIds();
+    }
+    gate.starving = false;
+    while (!obstacle(laggard).isEmpty()) {
       leaseFreshIds();
     }
     stop((laggard + 1) % 3);
+    leaseFreshIds();
+  }
+
+  /** No member takes a snapshot here, so only the appends themselves can feed it. */
+  @Test
+  void aReadmittedMemberIsFedByALeaderWhoseLogStartsBelowItsSnapshot() throws Exception {
+    snapshotSeconds = 3_600;
+    stop(0, 1, 2);
+    start(0, 1, 2);
+    awaitAdmission();
+    int leader = admin.status(LIMIT).join().leader();
+    int restarted = (leader + 1) % 3;
+
+    stop(restarted);
+    for (int i = 0; i < 20; i++) {
+      leaseFreshIds();
+    }
+    start(restarted);
+    while (!obstacle(restarted).isEmpty()) {
+      leaseFreshIds();
+    }
+    stop((leader + 2) % 3);
+    leaseFreshIds();
+  }
+
+  @Test
+  void anOldSurvivorOfTwoEmptiedFoldersServesNothingUntilAGoodOneIsBack() throws Exception {
+    stop(0);
+    leaseFreshIds();
+    stop(1, 2);
+    FileUtils.moveDirectory(folder(1).toFile(), root.resolve("good").toFile());
+    FileUtils.deleteDirectory(folder(2).toFile());
+
+    start(0, 1, 2);
+    while (!obstacle(0).contains("back in time")) {
+      assertThatThrownBy(() -> admin.status(Duration.ofMillis(200)).join())
+          .hasMessageContaining("no leader");
+    }
+
+    stop(1);
+    FileUtils.deleteDirectory(folder(1).toFile());
+    FileUtils.moveDirectory(root.resolve("good").toFile(), folder(1).toFile());
+    start(1);
     leaseFreshIds();
   }
 
@@ -177,20 +232,27 @@ final class DirectoryServerTest {
   }
 
   private SnapshotGate restartBehindAGate(int laggard) throws Exception {
-    Address hidden = freeAddress();
-    SnapshotGate gate = new SnapshotGate(network, hidden);
+    SnapshotGate gate = new SnapshotGate(network, freeAddress());
     stop(laggard);
     network.listen(members.get(laggard), gate);
-    servers.put(
-        laggard,
-        DirectoryServer.start(
-            new DirectorySettings(
-                folder(laggard), hidden, members, laggard, new ClusterShape(8, 3), 1, 1)));
+    startBehind(gate, laggard);
     while (files(laggard, "generation-1").size() == 1
         || admin.status(LIMIT).join().absentMembers() > 0) {
       leaseFreshIds();
     }
     return gate;
+  }
+
+  private void startBehind(SnapshotGate gate, int position) {
+    servers.put(
+        position,
+        DirectoryServer.start(
+            new DirectorySettings(
+                folder(position), gate.member, members, position, new ClusterShape(8, 3), 1, 1)));
+  }
+
+  private String obstacle(int position) {
+    return requireNonNull(servers.get(position)).obstacle().join().orElse("");
   }
 
   /** If the directory forgot an acknowledged entry, it would hand out the same ids again. */
@@ -227,7 +289,7 @@ final class DirectoryServerTest {
                   members,
                   position,
                   new ClusterShape(8, 3),
-                  1,
+                  snapshotSeconds,
                   1 + position)));
     }
   }

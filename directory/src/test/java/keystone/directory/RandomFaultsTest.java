@@ -162,7 +162,7 @@ final class RandomFaultsTest {
   /** Members agree at each version, whether they got there by entries or by a snapshot. */
   private void checkMembers(SimulatedCluster cluster) {
     for (DirectoryCore core : cluster.cores()) {
-      byte[] snapshot = core.snapshot();
+      byte[] snapshot = core.state().snapshot();
       assertThat(snapshots.computeIfAbsent(core.state().version(), _ -> snapshot))
           .isEqualTo(snapshot);
       assertThat(DirectoryState.restore(snapshot).snapshot()).isEqualTo(snapshot);

@@ -3,6 +3,7 @@ package keystone.directory;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.Collection;
@@ -28,6 +29,7 @@ import keystone.wire.Address;
 import keystone.wire.directory.AdminCommand;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.ClusterStatus;
+import keystone.wire.directory.Standstill;
 
 /** Three members, with stand-in nodes and real clients, in one simulation. */
 final class SimulatedCluster {
@@ -112,6 +114,10 @@ final class SimulatedCluster {
     return disks.computeIfAbsent(name, _ -> simulation.newDisk());
   }
 
+  void setDisk(String name, SimDisk disk) {
+    disks.put(name, disk);
+  }
+
   void wipe(String name) {
     disks.remove(name);
   }
@@ -122,6 +128,17 @@ final class SimulatedCluster {
 
   Collection<StandInNode> nodes() {
     return nodes.values();
+  }
+
+  DirectoryCore core(int position) {
+    return requireNonNull(cores.get(position));
+  }
+
+  /** Why the directory does not serve. It fails if it does. */
+  Standstill standstill() {
+    assertThatThrownBy(() -> simulation.await(admin.status(Duration.ofSeconds(2)), LIMIT))
+        .hasMessageContaining("no leader");
+    return requireNonNull(admin.standstill());
   }
 
   Collection<DirectoryCore> cores() {

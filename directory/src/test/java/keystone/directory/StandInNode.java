@@ -41,6 +41,7 @@ final class StandInNode implements NodeAgent.Listener {
             loop,
             network,
             disk,
+            loop,
             members,
             new NodeProfile(name, zone, new Address(name, 1), new Address(name, 2)),
             this);

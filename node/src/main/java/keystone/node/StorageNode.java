@@ -122,7 +122,15 @@ public final class StorageNode {
     this.onFailure = host.onFailure;
     heatFile = new HeatFile(host.store, host.disk, host.diskExecutor);
     parts = recover(host, settings, this::fail);
-    agent = new NodeAgent(host.loop, network, host.disk, directory, profile, new DirectoryNews());
+    agent =
+        new NodeAgent(
+            host.loop,
+            network,
+            host.disk,
+            host.diskExecutor,
+            directory,
+            profile,
+            new DirectoryNews());
     primaries = new Primaries(parts, network, agent);
     writes = new Writes(primaries, host.store, settings);
 
@@ -322,6 +330,11 @@ public final class StorageNode {
     @Override
     public void pinsHeard(List<Long> versions, long leader) {
       pins.heard(versions, leader);
+    }
+
+    @Override
+    public long dataVersion() {
+      return parts.replicas().newestVersion();
     }
 
     @Override

@@ -22,9 +22,11 @@ import keystone.wire.directory.AdminCommand;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.Heartbeat;
+import keystone.wire.directory.Mark;
 import keystone.wire.directory.NodeUpdate;
 import keystone.wire.directory.PartitionRequest;
 import keystone.wire.directory.Placement;
+import keystone.wire.directory.Witness;
 import keystone.wire.storage.Append;
 import keystone.wire.storage.AppendReply;
 import keystone.wire.storage.ImageChunk;
@@ -208,7 +210,7 @@ final class RaceTest {
     deliver(
         SimCluster.DIRECTORY.getFirst(),
         new Heartbeat(
-            image.clusterId(),
+            new Witness(image.clusterId(), image.node(from.node()).name(), Mark.NONE, 0),
             from.node(),
             from.incarnation(),
             Heartbeat.Phase.READY,

@@ -1,6 +1,7 @@
 package keystone.runtime;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
@@ -49,6 +50,15 @@ public final class Checked {
   /** What {@link #writeFile} wrote, or null if the file is missing or damaged. */
   public static byte @Nullable [] readFile(Path file) throws IOException {
     return Files.exists(file) ? read(new ByteReader(Files.readAllBytes(file))) : null;
+  }
+
+  /** The first frame of a file that exists, or null if it is damaged. */
+  public static byte @Nullable [] readFile(Disk disk, String name) throws IOException {
+    try (Disk.File file = disk.open(name)) {
+      byte[] bytes = new byte[Math.toIntExact(file.size())];
+      file.read(0, ByteBuffer.wrap(bytes));
+      return read(new ByteReader(bytes));
+    }
   }
 
   private static int checksum(byte[] payload) {

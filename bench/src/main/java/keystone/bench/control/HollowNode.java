@@ -37,7 +37,8 @@ final class HollowNode implements NodeAgent.Listener {
       long partitionBytes) {
     this.loop = loop;
     this.partitionBytes = partitionBytes;
-    agent = new NodeAgent(loop, network, disk, members, profile, this);
+    // A thousand stand-ins share a disk, so they save no marks.
+    agent = new NodeAgent(loop, network, disk, _ -> {}, members, profile, this);
     agent.start();
     loop.schedule(loop.random().nextLong(REPEAT_NANOS), this::repeat);
   }

@@ -16,6 +16,7 @@ import keystone.directory.client.AdminClient;
 import keystone.wire.Address;
 import keystone.wire.directory.ClusterStatus;
 import keystone.wire.directory.NodeInfo;
+import keystone.wire.directory.Standstill;
 import keystone.wire.netty.NettyLoop;
 import keystone.wire.netty.NettyNetwork;
 
@@ -40,6 +41,11 @@ final class Health implements AutoCloseable {
     }
   }
 
+  /** Why the directory does not serve, if a member said so during the last {@link #status}. */
+  Optional<Standstill> standstill() {
+    return Optional.ofNullable(admin.standstill());
+  }
+
   /** What keeps the cluster from serving with all its members, if anything does. */
   Optional<String> obstacle(Layout layout) {
     for (Member member : layout.members()) {
@@ -49,7 +55,10 @@ final class Health implements AutoCloseable {
     }
     ClusterStatus status = status().orElse(null);
     if (status == null) {
-      return Optional.of("the directory has no leader");
+      return Optional.of(
+          standstill()
+              .map(why -> "the directory has stopped: " + why.reason())
+              .orElse("the directory has no leader"));
     }
     for (Member member : layout.withRole(Role.STORAGE)) {
       NodeInfo node = status.image().nodeNamed(member.name());

@@ -9,7 +9,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import keystone.cli.CommandFailure;
+import keystone.wire.directory.Standstill;
 
 /** Starts the members of a layout that are not running, and waits until the cluster serves. */
 final class Startup {
@@ -86,7 +88,11 @@ final class Startup {
       awaitPorts(member);
       started.put(member, processes.start(member, layout));
     }
-    return health.obstacle(layout).isEmpty();
+    Optional<String> obstacle = health.obstacle(layout);
+    if (obstacle.isPresent() && health.standstill().filter(Standstill::needsRepair).isPresent()) {
+      throw new CommandFailure(obstacle.get() + ". The cluster's processes still run");
+    }
+    return obstacle.isEmpty();
   }
 
   private String logTail(Member member) throws IOException {

@@ -5,6 +5,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import keystone.cli.Units;
+import keystone.wire.directory.Standstill;
 import keystone.wire.storage.NodeStatus;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,7 +33,9 @@ public final class StatusCommand implements Callable<Integer> {
     try (Health health = new Health(target.directory())) {
       report =
           StatusReport.of(
-              health.status().orElse(null), root == null ? null : new ClusterFolder(root));
+              health.status().orElse(null),
+              health.standstill().map(Standstill::reason).orElse(null),
+              root == null ? null : new ClusterFolder(root));
     }
     PrintWriter out = spec.commandLine().getOut();
     if (json) {
@@ -73,18 +76,24 @@ public final class StatusCommand implements Callable<Integer> {
     }
   }
 
+  private static String verdict(StatusReport report) {
+    if (report.cluster() != null) {
+      return report.serving() ? "Serving." : "Not serving in full.";
+    }
+    return report.standstill() != null
+        ? "Not serving. The directory has stopped: " + report.standstill() + "."
+        : "Not serving: the directory has no leader, or none answered. A cluster with TLS answers only to --tls.";
+  }
+
   private static void print(StatusReport report, PrintWriter out) {
     StatusReport.Cluster cluster = report.cluster();
-    out.println(
-        report.serving()
-            ? "Serving."
-            : cluster == null
-                ? "Not serving: the directory has no leader, or none answered. A cluster with TLS answers only to --tls."
-                : "Not serving in full.");
+    out.println(verdict(report));
     StatusReport.troubles(cluster).forEach(out::println);
     if (cluster != null && cluster.absentMembers() > 0) {
       out.println(
-          "Directory members that are down or not yet admitted: " + cluster.absentMembers() + ".");
+          "Directory members that are down, behind or not yet admitted: "
+              + cluster.absentMembers()
+              + ".");
     }
     if (cluster != null) {
       out.printf(

@@ -17,10 +17,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param processes a local cluster's, or none
  * @param pages the status pages of a local cluster's proxies
+ * @param standstill why the directory has no leader, if a member knows
  * @param cluster null while the directory has no leader
  */
 record StatusReport(
-    boolean serving, List<LocalProcess> processes, List<String> pages, @Nullable Cluster cluster) {
+    boolean serving,
+    List<LocalProcess> processes,
+    List<String> pages,
+    @Nullable String standstill,
+    @Nullable Cluster cluster) {
   /** A member of a local cluster, whose {@code pid} is null unless it runs. */
   record LocalProcess(
       String name,
@@ -56,7 +61,8 @@ record StatusReport(
       int primaries,
       @Nullable NodeStatus detail) {}
 
-  static StatusReport of(@Nullable ClusterStatus status, @Nullable ClusterFolder folder)
+  static StatusReport of(
+      @Nullable ClusterStatus status, @Nullable String standstill, @Nullable ClusterFolder folder)
       throws IOException {
     List<LocalProcess> processes = folder == null ? List.of() : processes(folder, status);
     boolean reachable =
@@ -68,6 +74,7 @@ record StatusReport(
         status != null && status.isServing() && reachable && troubles(cluster).isEmpty(),
         processes,
         folder == null ? List.of() : folder.pages(),
+        standstill,
         cluster);
   }
 

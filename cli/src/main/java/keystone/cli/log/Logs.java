@@ -25,7 +25,7 @@ public final class Logs extends ContextAwareBase implements Configurator {
   @Override
   public ExecutionStatus configure(LoggerContext logs) {
     logs.getLogger(Logger.ROOT_LOGGER_NAME).setLevel(Level.INFO);
-    logs.getLogger("com.alipay").setLevel(Level.ERROR);
+    logs.getLogger("com.alipay").setLevel(Level.WARN);
     write(logs, new LogLines(Format.TEXT, ""));
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
@@ -37,6 +37,8 @@ public final class Logs extends ContextAwareBase implements Configurator {
       logs.getLogger("keystone").setLevel(level);
       logs.getLogger(Logger.ROOT_LOGGER_NAME)
           .setLevel(level.isGreaterOrEqual(Level.INFO) ? level : Level.INFO);
+      logs.getLogger("com.alipay")
+          .setLevel(level.isGreaterOrEqual(Level.WARN) ? level : Level.WARN);
       write(logs, new LogLines(format, role));
     }
   }

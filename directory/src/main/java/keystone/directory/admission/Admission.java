@@ -3,15 +3,16 @@ package keystone.directory.admission;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import keystone.directory.admission.AdmissionMessages.Copy;
 import keystone.directory.admission.AdmissionMessages.Fetch;
 import keystone.directory.admission.AdmissionMessages.Probe;
 import keystone.directory.admission.AdmissionMessages.Standing;
+import keystone.directory.state.DirectoryState;
 import keystone.model.io.ByteReader;
 import keystone.model.io.FormatException;
 import keystone.runtime.Loop;
@@ -19,6 +20,10 @@ import keystone.wire.Address;
 import keystone.wire.Network;
 import keystone.wire.Peer;
 import keystone.wire.Receiver;
+import keystone.wire.directory.Mark;
+import keystone.wire.directory.Standstill;
+import keystone.wire.directory.Witness;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +39,10 @@ import org.slf4j.LoggerFactory;
  * <p><b>Comparison.</b> If too many members are out for a quorum, the rest stop as well. Each then
  * durably adopts the highest of all the logs, and a term above all the terms, and starts once all
  * have. A new cluster starts in the same way, from empty logs.
+ *
+ * <p>If too many folders are old, so is the highest log. Nodes and proxies can tell, since they
+ * know how far the directory had come. No log is adopted before most of its nodes have spoken, and
+ * none that a witness refutes, so an old log neither grows nor overwrites a good one (T8).
  */
 public final class Admission implements Receiver {
   private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
@@ -70,6 +79,12 @@ public final class Admission implements Receiver {
 
     /** Proposes an empty entry and, only if it is committed, gives the state as of that entry. */
     void commitBarrier(Consumer<StoredLog> done);
+
+    /** Replays a log, to its very end. */
+    History historyOf(StoredLog log);
+
+    /** What the running member has applied. */
+    History applied();
   }
 
   private record Probed(Phase phase, long atNanos) {}
@@ -81,17 +96,23 @@ public final class Admission implements Receiver {
   private final Map<Integer, Peer> others = new TreeMap<>();
   private final Map<Integer, Standing> standings = new TreeMap<>();
   private final Map<Integer, Probed> probes = new TreeMap<>();
+  private final Witnesses witnesses;
   private Phase phase = Phase.WAITING;
+  private History history = new History(new DirectoryState());
+  private @Nullable Witness refutation;
+  private @Nullable Standstill standstill;
   private StoredLog stored = StoredLog.EMPTY;
   private long nonce;
   private long nextFetchNanos;
   private boolean busy;
+  private boolean adopting;
 
   public Admission(Loop loop, Network network, List<Address> members, int self, Host host) {
     this.loop = loop;
     this.host = host;
     this.self = self;
     this.members = members;
+    witnesses = new Witnesses(loop);
     for (int member = 0; member < members.size(); member++) {
       if (member != self) {
         others.put(member, network.connect(members.get(member), this));
@@ -107,7 +128,40 @@ public final class Admission implements Receiver {
   /** Begins, from what the member found on its disk. */
   public void start(StoredLog found) {
     nextFetchNanos = loop.nowNanos();
-    enter(Phase.WAITING, found);
+    await(found);
+  }
+
+  /** Takes what a node or a proxy knows, while this member is not running. */
+  public void hear(Witness witness) {
+    witnesses.hear(witness);
+  }
+
+  /** Stops the running member, whose log the witness has refuted. The others then stop too. */
+  public void stopFor(Witness witness) {
+    if (phase == Phase.RUNNING && !busy) {
+      LOG.error("The directory stops: {}", host.applied().explain(witness));
+      refutation = witness;
+      stop();
+    }
+  }
+
+  /** What keeps the whole directory from starting, as far as this member knows. */
+  public @Nullable Standstill standstill() {
+    return standstill;
+  }
+
+  private void stop() {
+    busy = true;
+    host.stopRaft(this::await);
+  }
+
+  private void await(StoredLog log) {
+    history = host.historyOf(log);
+    witnesses.begin();
+    if (refutation != null) {
+      witnesses.hear(refutation);
+    }
+    enter(Phase.WAITING, log);
   }
 
   public Phase phase() {
@@ -119,10 +173,15 @@ public final class Admission implements Receiver {
     phase = next;
     stored = next == Phase.RUNNING ? StoredLog.EMPTY : log;
     busy = false;
+    adopting = next != Phase.WAITING;
     nonce = loop.random().nextLong();
     standings.clear();
     probes.clear();
+    standstill = null;
     if (next == Phase.RUNNING) {
+      history = new History(new DirectoryState());
+      refutation = null;
+
       host.startRaft(log);
     } else {
       probe(nonce, 1);
@@ -133,15 +192,37 @@ public final class Admission implements Receiver {
     if (forNonce != nonce) {
       return;
     }
-    if (count % PROBES_BETWEEN_WARNINGS == 0) {
-      LOG.warn(
-          "Not admitted yet. That takes a leader elected by the others, or else every one of {}. Those at positions {} have answered",
-          members,
-          standings.keySet());
+    if (refutation != null && !witnesses.stands(refutation, history)) {
+      refutation = null;
     }
-    others.values().forEach(other -> other.send(new Probe(nonce, self, phase)));
+    Probe probe = new Probe(nonce, self, phase, phase == Phase.WAITING ? objection() : null);
+    others.values().forEach(other -> other.send(probe));
     loop.schedule(PROBE_NANOS, () -> probe(forNonce, count + 1));
     advance();
+    if (count % PROBES_BETWEEN_WARNINGS == 0 && standstill != null) {
+      LOG.warn("The directory does not serve: {}", standstill.reason());
+    }
+  }
+
+  /** A folder with nodes is itself a witness against a cluster that was founded in its absence. */
+  private @Nullable Witness objection() {
+    return refutation == null && history.hasNodes()
+        ? new Witness(history.clusterId(), members.get(self).toString(), Mark.NONE, 0)
+        : refutation;
+  }
+
+  private Standing standing(long theirNonce) {
+    return new Standing(
+        theirNonce,
+        self,
+        members.size(),
+        phase,
+        phase == Phase.RUNNING && host.leads(),
+        stored.term(),
+        stored.end(),
+        adopting
+            ? Assessment.of(history, Assessment.Verdict.VOUCHED, "")
+            : witnesses.assess(history));
   }
 
   @Override
@@ -157,20 +238,19 @@ public final class Admission implements Receiver {
 
   private void probed(Peer from, Probe probe) {
     boolean running = phase == Phase.RUNNING;
-    from.send(
-        new Standing(
-            probe.nonce(),
-            self,
-            members.size(),
-            phase,
-            running && host.leads(),
-            stored.term(),
-            stored.end()));
+    from.send(standing(probe.nonce()));
     probes.put(probe.sender(), new Probed(probe.phase(), loop.nowNanos()));
+    Witness objection = probe.objection();
+    // A member that has yet to apply anything cannot tell which cluster it is running.
+    if (running
+        && objection != null
+        && host.applied().clusterId() != 0
+        && host.applied().isRefutedBy(objection)) {
+      stopFor(objection);
+    }
     if (running && !busy && !host.hasLeader() && othersNeedComparison()) {
       LOG.warn("Too many members have restarted for a quorum; stopping to compare logs");
-      busy = true;
-      host.stopRaft(left -> enter(Phase.WAITING, left));
+      stop();
     }
   }
 
@@ -203,11 +283,28 @@ public final class Admission implements Receiver {
       return;
     }
     if (copy.readmits()) {
-      LOG.info("Readmitted at {}, from {}", copy.log().end(), stored.end());
-      adopt(copy.log().inTerm(Math.max(copy.log().term(), stored.term())), Phase.RUNNING);
+      readmit(copy.log());
     } else {
       compare(copy.log());
     }
+  }
+
+  private void readmit(StoredLog log) {
+    History offered = host.historyOf(log);
+    if (history.hasNodes() && offered.clusterId() != history.clusterId()) {
+      report(
+          new Standstill("this member's folder belongs to another cluster than the others'", true));
+    } else if (refutation == null || !offered.isRefutedBy(refutation)) {
+      LOG.info("Readmitted at {}, from {}", log.end(), stored.end());
+      adopt(log.inTerm(Math.max(log.term(), stored.term())), offered, Phase.RUNNING);
+    }
+  }
+
+  private void report(@Nullable Standstill next) {
+    if (next != null && next.needsRepair() && (standstill == null || !standstill.needsRepair())) {
+      LOG.error("The directory does not serve: {}", next.reason());
+    }
+    standstill = next;
   }
 
   private void advance() {
@@ -221,28 +318,43 @@ public final class Admission implements Receiver {
     } else if (phase == Phase.WAITING) {
       // Every claimant is asked, since one may be a deposed leader that has not noticed.
       fetch(leaders);
-      compare(stored);
+      if (leaders.isEmpty()) {
+        compare(null);
+      }
     }
   }
 
-  /** Adopts the candidate if no member's log is higher, and otherwise asks for the highest. */
-  private void compare(StoredLog candidate) {
+  /** Adopts the chosen log, or asks for it unless it has just been fetched. */
+  private void compare(@Nullable StoredLog fetched) {
     if (!allOthersAre(Phase.WAITING, Phase.ADOPTED)) {
+      report(
+          new Standstill(
+              "it needs a leader elected by a majority, or else every one of %s to start. Those at positions %s have answered %s"
+                  .formatted(members, standings.keySet(), members.get(self)),
+              false));
       return;
     }
-    Standing highest =
-        standings.values().stream().max(Comparator.comparing(Standing::end)).orElse(null);
-    if (highest != null && highest.end().compareTo(candidate.end()) > 0) {
-      fetch(List.of(highest));
-    } else if (candidate.end().compareTo(stored.end()) >= 0) {
-      long term =
-          standings.values().stream()
-              .mapToLong(Standing::term)
-              .reduce(Math.max(stored.term(), candidate.term()), Math::max);
-      LOG.info(
-          "Compared logs with every member; adopting {}, from {}", candidate.end(), stored.end());
-      adopt(candidate.inTerm(term + 1), Phase.ADOPTED);
+    List<Standing> all =
+        Stream.concat(Stream.of(standing(nonce)), standings.values().stream()).toList();
+    switch (Choice.among(all)) {
+      case Choice.Wait(Standstill why) -> report(why);
+      case Choice.Adopt(Standing owner) -> {
+        report(null);
+        long term = all.stream().mapToLong(Standing::term).max().orElseThrow();
+        if (owner.sender() == self) {
+          adoptCompared(stored, history, term);
+        } else if (fetched != null && fetched.end().equals(owner.end())) {
+          adoptCompared(fetched, host.historyOf(fetched), term);
+        } else {
+          fetch(List.of(owner));
+        }
+      }
     }
+  }
+
+  private void adoptCompared(StoredLog log, History itsHistory, long highestTerm) {
+    LOG.info("Compared logs with every member; adopting {}, from {}", log.end(), stored.end());
+    adopt(log.inTerm(Math.max(highestTerm, log.term()) + 1), itsHistory, Phase.ADOPTED);
   }
 
   private boolean allOthersAre(Phase one, Phase another) {
@@ -259,8 +371,10 @@ public final class Admission implements Receiver {
   }
 
   /** From here on it reports the new log, so that it never claims less than its disk holds. */
-  private void adopt(StoredLog log, Phase next) {
+  private void adopt(StoredLog log, History itsHistory, Phase next) {
     busy = true;
+    adopting = true;
+    history = itsHistory;
     stored = log;
     host.store(log, () -> enter(next, log));
   }

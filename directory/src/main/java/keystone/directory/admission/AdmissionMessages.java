@@ -3,6 +3,8 @@ package keystone.directory.admission;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.wire.Message;
+import keystone.wire.directory.Witness;
+import org.jspecify.annotations.Nullable;
 
 /** What members say to each other during {@link Admission}. An answer repeats the asker's nonce. */
 final class AdmissionMessages {
@@ -13,15 +15,24 @@ final class AdmissionMessages {
 
   private AdmissionMessages() {}
 
-  /** A member that is not running asks how another stands. */
-  record Probe(long nonce, int sender, Admission.Phase phase) implements Message {
+  /**
+   * A member that is not running asks how another stands.
+   *
+   * @param objection something that a running directory must not be refuted by
+   */
+  record Probe(long nonce, int sender, Admission.Phase phase, @Nullable Witness objection)
+      implements Message {
     @Override
     public int tag() {
       return PROBE;
     }
 
     static Probe read(ByteReader in) {
-      return new Probe(in.readLong(), in.readVarInt(), in.readEnum(Admission.Phase.values()));
+      return new Probe(
+          in.readLong(),
+          in.readVarInt(),
+          in.readEnum(Admission.Phase.values()),
+          in.readOptional(Witness::read));
     }
 
     @Override
@@ -29,10 +40,13 @@ final class AdmissionMessages {
       out.writeLong(nonce);
       out.writeVarInt(sender);
       out.writeEnum(phase);
+      out.writeOptional(objection, Witness::write);
     }
   }
 
-  /** The term and the log's end mean something only if the sender is not running. */
+  /**
+   * The term, the log's end and its assessment mean something only if the sender is not running.
+   */
   record Standing(
       long nonce,
       int sender,
@@ -40,7 +54,8 @@ final class AdmissionMessages {
       Admission.Phase phase,
       boolean leads,
       long term,
-      LogEnd end)
+      LogEnd end,
+      Assessment assessment)
       implements Message {
     @Override
     public int tag() {
@@ -55,7 +70,8 @@ final class AdmissionMessages {
           in.readEnum(Admission.Phase.values()),
           in.readBoolean(),
           in.readVarLong(),
-          LogEnd.read(in));
+          LogEnd.read(in),
+          Assessment.read(in));
     }
 
     @Override
@@ -67,6 +83,7 @@ final class AdmissionMessages {
       out.writeBoolean(leads);
       out.writeVarLong(term);
       end.write(out);
+      assessment.write(out);
     }
   }
 

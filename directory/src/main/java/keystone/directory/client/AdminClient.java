@@ -18,6 +18,8 @@ import keystone.wire.directory.AdminCommand;
 import keystone.wire.directory.AdminReply;
 import keystone.wire.directory.AdminRequest;
 import keystone.wire.directory.ClusterStatus;
+import keystone.wire.directory.Standstill;
+import org.jspecify.annotations.Nullable;
 
 /** Asks the directory for the cluster's status, or to move partitions. Any thread may call. */
 public final class AdminClient {
@@ -30,12 +32,18 @@ public final class AdminClient {
   private final LeaderLink link;
   private final Map<Long, Call> calls = new HashMap<>();
   private long office;
+  private volatile @Nullable Standstill standstill;
 
   /** Call it on the loop, or before the loop has work. */
   public AdminClient(Loop loop, Network network, List<Address> members) {
     this.loop = loop;
     this.members = members;
     this.link = new LeaderLink(network, members, this::receive);
+  }
+
+  /** Why the directory does not serve, if a member has said so since a leader last answered. */
+  public @Nullable Standstill standstill() {
+    return standstill;
   }
 
   public CompletableFuture<ClusterStatus> status(Duration timeout) {
@@ -63,9 +71,13 @@ public final class AdminClient {
     }
     if (loop.nowNanos() - deadlineNanos > 0) {
       calls.remove(id);
+      Standstill why = standstill;
       call.result.completeExceptionally(
           new KeystoneException(
-              ErrorCode.UNAVAILABLE, "no leader of the directory answered, among " + members));
+              ErrorCode.UNAVAILABLE,
+              "no leader of the directory answered, among "
+                  + members
+                  + (why == null ? "" : ": " + why.reason())));
       return;
     }
     link.doubtLeader();
@@ -74,9 +86,13 @@ public final class AdminClient {
   }
 
   private void receive(Peer from, int tag, ByteReader body) {
+    if (tag == Standstill.TAG) {
+      standstill = Standstill.read(body);
+    }
     if (tag != AdminReply.TAG) {
       return;
     }
+    standstill = null;
     AdminReply reply = AdminReply.read(body);
     Call call = calls.get(reply.id());
     if (call == null) {

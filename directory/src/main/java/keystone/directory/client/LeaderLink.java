@@ -8,6 +8,7 @@ import keystone.wire.Message;
 import keystone.wire.Network;
 import keystone.wire.Peer;
 import keystone.wire.Receiver;
+import keystone.wire.directory.Standstill;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +46,9 @@ final class LeaderLink implements Receiver {
 
   @Override
   public void receive(Peer from, int tag, ByteReader body) {
-    leader = from;
+    if (tag != Standstill.TAG) {
+      leader = from;
+    }
     receiver.receive(from, tag, body);
   }
 

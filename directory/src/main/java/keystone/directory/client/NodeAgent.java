@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import keystone.model.io.ByteReader;
 import keystone.model.io.FormatException;
 import keystone.runtime.Disk;
@@ -19,6 +20,7 @@ import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.Complaint;
 import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.ImageDelta;
+import keystone.wire.directory.Mark;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.directory.NodeProfile;
 import keystone.wire.directory.NodeUpdate;
@@ -28,6 +30,7 @@ import keystone.wire.directory.Refusal;
 import keystone.wire.directory.Registration;
 import keystone.wire.directory.Slowness;
 import keystone.wire.directory.Verdict;
+import keystone.wire.directory.Witness;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +78,11 @@ public final class NodeAgent {
 
     void verdict(Verdict verdict);
 
+    /** The highest version in the node's data, which the directory must have reached (T8). */
+    default long dataVersion() {
+      return 0;
+    }
+
     /** This process must stop: another has taken its name, or its folder is not this node's. */
     void failed(String reason);
   }
@@ -86,6 +94,7 @@ public final class NodeAgent {
   private final NodeProfile profile;
   private final Listener listener;
   private final LeaderLink link;
+  private final MarkFile markFile;
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
   private List<PartitionRequest> requests = new ArrayList<>();
   private List<Complaint> complaints = new ArrayList<>();
@@ -97,21 +106,28 @@ public final class NodeAgent {
   private int incarnation;
   private long horizon;
   private long version;
+  private Mark mark = Mark.NONE;
+  private long dataVersion;
   private Heartbeat.Phase phase = Heartbeat.Phase.READY;
   private long heardAtNanos;
   private boolean answered;
   private boolean closed;
 
-  /** Makes an agent that keeps one small file, {@code identity}, on the node's disk. */
+  /**
+   * Makes an agent that keeps two small files, {@code identity} and {@code mark}, on the node's
+   * disk.
+   */
   public NodeAgent(
       Loop loop,
       Network network,
       Disk disk,
+      Executor diskExecutor,
       List<Address> members,
       NodeProfile profile,
       Listener listener) {
     this.loop = loop;
     this.disk = disk;
+    this.markFile = new MarkFile(loop, disk, diskExecutor);
     this.profile = profile;
     this.listener = listener;
     this.link = new LeaderLink(network, members, new Replies());
@@ -136,6 +152,7 @@ public final class NodeAgent {
     heardAtNanos = loop.nowNanos();
     try {
       identity = NodeIdentity.load(disk);
+      mark = identity == null ? Mark.NONE : markFile.load(identity.clusterId());
     } catch (IOException | FormatException e) {
       fail("cannot read the node's identity: " + e.getMessage());
     }
@@ -198,10 +215,14 @@ public final class NodeAgent {
     }
     if (!answered) {
       link.doubtLeader();
+      dataVersion = listener.dataVersion();
     }
     answered = false;
     sendHeartbeat();
     register();
+    if (incarnation != 0) {
+      markFile.save(image.clusterId(), mark);
+    }
     loop.schedule(HEARTBEAT_NANOS, this::beat);
   }
 
@@ -217,7 +238,8 @@ public final class NodeAgent {
     if (!closed) {
       link.send(
           new Heartbeat(
-              identity == null ? 0 : identity.clusterId(),
+              new Witness(
+                  identity == null ? 0 : identity.clusterId(), profile.name(), mark, dataVersion),
               node,
               incarnation,
               phase,
@@ -266,6 +288,7 @@ public final class NodeAgent {
       NodeUpdate update = NodeUpdate.read(body);
       follow(ImageDelta.decode(update.delta()));
       if (incarnation != 0 && !closed) {
+        mark = mark.orLater(update.mark());
         update.verdicts().forEach(listener::verdict);
         moveHorizon(update);
       }
@@ -313,7 +336,7 @@ public final class NodeAgent {
 
   private void moveHorizon(NodeUpdate update) {
     long now = loop.nowNanos();
-    version = Math.max(version, update.version());
+    version = Math.max(version, update.mark().version());
     horizon = Math.max(horizon, update.oldestSnapshot());
     if (samples.isEmpty() || now - samples.getLast().atNanos >= SECONDS.toNanos(1)) {
       samples.add(new Sample(now, version));

@@ -1,7 +1,6 @@
 package keystone.directory.client;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
@@ -23,7 +22,7 @@ record NodeIdentity(long clusterId, long diskId, String name) {
     if (!disk.list().contains(FILE)) {
       return null;
     }
-    byte[] payload = readPayload(disk);
+    byte[] payload = Checked.readFile(disk, FILE);
     if (payload == null) {
       throw new FormatException("the node's identity file is damaged");
     }
@@ -33,7 +32,7 @@ record NodeIdentity(long clusterId, long diskId, String name) {
   }
 
   static boolean isDamaged(Disk disk) throws IOException {
-    return disk.list().contains(FILE) && readPayload(disk) == null;
+    return disk.list().contains(FILE) && Checked.readFile(disk, FILE) == null;
   }
 
   void store(Disk disk) throws IOException {
@@ -43,13 +42,5 @@ record NodeIdentity(long clusterId, long diskId, String name) {
     out.writeLong(diskId);
     out.writeString(name);
     Checked.writeFile(disk, FILE, out.toArray());
-  }
-
-  private static byte @Nullable [] readPayload(Disk disk) throws IOException {
-    try (Disk.File file = disk.open(FILE)) {
-      byte[] bytes = new byte[Math.toIntExact(file.size())];
-      file.read(0, ByteBuffer.wrap(bytes));
-      return Checked.read(new ByteReader(bytes));
-    }
   }
 }

@@ -17,12 +17,14 @@ import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.Decisions;
 import keystone.wire.directory.ImageDelta;
+import keystone.wire.directory.Mark;
 import keystone.wire.directory.PinRequest;
 import keystone.wire.directory.Refusal;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.SessionWork;
 import keystone.wire.directory.Tick;
 import keystone.wire.directory.TickReply;
+import keystone.wire.directory.Witness;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,6 +60,7 @@ public final class ProxySession {
   private final ArrayDeque<Reader> readers = new ArrayDeque<>();
   private volatile ReadVersion latest = new ReadVersion(0, 0, ClusterImage.EMPTY, Decisions.NONE);
   private Outbox outbox = new Outbox();
+  private Mark mark = Mark.NONE;
   private long session;
   private long nonce;
   private List<Long> pins = List.of();
@@ -171,7 +174,7 @@ public final class ProxySession {
     ClusterImage image = latest.image();
     long oldest = Math.min(oldestSnapshot.getAsLong(), latest.version());
     return new Tick(
-        image.clusterId(),
+        new Witness(image.clusterId(), "", mark, 0),
         session,
         nonce,
         session == 0 ? boltAddress : null,
@@ -242,6 +245,7 @@ public final class ProxySession {
 
   private void advance(TickReply reply, Decisions decisions) {
     session = reply.session();
+    mark = mark.orLater(reply.mark());
     if (reply.version() >= latest.version()) {
       latest =
           new ReadVersion(

@@ -5,55 +5,75 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
+import keystone.directory.admission.LogEnd;
+import keystone.directory.admission.StoredLog;
 import keystone.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A model of consensus, for members whose loops all run on one thread, as in a simulation.
+ * A model of Raft, for members whose loops all run on one thread, as in a simulation.
  *
- * <p>It keeps the contract of {@link ReplicatedLog} and is as unkind as that allows: members lag, a
- * deposed leader learns it late, a failed append may have been committed, and members catch up from
- * snapshots. The log itself outlives every member.
+ * <p>It keeps the contract of {@link ReplicatedLog} and is as unkind as that allows: only a bare
+ * quorum hears of an election or an entry at once, a deposed leader learns it late, a failed append
+ * may have been committed, and members catch up from snapshots. It is only as safe as the members'
+ * folders, which outlive them.
  */
 public final class MemoryLogGroup {
-  private static final long MAX_ROUND_NANOS = MICROSECONDS.toNanos(1_500);
+  private static final long MAX_STEP_NANOS = MICROSECONDS.toNanos(750);
   private static final long POLL_NANOS = MILLISECONDS.toNanos(40);
   private static final long ELECTION_NANOS = MILLISECONDS.toNanos(250);
   private static final int SNAPSHOT_EVERY = 200;
+  private static final byte[] EMPTY = new byte[0];
 
   private final int size;
+  private final ObjLongConsumer<byte[]> beforeApply;
   private final Map<Integer, Member> members = new TreeMap<>();
-
-  /** The entries after the snapshot. An empty one marks an election. */
-  private final List<byte[]> entries = new ArrayList<>();
-
-  private byte[] snapshot = new byte[0];
-  private long snapshotVersion;
   private @Nullable Member leader;
 
   public MemoryLogGroup(int size) {
+    this(size, (_, _) -> {});
+  }
+
+  /** Makes a group that shows each entry, with its version, before any member applies it. */
+  public MemoryLogGroup(int size, ObjLongConsumer<byte[]> beforeApply) {
     this.size = size;
+    this.beforeApply = beforeApply;
   }
 
   /**
-   * Gives the log of a newly started member, in place of any earlier one at that position.
+   * Gives the log of a newly started member, on the folder of any earlier one at that position.
    *
    * @param reachable false while the member is dead, paused or cut off from the others. A leader
    *     needs a majority of reachable members, and an unreachable one is replaced by itself
    */
   public ReplicatedLog join(int position, Loop loop, BooleanSupplier reachable) {
-    Member member = new Member(position, loop, reachable);
+    Member member = new Member(position, loop, reachable, folder(position));
     members.put(position, member);
     return member;
   }
 
+  /** A copy of a member's folder. */
+  public StoredLog folder(int position) {
+    Member member = members.get(position);
+    return member == null ? StoredLog.EMPTY : member.found();
+  }
+
+  /** Replaces the folder of a member that is dead. */
+  public void setFolder(int position, StoredLog folder) {
+    requireNonNull(members.get(position)).write(folder);
+  }
+
   /** The leader's position, or -1. */
   public int leader() {
-    return leader == null ? -1 : leader.position;
+    return leader == null ? ReplicatedLog.NOBODY : leader.position;
   }
 
   /** Forces an election. The old leader carries on for a while, unaware. */
@@ -61,125 +81,276 @@ public final class MemoryLogGroup {
     leader = null;
   }
 
-  /** The last committed version. */
-  public long version() {
-    return snapshotVersion + entries.size();
-  }
-
   private final class Member implements ReplicatedLog {
     private final int position;
     private final Loop loop;
     private final BooleanSupplier reachable;
+    private MemoryLog log = MemoryLog.of(StoredLog.EMPTY);
+    private long term;
     private @Nullable Machine machine;
-    private long applied;
-    private long leaderSeenNanos;
-    private boolean leading;
 
-    Member(int position, Loop loop, BooleanSupplier reachable) {
+    /** Counts starts and stops, so that what was scheduled before one is dropped. */
+    private int run;
+
+    private LogEnd applied = LogEnd.NONE;
+    private int knownLeader = NOBODY;
+    private long knownLeaderTerm;
+    private long leaderSeenNanos;
+    private long lastAppendNanos;
+
+    Member(int position, Loop loop, BooleanSupplier reachable, StoredLog folder) {
       this.position = position;
       this.loop = loop;
       this.reachable = reachable;
+      lastAppendNanos = loop.nowNanos();
+      write(folder);
+    }
+
+    void write(StoredLog folder) {
+      log = MemoryLog.of(folder);
+      term = folder.term();
     }
 
     @Override
-    public void start(Machine machine) {
-      this.machine = machine;
+    public StoredLog found() {
+      return log.inTerm(term);
+    }
+
+    @Override
+    public void replay(StoredLog stored, ObjLongConsumer<byte[]> entries) {
+      long version = stored.snapshotEnd().index();
+      for (byte[] entry : stored.entries()) {
+        version++;
+        if (entry.length > 0) {
+          entries.accept(entry, version);
+        }
+      }
+    }
+
+    @Override
+    public void store(StoredLog folder, Runnable done) {
+      later(() -> {
+        write(folder);
+        later(done);
+      });
+    }
+
+    @Override
+    public void start(Machine target) {
+      run++;
+      machine = target;
+      applied = LogEnd.NONE;
+      target.restore(EMPTY);
       leaderSeenNanos = loop.nowNanos() - ELECTION_NANOS;
-      loop.execute(this::poll);
+      later(this::poll);
+    }
+
+    @Override
+    public void stop(Consumer<StoredLog> done) {
+      run++;
+      follow(NOBODY);
+      machine = null;
+      later(() -> done.accept(found()));
     }
 
     @Override
     public void append(byte[] entry, Completion done) {
-      afterDelay(() -> {
-        boolean accepted = leads();
-        if (accepted) {
-          entries.add(entry);
-        }
-        finish(accepted, done);
-      });
+      long now = loop.nowNanos();
+      long inTerm = leadingTerm();
+      lastAppendNanos = now + Math.max(lastAppendNanos - now + 1, step());
+      after(
+          lastAppendNanos - now,
+          () -> {
+            boolean accepted = inTerm == term && leads() && commit(entry);
+            LogEnd end = log.end();
+            later(() -> {
+              boolean succeeded =
+                  accepted && inTerm == term && (leads() || loop.random().nextBoolean());
+              if (succeeded) {
+                applyThrough(end);
+              }
+              done.complete(succeeded);
+            });
+          });
     }
 
     @Override
-    public void confirm(Completion done) {
-      afterDelay(() -> finish(leads(), done));
+    public LogEnd applied() {
+      return applied;
+    }
+
+    @Override
+    public long term() {
+      return machine == null ? 0 : term;
+    }
+
+    @Override
+    public long leadingTerm() {
+      return knownLeader == position && knownLeaderTerm == term ? term : 0;
+    }
+
+    @Override
+    public boolean isFed() {
+      return knownLeader != NOBODY;
     }
 
     @Override
     public int absentMembers() {
-      return size
-          - (int)
-              members.values().stream().filter(member -> member.reachable.getAsBoolean()).count();
+      return size - (int) members.values().stream().filter(Member::takesPart).count();
     }
 
-    private void finish(boolean accepted, Completion done) {
-      long version = version();
-      afterDelay(() -> {
-        boolean succeeded = accepted && (leads() || loop.random().nextBoolean());
-        if (succeeded) {
-          applyThrough(version);
+    @Override
+    public void setElectionTimeout(int millis) {}
+
+    @Override
+    public void standForElection() {
+      long inTerm = term;
+      later(() -> {
+        if (term == inTerm && leadingTerm() == 0 && !elect()) {
+          members.values().stream()
+              .filter(other -> takesPart() && other.takesPart() && other.isAheadOf(this))
+              .forEach(
+                  other -> other.later(() -> requireNonNull(other.machine).refusedCandidate()));
         }
-        done.complete(succeeded);
       });
     }
 
-    private void afterDelay(Runnable task) {
-      loop.schedule(loop.random().nextLong(MAX_ROUND_NANOS / 2), task);
+    private boolean isAheadOf(Member other) {
+      return log.end().compareTo(other.log.end()) > 0;
+    }
+
+    private boolean takesPart() {
+      return machine != null && reachable.getAsBoolean();
     }
 
     private boolean leads() {
-      return equals(leader) && inQuorum();
+      return equals(leader)
+          && leadingTerm() != 0
+          && takesPart()
+          && size - absentMembers() > size / 2;
     }
 
-    private boolean inQuorum() {
-      return reachable.getAsBoolean() && size - absentMembers() > size / 2;
+    /** This member and just enough of those that pass the test, or none if there are too few. */
+    private List<Member> quorum(Predicate<Member> test) {
+      List<Member> chosen = new ArrayList<>(members.values());
+      chosen.removeIf(other -> equals(other) || !other.takesPart() || !test.test(other));
+      if (!takesPart() || chosen.size() < size / 2) {
+        return List.of();
+      }
+      Collections.shuffle(chosen, loop.random());
+      chosen.addFirst(this);
+      return chosen.subList(0, size / 2 + 1);
+    }
+
+    private boolean commit(byte[] entry) {
+      return commit(entry, quorum(other -> other.term <= term), term);
+    }
+
+    private boolean commit(byte[] entry, List<Member> quorum, long inTerm) {
+      if (quorum.isEmpty()) {
+        leader = null;
+        return false;
+      }
+      MemoryLog longer = log.plus(inTerm, entry);
+      for (Member member : quorum) {
+        member.term = inTerm;
+        member.log = longer;
+      }
+      return true;
+    }
+
+    private boolean elect() {
+      List<Member> voters = quorum(other -> !other.isAheadOf(this));
+      if (voters.isEmpty()) {
+        return false;
+      }
+      commit(EMPTY, voters, 1 + voters.stream().mapToLong(voter -> voter.term).max().orElseThrow());
+      leader = this;
+      follow(NOBODY);
+      applyThrough(log.end());
+      follow(position);
+      voters.forEach(voter -> voter.later(voter::hearLeader));
+      return true;
     }
 
     private void poll() {
-      long now = loop.nowNanos();
-      boolean led = leader != null && leader.leads();
-      boolean overdue = now - leaderSeenNanos >= ELECTION_NANOS;
-      if (leading ? leads() : led) {
-        leaderSeenNanos = now;
-      } else if (overdue && leading) {
-        leading = false;
-        leaderSeenNanos = now;
-        leader = equals(leader) ? null : leader;
-        requireNonNull(machine).lostLeadership();
-      } else if (overdue && inQuorum()) {
-        takeOffice();
-      }
-      if (!leading && inQuorum()) {
-        applyThrough(version());
-      }
-      loop.schedule(POLL_NANOS / 2 + loop.random().nextLong(POLL_NANOS), this::poll);
-    }
-
-    private void takeOffice() {
-      leader = this;
-      leading = true;
-      leaderSeenNanos = loop.nowNanos();
-      entries.add(new byte[0]);
-      applyThrough(version());
-      requireNonNull(machine).becameLeader();
-    }
-
-    private void applyThrough(long version) {
-      Machine target = requireNonNull(machine);
-      if (applied < snapshotVersion) {
-        target.restore(snapshot);
-        applied = snapshotVersion;
-      }
-      while (applied < version) {
-        byte[] entry = entries.get((int) (applied++ - snapshotVersion));
-        if (entry.length > 0) {
-          target.apply(applied, entry);
+      if (!hearLeader() && loop.nowNanos() - leaderSeenNanos >= ELECTION_NANOS) {
+        follow(NOBODY);
+        if (leader == null || !leader.leads()) {
+          elect();
         }
       }
-      if (leads() && applied == version() && entries.size() >= SNAPSHOT_EVERY) {
-        snapshot = target.snapshot();
-        snapshotVersion = applied;
-        entries.clear();
+      after(POLL_NANOS / 2 + loop.random().nextLong(POLL_NANOS), this::poll);
+    }
+
+    /** Takes the leader's log and what it has applied, if there is one to hear. */
+    private boolean hearLeader() {
+      Member current = leader;
+      if (current == null || !current.leads() || !takesPart()) {
+        return false;
       }
+      if (current.term < term) {
+        leader = null;
+        return false;
+      }
+      term = current.term;
+      log = current.log;
+      follow(current.position);
+      applyThrough(current.applied);
+      return true;
+    }
+
+    private void follow(int next) {
+      if (next != NOBODY) {
+        leaderSeenNanos = loop.nowNanos();
+      }
+      if (knownLeader != NOBODY && (next != knownLeader || knownLeaderTerm != term)) {
+        knownLeader = NOBODY;
+        requireNonNull(machine).leaderChanged(NOBODY);
+      }
+      if (next != knownLeader) {
+        knownLeader = next;
+        knownLeaderTerm = term;
+        requireNonNull(machine).leaderChanged(next);
+      }
+    }
+
+    private void applyThrough(LogEnd end) {
+      Machine target = requireNonNull(machine);
+      if (applied.index() < log.snapshotEnd().index()) {
+        target.restore(log.snapshot());
+        applied = log.snapshotEnd();
+      }
+      while (applied.index() < end.index()) {
+        applied = new LogEnd(end.term(), applied.index() + 1);
+        byte[] entry = log.entry(applied.index());
+        if (entry.length > 0) {
+          beforeApply.accept(entry, applied.index());
+          target.apply(applied.index(), entry);
+        }
+      }
+      if (leads() && applied.equals(log.end()) && log.size() >= SNAPSHOT_EVERY) {
+        log = MemoryLog.of(StoredLog.ofSnapshot(applied, target.snapshot()));
+      }
+    }
+
+    private long step() {
+      return loop.random().nextLong(MAX_STEP_NANOS);
+    }
+
+    private void later(Runnable task) {
+      after(step(), task);
+    }
+
+    private void after(long delayNanos, Runnable task) {
+      int inRun = run;
+      loop.schedule(
+          delayNanos,
+          () -> {
+            if (run == inRun) {
+              task.run();
+            }
+          });
     }
   }
 }

@@ -1,22 +1,66 @@
 package keystone.directory.consensus;
 
-/** One member's view of the directory's log. Calls and callbacks are on the member's loop. */
-public interface ReplicatedLog {
-  /** Joins the group. The machine is restored from a snapshot first, if the log has been cut. */
-  void start(Machine machine);
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import keystone.directory.admission.LogEnd;
+import keystone.directory.admission.StoredLog;
 
-  /** Proposes an entry. It succeeds once applied here; after a failure it may still be applied. */
-  void append(byte[] entry, Completion done);
+/** One member's folder and its Raft. Calls and callbacks are on the member's loop. */
+public interface ReplicatedLog {
+  /** No member, where a position is expected. */
+  int NOBODY = -1;
+
+  /** What the folder held when the process began. Call it once. */
+  StoredLog found();
 
   /**
-   * Succeeds once a quorum round that began after this call has confirmed this member as leader,
-   * and every entry that any member had applied before the call, as leader, has been applied here.
-   * It does not wait for appends under way.
+   * Gives the machine's entries after a stored log's snapshot, committed or not, with their
+   * versions.
    */
-  void confirm(Completion done);
+  void replay(StoredLog log, ObjLongConsumer<byte[]> entries);
 
-  /** On the leader, how many members are not taking part: down, cut off or not yet admitted. */
+  /** Replaces the stored log, atomically and durably. The member never votes in the log's term. */
+  void store(StoredLog log, Runnable done);
+
+  /**
+   * Joins the group, on the log that was stored last. The machine is restored from its snapshot.
+   */
+  void start(Machine machine);
+
+  /** Leaves the group, and gives what is left on disk. The machine hears nothing more. */
+  void stop(Consumer<StoredLog> done);
+
+  /**
+   * Proposes an entry. It succeeds once applied here; after a failure it may still be applied.
+   * Entries are applied in the order of these calls. An empty one is kept from the machine.
+   */
+  void append(byte[] entry, Completion done);
+
+  /** The last entry applied, empty ones included. */
+  LogEnd applied();
+
+  /**
+   * The highest term seen, or 0 unless it has joined. It rises before the member votes or follows.
+   */
+  long term();
+
+  /**
+   * The term in which this member leads, if that is its current one, or else 0. All that any leader
+   * acknowledged up to that term has been applied here.
+   */
+  long leadingTerm();
+
+  /** Whether it leads, or follows a leader whose committed entries it keeps receiving. */
+  boolean isFed();
+
+  /** On the leader, how many members are down, cut off, not yet admitted or not being fed. */
   int absentMembers();
+
+  /** Sets how long to wait for a silent leader. It lasts until the member leaves the group. */
+  void setElectionTimeout(int millis);
+
+  /** Skips the election timeout, unless this member has voted in an election that is under way. */
+  void standForElection();
 
   /** Called once, unless the process ends. */
   interface Completion {
@@ -33,9 +77,13 @@ public interface ReplicatedLog {
     /** Replaces all state with a snapshot's, or with the initial state if it is empty. */
     void restore(byte[] snapshot);
 
-    /** This member leads, and has applied every entry of earlier leaders. */
-    void becameLeader();
+    /**
+     * Gives the leader's position, or {@link #NOBODY} between two leaders. If it is this member's,
+     * every entry of earlier leaders has been applied.
+     */
+    void leaderChanged(int leader);
 
-    void lostLeadership();
+    /** This member has refused its vote to a candidate whose log is shorter than its own. */
+    void refusedCandidate();
   }
 }

@@ -3,7 +3,10 @@ package keystone.directory.leader;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
+import java.util.function.Consumer;
+import keystone.directory.admission.History;
 import keystone.directory.balance.Balancer;
+import keystone.directory.consensus.Confirmations;
 import keystone.directory.consensus.ReplicatedLog;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
@@ -19,6 +22,7 @@ import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.Refusal;
 import keystone.wire.directory.Registration;
 import keystone.wire.directory.Tick;
+import keystone.wire.directory.Witness;
 
 /** One term of office. It routes clients' messages to its services, and runs their one timer. */
 public final class Leader implements Receiver {
@@ -28,6 +32,8 @@ public final class Leader implements Receiver {
   private final DirectoryState state;
   private final List<Address> members;
   private final Command.Found founding;
+  private final History history;
+  private final Consumer<Witness> refuted;
   private final Rounds rounds;
   private final Deltas deltas;
   private final Balancer balancer;
@@ -42,19 +48,25 @@ public final class Leader implements Receiver {
    *
    * @param position this member's place among the members
    * @param founding what to propose if the cluster is new
+   * @param refuted is told of a witness who shows that the directory has gone back in time
    */
   public Leader(
       Loop loop,
       ReplicatedLog log,
+      Confirmations confirmations,
       DirectoryState state,
       List<Address> members,
       int position,
-      Command.Found founding) {
+      Command.Found founding,
+      Consumer<Witness> refuted) {
+    this.refuted = refuted;
+    history = new History(state);
     this.loop = loop;
     this.state = state;
     this.members = members;
     this.founding = founding;
-    rounds = new Rounds(loop, log);
+    rounds = new Rounds(loop, log, confirmations);
+    rounds.propose(new Command.TakeOffice(loop.random().nextLong() | 1));
     deltas = new Deltas(loop, state.image());
     balancer = new Balancer(loop, state);
     detector = new FailureDetector(loop, state, rounds);
@@ -89,13 +101,13 @@ public final class Leader implements Receiver {
     switch (tag) {
       case Tick.TAG -> {
         Tick tick = Tick.read(body);
-        if (belongs(from, tick.clusterId())) {
+        if (accepts(from, tick.witness())) {
           ticks.receive(from, tick);
         }
       }
       case Heartbeat.TAG -> {
         Heartbeat heartbeat = Heartbeat.read(body);
-        if (belongs(from, heartbeat.clusterId())) {
+        if (accepts(from, heartbeat.witness())) {
           nodes.heartbeat(from, heartbeat);
         }
       }
@@ -121,12 +133,25 @@ public final class Leader implements Receiver {
     return state.image().claim().members().equals(members);
   }
 
+  /**
+   * A process may also know more because this leader has been deposed, which is no cause to stop.
+   */
+  private boolean accepts(Peer from, Witness witness) {
+    if (!history.isRefutedBy(witness)) {
+      return belongs(from, witness.clusterId());
+    }
+    rounds.afterConfirmation(stillLeads -> {
+      if (stillLeads && history.isRefutedBy(witness)) {
+        refuted.accept(witness);
+      }
+    });
+    return false;
+  }
+
   private boolean belongs(Peer from, long clusterId) {
     boolean belongs = clusterId == 0 || clusterId == state.image().clusterId();
     if (!belongs) {
-      from.send(
-          new Refusal(
-              "it belongs to another cluster than this directory, or the directory has lost all of its folders"));
+      from.send(new Refusal("it belongs to another cluster than this directory"));
     }
     return belongs;
   }

@@ -202,7 +202,7 @@ final class NodeService {
 
   private NodeUpdate update(byte[] delta, List<Verdict> verdicts) {
     return new NodeUpdate(
-        state.version(), ticks.oldestSnapshot(), leader, ticks.pins(), delta, verdicts);
+        state.mark(), ticks.oldestSnapshot(), leader, ticks.pins(), delta, verdicts);
   }
 
   void disconnected(Peer peer) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
+import keystone.directory.consensus.Confirmations;
 import keystone.directory.consensus.ReplicatedLog;
 import keystone.directory.state.Command;
 import keystone.directory.state.EntryFormat;
@@ -21,11 +22,13 @@ final class Rounds {
 
   private final Loop loop;
   private final ReplicatedLog log;
+  private final Confirmations confirmer;
   private final Series entries;
   private final Series confirmations;
   private boolean stopped;
 
-  Rounds(Loop loop, ReplicatedLog log) {
+  Rounds(Loop loop, ReplicatedLog log, Confirmations confirmer) {
+    this.confirmer = confirmer;
     this.loop = loop;
     this.log = log;
     entries = new Series(ENTRY_GAP_NANOS);
@@ -102,7 +105,7 @@ final class Rounds {
             }
           };
       if (proposed.isEmpty()) {
-        log.confirm(finish);
+        confirmer.confirm(finish);
       } else {
         log.append(EntryFormat.encode(proposed), finish);
       }

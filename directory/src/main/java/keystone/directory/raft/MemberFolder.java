@@ -47,7 +47,7 @@ final class MemberFolder {
   private static final String STATE = "state";
 
   /** A generation that has just been written, ready for JRaft. */
-  record Generation(Path snapshots, FileLogStorage log, TermFile term)
+  record Generation(Path snapshots, LogEnd snapshotEnd, FileLogStorage log, TermFile term)
       implements JRaftServiceFactory {
     @Override
     public LogStorage createLogStorage(String uri, RaftOptions options) {
@@ -130,6 +130,7 @@ final class MemberFolder {
     }
     return new Generation(
         snapshots(folder),
+        log.snapshotEnd(),
         new FileLogStorage(files, log),
         new TermFile(disk, peers.size(), log.term(), self));
   }

@@ -22,16 +22,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends JRaft's requests over Keystone's network, and matches the responses to them. */
 final class RaftCaller implements Receiver {
-  private record Pending(Peer to, InvokeCallback callback, boolean inline, Loop.Timer timer) {}
+  private record Pending(int member, Message request, InvokeCallback callback, Loop.Timer timer) {}
 
   private final Loop loop;
   private final List<Network.Link> links;
+  private final List<Feeding> feedings;
   private final AtomicLong lastNumber = new AtomicLong();
   private final Map<Long, Pending> pending = new LinkedHashMap<>();
 
   RaftCaller(Loop loop, Network network, List<Address> members) {
     this.loop = loop;
     this.links = members.stream().map(member -> network.connect(member, this)).toList();
+    this.feedings = members.stream().map(_ -> new Feeding()).toList();
+  }
+
+  /** How many other members this one has lately kept up to date. */
+  int fedMembers() {
+    return (int) feedings.stream().filter(feeding -> feeding.isFed(loop.nowNanos())).count();
   }
 
   /** Any thread may call. */
@@ -41,14 +48,13 @@ final class RaftCaller implements Receiver {
     if (call == null) {
       throw new RemotingException("members do not exchange " + request.getClass().getSimpleName());
     }
-    // What follows an append never waits for a disk, so it can skip the hand-off to a JRaft thread.
-    boolean inline = request instanceof RpcRequests.AppendEntriesRequest;
+
     loop.execute(() -> {
       Loop.Timer timer =
           loop.schedule(
               MILLISECONDS.toNanos(timeoutMillis),
               () -> end(call.number(), null, new InvokeTimeoutException("no response")));
-      pending.put(call.number(), new Pending(links.get(member), callback, inline, timer));
+      pending.put(call.number(), new Pending(member, request, callback, timer));
       links.get(member).send(call);
     });
   }
@@ -63,7 +69,7 @@ final class RaftCaller implements Receiver {
   public void disconnected(Peer peer) {
     List<Long> lost =
         pending.entrySet().stream()
-            .filter(entry -> entry.getValue().to.equals(peer))
+            .filter(entry -> links.get(entry.getValue().member).equals(peer))
             .map(Map.Entry::getKey)
             .toList();
     lost.forEach(number -> end(number, null, new RemotingException("not connected")));
@@ -75,7 +81,9 @@ final class RaftCaller implements Receiver {
       return;
     }
     call.timer.cancel();
-    if (call.inline) {
+    // What follows an append never waits for a disk, so it can skip the hand-off to a JRaft thread.
+    if (call.request instanceof RpcRequests.AppendEntriesRequest append) {
+      feedings.get(call.member).note(append, response, loop.nowNanos());
       call.callback.complete(response, failure);
       return;
     }

@@ -2,6 +2,8 @@ package keystone.directory.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import com.alipay.sofa.jraft.entity.EnumOutter;
+import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.rpc.RpcRequests;
 import com.google.protobuf.Message;
@@ -12,8 +14,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
-import keystone.directory.admission.Admission;
+import keystone.directory.admission.LogEnd;
 import keystone.directory.admission.StoredLog;
 import keystone.directory.consensus.ReplicatedLog;
 import keystone.model.io.ByteReader;
@@ -24,22 +27,10 @@ import keystone.wire.Peer;
 import keystone.wire.Receiver;
 import org.jspecify.annotations.Nullable;
 
-/** The real replicated log: {@link Admission} first, and then JRaft. Use it on its loop. */
-public final class RaftLog implements ReplicatedLog, Receiver, Admission.Host {
+/** The real replicated log, on JRaft. Use it on its loop. */
+public final class RaftLog implements ReplicatedLog, Receiver {
   private interface Blocking<T> {
     T run() throws IOException, InterruptedException;
-  }
-
-  private final class Terms implements RollCall.Terms {
-    @Override
-    public long current() {
-      return run == null ? 0 : run.term();
-    }
-
-    @Override
-    public long leading() {
-      return run == null ? 0 : run.leadingTerm();
-    }
   }
 
   private final Loop loop;
@@ -49,14 +40,14 @@ public final class RaftLog implements ReplicatedLog, Receiver, Admission.Host {
   private final int snapshotSeconds;
   private final MemberFolder folder;
   private final RaftCaller caller;
-  private final Admission admission;
+
   private final LeaderWatch leaderWatch;
-  private final RollCall rollCall;
+
   private final ExecutorService blocking =
       Executors.newCachedThreadPool(
           Thread.ofPlatform().daemon().name("raft-blocking-", 0).factory());
   private @Nullable StoredLog found;
-  private @Nullable Machine machine;
+
   private MemberFolder.@Nullable Generation generation;
   private @Nullable RaftRun run;
   private CompletableFuture<?> lastTask = CompletableFuture.completedFuture(true);
@@ -84,20 +75,29 @@ public final class RaftLog implements ReplicatedLog, Receiver, Admission.Host {
     found = folder.read();
     caller = new RaftCaller(loop, network, members);
     leaderWatch = new LeaderWatch(loop, caller, peers, position, this::standForElection);
-    rollCall = new RollCall(loop, network, members, position, new Terms());
-    admission = new Admission(loop, network, members, position, this);
   }
 
-  /** Whether a tag is that of a message between members, for {@link #receive}. */
+  /** Whether a tag is that of a message of JRaft's, for {@link #receive}. */
   public static boolean takes(int tag) {
-    return tag == RaftCall.REQUEST || tag == RollCall.ASK || Admission.takes(tag);
+    return tag == RaftCall.REQUEST;
   }
 
   @Override
-  public void start(Machine machine) {
-    this.machine = machine;
-    admission.start(requireNonNull(found));
+  public StoredLog found() {
+    StoredLog log = requireNonNull(found);
     found = null;
+    return log;
+  }
+
+  @Override
+  public void replay(StoredLog log, ObjLongConsumer<byte[]> entries) {
+    for (byte[] bytes : log.entries()) {
+      LogEntry entry = FileLogStorage.CODEC.decoder().decode(bytes);
+      if (entry.getType() == EnumOutter.EntryType.ENTRY_TYPE_DATA
+          && entry.getData().hasRemaining()) {
+        entries.accept(RaftRun.toArray(entry.getData()), entry.getId().getIndex());
+      }
+    }
   }
 
   @Override
@@ -110,32 +110,51 @@ public final class RaftLog implements ReplicatedLog, Receiver, Admission.Host {
   }
 
   @Override
-  public void confirm(Completion done) {
-    rollCall.confirm(done);
+  public LogEnd applied() {
+    return requireNonNull(run).applied();
+  }
+
+  @Override
+  public long term() {
+    return run == null ? 0 : run.term();
+  }
+
+  @Override
+  public long leadingTerm() {
+    return run == null ? 0 : run.leadingTerm();
+  }
+
+  @Override
+  public boolean isFed() {
+    return run != null && run.isFed();
   }
 
   @Override
   public int absentMembers() {
-    return peers.size() - (run == null ? 0 : run.membersInTouch());
+    return peers.size() - (leadingTerm() == 0 ? 0 : 1 + caller.fedMembers());
+  }
+
+  @Override
+  public void setElectionTimeout(int millis) {
+    if (run != null) {
+      run.setElectionTimeout(millis);
+    }
   }
 
   @Override
   public void receive(Peer from, int tag, ByteReader body) {
-    if (tag == RaftCall.REQUEST) {
-      RaftCall call = RaftCall.read(tag, body);
-      Message request = call.message();
-      if (request instanceof RpcRequests.AppendEntriesRequest append) {
-        leaderWatch.heard(from, append);
-        if (run != null) {
-          run.heard(append);
-        }
-      }
-      RaftResponder.serve(
-          loop, blocking, run == null ? null : run.node(), from, call.number(), request);
-    } else if (tag == RollCall.ASK) {
-      rollCall.receive(from, tag, body);
-    } else if (machine != null) {
-      admission.receive(from, tag, body);
+    RaftCall call = RaftCall.read(tag, body);
+    Message request = call.message();
+    if (request instanceof RpcRequests.AppendEntriesRequest append) {
+      leaderWatch.heard(from, append);
+    }
+    Consumer<Message> reply =
+        response ->
+            from.send(requireNonNull(RaftCall.of(RaftCall.RESPONSE, call.number(), response)));
+    if (run == null) {
+      RaftResponder.serve(loop, blocking, null, request, reply);
+    } else {
+      run.serve(request, reply);
     }
   }
 
@@ -144,7 +163,8 @@ public final class RaftLog implements ReplicatedLog, Receiver, Admission.Host {
     leaderWatch.disconnected(peer);
   }
 
-  private void standForElection() {
+  @Override
+  public void standForElection() {
     if (run != null) {
       run.standForElection();
     }
@@ -161,13 +181,12 @@ public final class RaftLog implements ReplicatedLog, Receiver, Admission.Host {
   }
 
   @Override
-  public void startRaft(StoredLog log) {
+  public void start(Machine machine) {
     if (closed) {
       return;
     }
-    Machine target = requireNonNull(machine);
-    target.restore(new byte[0]);
-    RaftRun started = new RaftRun(loop, blocking, target, requireNonNull(generation), group, self);
+    machine.restore(new byte[0]);
+    RaftRun started = new RaftRun(loop, blocking, machine, requireNonNull(generation), group, self);
     run = started;
     inBackground(
         () -> {
@@ -178,30 +197,9 @@ public final class RaftLog implements ReplicatedLog, Receiver, Admission.Host {
   }
 
   @Override
-  public void stopRaft(Consumer<StoredLog> done) {
+  public void stop(Consumer<StoredLog> done) {
     stopRun();
     inBackground(folder::read, done);
-  }
-
-  @Override
-  public boolean leads() {
-    return run != null && run.leads();
-  }
-
-  @Override
-  public boolean hasLeader() {
-    return run != null && run.hasLeader();
-  }
-
-  @Override
-  public void commitBarrier(Consumer<StoredLog> done) {
-    append(
-        new byte[0],
-        committed -> {
-          if (committed && run != null) {
-            done.accept(StoredLog.ofSnapshot(run.applied(), requireNonNull(machine).snapshot()));
-          }
-        });
   }
 
   /**

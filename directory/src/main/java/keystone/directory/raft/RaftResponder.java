@@ -1,7 +1,5 @@
 package keystone.directory.raft;
 
-import static java.util.Objects.requireNonNull;
-
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.Connection;
@@ -12,8 +10,8 @@ import com.alipay.sofa.jraft.rpc.RpcRequests;
 import com.alipay.sofa.jraft.storage.FileService;
 import com.google.protobuf.Message;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import keystone.runtime.Loop;
-import keystone.wire.Peer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,30 +20,17 @@ import org.slf4j.LoggerFactory;
  * Hands one request to JRaft and returns its response. Appends go in on the loop, which keeps their
  * order and saves a thread; the rest may wait for a disk or a download.
  */
-record RaftResponder(Loop loop, Peer from, long number) implements RpcContext {
+record RaftResponder(Loop loop, Consumer<Message> reply) implements RpcContext {
   private static final Logger LOG = LoggerFactory.getLogger(RaftResponder.class);
 
-  /** The sender of a request that a member makes of itself. */
-  static final Peer NOBODY =
-      new Peer() {
-        @Override
-        public void send(keystone.wire.Message response) {}
-
-        @Override
-        public long backlogBytes() {
-          return 0;
-        }
-      };
-
-  /** Serves a request, or refuses it if the member is not running. */
+  /** Serves a request, or refuses it if the member is not running. The reply runs on the loop. */
   static void serve(
       Loop loop,
       Executor blocking,
       @Nullable RaftServerService node,
-      Peer from,
-      long number,
-      Message request) {
-    RpcRequestClosure done = new RpcRequestClosure(new RaftResponder(loop, from, number));
+      Message request,
+      Consumer<Message> reply) {
+    RpcRequestClosure done = new RpcRequestClosure(new RaftResponder(loop, reply));
 
     if (node == null) {
       done.run(new Status(RaftError.EBUSY, "not admitted yet"));
@@ -86,8 +71,7 @@ record RaftResponder(Loop loop, Peer from, long number) implements RpcContext {
 
   @Override
   public void sendResponse(Object response) {
-    RaftCall call = requireNonNull(RaftCall.of(RaftCall.RESPONSE, number, (Message) response));
-    loop.execute(() -> from.send(call));
+    loop.execute(() -> reply.accept((Message) response));
   }
 
   @Override
@@ -97,6 +81,6 @@ record RaftResponder(Loop loop, Peer from, long number) implements RpcContext {
 
   @Override
   public String getRemoteAddress() {
-    return from.toString();
+    return "a member";
   }
 }

@@ -20,26 +20,26 @@ import com.alipay.sofa.jraft.option.ReadOnlyOption;
 import com.alipay.sofa.jraft.rpc.RpcRequests;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import com.google.protobuf.Message;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import keystone.directory.admission.LogEnd;
 import keystone.directory.admission.StoredLog;
+import keystone.directory.consensus.ElectionTimeout;
 import keystone.directory.consensus.ReplicatedLog;
 import keystone.runtime.Loop;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One JRaft node, from an admission until it stops. JRaft calls the {@code on} methods on its own
  * thread; they pass everything to the loop, in order, where the rest of this class runs.
  */
 final class RaftRun extends StateMachineAdapter {
-  private static final Logger LOG = LoggerFactory.getLogger(RaftRun.class);
+
   private static final int HEARTBEAT_MILLIS = 50;
   private static final int ELECTION_JITTER_MILLIS = 60;
   private static final int APPEND_TIMEOUT_MILLIS = 2_000;
@@ -51,8 +51,9 @@ final class RaftRun extends StateMachineAdapter {
   private final MemberFolder.Generation files;
   private final NodeImpl node;
   private final RaftOptions raftOptions = new RaftOptions();
-  private final ElectionTimeout electionTimeout;
-  private final StallWatch stalls = new StallWatch();
+  private final Feeding feeding = new Feeding();
+  private volatile LogEnd snapshotEnd;
+  private int electionMillis = ElectionTimeout.SHORTEST_MILLIS;
   private LogEnd applied = LogEnd.NONE;
   private long leadingTerm;
   private boolean following;
@@ -71,7 +72,7 @@ final class RaftRun extends StateMachineAdapter {
     this.machine = machine;
     this.files = files;
     node = new NodeImpl(group, self);
-    electionTimeout = new ElectionTimeout(loop, this::setElectionTimeout);
+    snapshotEnd = files.snapshotEnd();
   }
 
   /** Blocks until the node has loaded its snapshot. */
@@ -101,26 +102,12 @@ final class RaftRun extends StateMachineAdapter {
     started = true;
   }
 
-  /** The node, once it can take requests. */
-  @Nullable NodeImpl node() {
-    return started ? node : null;
-  }
-
   boolean leads() {
     return leadingTerm != 0;
   }
 
-  boolean hasLeader() {
-    return leads() || following;
-  }
-
-  /** How many members have answered this leader lately, itself included. */
-  int membersInTouch() {
-    try {
-      return node.listAlivePeers().size();
-    } catch (IllegalStateException noLongerLeader) {
-      return 0;
-    }
+  boolean isFed() {
+    return leads() || (following && feeding.isFed(loop.nowNanos()));
   }
 
   /** The last entry applied. */
@@ -146,15 +133,25 @@ final class RaftRun extends StateMachineAdapter {
     return leadingTerm == term() ? leadingTerm : 0;
   }
 
-  /** Ends the leader's term if it has stopped sending entries. This member is behind, and loses. */
-  void heard(RpcRequests.AppendEntriesRequest append) {
-    boolean heartbeat = append.getEntriesCount() == 0 && !append.hasData();
-    if (started
-        && following
-        && heartbeat
-        && stalls.isStalled(append.getCommittedIndex(), node.getLastAppliedLogIndex())) {
-      LOG.warn("The leader has stopped sending entries; forcing an election");
-      standForElection();
+  /** Takes another member's request. The reply runs on the loop. */
+  void serve(Message request, Consumer<Message> reply) {
+    NodeImpl server = started ? node : null;
+    if (request instanceof RpcRequests.AppendEntriesRequest whole) {
+      RpcRequests.AppendEntriesRequest append = CoveredAppends.trim(whole, snapshotEnd);
+      RaftResponder.serve(
+          loop,
+          blocking,
+          server,
+          append,
+          response -> {
+            // A deposed leader's appends say nothing of how its successor feeds this member.
+            if (whole.getTerm() >= term()) {
+              feeding.note(whole, response, loop.nowNanos());
+            }
+            reply.accept(response);
+          });
+    } else {
+      RaftResponder.serve(loop, blocking, server, request, reply);
     }
   }
 
@@ -171,14 +168,14 @@ final class RaftRun extends StateMachineAdapter {
             .setPeerId(self)
             .setTerm(files.term().getTerm())
             .build();
-    RaftResponder.serve(loop, blocking, node, RaftResponder.NOBODY, 0, request);
+    RaftResponder.serve(loop, blocking, node, request, _ -> {});
   }
 
   /** From now on the machine hears nothing from this run. */
   void detach() {
     stopped = true;
     leadingTerm = 0;
-    machine.lostLeadership();
+    machine.leaderChanged(ReplicatedLog.NOBODY);
   }
 
   /** Blocks until JRaft has let go of the files. */
@@ -188,8 +185,9 @@ final class RaftRun extends StateMachineAdapter {
   }
 
   /** The pace of heartbeats stays, so that members may disagree about the timeout. */
-  private void setElectionTimeout(int millis) {
-    if (!stopped) {
+  void setElectionTimeout(int millis) {
+    if (!stopped && millis != electionMillis) {
+      electionMillis = millis;
       raftOptions.setElectionHeartbeatFactor(millis / HEARTBEAT_MILLIS);
       node.resetElectionTimeoutMs(millis);
     }
@@ -206,9 +204,7 @@ final class RaftRun extends StateMachineAdapter {
   @Override
   public void onApply(Iterator entries) {
     for (; entries.hasNext(); entries.next()) {
-      ByteBuffer data = entries.getData().duplicate();
-      byte[] entry = new byte[data.remaining()];
-      data.get(entry);
+      byte[] entry = toArray(entries.getData());
       LogEnd end = new LogEnd(entries.getTerm(), entries.getIndex());
       Closure done = entries.done();
       onLoop(() -> {
@@ -221,6 +217,12 @@ final class RaftRun extends StateMachineAdapter {
         }
       });
     }
+  }
+
+  static byte[] toArray(ByteBuffer data) {
+    byte[] bytes = new byte[data.remaining()];
+    data.duplicate().get(bytes);
+    return bytes;
   }
 
   @Override
@@ -244,11 +246,12 @@ final class RaftRun extends StateMachineAdapter {
             blocking);
   }
 
-  private static Status save(SnapshotWriter writer, byte[] state) {
+  private Status save(SnapshotWriter writer, byte[] state) {
     try {
       RaftOutter.SnapshotMeta meta = writer.getCurrentMeta();
-      MemberFolder.writeState(
-          writer, new LogEnd(meta.getLastIncludedTerm(), meta.getLastIncludedIndex()), state);
+      LogEnd end = new LogEnd(meta.getLastIncludedTerm(), meta.getLastIncludedIndex());
+      MemberFolder.writeState(writer, end, state);
+      snapshotEnd = end;
       return Status.OK();
     } catch (IOException e) {
       return new Status(RaftError.EIO, "cannot write a snapshot: %s", e);
@@ -260,6 +263,7 @@ final class RaftRun extends StateMachineAdapter {
     try {
       StoredLog state = MemberFolder.readState(Path.of(reader.getPath()));
       if (state != null) {
+        snapshotEnd = state.end();
         onLoop(() -> machine.restore(state.snapshot()));
       }
       return state != null;
@@ -273,8 +277,7 @@ final class RaftRun extends StateMachineAdapter {
   public void onLeaderStart(long term) {
     onLoop(() -> {
       leadingTerm = term;
-      electionTimeout.leaderFound();
-      machine.becameLeader();
+      machine.leaderChanged(RpcPlugin.position(node.getNodeId().getPeerId().getEndpoint()));
     });
   }
 
@@ -282,16 +285,16 @@ final class RaftRun extends StateMachineAdapter {
   public void onLeaderStop(Status status) {
     onLoop(() -> {
       leadingTerm = 0;
-      machine.lostLeadership();
-      electionTimeout.leaderLost();
+      machine.leaderChanged(ReplicatedLog.NOBODY);
     });
   }
 
   @Override
   public void onStartFollowing(LeaderChangeContext context) {
+    int leader = RpcPlugin.position(context.getLeaderId().getEndpoint());
     onLoop(() -> {
       following = true;
-      electionTimeout.leaderFound();
+      machine.leaderChanged(leader);
     });
   }
 
@@ -299,7 +302,7 @@ final class RaftRun extends StateMachineAdapter {
   public void onStopFollowing(LeaderChangeContext context) {
     onLoop(() -> {
       following = false;
-      electionTimeout.leaderLost();
+      machine.leaderChanged(ReplicatedLog.NOBODY);
     });
   }
 

@@ -36,6 +36,10 @@ public final class RpcPlugin implements RaftRpcFactory {
     return new PeerId("member", position + 1);
   }
 
+  static int position(Endpoint endpoint) {
+    return endpoint.getPort() - 1;
+  }
+
   @Override
   public void registerProtobufSerializer(String className, Object... args) {}
 
@@ -93,7 +97,7 @@ public final class RpcPlugin implements RaftRpcFactory {
         InvokeCallback callback,
         long timeoutMs)
         throws RemotingException {
-      requireNonNull(caller).call(endpoint.getPort() - 1, (Message) request, callback, timeoutMs);
+      requireNonNull(caller).call(position(endpoint), (Message) request, callback, timeoutMs);
     }
   }
 }

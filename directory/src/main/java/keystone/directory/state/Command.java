@@ -22,6 +22,9 @@ public sealed interface Command {
 
   record TakeBucket(int tenure, long token) implements Command {}
 
+  /** Opens a leader's first entry, so that histories which have parted can be told apart (T8). */
+  record TakeOffice(long office) implements Command {}
+
   record Register(Registration registration) implements Command {}
 
   /**

@@ -15,6 +15,7 @@ import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.ImageDelta;
+import keystone.wire.directory.Mark;
 import keystone.wire.directory.PartitionRequest;
 import keystone.wire.directory.Placement;
 import keystone.wire.directory.Registration;
@@ -37,6 +38,7 @@ public final class DirectoryState {
   private final NodeTable nodes;
   private final PlacementTable placements;
   private final SessionTable sessions = new SessionTable();
+  private final Offices offices = new Offices();
   private final BitSet anchored = new BitSet();
   private ClusterImage image;
   private Catalog catalog;
@@ -65,6 +67,15 @@ public final class DirectoryState {
   /** The version of the last entry applied. */
   public long version() {
     return version;
+  }
+
+  public Mark mark() {
+    return new Mark(offices.current(), version);
+  }
+
+  /** Whether this state has been reached by way of the mark. */
+  public boolean includes(Mark mark) {
+    return mark.version() <= version && offices.agreesWith(mark);
   }
 
   public ClusterImage image() {
@@ -141,6 +152,7 @@ public final class DirectoryState {
     switch (command) {
       case Command.Work(long session, SessionWork work) -> work(sessions.get(session), work);
       case Command.Change(PartitionRequest request) -> change(request);
+      case Command.TakeOffice(long office) -> offices.begin(office, version);
       case Command.Found found -> found(found);
       case Command.Locate(List<Address> members) -> claim = claim.locatedAt(members);
       case Command.TakeBucket(int tenure, long token) -> claim = claim.takenOver(tenure, token);
@@ -306,10 +318,15 @@ public final class DirectoryState {
     out.writeBytes(anchored.toByteArray());
     nodes.write(out);
     sessions.write(out);
+    offices.write(out);
     return out.toArray();
   }
 
+  /** No bytes give the initial state. */
   public static DirectoryState restore(byte[] snapshot) {
+    if (snapshot.length == 0) {
+      return new DirectoryState();
+    }
     ByteReader in = new ByteReader(snapshot);
     int format = in.readFormat("the directory's snapshot", SNAPSHOT_FORMAT);
     DirectoryState state = new DirectoryState(ClusterImage.EMPTY.with(ImageDelta.read(in, format)));
@@ -322,6 +339,9 @@ public final class DirectoryState {
     state.anchored.or(BitSet.valueOf(in.readBytes()));
     state.nodes.read(in);
     state.sessions.read(in);
+    if (format > 1) {
+      state.offices.read(in);
+    }
     return state;
   }
 }

@@ -40,6 +40,10 @@ public final class EntryFormat {
         out.writeVarInt(partitions);
         out.writeVarInt(expectedNodes);
       }
+      case Command.TakeOffice(long office) -> {
+        out.writeByte(20);
+        out.writeLong(office);
+      }
       case Command.Register(Registration registration) -> {
         out.writeByte(1);
         registration.write(out);
@@ -153,6 +157,7 @@ public final class EntryFormat {
       case 31 -> new Command.TakeBucket(in.readVarInt(), in.readLong());
       case 17 ->
           new Command.Bench(in.readVarInt(), in.readVarInt(), in.readEnum(Slowness.values()));
+      case 20 -> new Command.TakeOffice(in.readLong());
       default -> throw new FormatException("unknown directory command: " + kind);
     };
   }

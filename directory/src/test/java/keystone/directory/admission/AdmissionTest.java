@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import keystone.directory.state.DirectoryState;
 import keystone.simkit.SimNetwork;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
@@ -167,6 +168,16 @@ final class AdmissionTest {
           done.accept(disk);
         }
       });
+    }
+
+    @Override
+    public History historyOf(StoredLog log) {
+      return applied();
+    }
+
+    @Override
+    public History applied() {
+      return new History(new DirectoryState());
     }
 
     private void later(Runnable task) {

@@ -31,6 +31,7 @@ public final class Copy {
   private PartitionLog log;
   private long replicatedIndex;
   private long importVersion;
+  private long commitVersion;
   private int manifestBytes;
 
   /** A transaction that is logged, with no outcome yet. */
@@ -143,6 +144,10 @@ public final class Copy {
         || pending.values().stream().anyMatch(transaction -> transaction.imports);
   }
 
+  long newestVersion() {
+    return Math.max(commitVersion, latestManifest().version());
+  }
+
   /** What a flush would free. The log counts twice, for its spare room and what indexes it. */
   long memoryBytes() {
     return 2L * flushableBytes() + data.memoryBytes();
@@ -200,6 +205,7 @@ public final class Copy {
       data.abort(decided.prepared);
     } else {
       data.commit(decided.prepared, version);
+      commitVersion = Math.max(commitVersion, version);
       importVersion = decided.imports ? Math.max(importVersion, version) : importVersion;
     }
   }

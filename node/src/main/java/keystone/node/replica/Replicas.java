@@ -67,6 +67,15 @@ public final class Replicas {
     this.process = process;
   }
 
+  /** The highest version of any commit or manifest that is held here. */
+  public long newestVersion() {
+    return all().stream()
+        .map(Replica::copy)
+        .mapToLong(copy -> copy == null ? 0 : copy.newestVersion())
+        .max()
+        .orElse(0);
+  }
+
   /** What logs and unflushed changes take. */
   public long memoryBytes() {
     return memoryBytes;

@@ -44,7 +44,7 @@ import keystone.wire.directory.CopyId;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.directory.NodeProfile;
 
-/** The real directory, storage and proxy cores on simulated machines. Only consensus is a model. */
+/** The real directory, storage and proxy cores on simulated machines. Only Raft is a model. */
 public final class SimCluster {
   private static final int MEMBERS = 3;
   private static final long DISK_DELAY_NANOS = MILLISECONDS.toNanos(3);
@@ -59,7 +59,7 @@ public final class SimCluster {
   private final Observer observer;
   private final List<Address> directory =
       IntStream.range(0, MEMBERS).mapToObj(i -> new Address("directory-" + i, 1)).toList();
-  private final MemoryLogGroup consensus = new MemoryLogGroup(MEMBERS);
+  private final MemoryLogGroup consensus;
   private final List<Machine> machines = new ArrayList<>();
   private final List<Machine> storage = new ArrayList<>();
   private final Map<String, Booted> booted = new HashMap<>();
@@ -82,6 +82,7 @@ public final class SimCluster {
     this.scenario = scenario;
     this.nodeSettings = nodeSettings;
     this.observer = observer;
+    consensus = new MemoryLogGroup(MEMBERS, (entry, version) -> observer.onEntry(version, entry));
     SimProcess outside = simulation.newProcess("operator");
     blobs = new MemoryBlobStore(outside, outside::epochMillis);
     observer.watchObjects(blobs::names);
@@ -93,7 +94,7 @@ public final class SimCluster {
               simulation,
               "directory-" + i,
               scenario.zoneOf(i),
-              (_, process) -> bootDirectory(position, process)));
+              (machine, process) -> bootDirectory(machine, position, process)));
     }
     for (int i = 0; i < scenario.storageNodes(); i++) {
       storage.add(new Machine(simulation, "storage-" + i, scenario.zoneOf(i), this::bootStorage));
@@ -201,11 +202,11 @@ public final class SimCluster {
     return incarnation(node) > incarnation && isFullyReplicated();
   }
 
-  private void bootDirectory(int position, SimProcess process) {
+  private void bootDirectory(Machine machine, int position, SimProcess process) {
     ReplicatedLog log = consensus.join(position, process, () -> reachesAnotherMember(process));
     ClusterShape shape = new ClusterShape(scenario.partitions(), scenario.storageNodes());
-    DirectoryCore.start(
-        process, process, directory, new ObservedLog(log, observer), position, shape);
+    machine.onStop(
+        DirectoryCore.start(process, process, directory, log, position, shape)::handOver);
   }
 
   private boolean reachesAnotherMember(SimProcess member) {

@@ -9,7 +9,7 @@ import keystone.model.io.ByteWriter;
  * The cluster's health, as the directory's leader sees it.
  *
  * @param leader the leader's place in the list of members
- * @param absentMembers how many members are down, cut off or not yet admitted
+ * @param absentMembers how many members are down, cut off, behind or not yet admitted
  * @param partitions how many there are, or will be once the expected nodes have registered
  * @param nodesHeard whether this leader has heard from every node that the image calls alive
  * @param balanced whether the balancer has nothing under way and nothing to start

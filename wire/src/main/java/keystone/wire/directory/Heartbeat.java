@@ -12,7 +12,7 @@ import keystone.wire.Message;
  * @param incarnation 0 from a process that is not registered yet, and only wants the image
  */
 public record Heartbeat(
-    long clusterId,
+    Witness witness,
     int node,
     int incarnation,
     Phase phase,
@@ -38,7 +38,7 @@ public record Heartbeat(
 
   public static Heartbeat read(ByteReader in) {
     return new Heartbeat(
-        in.readLong(),
+        Witness.read(in),
         in.readVarInt(),
         in.readVarInt(),
         in.readEnum(Phase.values()),
@@ -49,7 +49,7 @@ public record Heartbeat(
 
   @Override
   public void write(ByteWriter out) {
-    out.writeLong(clusterId);
+    witness.write(out);
     out.writeVarInt(node);
     out.writeVarInt(incarnation);
     out.writeEnum(phase);

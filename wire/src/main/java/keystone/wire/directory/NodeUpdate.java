@@ -8,14 +8,14 @@ import keystone.wire.Message;
 /**
  * From the leader to a storage node, in answer to a heartbeat or when its partitions change.
  *
- * @param version a committed version
+ * @param mark a committed version
  * @param oldestSnapshot no live proxy reads below it, except at a pin. It is 0 while a new leader
  *     does not know
  * @param leader random, and new for each term of office
  * @param delta for {@link ImageDelta#decode}
  */
 public record NodeUpdate(
-    long version,
+    Mark mark,
     long oldestSnapshot,
     long leader,
     List<Long> pins,
@@ -31,7 +31,7 @@ public record NodeUpdate(
 
   public static NodeUpdate read(ByteReader in) {
     return new NodeUpdate(
-        in.readVarLong(),
+        Mark.read(in),
         in.readVarLong(),
         in.readLong(),
         in.readList(ByteReader::readVarLong),
@@ -41,7 +41,7 @@ public record NodeUpdate(
 
   @Override
   public void write(ByteWriter out) {
-    out.writeVarLong(version);
+    mark.write(out);
     out.writeVarLong(oldestSnapshot);
     out.writeLong(leader);
     out.writeList(pins, (pin, to) -> to.writeVarLong(pin));

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param closing asks that the session expire now
  */
 public record Tick(
-    long clusterId,
+    Witness witness,
     long session,
     long nonce,
     @Nullable Address boltAddress,
@@ -35,7 +35,7 @@ public record Tick(
 
   public static Tick read(ByteReader in) {
     return new Tick(
-        in.readLong(),
+        Witness.read(in),
         in.readVarLong(),
         in.readLong(),
         in.readOptional(Address::read),
@@ -49,7 +49,7 @@ public record Tick(
 
   @Override
   public void write(ByteWriter out) {
-    out.writeLong(clusterId);
+    witness.write(out);
     out.writeVarLong(session);
     out.writeLong(nonce);
     out.writeOptional(boltAddress, Address::write);

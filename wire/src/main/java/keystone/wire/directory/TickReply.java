@@ -18,7 +18,7 @@ public record TickReply(
     long number,
     long session,
     Standing standing,
-    long version,
+    Mark mark,
     byte[] delta,
     long firstResult,
     List<CommandResult> results,
@@ -35,6 +35,10 @@ public record TickReply(
     FORGOTTEN
   }
 
+  public long version() {
+    return mark.version();
+  }
+
   @Override
   public int tag() {
     return TAG;
@@ -46,7 +50,7 @@ public record TickReply(
         in.readVarLong(),
         in.readVarLong(),
         in.readEnum(Standing.values()),
-        in.readVarLong(),
+        Mark.read(in),
         in.readBytes(),
         in.readVarLong(),
         in.readList(CommandResult::read),
@@ -59,7 +63,7 @@ public record TickReply(
     out.writeVarLong(number);
     out.writeVarLong(session);
     out.writeEnum(standing);
-    out.writeVarLong(version);
+    mark.write(out);
     out.writeBytes(delta);
     out.writeVarLong(firstResult);
     out.writeList(results, CommandResult::write);

@@ -1,4 +1,4 @@
-package keystone.directory.raft;
+package keystone.directory.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,56 +13,41 @@ import keystone.wire.Address;
 import org.junit.jupiter.api.Test;
 
 /** Member 0 of five leads in term 7. */
-final class RollCallTest {
+final class ConfirmationsTest {
   private final Simulation simulation = new Simulation(1);
   private final long[] terms = {7, 7, 7, 7, 7};
   private final List<SimProcess> processes = new ArrayList<>();
-  private final List<RollCall> members = new ArrayList<>();
+  private final List<Confirmations> members = new ArrayList<>();
   private final List<Boolean> results = new ArrayList<>();
 
-  private final class Standing implements RollCall.Terms {
-    private final int position;
-
-    Standing(int position) {
-      this.position = position;
-    }
-
-    @Override
-    public long current() {
-      return terms[position];
-    }
-
-    @Override
-    public long leading() {
-      return position == 0 && terms[0] == 7 ? 7 : 0;
-    }
-  }
-
-  RollCallTest() {
+  ConfirmationsTest() {
     List<Address> addresses =
         IntStream.range(0, terms.length).mapToObj(i -> new Address("d" + i, 1)).toList();
     for (int position = 0; position < terms.length; position++) {
       SimProcess process = simulation.newProcess("d" + position);
-      RollCall member = new RollCall(process, process, addresses, position, new Standing(position));
-      process.listen(addresses.get(position), member);
+      int self = position;
+      RollCall rollCall =
+          new RollCall(
+              process,
+              addresses,
+              self,
+              () -> new RollCall.Report(terms[self], true, false, Departure.Intent.STAYING));
+      process.listen(addresses.get(position), rollCall);
       processes.add(process);
-      members.add(member);
+      members.add(new Confirmations(process, rollCall, () -> self == 0 && terms[0] == 7 ? 7 : 0));
     }
   }
 
   @Test
-  void onlyAQuorumIsAskedAndSlowMembersAreReplaced() {
-    List<String> asked = new ArrayList<>();
-    simulation.network().setTap((from, to, _) -> !from.equals("d0") || asked.add(to));
-    confirm(0);
-    assertThat(asked).containsExactly("d1", "d2");
-
+  void aQuorumIsEnoughAndLessIsNot() {
     processes.get(1).kill();
+    processes.get(2).pause();
     confirm(0);
-    asked.clear();
+    assertThat(results).containsExactly(true);
+
+    processes.get(3).kill();
     confirm(0);
-    assertThat(asked).hasSize(2).doesNotContain("d1");
-    assertThat(results).containsExactly(true, true, true);
+    assertThat(results).hasSize(1);
   }
 
   @Test

@@ -1,4 +1,4 @@
-package keystone.directory.raft;
+package keystone.directory.consensus;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -11,8 +11,8 @@ import keystone.runtime.Loop;
  * quiet times. It also starts long: a new process runs uncompiled, and after a power loss its first
  * work is its heaviest.
  */
-final class ElectionTimeout {
-  static final int SHORTEST_MILLIS = 150;
+public final class ElectionTimeout {
+  public static final int SHORTEST_MILLIS = 150;
   private static final int STARTING_MILLIS = 1_200;
   private static final long STARTING_NANOS = SECONDS.toNanos(10);
   private static final int LONGEST_MILLIS = 2_400;
@@ -26,13 +26,18 @@ final class ElectionTimeout {
   private boolean everLed;
   private Loop.Timer calming = () -> {};
 
-  ElectionTimeout(Loop loop, IntConsumer apply) {
+  public ElectionTimeout(Loop loop, IntConsumer apply) {
     this.loop = loop;
     this.apply = apply;
     lastLossNanos = loop.nowNanos() - FLAPPING_NANOS;
   }
 
-  void leaderFound() {
+  public int millis() {
+    return millis;
+  }
+
+  public void leaderFound() {
+    apply.accept(millis);
     if (!everLed) {
       everLed = true;
       set(STARTING_MILLIS);
@@ -41,7 +46,7 @@ final class ElectionTimeout {
     }
   }
 
-  void leaderLost() {
+  public void leaderLost() {
     boolean flapping = loop.nowNanos() - lastLossNanos < FLAPPING_NANOS;
     lastLossNanos = loop.nowNanos();
     set(flapping ? Math.min(LONGEST_MILLIS, 2 * millis) : millis);

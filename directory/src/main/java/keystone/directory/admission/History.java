@@ -1,0 +1,71 @@
+package keystone.directory.admission;
+
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import keystone.directory.state.DirectoryState;
+import keystone.wire.directory.ClusterImage;
+import keystone.wire.directory.CopyId;
+import keystone.wire.directory.Witness;
+import org.jspecify.annotations.Nullable;
+
+/** The state that a log leads to, set against what other processes know (T8). */
+public final class History {
+  private final DirectoryState state;
+  private @Nullable Set<String> holders;
+
+  public History(DirectoryState state) {
+    this.state = state;
+  }
+
+  long clusterId() {
+    return state.image().clusterId();
+  }
+
+  /** A cluster in which no node has registered holds nothing, and may be given up for another. */
+  boolean hasNodes() {
+    return !state.image().nodes().isEmpty();
+  }
+
+  /** The names of the nodes that hold copies, as of the first call. */
+  Set<String> holders() {
+    if (holders == null) {
+      ClusterImage image = state.image();
+      holders =
+          image.placements().stream()
+              .flatMap(placement -> placement.inSync().stream())
+              .map(CopyId::node)
+              .distinct()
+              .map(node -> image.node(node).name())
+              .collect(Collectors.toCollection(TreeSet::new));
+    }
+    return holders;
+  }
+
+  /**
+   * Whether the witness knows of something that this history lacks. A stray process of another
+   * cluster shows nothing, unless it is a node and this history could be a lost cluster's new
+   * start.
+   */
+  public boolean isRefutedBy(Witness witness) {
+    if (witness.clusterId() == 0) {
+      return false;
+    }
+    return witness.clusterId() == clusterId()
+        ? witness.dataVersion() > state.version() || !state.includes(witness.mark())
+        : !hasNodes() && !witness.name().isEmpty();
+  }
+
+  /** Tells an operator what a witness that refutes it has shown. */
+  String explain(Witness witness) {
+    String who = witness.name().isEmpty() ? "a proxy" : "'" + witness.name() + "'";
+    if (witness.clusterId() != clusterId()) {
+      return "its log is new, but " + who + " belongs to an existing cluster";
+    }
+    return witness.version() > state.version()
+        ? "its log ends at version %d, but %s has seen version %d"
+            .formatted(state.version(), who, witness.version())
+        : "its log has gone another way than the one in which %s saw version %d"
+            .formatted(who, witness.mark().version());
+  }
+}

@@ -1,0 +1,148 @@
+package keystone.directory.consensus;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import keystone.model.io.ByteReader;
+import keystone.model.io.ByteWriter;
+import keystone.model.io.FormatException;
+import keystone.wire.Address;
+import keystone.wire.Message;
+import keystone.wire.Network;
+import keystone.wire.Peer;
+import keystone.wire.Receiver;
+
+/**
+ * Asks the other members how they stand, from loop to loop, with no disk and no thread of Raft's on
+ * the way. A question carries the asker's own report, and an answer repeats its number.
+ */
+public final class RollCall implements Receiver {
+  public static final int ASK = 172;
+  private static final int ANSWER = 173;
+
+  /**
+   * How a member stands.
+   *
+   * @param term as {@link ReplicatedLog#term} gives it
+   * @param accuses whether it finds the leader of that term late
+   */
+  public record Report(long term, boolean fed, boolean accuses, Departure.Intent intent) {
+    static final Report NONE = new Report(0, false, false, Departure.Intent.STAYING);
+  }
+
+  /** Is told what the roll call hears. */
+  interface Listener {
+    /** The member's latest answer has changed. */
+    void answered(Member member);
+
+    default void askedBy(Member member, Report report) {}
+
+    default void disconnected(Member member) {}
+  }
+
+  /** Another member, with its answer to the latest question that it has answered. */
+  static final class Member {
+    final int position;
+    private final Peer peer;
+    long answeredNumber;
+    Report answer = Report.NONE;
+
+    private Member(int position, Peer peer) {
+      this.position = position;
+      this.peer = peer;
+    }
+  }
+
+  private record Call(int tag, long number, int sender, Report report) implements Message {
+    static Call read(int tag, ByteReader in) {
+      return new Call(
+          tag,
+          in.readVarLong(),
+          in.readVarInt(),
+          new Report(
+              in.readVarLong(),
+              in.readBoolean(),
+              in.readBoolean(),
+              in.readEnum(Departure.Intent.values())));
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      out.writeVarLong(number);
+      out.writeVarInt(sender);
+      out.writeVarLong(report.term);
+      out.writeBoolean(report.fed);
+      out.writeBoolean(report.accuses);
+      out.writeEnum(report.intent);
+    }
+  }
+
+  private final int self;
+  private final Supplier<Report> own;
+  private final List<Member> others = new ArrayList<>();
+  private final List<Listener> listeners = new ArrayList<>();
+  private long lastNumber;
+
+  public RollCall(Network network, List<Address> members, int self, Supplier<Report> own) {
+    this.self = self;
+    this.own = own;
+    for (int position = 0; position < members.size(); position++) {
+      if (position != self) {
+        others.add(new Member(position, network.connect(members.get(position), this)));
+      }
+    }
+  }
+
+  void listen(Listener listener) {
+    listeners.add(listener);
+  }
+
+  int self() {
+    return self;
+  }
+
+  List<Member> others() {
+    return others;
+  }
+
+  int size() {
+    return others.size() + 1;
+  }
+
+  int quorum() {
+    return size() / 2 + 1;
+  }
+
+  /** Asks every other member, and returns the question's number. */
+  long ask() {
+    Call call = new Call(ASK, ++lastNumber, self, own.get());
+    others.forEach(member -> member.peer.send(call));
+    return lastNumber;
+  }
+
+  @Override
+  public void receive(Peer from, int tag, ByteReader body) {
+    Call call = Call.read(tag, body);
+    if ((tag != ASK && tag != ANSWER) || call.sender == self || call.sender >= size()) {
+      throw new FormatException("a roll call takes no message " + tag + " from " + call.sender);
+    }
+    Member member = others.get(call.sender < self ? call.sender : call.sender - 1);
+    if (tag == ASK) {
+      listeners.forEach(listener -> listener.askedBy(member, call.report));
+      from.send(new Call(ANSWER, call.number, self, own.get()));
+    } else if (call.number > member.answeredNumber) {
+      member.answeredNumber = call.number;
+      member.answer = call.report;
+      listeners.forEach(listener -> listener.answered(member));
+    }
+  }
+
+  @Override
+  public void disconnected(Peer peer) {
+    for (Member member : others) {
+      if (member.peer.equals(peer)) {
+        listeners.forEach(listener -> listener.disconnected(member));
+      }
+    }
+  }
+}

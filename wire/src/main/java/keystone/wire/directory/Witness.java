@@ -1,0 +1,29 @@
+package keystone.wire.directory;
+
+import keystone.model.io.ByteReader;
+import keystone.model.io.ByteWriter;
+
+/**
+ * How far a process knows the directory to have come (T8).
+ *
+ * @param clusterId 0 if it belongs to no cluster yet, and so knows nothing
+ * @param name a storage node's, or empty for any other process
+ * @param mark the latest that a leader has told it
+ * @param dataVersion the highest version in the data that it holds
+ */
+public record Witness(long clusterId, String name, Mark mark, long dataVersion) {
+  public long version() {
+    return Math.max(mark.version(), dataVersion);
+  }
+
+  public static Witness read(ByteReader in) {
+    return new Witness(in.readLong(), in.readString(), Mark.read(in), in.readVarLong());
+  }
+
+  public void write(ByteWriter out) {
+    out.writeLong(clusterId);
+    out.writeString(name);
+    mark.write(out);
+    out.writeVarLong(dataVersion);
+  }
+}
