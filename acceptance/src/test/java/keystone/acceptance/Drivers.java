@@ -1,5 +1,6 @@
 package keystone.acceptance;
 
+import java.util.stream.Stream;
 import java.nio.file.Path;
 
 /** Runs programs that use the drivers which {@code acceptance/install-drivers} installs. */
@@ -9,17 +10,18 @@ final class Drivers {
   private Drivers() {}
 
   /** The script's path is from the root of the checkout. Returns what it printed. */
-  static String python(String script, String uri) {
-    install();
-    return Keystone.runProgram(
-            INSTALLED.resolve("python/bin/python"), "", Keystone.HOME.resolve(script), uri)
-        .succeeded()
-        .out();
+  static String python(String script, Object... arguments) {
+    return run(INSTALLED.resolve("python/bin/python"), script, arguments);
   }
 
-  static String javaScript(String script, String uri) {
+  static String javaScript(String script, Object... arguments) {
+    return run("node", script, arguments);
+  }
+
+  private static String run(Object interpreter, String script, Object[] arguments) {
     install();
-    return Keystone.runProgram("node", "", Keystone.HOME.resolve(script), uri).succeeded().out();
+    Object[] words = Stream.concat(Stream.of(Keystone.HOME.resolve(script)), Stream.of(arguments)).toArray();
+    return Keystone.runProgram(interpreter, "", words).succeeded().out();
   }
 
   private static synchronized void install() {
