@@ -46,7 +46,7 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
   private boolean closed;
 
   /** The next chunk is asked for only when this one is taken, which is the back-pressure. */
-  private record Chunk(Rows rows, @Nullable Part rest) {}
+  private record Chunk(Rows rows, long chargedBytes, @Nullable Part rest) {}
 
   HopRead(ReadRouter router, ReadView view, Hop hop) {
     this.router = router;
@@ -72,6 +72,7 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
       if (chunk == null) {
         return null;
       }
+      view.release(chunk.chargedBytes());
       if (chunk.rest() != null) {
         view.lifeline.meter().pace(router.nowNanos());
         send(chunk.rest());
@@ -95,7 +96,9 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
     while (!inFlight.isEmpty()) {
       cancel(inFlight.getLast());
     }
-    arrived.clear();
+    while (!arrived.isEmpty()) {
+view.release(arrived.remove().chargedBytes());
+}
   }
 
   @Override
@@ -203,7 +206,12 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
                 null,
                 FIRST_PATIENCE_NANOS);
     if (rows.size() > 0 || rest != null) {
-      arrived.add(new Chunk(rows, rest));
+      try {
+        arrived.add(new Chunk(rows, view.charge(rows), rest));
+      } catch (KeystoneException noMemory) {
+        fail(noMemory);
+        return;
+      }
     }
     if (!reply.refused().isEmpty()) {
       askOthers(part, reply.refused());

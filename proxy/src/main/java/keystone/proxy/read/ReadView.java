@@ -1,5 +1,8 @@
 package keystone.proxy.read;
 
+import keystone.query.graph.Footprint;
+import keystone.model.read.Rows;
+import keystone.proxy.admission.MemoryBudget;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +20,7 @@ public final class ReadView {
   final Snapshot snapshot;
   final Lifeline lifeline;
   final Runnable onColdRead;
+  private MemoryBudget.@Nullable Account memory;
 
   /** The ranges fetched for it, which are wasted if a read fails. */
   long coldReads;
@@ -30,6 +34,27 @@ public final class ReadView {
     this.onColdRead = onColdRead;
     this.snapshot = snapshot;
     this.lifeline = lifeline;
+  }
+
+  /** Makes replies count against an account until the reader takes them. */
+  public void chargeRepliesTo(MemoryBudget.Account account) {
+    memory = account;
+  }
+
+  /** Returns what it charged, or throws the account's refusal. */
+  long charge(Rows rows) {
+    if (memory == null) {
+      return 0;
+    }
+    long bytes = Footprint.ofChunk(rows);
+    memory.charge(bytes);
+    return bytes;
+  }
+
+  void release(long bytes) {
+    if (memory != null) {
+      memory.release(bytes);
+    }
   }
 
   /**

@@ -98,6 +98,7 @@ final class Attempt implements Graph {
     this.view = new ReadView(snapshot, lifeline, onColdRead);
     this.memory =
         lane.shared.memory().open(lifeline.meter() instanceof Tab tab ? tab.account() : null);
+    view.chargeRepliesTo(memory);
     this.catalog = snapshot.catalog();
     inputs.rewind();
   }

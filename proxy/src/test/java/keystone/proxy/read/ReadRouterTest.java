@@ -1,5 +1,6 @@
 package keystone.proxy.read;
 
+import keystone.proxy.admission.MemoryBudget;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -68,6 +69,18 @@ class ReadRouterTest {
       hedged += cluster.router.counts().hedged();
     }
     assertThat(hedged).isGreaterThan(300);
+  }
+
+  @Test
+  void repliesCountAgainstMemoryUntilTheyAreTaken() {
+    Cluster cluster = new Cluster(1, 3);
+    cluster.readAndCheck(60);
+    assertThat(cluster.memory.usedBytes()).isZero();
+
+    cluster.memory = new MemoryBudget(0).open();
+    cluster.memory.charge(32 << 10);
+    assertThatThrownBy(() -> cluster.readAndCheck(60)).hasMessageContaining("MiB of memory");
+    assertThat(cluster.memory.usedBytes()).isEqualTo(32 << 10);
   }
 
   @Test
@@ -225,6 +238,7 @@ class ReadRouterTest {
   }
 
   private static final class Cluster {
+MemoryBudget.Account memory = new MemoryBudget(1 << 30).open();
     final Simulation simulation;
     final List<ScriptedReplica> replicas = new ArrayList<>();
     final ReadRouter router;
@@ -306,6 +320,7 @@ class ReadRouterTest {
     private List<Long> expand(VertexColumn vertices) {
       ReadView view =
           new ReadView(snapshot, new Watchdog(proxy).watch(0, () -> {}), () -> coldReads++);
+      view.chargeRepliesTo(memory);
       List<Long> ends = new ArrayList<>();
       long startNanos = simulation.nowNanos();
       try (Read read = router.open(view, EXPAND, ReadInput.of(vertices), List.of())) {
