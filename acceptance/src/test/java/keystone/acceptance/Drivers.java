@@ -1,7 +1,7 @@
 package keystone.acceptance;
 
-import java.util.stream.Stream;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 
 /** Runs programs that use the drivers which {@code acceptance/install-drivers} installs. */
 final class Drivers {
@@ -20,7 +20,8 @@ final class Drivers {
 
   private static String run(Object interpreter, String script, Object[] arguments) {
     install();
-    Object[] words = Stream.concat(Stream.of(Keystone.HOME.resolve(script)), Stream.of(arguments)).toArray();
+    Object[] words =
+        Stream.concat(Stream.of(Keystone.HOME.resolve(script)), Stream.of(arguments)).toArray();
     return Keystone.runProgram(interpreter, "", words).succeeded().out();
   }
 

@@ -29,14 +29,18 @@ final class SilenceTest {
       "UNWIND range(1, 1000000) AS a UNWIND range(1, 1000000) AS b RETURN sum(a % b)";
 
   @AutoClose private final TestCluster cluster = TestCluster.start(8);
-  @AutoClose("shutdownNow") private final ExecutorService threads = Executors.newCachedThreadPool();
+
+  @AutoClose("shutdownNow")
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+
   @TempDir private Path scratch;
 
   @Test
   void driversTellASlowStatementFromAPausedProxy() throws Exception {
     String address = "127.0.0.1:" + TestCluster.freePort();
     String uri = "bolt://" + address;
-    List<Path> ready = List.of(scratch.resolve("java"), scratch.resolve("python"), scratch.resolve("js"));
+    List<Path> ready =
+        List.of(scratch.resolve("java"), scratch.resolve("python"), scratch.resolve("js"));
     Process proxy = startProxy(address);
     try {
       while (Keystone.run("query", "--address", address, "MATCH (n) RETURN n").exitCode() != 0) {
@@ -45,8 +49,10 @@ final class SilenceTest {
       List<Future<String>> clients =
           List.of(
               threads.submit(() -> java(uri, ready.get(0))),
-              threads.submit(() -> Drivers.python("acceptance/src/test/drivers/silence.py", uri, ready.get(1))),
-              threads.submit(() -> Drivers.javaScript("acceptance/src/test/drivers/silence.js", uri, ready.get(2))));
+              threads.submit(() ->
+                  Drivers.python("acceptance/src/test/drivers/silence.py", uri, ready.get(1))),
+              threads.submit(() ->
+                  Drivers.javaScript("acceptance/src/test/drivers/silence.js", uri, ready.get(2))));
       while (!ready.stream().allMatch(Files::exists)) {
         for (Future<String> client : clients) {
           assertThat(client.isDone() ? client.get() : "running").isEqualTo("running");
@@ -64,7 +70,10 @@ final class SilenceTest {
 
   private Process startProxy(String address) throws IOException {
     String directory =
-        cluster.status().path("processes").valueStream()
+        cluster
+            .status()
+            .path("processes")
+            .valueStream()
             .filter(process -> process.path("role").asText().equals("directory"))
             .map(process -> process.path("address").asText())
             .collect(Collectors.joining(","));
@@ -87,18 +96,20 @@ final class SilenceTest {
     try (Driver driver = GraphDatabase.driver(uri)) {
       Transaction idle = driver.session().beginTransaction();
       idle.run("RETURN 1").consume();
-      TransactionConfig longer = TransactionConfig.builder().withTimeout(Duration.ofSeconds(6)).build();
+      TransactionConfig longer =
+          TransactionConfig.builder().withTimeout(Duration.ofSeconds(6)).build();
       assertThatThrownBy(() -> driver.session().run(ENDLESS, longer).single())
           .hasMessageContaining("timeout of 6000 ms");
       idle.run("RETURN 1").consume();
 
       Files.createFile(ready);
-      assertThatThrownBy(() -> {
-            while (true) {
-              idle.run("RETURN 1").consume();
-              Thread.sleep(50);
-            }
-          })
+      assertThatThrownBy(
+              () -> {
+                while (true) {
+                  idle.run("RETURN 1").consume();
+                  Thread.sleep(50);
+                }
+              })
           .isInstanceOf(ServiceUnavailableException.class)
           .hasMessageContaining("read timed out");
     }

@@ -26,6 +26,7 @@ import keystone.cli.shell.TeamCommands;
 import keystone.cli.shell.UserCommands;
 import keystone.model.KeystoneException;
 import keystone.model.io.FormatException;
+import keystone.runtime.Build;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -34,7 +35,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "keystone",
     description = "A sharded graph store behind a Bolt and Cypher proxy.",
-    version = "Keystone 0.1.0",
+    versionProvider = Main.Version.class,
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     usageHelpWidth = 100,
@@ -62,6 +63,13 @@ public final class Main {
   @CommandLine.Mixin private SecurityOptions security = new SecurityOptions();
 
   private Main() {}
+
+  static final class Version implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"Keystone " + Build.VERSION};
+    }
+  }
 
   public static void main(String[] args) {
     Main main = new Main();

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import keystone.acceptance.Keystone;
 import keystone.acceptance.TestCluster;
+import keystone.runtime.Build;
 import keystone.wire.Address;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,8 @@ final class MonitorPortTest {
     assertThat(total(all, logged) - loggedBefore).isGreaterThan(2 * 5 * 1000);
     assertThat(total(all, "keystone_proxy_errors_total{code=\"arithmetic\"}")).isOne();
     await(() -> total(all, "keystone_storage_copies{tier=\"resident\"}") == 3 * 16);
+    assertThat(total(all, "keystone_build{version=\"" + Build.VERSION + "\"}"))
+        .isEqualTo(all.size());
     await(() -> total(all, "keystone_partitions_serving") == 16);
     await(() -> total(all, "keystone_directory_leader") == 1);
     assertThat(monitors("blob").getFirst().get("/metrics").body())

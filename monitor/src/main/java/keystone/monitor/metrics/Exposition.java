@@ -22,6 +22,7 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
+import keystone.runtime.Build;
 import keystone.runtime.Durations;
 import keystone.runtime.Readings;
 
@@ -50,6 +51,9 @@ final class Exposition {
   private Exposition() {}
 
   static byte[] of(Readings readings) {
+    readings
+        .gauges("build", "Always 1. Its label is the version of this process.", "version")
+        .add(Build.VERSION, 1);
     MetricSnapshots all =
         new MetricSnapshots(
             Stream.concat(

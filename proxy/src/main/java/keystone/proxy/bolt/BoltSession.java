@@ -11,6 +11,7 @@ import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.admission.TeamAccount;
 import keystone.proxy.transaction.Database;
 import keystone.proxy.transaction.Transaction;
+import keystone.runtime.Build;
 import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,7 @@ final class BoltSession implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(BoltSession.class);
 
   /** The Java driver talks only to a server whose agent starts with "Neo4j/". */
-  private static final String AGENT = "Neo4j/5.26.0 (compatible; Keystone/0.1.0)";
+  private static final String AGENT = "Neo4j/5.26.0 (compatible; Keystone/" + Build.VERSION + ")";
 
   private static final int MAX_OPEN_RESULTS = 1000;
 

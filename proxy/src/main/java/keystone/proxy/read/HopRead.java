@@ -97,8 +97,8 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
       cancel(inFlight.getLast());
     }
     while (!arrived.isEmpty()) {
-view.release(arrived.remove().chargedBytes());
-}
+      view.release(arrived.remove().chargedBytes());
+    }
   }
 
   @Override

@@ -1,14 +1,14 @@
 package keystone.proxy.read;
 
-import keystone.query.graph.Footprint;
-import keystone.model.read.Rows;
-import keystone.proxy.admission.MemoryBudget;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import keystone.model.TransactionId;
+import keystone.model.read.Rows;
+import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.cluster.Snapshot;
 import keystone.proxy.waiting.Lifeline;
+import keystone.query.graph.Footprint;
 import keystone.wire.storage.ReadReply;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package keystone.proxy.read;
 
-import keystone.proxy.admission.MemoryBudget;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,6 +20,7 @@ import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
+import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.cluster.Routing;
 import keystone.proxy.cluster.Snapshot;
 import keystone.proxy.cluster.StaleSnapshot;
@@ -238,7 +238,7 @@ class ReadRouterTest {
   }
 
   private static final class Cluster {
-MemoryBudget.Account memory = new MemoryBudget(1 << 30).open();
+    MemoryBudget.Account memory = new MemoryBudget(1 << 30).open();
     final Simulation simulation;
     final List<ScriptedReplica> replicas = new ArrayList<>();
     final ReadRouter router;
