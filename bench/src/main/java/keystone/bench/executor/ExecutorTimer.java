@@ -38,7 +38,7 @@ public final class ExecutorTimer {
     this.graph = graph;
     SplittableRandom random = new SplittableRandom(graph.spec().seed());
     for (int i = 0; i < REQUESTS; i++) {
-      Map<String, Object> request = new HashMap<>(Map.of("amount", 1L, "risk", 1L));
+      Map<String, Object> request = new HashMap<>(Map.of("amount", 1L, "risk", 1L, "flagged", 1L));
       request.put("id", graph.accountId(random.nextLong(graph.spec().accounts())));
       request.put("payee", graph.accountId(random.nextLong(graph.spec().accounts())));
       request.put("device", graph.deviceId(random.nextLong(graph.spec().devices())));
