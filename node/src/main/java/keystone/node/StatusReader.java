@@ -12,6 +12,7 @@ import keystone.node.upkeep.Garbage;
 import keystone.node.upkeep.Jobs;
 import keystone.node.upkeep.LoadReports;
 import keystone.node.wal.WriteAheadLog;
+import keystone.runtime.Build;
 import keystone.store.tier.Tier;
 import keystone.store.tier.TierStatus;
 import keystone.wire.storage.CopyStates;
@@ -45,6 +46,7 @@ record StatusReader(
     List<String> missing = audit.missing();
     WriteAheadLog wal = node.wal();
     return new NodeStatus(
+        Build.VERSION,
         new NodeStatus.Memory(
             store.storedBytes(),
             store.budgetBytes(),

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import keystone.acceptance.Keystone;
 import keystone.acceptance.TestCluster;
+import keystone.runtime.Build;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,6 +47,13 @@ final class CommandsTest {
                   .orElseThrow())
           .endsWith("java");
     }
+  }
+
+  @Test
+  void statusShowsEachNodesBuild() {
+    assertThat(Build.VERSION).matches("[0-9]+\\.[0-9]+\\.[0-9]+.*");
+    assertThat(CLUSTER.status().findValuesAsText("build")).hasSize(3).containsOnly(Build.VERSION);
+    assertThat(CLUSTER.run("status").out()).contains("BUILD", Build.VERSION);
   }
 
   /** A build only warns when this fails, and goes on without a start-up cache. */

@@ -104,12 +104,19 @@ public final class StatusCommand implements Callable<Integer> {
           cluster.serving(),
           cluster.underReplicated(),
           cluster.moving());
-      out.printf("%n%-14s %-10s %-10s %8s %10s%n", "NODE", "ZONE", "STATE", "COPIES", "PRIMARIES");
+      out.printf(
+          "%n%-14s %-10s %-10s %8s %10s  %s%n",
+          "NODE", "ZONE", "STATE", "COPIES", "PRIMARIES", "BUILD");
       for (StatusReport.Node node : cluster.nodes()) {
         String state = !node.alive() ? "dead" : node.draining() ? "draining" : "alive";
         out.printf(
-            "%-14s %-10s %-10s %8d %10d%n",
-            node.name(), node.zone(), state, node.copies(), node.primaries());
+            "%-14s %-10s %-10s %8d %10d  %s%n",
+            node.name(),
+            node.zone(),
+            state,
+            node.copies(),
+            node.primaries(),
+            node.detail() == null ? "?" : node.detail().build());
       }
       printTiers(cluster, out);
     }

@@ -8,8 +8,11 @@ import keystone.wire.Message;
 /**
  * What a storage node holds and has done, for operators. It answers {@link Request} at its core
  * address. Counts run from the start of the process.
+ *
+ * @param build the version of Keystone that it runs
  */
-public record NodeStatus(Memory memory, Tiers tiers, Log log, Work work, Bucket bucket)
+public record NodeStatus(
+    String build, Memory memory, Tiers tiers, Log log, Work work, Bucket bucket)
     implements Message {
   /** Asks a node for its status. */
   public record Request() implements Message {
@@ -69,6 +72,7 @@ public record NodeStatus(Memory memory, Tiers tiers, Log log, Work work, Bucket 
 
   public static NodeStatus read(ByteReader in) {
     return new NodeStatus(
+        in.readString(),
         new Memory(
             in.readVarLong(),
             in.readVarLong(),
@@ -95,6 +99,7 @@ public record NodeStatus(Memory memory, Tiers tiers, Log log, Work work, Bucket 
 
   @Override
   public void write(ByteWriter out) {
+    out.writeString(build);
     writeAll(
         out,
         memory.storedBytes,
