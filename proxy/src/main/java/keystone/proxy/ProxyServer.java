@@ -28,10 +28,11 @@ import keystone.runtime.Fiber;
 import keystone.runtime.Monitored;
 import keystone.runtime.Readings;
 import keystone.runtime.Server;
+import keystone.wire.flow.FlowControl;
+import keystone.wire.flow.SharedConnections;
 import keystone.wire.netty.NettyLoop;
 import keystone.wire.netty.NettyNetwork;
 import keystone.wire.netty.Sockets;
-import keystone.wire.netty.Trunk;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,11 +48,11 @@ public final class ProxyServer implements Server, Monitored {
   private static final int DOOR_CLOSED = Integer.MIN_VALUE / 2;
 
   /** Up to six storage nodes, at two addresses each, every loop has its own connections. */
-  private static final int FEW_ADDRESSES = 12;
+  private static final int FEW_ADDRESSES = Integer.getInteger("flow.few", 12);
 
-  private static final int LOOPS_PER_TRUNK = 6;
+  private static final int LOOPS_PER_IO_THREAD = Integer.getInteger("flow.loops", 4);
 
-  private final List<Trunk> trunks = new ArrayList<>();
+  private final List<NettyLoop> ioLoops = new ArrayList<>();
   private final List<NettyLoop> loops = new ArrayList<>();
   private final List<Lane> lanes = new ArrayList<>();
   private final ExecutorService workers =
@@ -75,11 +76,15 @@ public final class ProxyServer implements Server, Monitored {
             settings.limits(),
             new Workers(workers),
             settings.certificate() != null && !settings.listen().isLoopback());
+    for (int i = 0; i < Math.ceilDiv(loops.size(), LOOPS_PER_IO_THREAD); i++) {
+      ioLoops.add(new NettyLoop("io-" + i));
+    }
+    SharedConnections connections =
+        new SharedConnections(
+            ioLoops.stream().map(io -> new FlowControl(io, new NettyNetwork(io))).toList(),
+            loops.size() == 1 ? Integer.MAX_VALUE : FEW_ADDRESSES);
     for (NettyLoop loop : loops) {
-      if (lanes.size() % LOOPS_PER_TRUNK == 0) {
-        trunks.add(new Trunk(loops.size() == 1 ? Integer.MAX_VALUE : FEW_ADDRESSES));
-      }
-      lanes.add(core.newLane(loop, trunks.getLast().networkOf(loop)));
+      lanes.add(core.newLane(loop, connections.networkOf(loop, new NettyNetwork(loop))));
     }
   }
 
@@ -166,7 +171,7 @@ public final class ProxyServer implements Server, Monitored {
   public void close() {
     CompletableFuture.runAsync(core::close, loops.getFirst()).join();
     loops.forEach(NettyLoop::close);
-    trunks.forEach(Trunk::close);
+    ioLoops.forEach(NettyLoop::close);
     workers.shutdownNow();
     LOG.info(
         "Stopped, after {}", ReadCounts.describe(lanes.stream().map(Lane::readCounts).toList()));

@@ -13,6 +13,9 @@ import keystone.wire.Message;
 import keystone.wire.Network;
 import keystone.wire.Peer;
 import keystone.wire.Receiver;
+import keystone.wire.flow.Batch;
+import keystone.wire.flow.BatchReceiver;
+import keystone.wire.flow.Reply;
 import org.jspecify.annotations.Nullable;
 
 /** Carries encoded messages between simulated processes, as badly as it is told to. */
@@ -111,6 +114,18 @@ public final class SimNetwork {
     links.removeIf(link -> link.process.equals(process));
   }
 
+  /** Whether the tap lets a message join a batch, which it will not see inside. */
+  boolean allowsInBatch(SimProcess from, Address to, Message message) {
+    Listener listener = listeners.get(to);
+    return listener == null || allows(from, listener.process, message);
+  }
+
+  private boolean allows(SimProcess from, SimProcess to, Message message) {
+    return message instanceof Batch
+        || tap.allow(
+            from.name(), to.name(), message instanceof Reply reply ? reply.message() : message);
+  }
+
   private boolean isCut(SimProcess from, SimProcess to) {
     return isCut(from.name(), to.name());
   }
@@ -146,7 +161,7 @@ public final class SimNetwork {
       }
       ByteWriter out = new ByteWriter();
       message.write(out);
-      if (!tap.allow(process.name(), to.process.name(), message)
+      if (!allows(process, to.process, message)
           || isCut(process, to.process)
           || chance(weather.loss)) {
         return;
@@ -206,7 +221,7 @@ public final class SimNetwork {
           tellBroken(listener == null ? process : listener.process);
           return;
         }
-        End accepted = new End(listener.process, listener.receiver);
+        End accepted = new End(listener.process, new BatchReceiver(listener.receiver));
         accepted.other = this;
         other = accepted;
       }

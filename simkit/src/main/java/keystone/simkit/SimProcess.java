@@ -80,6 +80,11 @@ public final class SimProcess implements Loop, Network {
     };
   }
 
+  /** Makes a network for this process that batches under flow control, as a proxy's does. */
+  public Network newBatchingNetwork() {
+    return new BatchingNetwork(simulation.network(), this);
+  }
+
   @Override
   public long nowNanos() {
     return simulation.nowNanos() + clockOffsetNanos;

@@ -15,12 +15,6 @@ public interface Network {
    */
   void listen(Address address, Receiver receiver);
 
-  /**
-   * Tells it how long a request that has left usually takes to be answered. While that is short,
-   * the peers are keeping up, and it need not hold messages back to spare them packets.
-   */
-  default void noteRoundTrip(long nanos) {}
-
   /** A peer that this side reaches by address. */
   interface Link extends Peer {
     Address address();

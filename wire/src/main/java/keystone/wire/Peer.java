@@ -2,9 +2,15 @@ package keystone.wire;
 
 /** The other end of a conversation. Use it only on the loop that it came from. */
 public interface Peer {
+  /** The longest that a lazy message waits. */
+  long LAZY_NANOS = 20_000_000;
+
+  /** A connection with more than this unsent is dropped. */
+  long MAX_BACKLOG_BYTES = 128L << 20;
+
   /**
-   * Encodes the message now, and sends it at the end of the loop's turn with all the others. A loop
-   * that is busy with many peers may hold it a few milliseconds more.
+   * Encodes the message now, and sends it at the end of the loop's turn with all the others. Flow
+   * control may hold it for a round trip more.
    *
    * <p>Delivery is best effort: any message may be lost, and protocols must also survive duplicates
    * and reordering. Messages to a peer that has stopped reading are dropped beyond a bound.
@@ -13,7 +19,7 @@ public interface Peer {
 
   /**
    * The same, for a message that no client waits for. It leaves with the next one that is sent, or
-   * after a few milliseconds.
+   * after a while.
    */
   default void sendLazily(Message message) {
     send(message);
@@ -21,16 +27,4 @@ public interface Peer {
 
   /** Bytes that were sent but have not yet left this process, for pacing bulk transfers. */
   long backlogBytes();
-
-  /**
-   * Numbers the batch in which a message sent now would leave, among all of this network's links.
-   */
-  default long batchNumber() {
-    return 0;
-  }
-
-  /** How long a message sent now would be held, for a caller that times the answer. */
-  default long heldNanos() {
-    return 0;
-  }
 }

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A growing little-endian buffer, which {@link ByteReader} reads back. For one thread. */
@@ -76,6 +77,28 @@ public final class ByteWriter {
   /** Fills in an int that was written earlier, such as a length. */
   public void setInt(int position, int value) {
     LittleEndian.INT.set(bytes, position, value);
+  }
+
+  /**
+   * Writes a length as {@link #writeInt} does, and then the contents that it counts. If they throw
+   * or are too large, nothing is left written.
+   *
+   * @throws IllegalArgumentException if they take more than {@code maxBytes}
+   */
+  public void writeFrame(int maxBytes, Consumer<ByteWriter> contents) {
+    int lengthAt = size();
+    try {
+      writeInt(0);
+      contents.accept(this);
+      int length = size() - lengthAt - Integer.BYTES;
+      if (length > maxBytes) {
+        throw new IllegalArgumentException("a message of " + length + " bytes is too large to send");
+      }
+      setInt(lengthAt, length);
+    } catch (RuntimeException e) {
+      truncate(lengthAt);
+      throw e;
+    }
   }
 
   public void writeLong(long value) {

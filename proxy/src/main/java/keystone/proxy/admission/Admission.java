@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
-import java.util.function.LongSupplier;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.proxy.waiting.Lifeline;
@@ -47,8 +46,8 @@ public final class Admission {
               .thenComparingLong(team -> team.turn));
   private final ArrayDeque<Team> newcomers = new ArrayDeque<>();
   private final Sweeper sweeper;
-  private final Rests rests;
-  private final Places allPlaces;
+  private final RefusalBackoff backoff;
+  private final ConcurrencyLimit concurrency;
 
   /** It stands while not even a team that has no queue gets a place at once. */
   private final Backlog common;
@@ -63,16 +62,11 @@ public final class Admission {
     this.loop = loop;
     this.ledger = ledger;
     this.maxRunning = maxRunning;
-    this.allPlaces = new Places(maxRunning);
-    this.rests = new Rests(loop.nowNanos());
+    this.concurrency = new ConcurrencyLimit(maxRunning);
+    this.backoff = new RefusalBackoff(loop.nowNanos());
     this.common = new Backlog(loop.nowNanos());
     this.sweeper = new Sweeper(loop, SWEEP_NANOS, this::sweep);
     ledger.addLoop();
-  }
-
-  /** Makes the number of places follow the time that a hop takes without any queue. */
-  public void allowForDistance(LongSupplier nanos) {
-    allPlaces.allowForDistance(nanos);
   }
 
   /** Starts to meter a transaction of the calling fiber. */
@@ -90,7 +84,7 @@ public final class Admission {
 
   /** How long a connection that was just refused must rest. */
   public long restAfterRefusalNanos() {
-    return rests.nextNanos(loop.nowNanos());
+    return backoff.nextNanos(loop.nowNanos());
   }
 
   private boolean sweep() {
@@ -112,7 +106,7 @@ public final class Admission {
         team.admit(team.prefersNewest(nowNanos));
         return;
       }
-      if (running >= 2 * allPlaces.limit()) {
+      if (running >= 2 * concurrency.limit()) {
         return;
       }
     }
@@ -158,11 +152,11 @@ public final class Admission {
 
     private Team(TeamAccount account) {
       this.account = account;
-      this.pacer = new Pacer(loop, account, rests);
+      this.pacer = new Pacer(loop, account, backoff);
     }
 
     void noteStep(long waitedNanos) {
-      allPlaces.noteStep(waitedNanos);
+      concurrency.noteStep(waitedNanos);
     }
 
     void noteCost(long cpuNanos, long coldReads) {
@@ -172,7 +166,7 @@ public final class Admission {
 
     /** In an overload, refuses new work that would be refused later, before it costs anything. */
     void screen(long nowNanos) {
-      if (queue.size() >= allPlaces.limit() && isOverloaded(nowNanos)) {
+      if (queue.size() >= concurrency.limit() && isOverloaded(nowNanos)) {
         noteRefusal(nowNanos);
         throw refusal();
       }
@@ -219,7 +213,7 @@ public final class Admission {
     }
 
     private boolean hasRoom() {
-      return running < allPlaces.limit() || (isGuaranteed() && running < 2 * allPlaces.limit());
+      return running < concurrency.limit() || (isGuaranteed() && running < 2 * concurrency.limit());
     }
 
     private boolean isGuaranteed() {
@@ -239,8 +233,9 @@ public final class Admission {
       }
       queue.add(ticket);
       queued++;
+      concurrency.noteQueued();
       newcomers.add(this);
-      if (newcomers.size() > maxRunning) {
+      if (newcomers.size() > concurrency.limit()) {
         newcomers.removeFirst();
       }
       return ticket;
@@ -302,7 +297,7 @@ public final class Admission {
     private void noteRefusal(long nowNanos) {
       account.refusals.increment();
       own.refused(nowNanos);
-      allPlaces.noteRefusal();
+      concurrency.noteRefusal();
       if (crowded && common.isOverload(nowNanos)) {
         common.refused(nowNanos);
       }

@@ -25,12 +25,12 @@ final class Pacer {
   private final Loop loop;
   private final TeamAccount account;
   private final Backlog backlog;
-  private final Rests rests;
+  private final RefusalBackoff backoff;
   private final ArrayDeque<Lifeline> underWay = new ArrayDeque<>(1);
   private final ArrayDeque<Lifeline> fresh = new ArrayDeque<>(1);
 
-  Pacer(Loop loop, TeamAccount account, Rests rests) {
-    this.rests = rests;
+  Pacer(Loop loop, TeamAccount account, RefusalBackoff backoff) {
+    this.backoff = backoff;
     this.loop = loop;
     this.account = account;
     this.backlog = new Backlog(loop.nowNanos());
@@ -81,7 +81,7 @@ final class Pacer {
   private KeystoneException refusal() {
     long nowNanos = loop.nowNanos();
     backlog.refused(nowNanos);
-    rests.noteOverShare();
+    backoff.noteOverShare();
     account.refusals.increment();
     return new KeystoneException(
         ErrorCode.OVERLOADED,

@@ -89,8 +89,7 @@ final class Primaries {
       return;
     }
     try {
-      // While writes are being held back to save packets, an outcome is not worth one of its own.
-      if (participant.message instanceof Outcome && link.peer.heldNanos() > 0) {
+      if (participant.message instanceof Outcome) {
         link.peer.sendLazily(participant.message);
       } else {
         link.peer.send(participant.message);

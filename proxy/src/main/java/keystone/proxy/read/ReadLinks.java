@@ -36,7 +36,6 @@ final class ReadLinks {
   private final Int2ObjectOpenHashMap<ReadLink> byNode = new Int2ObjectOpenHashMap<>();
   private final List<ReadLink> usedThisTurn = new ArrayList<>();
   private final Runnable endTurn = this::endTurn;
-  private final HopTimer timer;
   private int nonResidentNodes;
   private long lastRequestId;
 
@@ -57,7 +56,6 @@ final class ReadLinks {
     this.network = network;
     this.listener = listener;
     this.monitor = new HealthMonitor(loop, LATE_MARGIN_NANOS, listener::overdue);
-    this.timer = new HopTimer(network);
   }
 
   /** The link to a process. A restarted node gets a new one, and the old one's reads are hedged. */
@@ -92,7 +90,6 @@ final class ReadLinks {
     link.outstanding++;
     link.peer.send(request);
     link.health.sent(request.requestId(), nowNanos);
-    timer.sent(request.requestId(), nowNanos, link.peer.heldNanos());
     if (link.batched++ == 0) {
       if (usedThisTurn.isEmpty()) {
         loop.atEndOfTurn(endTurn);
@@ -162,13 +159,13 @@ final class ReadLinks {
       }
       if (tag == StorageTags.READ_REPLY) {
         long requestId = body.readVarLong();
-        heard(link, requestId);
+        link.health.answered(requestId, loop.nowNanos());
         link.warming = link.saidWarming;
         link.saidWarming = false;
         listener.replied(requestId, body);
       } else if (tag == StorageTags.SET_ASIDE) {
         SetAside notice = SetAside.read(body);
-        heard(link, notice.requestId());
+        link.health.answered(notice.requestId(), loop.nowNanos());
         setResident(link, notice.resident());
         listener.setAside(notice.requestId());
       } else if (tag == StorageTags.WARMING) {
@@ -182,12 +179,6 @@ final class ReadLinks {
         link.health.broke();
         listener.broke(link);
       }
-    }
-
-    private void heard(ReadLink from, long requestId) {
-      long nowNanos = loop.nowNanos();
-      from.health.answered(requestId, nowNanos);
-      timer.answered(requestId, nowNanos);
     }
   }
 }

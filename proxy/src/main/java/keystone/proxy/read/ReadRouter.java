@@ -37,7 +37,6 @@ public final class ReadRouter {
   private final Sweeper sweeper;
   private final Long2ObjectOpenHashMap<Part> inFlight = new Long2ObjectOpenHashMap<>();
   private final ReadCounts counts = new ReadCounts();
-  private final Distance distance = new Distance();
   private final StandbyLimit standbys = new StandbyLimit();
   private final HedgeBudget hedgeBudget = new HedgeBudget();
   private boolean hedgingPlanned;
@@ -69,11 +68,6 @@ public final class ReadRouter {
     return links.slowNodes();
   }
 
-  /** How long a hop takes in the network alone. */
-  public long distanceNanos() {
-    return distance.nanos();
-  }
-
   long nowNanos() {
     return loop.nowNanos();
   }
@@ -98,7 +92,6 @@ public final class ReadRouter {
     part.sentAtNanos = nowNanos;
     inFlight.put(part.requestId, part);
     standbys.add(part.share.detoured);
-    distance.held(part.share.link.peer.heldNanos());
     links.send(part.share.link, request, nowNanos);
     sweeper.ensureRunning();
   }
@@ -185,7 +178,6 @@ public final class ReadRouter {
       Part part = inFlight.get(requestId);
       if (part != null) {
         ReadReply reply = ReadReply.read(requestId, rest);
-        distance.answered(loop.nowNanos() - part.sentAtNanos);
         forget(part);
         links.setResident(part.share.link, reply.resident());
         if (part.share.detoured > 0 && standbys.isAnyWaiting()) {

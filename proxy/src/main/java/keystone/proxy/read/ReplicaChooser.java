@@ -3,6 +3,7 @@ package keystone.proxy.read;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import keystone.model.VertexHash;
 import keystone.model.column.VertexColumn;
 import keystone.proxy.cluster.Routing;
@@ -14,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A message costs more than the work in it. So while every node holds all its data in memory, a
  * target goes to a node that the hop is asking anyway, or else to one that other queries are asking
- * in this turn, or else to the least busy. With several nodes in a zone, a loop asks one zone in
- * each batch, since that is a third of the nodes and holds every partition. Otherwise, and for
+ * in this turn, or else to the least busy. With several nodes in a zone, a proxy asks one zone at
+ * a time, since that is a third of the nodes and holds every partition. Otherwise, and for
  * large reads, each target goes to its partition's preferred replica, so that only one of three
  * keeps its lists and its recent segments in memory.
  */
@@ -34,6 +35,9 @@ final class ReplicaChooser {
 
   /** A node that owes this many answers is passed over, whatever its zone. */
   private static final int SWAMPED = 512;
+
+  /** About a round trip, so that the batches in flight reach one zone. */
+  private static final long ZONE_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
   private static final int ALREADY_ASKED = 0;
   private static final int IN_THIS_TURN = 1;
@@ -258,7 +262,7 @@ final class ReplicaChooser {
     }
     int zones = routing.zoneCount();
     if (zones > 1 && routing.nodeLimit() >= 2 * zones) {
-      long first = link.peer.batchNumber();
+      long first = nowNanos / ZONE_TURN_NANOS;
       return IN_THIS_TURN
           + (link.outstanding < SWAMPED
               ? Math.floorMod(routing.zone(node) - first, zones)

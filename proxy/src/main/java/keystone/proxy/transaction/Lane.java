@@ -71,7 +71,6 @@ public final class Lane implements Database {
     this.ids = new IdLeases(directory);
     this.watchdog = new Watchdog(loop);
     this.admission = new Admission(loop, shared.teams(), shared.limits().runningPerLoop());
-    admission.allowForDistance(reads::distanceNanos);
     this.transactions = shared.roster().newPage(loop);
     this.slowLog = new SlowLog(loop);
   }

@@ -287,6 +287,6 @@ public final class SimCluster {
         new ProxyCore(
             process, process, directory, new Address(process.name(), 1), TransactionLimits.DEFAULT);
     machine.onStop(() -> core.handOver(() -> true));
-    return core.newLane(process, process);
+    return core.newLane(process, process.newBatchingNetwork());
   }
 }

@@ -23,7 +23,6 @@ import org.slf4j.LoggerFactory;
 /** A peer over a channel: gathers a turn's messages into one write, and delivers what arrives. */
 abstract class Connection implements Peer {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
-  private static final long MAX_BACKLOG_BYTES = 128L << 20;
   private static final int KEPT_BUFFER_BYTES = 1 << 20;
   private static final int SMALL_BUFFER_BYTES = 64 << 10;
   private static final int SPARSE_FLUSHES_TO_SHRINK = 10;
@@ -35,16 +34,14 @@ abstract class Connection implements Peer {
 
   private final NettyLoop loop;
   private final Receiver receiver;
-  private final WritePacer pacer;
-  private final WritePacer.Slot slot;
+  private final Runnable flush = this::flush;
   private ByteWriter output = new ByteWriter();
   private @Nullable Handler current;
   private boolean flushQueued;
+  private boolean lazyFlushPlanned;
   private int sparseFlushes;
 
-  Connection(NettyLoop loop, WritePacer pacer, Receiver receiver) {
-    this.pacer = pacer;
-    this.slot = pacer.add(this::flush);
+  Connection(NettyLoop loop, Receiver receiver) {
     this.loop = loop;
     this.receiver = receiver;
   }
@@ -61,23 +58,16 @@ abstract class Connection implements Peer {
 
   @Override
   public final void sendLazily(Message message) {
-    if (buffer(message) && !flushQueued) {
-      slot.queueLazily();
-    }
-  }
-
-  /** Sends frames that are already encoded. */
-  final void sendFrames(ByteWriter frames) {
-    if (hasRoom()) {
-      output.writeRaw(frames.array(), 0, frames.size());
-      queueFlush();
+    if (buffer(message) && !flushQueued && !lazyFlushPlanned) {
+      lazyFlushPlanned = true;
+      loop.schedule(LAZY_NANOS, this::flushLazily);
     }
   }
 
   private void queueFlush() {
     if (!flushQueued) {
       flushQueued = true;
-      slot.queue();
+      loop.atFlush(flush);
     }
   }
 
@@ -105,16 +95,6 @@ abstract class Connection implements Peer {
     ChannelOutboundBuffer unsent =
         current == null ? null : current.channel.unsafe().outboundBuffer();
     return output.size() + (unsent == null ? 0 : unsent.totalPendingWriteBytes());
-  }
-
-  @Override
-  public final long batchNumber() {
-    return pacer.releases();
-  }
-
-  @Override
-  public final long heldNanos() {
-    return pacer.heldNanos();
   }
 
   @Override
@@ -163,6 +143,11 @@ abstract class Connection implements Peer {
   private void flush() {
     flushQueued = false;
     write();
+  }
+
+  private void flushLazily() {
+    lazyFlushPlanned = false;
+    queueFlush();
   }
 
   private void write() {

@@ -28,12 +28,12 @@ final class Dialled extends Connection implements Network.Link {
 
   private long lastDialNanos;
 
-  Dialled(NettyLoop loop, WritePacer pacer, Receiver receiver, Address address) {
-    this(loop, pacer, receiver, address, HostNames.SYSTEM);
+  Dialled(NettyLoop loop, Receiver receiver, Address address) {
+    this(loop, receiver, address, HostNames.SYSTEM);
   }
 
-  Dialled(NettyLoop loop, WritePacer pacer, Receiver receiver, Address address, HostNames names) {
-    super(loop, pacer, receiver);
+  Dialled(NettyLoop loop, Receiver receiver, Address address, HostNames names) {
+    super(loop, receiver);
     this.names = names;
     this.loop = loop;
     this.address = address;

@@ -33,21 +33,12 @@ final class Frames {
 
   /** Appends a whole frame or, if the message throws or is too large, nothing. */
   static void write(ByteWriter out, Message message) {
-    int lengthAt = out.size();
-    try {
-      out.writeInt(0);
-      out.writeByte(message.tag());
-      message.write(out);
-      int length = out.size() - lengthAt - 4;
-      if (length > Message.MAX_BYTES) {
-        throw new IllegalArgumentException(
-            "a message of " + length + " bytes is too large to send");
-      }
-      out.setInt(lengthAt, length);
-    } catch (RuntimeException e) {
-      out.truncate(lengthAt);
-      throw e;
-    }
+    out.writeFrame(
+        Message.MAX_BYTES,
+        frame -> {
+          frame.writeByte(message.tag());
+          message.write(frame);
+        });
   }
 
   /** Takes in more of the stream. Frames that were returned earlier become invalid. */

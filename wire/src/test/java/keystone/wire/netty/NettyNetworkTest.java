@@ -120,7 +120,6 @@ final class NettyNetworkTest {
   private Network.Link dial(HostNames.Resolver resolver) {
     return new Dialled(
         client,
-        new WritePacer(client, false),
         listener,
         new Address("member", address.port()),
         new HostNames(resolver));

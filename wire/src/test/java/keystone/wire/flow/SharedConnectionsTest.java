@@ -1,4 +1,4 @@
-package keystone.wire.netty;
+package keystone.wire.flow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,14 +19,17 @@ import keystone.wire.Message;
 import keystone.wire.Network;
 import keystone.wire.Peer;
 import keystone.wire.Receiver;
+import keystone.wire.netty.NettyLoop;
+import keystone.wire.netty.NettyNetwork;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(120)
-final class TrunkTest {
+final class SharedConnectionsTest {
   private final NettyLoop server = new NettyLoop("server");
-  private final Trunk trunk = new Trunk(1);
+  private final NettyLoop io = new NettyLoop("io");
+  private final SharedConnections shared = new SharedConnections(List.of(new FlowControl(io, new NettyNetwork(io))), 1);
   private final Set<Peer> peers = ConcurrentHashMap.newKeySet();
   private final BlockingQueue<Peer> gone = new LinkedBlockingQueue<>();
   private final List<Client> clients = new ArrayList<>();
@@ -62,7 +65,7 @@ final class TrunkTest {
   private final class Client implements Receiver {
     final NettyLoop loop = new NettyLoop("client");
     final BlockingQueue<String> heard = new LinkedBlockingQueue<>();
-    final Network.Link link = trunk.networkOf(loop).connect(address, this);
+    final Network.Link link = shared.networkOf(loop, new NettyNetwork(loop)).connect(address, this);
 
     void send(String text) {
       loop.execute(() -> link.send(new Text(text)));
@@ -79,7 +82,7 @@ final class TrunkTest {
     }
   }
 
-  TrunkTest() throws IOException {
+  SharedConnectionsTest() throws IOException {
     try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       address = Address.loopback(probe.getLocalPort());
     }
@@ -91,12 +94,12 @@ final class TrunkTest {
   @AfterEach
   void stop() {
     clients.forEach(client -> client.loop.close());
-    trunk.close();
+    io.close();
     server.close();
   }
 
   @Test
-  void aLinkMovesToTheTrunkWhenThereAreMoreAddresses() throws InterruptedException {
+  void aLinkMovesToASharedConnectionWhenThereAreMoreAddresses() throws InterruptedException {
     new NettyNetwork(server).listen(address, new Echo());
     Client client = clients.getFirst();
     client.send("alone");
@@ -122,7 +125,7 @@ final class TrunkTest {
       Thread.sleep(5);
     }
 
-    trunk.close();
+    io.close();
     assertThat(List.of(gone.take(), gone.take(), gone.take())).hasSameElementsAs(peers);
   }
 
@@ -165,7 +168,7 @@ final class TrunkTest {
 
   /** A link that is never used, and so never dialled. */
   private void widen() {
-    var _ = trunk.networkOf(server).connect(Address.loopback(0), new Echo());
+    var _ = shared.networkOf(server, new NettyNetwork(server)).connect(Address.loopback(0), new Echo());
   }
 
   private static String text(int number) {

@@ -8,7 +8,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * refusal costs half as much as a query, so clients that come straight back would otherwise take
  * the whole loop.
  */
-final class Rests {
+final class RefusalBackoff {
   private static final long SPACING_NANOS = MICROSECONDS.toNanos(400);
   private static final long BURST_NANOS = MILLISECONDS.toNanos(20);
   private static final long MAX_NANOS = MILLISECONDS.toNanos(1000);
@@ -19,7 +19,7 @@ final class Rests {
   private long restedAtNanos;
   private boolean overShare;
 
-  Rests(long nowNanos) {
+  RefusalBackoff(long nowNanos) {
     restedAtNanos = nowNanos;
   }
 

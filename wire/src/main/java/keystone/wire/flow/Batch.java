@@ -1,0 +1,40 @@
+package keystone.wire.flow;
+
+import keystone.model.io.ByteWriter;
+import keystone.wire.Message;
+
+/**
+ * Messages of any of the links that share a connection.
+ *
+ * <pre>
+ * batch = number:varlong (length:int32 link:varint tag:byte body)*   (the length counts all after it)
+ * </pre>
+ */
+public record Batch(long number, ByteWriter frames) implements Message {
+  static final int TAG = 254;
+
+  /** Room for the number, and for small messages that came before a large one. */
+  private static final int MAX_MESSAGE_BYTES = Message.MAX_BYTES - 2 * Line.FULL_BATCH_BYTES;
+
+  /** Appends a whole frame or, if the message throws or is too large, nothing. */
+  static void append(ByteWriter frames, int link, Message message) {
+    frames.writeFrame(
+        MAX_MESSAGE_BYTES,
+        out -> {
+          out.writeVarInt(link);
+          out.writeByte(message.tag());
+          message.write(out);
+        });
+  }
+
+  @Override
+  public int tag() {
+    return TAG;
+  }
+
+  @Override
+  public void write(ByteWriter out) {
+    out.writeVarLong(number);
+    out.writeRaw(frames.array(), 0, frames.size());
+  }
+}

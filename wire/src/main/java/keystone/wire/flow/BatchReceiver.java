@@ -1,0 +1,75 @@
+package keystone.wire.flow;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import keystone.model.io.ByteReader;
+import keystone.model.io.FormatException;
+import keystone.wire.Message;
+import keystone.wire.Peer;
+import keystone.wire.Receiver;
+
+/**
+ * The far end of one connection from a {@link FlowControl}. It shows the receiver each link that
+ * shares the connection as a peer of its own, and passes other messages on as they are.
+ */
+public final class BatchReceiver implements Receiver {
+  private static final int MAX_LINKS = 1 << 16;
+
+  private final Receiver receiver;
+  private final Map<Integer, Peer> links = new LinkedHashMap<>();
+  private long takenBatch;
+
+  public BatchReceiver(Receiver receiver) {
+    this.receiver = receiver;
+  }
+
+  @Override
+  public void receive(Peer from, int tag, ByteReader body) {
+    if (tag != Batch.TAG) {
+      receiver.receive(from, tag, body);
+      return;
+    }
+    takenBatch = Math.max(takenBatch, body.readVarLong());
+    while (body.remaining() > 0) {
+      if (links.size() > MAX_LINKS) {
+        throw new FormatException("too many links share a connection");
+      }
+      int length = body.readInt();
+      ByteReader frame = new ByteReader(body.array(), body.skip(length), length);
+      Peer link = links.computeIfAbsent(frame.readVarInt(), number -> new FarLink(from, number));
+      receiver.receive(link, frame.readByte(), frame);
+    }
+  }
+
+  @Override
+  public void disconnected(Peer peer) {
+    links.values().forEach(receiver::disconnected);
+    links.clear();
+    receiver.disconnected(peer);
+  }
+
+  private final class FarLink implements Peer {
+    private final Peer connection;
+    private final int number;
+
+    FarLink(Peer connection, int number) {
+      this.connection = connection;
+      this.number = number;
+    }
+
+    @Override
+    public void send(Message message) {
+      connection.send(new Reply(takenBatch, number, message));
+    }
+
+    @Override
+    public void sendLazily(Message message) {
+      connection.sendLazily(new Reply(takenBatch, number, message));
+    }
+
+    @Override
+    public long backlogBytes() {
+      return connection.backlogBytes();
+    }
+  }
+}
