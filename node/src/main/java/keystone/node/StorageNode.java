@@ -96,6 +96,7 @@ public final class StorageNode {
   private final StatusReader status;
   private final Readiness readiness;
   private final WarmUp warmUp;
+  private final Relay relay;
   private long lastTickNanos;
   private long ticks;
   private boolean stopped;
@@ -151,6 +152,7 @@ public final class StorageNode {
     loadReports = new LoadReports(parts.replicas(), primaries, agent);
     indexReports = new IndexReports(host.store, primaries, agent);
     warmUp = new WarmUp(parts);
+    relay = new Relay(host.loop, network, agent::image);
     status = new StatusReader(parts, primaries, jobs, garbage, loadReports, bucket, audit);
     readiness = new Readiness(agent, bucket, audit);
   }
@@ -258,6 +260,7 @@ public final class StorageNode {
     switch (tag) {
       case StorageTags.PREPARE -> writes.prepare(from, body);
       case StorageTags.OUTCOME -> writes.outcome(from, Outcome.read(body));
+      case StorageTags.RELAYED -> relay.forward(from, body);
       case StorageTags.APPEND -> append(from, Append.read(body));
       case StorageTags.JOIN_OFFER -> joiners.offer(from, JoinOffer.read(body));
       case StorageTags.IMAGE_CHUNK -> joiners.chunk(from, ImageChunk.read(body));

@@ -81,7 +81,8 @@ public final class ProxyCommand implements Callable<Integer> {
   @Option(
       names = "--max-running",
       paramLabel = "COUNT",
-      description = "The most statements that each thread runs at once (default: ${DEFAULT-VALUE}).")
+      description =
+          "The most statements that each thread runs at once (default: ${DEFAULT-VALUE}).")
   private int runningPerLoop = TransactionLimits.DEFAULT.runningPerLoop();
 
   @Option(

@@ -92,7 +92,8 @@ public final class ByteWriter {
       contents.accept(this);
       int length = size() - lengthAt - Integer.BYTES;
       if (length > maxBytes) {
-        throw new IllegalArgumentException("a message of " + length + " bytes is too large to send");
+        throw new IllegalArgumentException(
+            "a message of " + length + " bytes is too large to send");
       }
       setInt(lengthAt, length);
     } catch (RuntimeException e) {

@@ -56,7 +56,8 @@ public final class Committer {
   public Committer(Loop loop, Network network, DirectoryAccess directory) {
     this.loop = loop;
     this.directory = directory;
-    this.primaries = new Primaries(network, directory, this::receive);
+    this.primaries =
+        new Primaries(new CoreLinks(loop, network, this::receive, this::sweep), directory);
     this.backlog = new Backlog(loop);
     this.sweeper = new Sweeper(loop, SWEEP_NANOS, this::sweep);
   }

@@ -11,6 +11,10 @@ final class Participant {
 
   boolean answered;
   boolean tooLarge;
+
+  /** Whether it has gone through another node since it was last sent. */
+  boolean relayed;
+
   long sentAtNanos;
   long resendAfterNanos;
 

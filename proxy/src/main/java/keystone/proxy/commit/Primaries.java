@@ -3,20 +3,19 @@ package keystone.proxy.commit;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.function.BiConsumer;
-import keystone.model.io.ByteReader;
+import keystone.model.io.ByteWriter;
 import keystone.proxy.cluster.DirectoryAccess;
 import keystone.proxy.cluster.Routing;
-import keystone.wire.Network;
-import keystone.wire.Peer;
-import keystone.wire.Receiver;
-import keystone.wire.directory.NodeInfo;
+import keystone.proxy.commit.CoreLinks.CoreLink;
+import keystone.wire.Message;
+import keystone.wire.health.HedgeBudget;
 import keystone.wire.storage.Outcome;
+import keystone.wire.storage.Relayed;
 
 /**
  * Gets one loop's prepares and outcomes to whichever node is each partition's primary by now. They
- * are idempotent, so any doubt is settled by sending again.
+ * are idempotent, so any doubt is settled by sending again. While the way to a primary is silent,
+ * they go through one of its backups (R10).
  */
 final class Primaries {
   private static final long FIRST_RESEND_NANOS = MILLISECONDS.toNanos(250);
@@ -32,15 +31,13 @@ final class Primaries {
   /** With this much unsent, a message waits here, since an overfull connection is dropped. */
   private static final long MAX_BACKLOG_BYTES = 16 << 20;
 
-  private final Network network;
   private final DirectoryAccess directory;
-  private final BiConsumer<Integer, ByteReader> replies;
-  private final Int2ObjectOpenHashMap<CoreLink> links = new Int2ObjectOpenHashMap<>();
+  private final CoreLinks links;
+  private final HedgeBudget hedges = new HedgeBudget();
 
-  Primaries(Network network, DirectoryAccess directory, BiConsumer<Integer, ByteReader> replies) {
-    this.network = network;
+  Primaries(CoreLinks links, DirectoryAccess directory) {
+    this.links = links;
     this.directory = directory;
-    this.replies = replies;
   }
 
   void send(Participant participant, long nowNanos) {
@@ -76,60 +73,67 @@ final class Primaries {
       participant.resendAfterNanos =
           Math.clamp(2 * participant.resendAfterNanos, FIRST_RESEND_NANOS, LAST_RESEND_NANOS);
       transmit(participant, routing, link, nowNanos);
+    } else if (link.health.isLate()
+        && !participant.relayed
+        && (link.health.isSlow() || hedges.hasRoom())) {
+      hedges.countHedge();
+      relay(participant, routing, link);
     }
   }
 
-  private static void transmit(
-      Participant participant, Routing routing, CoreLink link, long nowNanos) {
+  private void transmit(Participant participant, Routing routing, CoreLink link, long nowNanos) {
     participant.sentAtNanos = nowNanos;
     participant.term = routing.term(participant.partition);
     participant.linkBreaks = link.breaks;
-    if (link.peer.backlogBytes() >= MAX_BACKLOG_BYTES) {
-      participant.resendAfterNanos = 0;
-      return;
-    }
+    participant.relayed = false;
+    hedges.countRequest();
     try {
-      if (participant.message instanceof Outcome) {
+      if (link.health.isLate()
+          && relay(participant, routing, link)
+          && !link.health.isDueProbe(nowNanos)) {
+        return;
+      }
+      if (link.peer.backlogBytes() >= MAX_BACKLOG_BYTES) {
+        participant.resendAfterNanos = 0;
+      } else if (participant.message instanceof Outcome
+          && participant.resendAfterNanos == FIRST_RESEND_NANOS
+          && !link.health.isLate()) {
         link.peer.sendLazily(participant.message);
       } else {
         link.peer.send(participant.message);
+        link.expectAnswer(nowNanos);
       }
     } catch (IllegalArgumentException _) {
       participant.tooLarge = true;
     }
   }
 
-  private CoreLink link(Routing routing, int partition) {
-    NodeInfo node = routing.node(routing.primaryNode(partition));
-    CoreLink link = links.get(node.id());
-    if (link == null || link.incarnation != node.incarnation()) {
-      if (link != null) {
-        link.peer.close();
+  /** Sends the message through a backup of its partition, and returns whether one would do. */
+  private boolean relay(Participant participant, Routing routing, CoreLink direct) {
+    participant.relayed = true;
+    int primary = routing.primaryNode(participant.partition);
+    int[] copies = routing.copies(participant.partition);
+    for (int at = 0; at < copies.length; at += 2) {
+      CoreLink via = links.to(routing.node(copies[at]));
+      if (copies[at] != primary
+          && !via.health.isLate()
+          && via.peer.backlogBytes() < BACKLOG_BYTES
+          && (direct.health.isBroken() || isSmall(participant.message))) {
+        via.peer.send(new Relayed(primary, participant.message));
+        return true;
       }
-      link = new CoreLink(node);
-      links.put(node.id(), link);
     }
-    return link;
+    return false;
   }
 
-  private final class CoreLink implements Receiver {
-    final int incarnation;
-    final Network.Link peer;
-    int breaks;
+  /** A large message may be the very reason why its primary is late. */
+  private static boolean isSmall(Message message) {
+    ByteWriter out = new ByteWriter();
+    message.write(out);
+    return out.size() < BACKLOG_BYTES;
+  }
 
-    CoreLink(NodeInfo node) {
-      incarnation = node.incarnation();
-      peer = network.connect(node.coreAddress(), this);
-    }
-
-    @Override
-    public void receive(Peer from, int tag, ByteReader body) {
-      replies.accept(tag, body);
-    }
-
-    @Override
-    public void disconnected(Peer broken) {
-      breaks++;
-    }
+  private CoreLink link(Routing routing, int partition) {
+    return links.to(routing.node(routing.primaryNode(partition)));
   }
 }

@@ -15,6 +15,7 @@ import keystone.proxy.cluster.Routing;
 import keystone.proxy.waiting.Sweeper;
 import keystone.runtime.Loop;
 import keystone.wire.Network;
+import keystone.wire.health.HedgeBudget;
 import keystone.wire.storage.CancelRead;
 import keystone.wire.storage.Read;
 import keystone.wire.storage.ReadReply;

@@ -15,10 +15,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A message costs more than the work in it. So while every node holds all its data in memory, a
  * target goes to a node that the hop is asking anyway, or else to one that other queries are asking
- * in this turn, or else to the least busy. With several nodes in a zone, a proxy asks one zone at
- * a time, since that is a third of the nodes and holds every partition. Otherwise, and for
- * large reads, each target goes to its partition's preferred replica, so that only one of three
- * keeps its lists and its recent segments in memory.
+ * in this turn, or else to the least busy. With several nodes in a zone, a proxy asks one zone at a
+ * time, since that is a third of the nodes and holds every partition. Otherwise, and for large
+ * reads, each target goes to its partition's preferred replica, so that only one of three keeps its
+ * lists and its recent segments in memory.
  */
 final class ReplicaChooser {
   /** The most targets in one request. */

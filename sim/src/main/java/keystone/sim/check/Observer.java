@@ -6,6 +6,7 @@ import keystone.directory.state.DirectoryState;
 import keystone.wire.Message;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.storage.Append;
+import keystone.wire.storage.Relayed;
 
 /**
  * Sees every message and every committed entry of the directory's log, and checks the invariants.
@@ -36,7 +37,8 @@ public final class Observer {
     return truth.version();
   }
 
-  public void onSend(Message message) {
+  public void onSend(Message sent) {
+    Message message = sent instanceof Relayed relayed ? relayed.message() : sent;
     completeCopies.onSend(message);
     durableFirst.onSend(message, truth);
     logs.onSend(message);

@@ -20,6 +20,8 @@ public enum Trouble {
   POWER_LOSS,
   RESTART,
   ZONE_CUT,
+  /** One proxy cannot reach it, while every other process can. */
+  PROXY_CUT,
   ALL_LATE,
   ALL_DISKS_SLOW;
 
@@ -51,6 +53,11 @@ public enum Trouble {
         node.kill();
         simulation.schedule(SECONDS.toNanos(1), node::start);
         yield () -> {};
+      }
+      case PROXY_CUT -> {
+        network.cut("proxy-0", node.name());
+        network.cut(node.name(), "proxy-0");
+        yield network::healCuts;
       }
       case ZONE_CUT -> {
         cluster.cutOff(cluster.zoneOf(node).stream().filter(cluster.storage()::contains).toList());

@@ -14,7 +14,16 @@ final class TrialTest {
 
   @ParameterizedTest
   @EnumSource(
-      names = {"LATE", "SLOW_DISK", "STUTTER", "PAUSE", "POWER_LOSS", "RESTART", "ZONE_CUT"})
+      names = {
+        "LATE",
+        "SLOW_DISK",
+        "STUTTER",
+        "PAUSE",
+        "POWER_LOSS",
+        "RESTART",
+        "ZONE_CUT",
+        "PROXY_CUT"
+      })
   void writesGoRoundIt(Trouble trouble) {
     Trial.Result result = Trial.of(PLAN, trouble);
 

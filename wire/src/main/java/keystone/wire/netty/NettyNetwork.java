@@ -15,18 +15,14 @@ public final class NettyNetwork implements Network {
     this.loop = loop;
   }
 
-  /**
-   * Listens on one address for several loops, each with the receiver at its own position.
-   */
+  /** Listens on one address for several loops, each with the receiver at its own position. */
   public static void listen(
       Address address, List<NettyLoop> loops, List<? extends Receiver> receivers) {
     Sockets.listen(
         address,
         Security.isOn(),
         loops,
-        (channel, position) ->
-            new Accepted(
-                loops.get(position), receivers.get(position), channel));
+        (channel, position) -> new Accepted(loops.get(position), receivers.get(position), channel));
   }
 
   @Override

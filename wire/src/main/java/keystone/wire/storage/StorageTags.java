@@ -14,6 +14,7 @@ public final class StorageTags {
   public static final int PREPARE_REPLY = 73;
   public static final int OUTCOME = 74;
   public static final int OUTCOME_REPLY = 75;
+  public static final int RELAYED = 79;
 
   // Between a primary and its other replicas.
   public static final int APPEND = 80;

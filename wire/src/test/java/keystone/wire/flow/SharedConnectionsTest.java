@@ -29,7 +29,8 @@ import org.junit.jupiter.api.Timeout;
 final class SharedConnectionsTest {
   private final NettyLoop server = new NettyLoop("server");
   private final NettyLoop io = new NettyLoop("io");
-  private final SharedConnections shared = new SharedConnections(List.of(new FlowControl(io, new NettyNetwork(io))), 1);
+  private final SharedConnections shared =
+      new SharedConnections(List.of(new FlowControl(io, new NettyNetwork(io))), 1);
   private final Set<Peer> peers = ConcurrentHashMap.newKeySet();
   private final BlockingQueue<Peer> gone = new LinkedBlockingQueue<>();
   private final List<Client> clients = new ArrayList<>();
@@ -168,7 +169,8 @@ final class SharedConnectionsTest {
 
   /** A link that is never used, and so never dialled. */
   private void widen() {
-    var _ = shared.networkOf(server, new NettyNetwork(server)).connect(Address.loopback(0), new Echo());
+    var _ =
+        shared.networkOf(server, new NettyNetwork(server)).connect(Address.loopback(0), new Echo());
   }
 
   private static String text(int number) {

@@ -119,10 +119,7 @@ final class NettyNetworkTest {
 
   private Network.Link dial(HostNames.Resolver resolver) {
     return new Dialled(
-        client,
-        listener,
-        new Address("member", address.port()),
-        new HostNames(resolver));
+        client, listener, new Address("member", address.port()), new HostNames(resolver));
   }
 
   @Test

@@ -1,4 +1,4 @@
-package keystone.proxy.read;
+package keystone.wire.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

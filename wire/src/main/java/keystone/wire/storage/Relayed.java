@@ -1,0 +1,34 @@
+package keystone.wire.storage;
+
+import keystone.model.io.ByteWriter;
+import keystone.wire.Message;
+
+/**
+ * Asks a node to pass a {@link Prepare} or an {@link Outcome} on to another, and the answer back
+ * (R10).
+ *
+ * <pre>
+ * relayed = node:varint tag:byte body
+ * </pre>
+ */
+public record Relayed(int node, Message message) implements Message {
+  /** A message that is passed on without being decoded. */
+  public record Encoded(int tag, byte[] body) implements Message {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeRaw(body, 0, body.length);
+    }
+  }
+
+  @Override
+  public int tag() {
+    return StorageTags.RELAYED;
+  }
+
+  @Override
+  public void write(ByteWriter out) {
+    out.writeVarInt(node);
+    out.writeByte(message.tag());
+    message.write(out);
+  }
+}
