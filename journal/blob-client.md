@@ -26,5 +26,19 @@ which is where a library earns its place. It is loaded on first use, on another 
 
 The signature has to be right for servers that we do not run, so the contract tests also run against
 MinIO, which checks it. Bodies are not hashed into the signature, since that would hold up the
-thread; a signed CRC32 lets the server refuse a damaged upload instead. The client does not follow
-redirects to another region, and has no session tokens. Its `https` path has not been run.
+thread; a signed CRC32 lets the server refuse a damaged upload instead. Its `https` path has not been run.
+
+## Temporary credentials, and S3's rarer answers
+
+Two clients had meant two retry policies, and neither matched S3's documentation. The SDK's retries are now off, and one table judges both clients' failures. Reading the
+code for the reported cases found a worse relative: our own client took any 200 to a PUT for success, whatever its body said, and a node cuts its log on that word.
+
+A 307 could have been followed inside each client. But the SDK has no hook for that between attempts, so the redirect is remembered for the endpoint, and the retry goes
+there. That also saves a round trip on each later GET. Treating it as a plain retry of the old address was rejected: S3 sends it for up to a day.
+
+The SDK's default chain of providers was rejected too. On a machine with no credentials it ends by calling a metadata address, and a mistyped variable silently selects another
+identity. Each provider must be named, and the token service's client is given its region, which it would otherwise ask the metadata service for. Providers block, so
+they are asked on another thread, and a GET reads the last answer from a field.
+
+Names now begin with the partition's low hex digits. A hash of the whole name would spread better, but sweeps list a partition's folder, and would then need 256 listings.
+Imports get one digit for the same reason: every session that ends costs each node a listing for each prefix. None of this was measured against S3, only reasoned from its documentation.

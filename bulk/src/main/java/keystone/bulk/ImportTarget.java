@@ -20,11 +20,14 @@ public interface ImportTarget {
 
   Catalog catalog();
 
-  /** What the names of this process's objects start with, once it has enlisted or has a fence. */
-  String objectPrefix();
+  /**
+   * What the names of this process's objects for a partition start with, once it has enlisted or
+   * has a fence.
+   */
+  String objectPrefix(int partition);
 
   /** What the names of an enlisted session's objects start with. */
-  String objectPrefix(long session);
+  String objectPrefix(long session, int partition);
 
   /** Adds this process to {@link #enlisted} for as long as it lives, and returns its session. */
   long enlist();

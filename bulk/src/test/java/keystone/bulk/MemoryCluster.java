@@ -78,13 +78,13 @@ final class MemoryCluster implements ImportTarget {
   }
 
   @Override
-  public synchronized String objectPrefix() {
-    return objectPrefix(session.get() == null ? -version : session.get());
+  public synchronized String objectPrefix(int partition) {
+    return objectPrefix(session.get() == null ? -version : session.get(), partition);
   }
 
   @Override
-  public String objectPrefix(long uploader) {
-    return "import/" + uploader + "/";
+  public String objectPrefix(long uploader, int partition) {
+    return "import/" + uploader + "/" + partition + "-";
   }
 
   @Override

@@ -13,7 +13,7 @@ import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.change.Change;
 import keystone.node.SimCluster.Machine;
-import keystone.store.manifest.ImportNames;
+import keystone.store.manifest.BucketLayout;
 import keystone.store.manifest.Manifest;
 import keystone.store.page.BlobSink;
 import keystone.store.segment.SegmentWriter;
@@ -119,12 +119,13 @@ final class UpkeepTest {
     SimCluster cluster = new SimCluster(9, 3, 2);
     TestClient importer = cluster.newClient();
     TestClient other = cluster.newClient();
-    String doomed = folderOf(importer, cluster) + "1-0";
-    String live = folderOf(other, cluster) + "1-0";
-    List.of(doomed, live)
+    String doomed = prefixOf(importer, cluster, 1) + "0";
+    String ofOldRelease = doomed.substring(doomed.indexOf('/') + 1);
+    String live = prefixOf(other, cluster, 1) + "0";
+    List.of(doomed, ofOldRelease, live)
         .forEach(name -> cluster.blobs.put(name, ByteBuffer.allocate(1), Priority.BACKGROUND));
     cluster.runFor(10_000);
-    assertThat(cluster.objects()).containsExactlyInAnyOrder(doomed, live);
+    assertThat(cluster.objects()).containsExactlyInAnyOrder(doomed, ofOldRelease, live);
     importer.process.kill();
     cluster.runFor(10_000);
     assertThat(cluster.objects()).containsExactly(live);
@@ -134,7 +135,7 @@ final class UpkeepTest {
   void aSweepThatACrashCutsShortIsFinishedLater() {
     SimCluster cluster = new SimCluster(11, 3, 1);
     TestClient importer = cluster.newClient();
-    String doomed = folderOf(importer, cluster) + "0-0";
+    String doomed = prefixOf(importer, cluster, 0) + "0";
     cluster.blobs.put(doomed, ByteBuffer.allocate(1), Priority.BACKGROUND);
     importer.process.kill();
     cluster.simulation.runUntil(
@@ -153,11 +154,11 @@ final class UpkeepTest {
     SimCluster cluster = new SimCluster(10, 3, 1);
     TestClient uploader = cluster.newClient();
     TestClient leader = cluster.newClient();
-    String folder = folderOf(uploader, cluster);
-    cluster.blobs.put(folder + "0-unused", ByteBuffer.allocate(1), Priority.BACKGROUND);
+    String prefix = prefixOf(uploader, cluster, 0);
+    cluster.blobs.put(prefix + "unused", ByteBuffer.allocate(1), Priority.BACKGROUND);
     SegmentWriter writer =
         new SegmentWriter(
-            new BlobSink(cluster.blobs, folder + "0-0", Priority.BACKGROUND, uploader::await),
+            new BlobSink(cluster.blobs, prefix + "0", Priority.BACKGROUND, uploader::await),
             Catalog.EMPTY);
     writer.vertex(1, 1, null);
     writer.row();
@@ -173,12 +174,12 @@ final class UpkeepTest {
     cluster.runFor(10_000);
     leader.holdSnapshot(Long.MAX_VALUE);
     cluster.runFor(20_000);
-    assertThat(cluster.objects()).containsExactly(folder + "0-0").isEqualTo(needed(cluster));
+    assertThat(cluster.objects()).containsExactly(prefix + "0").isEqualTo(needed(cluster));
   }
 
-  private static String folderOf(TestClient client, SimCluster cluster) {
+  private static String prefixOf(TestClient client, SimCluster cluster, int partition) {
     ReadVersion at = client.await(client.version());
-    return ImportNames.folder(cluster.image().clusterId(), at.session());
+    return new BucketLayout(cluster.image().clusterId(), 0).importPrefix(at.session(), partition);
   }
 
   private static List<Manifest> manifests(SimCluster cluster) {

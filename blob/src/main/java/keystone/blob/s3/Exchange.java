@@ -11,13 +11,12 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpVersion;
 import java.nio.ByteBuffer;
-import java.util.Base64;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.zip.CRC32;
 import keystone.blob.BlobException;
 import keystone.blob.BlobException.Kind;
+import org.jspecify.annotations.Nullable;
 
 /** One attempt at a ranged GET, a PUT or a DELETE, and its answer as that arrives. */
 final class Exchange {
@@ -31,6 +30,7 @@ final class Exchange {
   private final long offset;
   private final int length;
   private int status;
+  private @Nullable String location;
   private byte[] body = new byte[0];
   private int receivedBytes;
 
@@ -40,6 +40,11 @@ final class Exchange {
     this.content = content;
     this.offset = offset;
     this.length = length;
+  }
+
+  /** The same request, with no answer yet. */
+  Exchange again() {
+    return new Exchange(method, name, content, offset, length);
   }
 
   static Exchange get(String name, long offset, int length) {
@@ -62,7 +67,7 @@ final class Exchange {
       request.headers().add(HttpHeaderNames.RANGE, "bytes=" + offset + "-" + (offset + length - 1));
     } else if (method.equals(HttpMethod.PUT)) {
       request.headers().add(HttpHeaderNames.CONTENT_LENGTH, content.remaining());
-      request.headers().add(Signer.CHECKSUM_HEADER, checksum());
+      request.headers().add(Signer.CHECKSUM_HEADER, Signer.checksumOf(content));
     }
     return request;
   }
@@ -78,6 +83,7 @@ final class Exchange {
   /** Throws if the server is about to send other bytes than those asked for. */
   void onHead(HttpResponse head) {
     status = head.status().code();
+    location = head.headers().get(HttpHeaderNames.LOCATION);
     String range = head.headers().get(HttpHeaderNames.CONTENT_RANGE, "");
     boolean rightStart = status == 200 ? offset == 0 : range.startsWith("bytes " + offset + "-");
     if (carriesRange() && !rightStart) {
@@ -95,16 +101,21 @@ final class Exchange {
     receivedBytes += count;
   }
 
-  void onEnd() {
-    if (!isSuccess()) {
-      Matcher code = ERROR_CODE.matcher(new String(body, 0, receivedBytes, UTF_8));
+  void onEnd(S3Errors errors) {
+    String answer = carriesRange() ? "" : new String(body, 0, receivedBytes, UTF_8);
+    if (!isSuccess() || answer.contains("<Error>")) {
+      Matcher code = ERROR_CODE.matcher(answer);
       result.completeExceptionally(
-          S3Errors.ofStatus(name, status, code.find() ? code.group(1) : ""));
+          errors.ofStatus(name, status, code.find() ? code.group(1) : "", location));
     } else if (receivedBytes < length) {
       result.completeExceptionally(BlobException.truncated(name, offset + length));
     } else {
       result.complete(body);
     }
+  }
+
+  boolean wasRedirected() {
+    return status == 307 && location != null;
   }
 
   boolean isSuccess() {
@@ -117,13 +128,5 @@ final class Exchange {
 
   private BlobException ignoredRange() {
     return new BlobException(Kind.REJECTED, "the blob store ignored a range of " + name);
-  }
-
-  /** The server refuses a body that was damaged on the way, before the log is cut on its word. */
-  private String checksum() {
-    CRC32 crc = new CRC32();
-    crc.update(content.duplicate());
-    return Base64.getEncoder()
-        .encodeToString(ByteBuffer.allocate(4).putInt((int) crc.getValue()).array());
   }
 }

@@ -1,7 +1,5 @@
 package keystone.blob.s3;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -18,7 +16,6 @@ import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.net.URLEncoder;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
@@ -42,29 +39,32 @@ final class ObjectClient {
   private final String host;
   private final String bucketPath;
   private final Signer signer;
+  private final S3Errors errors;
   private final ArrayDeque<Connection> idle = new ArrayDeque<>();
   private @Nullable SslContext tls;
 
-  ObjectClient(S3Settings settings, URI endpoint, NettyLoop loop) {
+  /** Makes a client for the URL that objects' names are appended to. */
+  ObjectClient(URI endpoint, String region, S3Errors errors, NettyLoop loop) {
+    this.errors = errors;
     this.loop = loop;
     this.endpoint = endpoint;
     int usualPort = S3Settings.asHttp(endpoint).getScheme().equals("https") ? 443 : 80;
     this.port = endpoint.getPort() < 0 ? usualPort : endpoint.getPort();
     this.host = endpoint.getHost() + (port == usualPort ? "" : ":" + port);
-    this.bucketPath = endpoint.getRawPath().replaceAll("/$", "") + "/" + settings.bucket() + "/";
-    this.signer = new Signer(settings);
+    this.bucketPath = endpoint.getRawPath();
+    this.signer = new Signer(region);
   }
 
   /** On the loop. */
-  void send(Exchange exchange, long timeoutMillis) {
+  void send(Exchange exchange, Keys keys, long timeoutMillis) {
     Connection connection = idle.pollLast();
-    (connection == null ? new Connection() : connection).send(exchange, timeoutMillis);
+    (connection == null ? new Connection() : connection).send(exchange, keys, timeoutMillis);
   }
 
-  private HttpRequest request(Exchange exchange) {
-    String path = bucketPath + URLEncoder.encode(exchange.name, UTF_8).replace("%2F", "/");
+  private HttpRequest request(Exchange exchange, Keys keys) {
+    String path = bucketPath + Route.encode(exchange.name);
     HttpRequest request = exchange.request(path);
-    signer.sign(request, host, loop.epochMillis());
+    signer.sign(request, host, keys, loop.epochMillis());
     return request;
   }
 
@@ -79,11 +79,13 @@ final class ObjectClient {
     private @Nullable Channel channel;
     private @Nullable Exchange current;
     private Loop.Timer timeout = () -> {};
+    private Keys keys = new Keys("", "");
     private long timeoutMillis;
     private boolean reused;
     private boolean keepAlive;
 
-    void send(Exchange exchange, long limitMillis) {
+    void send(Exchange exchange, Keys signing, long limitMillis) {
+      keys = signing;
       current = exchange;
       timeoutMillis = limitMillis;
       timeout =
@@ -92,7 +94,7 @@ final class ObjectClient {
               () -> fail(new BlobException(Kind.TIMED_OUT, endpoint + " did not answer in time")));
       reused = channel != null;
       if (channel != null) {
-        channel.writeAndFlush(request(exchange), channel.voidPromise());
+        channel.writeAndFlush(request(exchange, keys), channel.voidPromise());
         return;
       }
       // Looking a name up blocks.
@@ -128,7 +130,7 @@ final class ObjectClient {
             if (!connected.isSuccess()) {
               fail(connected.cause());
             } else if (current != null) {
-              opened.writeAndFlush(request(current), opened.voidPromise());
+              opened.writeAndFlush(request(current, keys), opened.voidPromise());
             }
           });
       return opened;
@@ -157,7 +159,7 @@ final class ObjectClient {
         } else {
           context.close();
         }
-        exchange.onEnd();
+        exchange.onEnd(errors);
       }
     }
 
@@ -186,7 +188,7 @@ final class ObjectClient {
         exchange.result.completeExceptionally(cause);
       } else if (reused && exchange.isUnanswered() && !loop.eventLoop().isShuttingDown()) {
         // Servers close idle connections, and ours may not have heard yet.
-        new Connection().send(exchange, timeoutMillis);
+        new Connection().send(exchange, keys, timeoutMillis);
       } else {
         exchange.result.completeExceptionally(
             new BlobException(Kind.UNAVAILABLE, "cannot reach " + endpoint + ": " + cause, cause));

@@ -2,6 +2,7 @@ package keystone.blob.s3;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,9 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import keystone.blob.BlobException;
@@ -24,7 +22,7 @@ import keystone.blob.Priority;
 import keystone.blob.Urgency;
 import keystone.wire.netty.NettyLoop;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.services.s3.S3AsyncClient;
+import software.amazon.awssdk.services.s3.model.S3Object;
 
 /**
  * A bucket on one or several S3 servers. It sends each request at once, whatever its priority. It
@@ -35,14 +33,14 @@ import software.amazon.awssdk.services.s3.S3AsyncClient;
  * opening the store costs nothing.
  */
 public final class S3BlobStore implements BlobStore {
-  private static final int MAX_ATTEMPTS = 8;
+  private static final int MAX_REDIRECTS = 3;
 
   private final S3Settings settings;
   private final NettyLoop loop;
   private final boolean ownsLoop;
-  private final Map<Integer, ObjectClient> objectClients = new HashMap<>();
+  private final List<S3Errors> byEndpoint;
+  private final Map<URI, ObjectClient> objectClients = new HashMap<>();
 
-  /** Signing hashes the whole body, which must not happen on a caller's event loop. */
   private final Executor starter = task -> Thread.ofVirtual().name("s3-request").start(task);
 
   private @Nullable CompletableFuture<SdkClients> clients;
@@ -51,6 +49,10 @@ public final class S3BlobStore implements BlobStore {
     this.loop = loop;
     this.ownsLoop = ownsLoop;
     this.settings = settings;
+    this.byEndpoint =
+        settings.endpoints().stream()
+            .map(at -> new S3Errors(new Route(at, settings.bucket()), settings.credentials()))
+            .toList();
   }
 
   public static S3BlobStore open(S3Settings settings) {
@@ -68,39 +70,38 @@ public final class S3BlobStore implements BlobStore {
       return CompletableFuture.completedFuture(new byte[0]);
     }
     long timeoutMillis = urgency.hasTimeout() ? urgency.timeoutMillis() : timeoutMillisFor(length);
-    return send(Exchange.get(name, offset, length), timeoutMillis);
+    return send(Exchange.get(name, offset, length), timeoutMillis, 0);
   }
 
   @Override
   public CompletableFuture<Void> put(String name, ByteBuffer content, Priority priority) {
     ByteBuffer body = content.slice();
-    return retried(() -> send(Exchange.put(name, body), timeoutMillisFor(body.remaining())), 1);
+    return Retries.of(() -> send(Exchange.put(name, body), timeoutMillisFor(body.remaining()), 0))
+        .thenRun(() -> {});
   }
 
   @Override
   public BlobUpload upload(String name, Priority priority) {
-    return new S3Upload(client(endpointOf(name)), starter, settings.bucket(), name);
+    return new S3Upload(sdk(endpointOf(name)), this, settings.bucket(), name);
   }
 
   @Override
   public CompletableFuture<Void> delete(String name) {
-    return retried(() -> send(Exchange.delete(name), timeoutMillisFor(0)), 1);
+    return Retries.of(() -> send(Exchange.delete(name), timeoutMillisFor(0), 0)).thenRun(() -> {});
   }
 
   @Override
   public CompletableFuture<List<BlobInfo>> list(String prefix) {
     List<CompletableFuture<List<BlobInfo>>> listings =
         IntStream.range(0, settings.endpoints().size())
-            .mapToObj(index -> client(index).thenComposeAsync(s3 -> list(s3, prefix), starter))
+            .mapToObj(index -> list(sdk(index), prefix, null, new ArrayList<>()))
             .toList();
-    return S3Errors.translated(
-        prefix,
-        CompletableFuture.allOf(listings.toArray(CompletableFuture<?>[]::new))
-            .thenApply(done ->
-                listings.stream()
-                    .flatMap(listing -> listing.join().stream())
-                    .sorted(Comparator.comparing(BlobInfo::name))
-                    .toList()));
+    return CompletableFuture.allOf(listings.toArray(CompletableFuture<?>[]::new))
+        .thenApply(done ->
+            listings.stream()
+                .flatMap(listing -> listing.join().stream())
+                .sorted(Comparator.comparing(BlobInfo::name))
+                .toList());
   }
 
   @Override
@@ -124,34 +125,43 @@ public final class S3BlobStore implements BlobStore {
     }
   }
 
-  private CompletableFuture<List<BlobInfo>> list(S3AsyncClient s3, String prefix) {
-    List<BlobInfo> found = new ArrayList<>();
-    return s3.listObjectsV2Paginator(list -> list.bucket(settings.bucket()).prefix(prefix))
-        .contents()
-        .subscribe(object ->
+  private CompletableFuture<List<BlobInfo>> list(
+      SdkCaller sdk, String prefix, @Nullable String token, List<BlobInfo> found) {
+    return sdk.call(
+            "",
+            s3 ->
+                s3.listObjectsV2(
+                    list -> list.bucket(settings.bucket()).prefix(prefix).continuationToken(token)))
+        .thenCompose(page -> {
+          for (S3Object object : page.contents()) {
             found.add(
-                new BlobInfo(object.key(), object.size(), object.lastModified().toEpochMilli())))
-        .thenApply(done -> found);
-  }
-
-  private CompletableFuture<byte[]> send(Exchange exchange, long timeoutMillis) {
-    loop.execute(() -> objectClient(endpointOf(exchange.name)).send(exchange, timeoutMillis));
-    return exchange.result;
-  }
-
-  private CompletableFuture<Void> retried(Supplier<CompletableFuture<?>> request, int attempt) {
-    return request
-        .get()
-        .thenRun(() -> {})
-        .exceptionallyCompose(failure -> {
-          if (attempt == MAX_ATTEMPTS || !BlobException.of(failure).retryable()) {
-            return CompletableFuture.failedFuture(BlobException.of(failure));
+                new BlobInfo(object.key(), object.size(), object.lastModified().toEpochMilli()));
           }
-          long pauseMillis = ThreadLocalRandom.current().nextLong(10L << attempt, 20L << attempt);
-          return new CompletableFuture<Boolean>()
-              .completeOnTimeout(true, pauseMillis, TimeUnit.MILLISECONDS)
-              .thenCompose(_ -> retried(request, attempt + 1));
+          return page.nextContinuationToken() == null || page.nextContinuationToken().isEmpty()
+              ? CompletableFuture.completedFuture(found)
+              : list(sdk, prefix, page.nextContinuationToken(), found);
         });
+  }
+
+  private CompletableFuture<byte[]> send(Exchange exchange, long timeoutMillis, int redirects) {
+    settings
+        .credentials()
+        .current(loop.epochMillis())
+        .whenCompleteAsync(
+            (keys, failure) -> {
+              if (failure == null) {
+                objectClient(exchange.name).send(exchange, keys, timeoutMillis);
+              } else {
+                exchange.result.completeExceptionally(BlobException.of(failure));
+              }
+            },
+            loop);
+    return exchange.result.exceptionallyCompose(failure ->
+        exchange.wasRedirected()
+                && redirects < MAX_REDIRECTS
+                && BlobException.of(failure).retryable()
+            ? send(exchange.again(), timeoutMillis, redirects + 1)
+            : exchange.result);
   }
 
   /** A request is lost if it moves less than about 16 KB a second. */
@@ -159,9 +169,10 @@ public final class S3BlobStore implements BlobStore {
     return 15_000L + bytes / 16;
   }
 
-  private ObjectClient objectClient(int endpoint) {
+  private ObjectClient objectClient(String name) {
+    S3Errors errors = byEndpoint.get(endpointOf(name));
     return objectClients.computeIfAbsent(
-        endpoint, _ -> new ObjectClient(settings, settings.endpoints().get(endpoint), loop));
+        errors.route().bucket(), at -> new ObjectClient(at, settings.region(), errors, loop));
   }
 
   /** Part of the stored format: a different function would look for objects on the wrong server. */
@@ -171,10 +182,14 @@ public final class S3BlobStore implements BlobStore {
     return (int) ((hash.getValue() * settings.endpoints().size()) >>> 32);
   }
 
-  private synchronized CompletableFuture<S3AsyncClient> client(int endpoint) {
+  private synchronized SdkCaller sdk(int endpoint) {
     if (clients == null) {
-      clients = CompletableFuture.supplyAsync(() -> new SdkClients(settings), starter);
+      List<Route> routes = byEndpoint.stream().map(S3Errors::route).toList();
+      clients = CompletableFuture.supplyAsync(() -> new SdkClients(settings, routes), starter);
     }
-    return clients.thenApply(loaded -> loaded.forEndpoint(endpoint));
+    return new SdkCaller(
+        clients.thenApply(loaded -> loaded.forEndpoint(endpoint)),
+        byEndpoint.get(endpoint),
+        starter);
   }
 }

@@ -1,32 +1,58 @@
 package keystone.blob.s3;
 
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import keystone.blob.BlobException;
 import keystone.blob.BlobException.Kind;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
 
-/** Translates S3's failures into {@link BlobException}s. */
-final class S3Errors {
-  private S3Errors() {}
+/**
+ * Translates one endpoint's refusals into {@link BlobException}s, for both clients. Where a refusal
+ * says how to succeed, by another address or by new keys, it arranges that for the next attempt.
+ */
+record S3Errors(Route route, Credentials credentials) {
+  private static final Set<String> EXPIRED = Set.of("ExpiredToken", "TokenRefreshRequired");
+  private static final Set<String> PASSING =
+      Set.of(
+          "RequestTimeout",
+          "BadDigest",
+          "IncompleteBody",
+          "OperationAborted",
+          "ConditionalRequestConflict");
 
-  static <T> CompletableFuture<T> translated(String name, CompletableFuture<T> request) {
+  /**
+   * S3 may begin a long answer with 200, and then fail. These are the failures that would recur.
+   */
+  private static final Set<String> FINAL_AFTER_200 =
+      Set.of("AccessDenied", "EntityTooSmall", "InvalidPart", "InvalidPartOrder", "NoSuchBucket");
+
+  /** Translates the failure of a request that the SDK sent. The name is empty for a listing. */
+  <T> CompletableFuture<T> translated(String name, CompletableFuture<T> request) {
     return request.exceptionallyCompose(
         failure -> CompletableFuture.failedFuture(translate(name, failure)));
   }
 
-  static BlobException ofStatus(String name, int status, String code) {
+  BlobException ofStatus(String name, int status, String code, @Nullable String location) {
+    if (EXPIRED.contains(code)) {
+      credentials.expire();
+    }
+    boolean passing = status >= 500 || PASSING.contains(code) || EXPIRED.contains(code);
     Kind kind =
         switch (status) {
+          case 200 -> FINAL_AFTER_200.contains(code) ? Kind.REJECTED : Kind.UNAVAILABLE;
+          case 307 ->
+              location == null || route.redirect(name, location) ? Kind.UNAVAILABLE : Kind.REJECTED;
           case 404 -> ofNotFound(code);
+          case 408 -> Kind.TIMED_OUT;
           case 416 -> Kind.TRUNCATED;
           case 429, 503 -> Kind.THROTTLED;
-          default ->
-              status >= 500 || code.matches("RequestTimeout|BadDigest")
-                  ? Kind.UNAVAILABLE
-                  : Kind.REJECTED;
+          default -> passing ? Kind.UNAVAILABLE : Kind.REJECTED;
         };
+    String pointer = location == null ? "" : ", pointing to " + location;
     return new BlobException(
-        kind, "the blob store answered " + status + " " + code + " for " + name);
+        kind, "the blob store answered " + status + " " + code + " for " + name + pointer);
   }
 
   private static Kind ofNotFound(String code) {
@@ -37,10 +63,14 @@ final class S3Errors {
     };
   }
 
-  private static BlobException translate(String name, Throwable failure) {
+  private BlobException translate(String name, Throwable failure) {
     if (BlobException.unwrap(failure) instanceof AwsServiceException refusal) {
+      AwsErrorDetails details = refusal.awsErrorDetails();
       return ofStatus(
-          name, refusal.statusCode(), String.valueOf(refusal.awsErrorDetails().errorCode()));
+          name,
+          refusal.statusCode(),
+          String.valueOf(details.errorCode()),
+          details.sdkHttpResponse().firstMatchingHeader("Location").orElse(null));
     }
     return BlobException.of(failure);
   }

@@ -6,13 +6,13 @@ import java.util.stream.Stream;
 import keystone.wire.netty.Security;
 
 /**
- * Where the objects are. Nothing is ever taken from the environment or a metadata service.
+ * Where the objects are, and how requests for them are signed.
  *
  * @param endpoints one or several servers. Objects are spread over them by name, so every process
  *     must be given the same ones in the same order for the life of the cluster
  */
 public record S3Settings(
-    List<URI> endpoints, String bucket, String region, String accessKey, String secretKey) {
+    List<URI> endpoints, String bucket, String region, Credentials credentials) {
   /** Keystone's own blob service: mutual TLS in a process that has certificates, and else HTTP. */
   public static final String OWN_SCHEME = "keystone";
 
@@ -41,11 +41,14 @@ public record S3Settings(
   /** Settings for Keystone's own blob service. */
   public static S3Settings local(List<URI> endpoints) {
     return new S3Settings(
-        endpoints, LOCAL_BUCKET, LOCAL_REGION, LOCAL_CREDENTIAL, LOCAL_CREDENTIAL);
+        endpoints,
+        LOCAL_BUCKET,
+        LOCAL_REGION,
+        Credentials.fixed(LOCAL_CREDENTIAL, LOCAL_CREDENTIAL));
   }
 
   S3Settings onlyAt(URI endpoint) {
-    return new S3Settings(List.of(endpoint), bucket, region, accessKey, secretKey);
+    return new S3Settings(List.of(endpoint), bucket, region, credentials);
   }
 
   /** Whether an endpoint takes the cluster's certificates, and shows one in return. */

@@ -4,48 +4,47 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import keystone.blob.BlobStore;
 import keystone.blob.BlobUpload;
+import keystone.blob.Urgency;
 import software.amazon.awssdk.core.async.AsyncRequestBody;
 import software.amazon.awssdk.services.s3.S3AsyncClient;
+import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.CreateMultipartUploadResponse;
 
 /** A multipart upload. Its parts travel side by side. */
 final class S3Upload implements BlobUpload {
-  private final CompletableFuture<S3AsyncClient> client;
-  private final Executor starter;
+  private final SdkCaller sdk;
+  private final BlobStore store;
   private final String bucket;
   private final String name;
   private final CompletableFuture<String> uploadId;
   private final List<CompletableFuture<CompletedPart>> parts = new ArrayList<>();
+  private long sizeBytes;
 
-  S3Upload(CompletableFuture<S3AsyncClient> client, Executor starter, String bucket, String name) {
-    this.client = client;
-    this.starter = starter;
+  S3Upload(SdkCaller sdk, BlobStore store, String bucket, String name) {
+    this.sdk = sdk;
+    this.store = store;
     this.bucket = bucket;
     this.name = name;
     this.uploadId =
-        client
-            .thenComposeAsync(
-                s3 -> s3.createMultipartUpload(start -> start.bucket(bucket).key(name)), starter)
+        sdk.call(
+                name,
+                s3 ->
+                    s3.createMultipartUpload(start ->
+                        start.bucket(bucket).key(name).checksumAlgorithm(ChecksumAlgorithm.CRC32)))
             .thenApply(CreateMultipartUploadResponse::uploadId);
   }
 
   @Override
   public CompletableFuture<Void> write(ByteBuffer part) {
     int number = parts.size() + 1;
-    AsyncRequestBody body = AsyncRequestBody.fromRemainingByteBufferUnsafe(part.slice());
-    CompletableFuture<CompletedPart> stored =
-        call((s3, id) ->
-                s3.uploadPart(
-                    request -> request.bucket(bucket).key(name).uploadId(id).partNumber(number),
-                    body))
-            .thenApply(
-                reply -> CompletedPart.builder().partNumber(number).eTag(reply.eTag()).build());
-    parts.add(stored);
-    return stored.thenRun(() -> {});
+    ByteBuffer body = part.slice();
+    sizeBytes += body.remaining();
+    parts.add(call((s3, id) -> send(s3, id, number, body)));
+    return parts.getLast().thenRun(() -> {});
   }
 
   @Override
@@ -53,7 +52,7 @@ final class S3Upload implements BlobUpload {
     if (parts.isEmpty()) {
       write(ByteBuffer.allocate(0));
     }
-    return allParts().thenCompose(stored -> complete());
+    return allParts().thenCompose(stored -> complete().exceptionallyCompose(this::unlessWhole));
   }
 
   @Override
@@ -65,6 +64,25 @@ final class S3Upload implements BlobUpload {
             call((s3, id) ->
                 s3.abortMultipartUpload(request -> request.bucket(bucket).key(name).uploadId(id))))
         .thenRun(() -> {});
+  }
+
+  private CompletableFuture<CompletedPart> send(
+      S3AsyncClient s3, String id, int number, ByteBuffer body) {
+    String checksum = Signer.checksumOf(body);
+    return s3.uploadPart(
+            part ->
+                part.bucket(bucket)
+                    .key(name)
+                    .uploadId(id)
+                    .partNumber(number)
+                    .checksumCRC32(checksum),
+            AsyncRequestBody.fromRemainingByteBufferUnsafe(body.slice()))
+        .thenApply(reply ->
+            CompletedPart.builder()
+                .partNumber(number)
+                .eTag(reply.eTag())
+                .checksumCRC32(checksum)
+                .build());
   }
 
   private CompletableFuture<Void> allParts() {
@@ -83,9 +101,18 @@ final class S3Upload implements BlobUpload {
         .thenRun(() -> {});
   }
 
+  /** A completion whose answer was lost has ended the upload, so its repeat is refused. */
+  private CompletableFuture<Void> unlessWhole(Throwable failure) {
+    return sizeBytes == 0
+        ? CompletableFuture.failedFuture(failure)
+        : store
+            .get(name, sizeBytes - 1, 1, Urgency.DURABILITY)
+            .thenRun(() -> {})
+            .exceptionallyCompose(_ -> CompletableFuture.failedFuture(failure));
+  }
+
   private <T> CompletableFuture<T> call(
       BiFunction<S3AsyncClient, String, CompletableFuture<T>> request) {
-    return S3Errors.translated(
-        name, uploadId.thenComposeAsync(id -> request.apply(client.join(), id), starter));
+    return uploadId.thenCompose(id -> sdk.call(name, s3 -> request.apply(s3, id)));
   }
 }

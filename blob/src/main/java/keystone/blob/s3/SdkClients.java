@@ -3,17 +3,20 @@ package keystone.blob.s3;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.TrustManager;
 import keystone.wire.netty.PeerIdentity;
 import keystone.wire.netty.Security;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.client.config.SdkAdvancedAsyncClientOption;
+import software.amazon.awssdk.endpoints.EndpointUrl;
 import software.amazon.awssdk.http.async.SdkAsyncHttpClient;
 import software.amazon.awssdk.http.nio.netty.NettyNioAsyncHttpClient;
 import software.amazon.awssdk.http.nio.netty.ProxyConfiguration;
@@ -21,6 +24,7 @@ import software.amazon.awssdk.http.nio.netty.SdkEventLoopGroup;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3AsyncClient;
+import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
 
 /**
  * The AWS SDK's client for each endpoint, over one connection pool. Everything that the SDK would
@@ -29,12 +33,17 @@ import software.amazon.awssdk.services.s3.S3AsyncClient;
 public final class SdkClients implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 256;
   private static final int MAX_WAITING_REQUESTS = 65_536;
-  private static final int MAX_ATTEMPTS = 6;
 
   private final SdkAsyncHttpClient http;
   private final List<S3AsyncClient> clients;
 
   public SdkClients(S3Settings settings) {
+    this(
+        settings,
+        settings.endpoints().stream().map(at -> new Route(at, settings.bucket())).toList());
+  }
+
+  SdkClients(S3Settings settings, List<Route> routes) {
     NettyNioAsyncHttpClient.Builder pool =
         NettyNioAsyncHttpClient.builder()
             .eventLoopGroupBuilder(SdkEventLoopGroup.builder().numberOfThreads(2))
@@ -52,7 +61,10 @@ public final class SdkClients implements AutoCloseable {
           .tlsTrustManagersProvider(() -> new TrustManager[] {member.trust()});
     }
     http = pool.build();
-    clients = settings.endpoints().stream().map(endpoint -> build(settings, endpoint)).toList();
+    clients =
+        IntStream.range(0, routes.size())
+            .mapToObj(at -> build(settings, settings.endpoints().get(at), routes.get(at)))
+            .toList();
   }
 
   public S3AsyncClient forEndpoint(int index) {
@@ -65,20 +77,20 @@ public final class SdkClients implements AutoCloseable {
     http.close();
   }
 
-  private S3AsyncClient build(S3Settings settings, URI endpoint) {
+  private S3AsyncClient build(S3Settings settings, URI endpoint, Route route) {
     return S3AsyncClient.builder()
         .httpClient(http)
         .endpointOverride(S3Settings.asHttp(endpoint))
+        .endpointProvider(following(route))
         .forcePathStyle(true)
         .region(Region.of(settings.region()))
         .credentialsProvider(
-            StaticCredentialsProvider.create(
-                AwsBasicCredentials.create(settings.accessKey(), settings.secretKey())))
+            () -> forSdk(settings.credentials().current(System.currentTimeMillis()).join()))
         .defaultsMode(DefaultsMode.STANDARD)
         .dualstackEnabled(false)
         .fipsEnabled(false)
         .disableS3ExpressSessionAuth(true)
-        // Segments carry their own checksums, and not every S3 server takes the optional ones.
+        // Parts are given a checksum in a header. Not every S3 server takes the SDK's trailers.
         .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
         .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
         .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false).expectContinueEnabled(false))
@@ -88,11 +100,27 @@ public final class SdkClients implements AutoCloseable {
         .overrideConfiguration(overrides ->
             overrides
                 .defaultProfileFile(ProfileFile.aggregator().build())
-                .retryStrategy(
-                    AwsRetryStrategy.standardRetryStrategy().toBuilder()
-                        .maxAttempts(MAX_ATTEMPTS)
-                        .circuitBreakerEnabled(false)
-                        .build()))
+                .retryStrategy(AwsRetryStrategy.doNotRetry()))
         .build();
+  }
+
+  private static AwsCredentials forSdk(Keys keys) {
+    return keys.sessionToken() == null
+        ? AwsBasicCredentials.create(keys.accessKey(), keys.secretKey())
+        : AwsSessionCredentials.create(keys.accessKey(), keys.secretKey(), keys.sessionToken());
+  }
+
+  /** The URL of the bucket, or of where a redirect has pointed. */
+  private static S3EndpointProvider following(Route route) {
+    S3EndpointProvider usual = S3EndpointProvider.defaultProvider();
+    return parameters ->
+        usual
+            .resolveEndpoint(parameters)
+            .thenApply(endpoint -> {
+              URI bucket = route.bucket();
+              return bucket.equals(route.home())
+                  ? endpoint
+                  : endpoint.toBuilder().endpointUrl(EndpointUrl.fromUri(bucket)).build();
+            });
   }
 }

@@ -2,47 +2,69 @@ package keystone.blob.s3;
 
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
+import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.zip.CRC32;
 
 /** Signs requests, and leaves their bodies to a checksum. For one thread. */
 final class Signer {
   static final String CHECKSUM_HEADER = "x-amz-checksum-crc32";
 
-  private static final List<String> SIGNED =
-      List.of("host", Signature.PAYLOAD_HEADER, Signature.DATE_HEADER);
-  private static final List<String> SIGNED_WITH_CHECKSUM =
-      List.of("host", CHECKSUM_HEADER, Signature.PAYLOAD_HEADER, Signature.DATE_HEADER);
+  private static final String TOKEN_HEADER = "x-amz-security-token";
 
-  private final S3Settings settings;
-  private final Signature signature;
+  /** Those of them that a request has are signed, in this order. */
+  private static final List<String> SIGNED =
+      List.of(
+          "host", CHECKSUM_HEADER, Signature.PAYLOAD_HEADER, Signature.DATE_HEADER, TOKEN_HEADER);
+
+  private final String region;
+  private String secretKey = "";
+  private Signature signature = new Signature(secretKey);
   private long epochSecond = -1;
   private String timestamp = "";
   private String scope = "";
 
-  Signer(S3Settings settings) {
-    this.settings = settings;
-    this.signature = new Signature(settings.secretKey());
+  Signer(String region) {
+    this.region = region;
+  }
+
+  /** The server refuses a body that was damaged on the way, before the log is cut on its word. */
+  static String checksumOf(ByteBuffer content) {
+    CRC32 crc = new CRC32();
+    crc.update(content.duplicate());
+    return Base64.getEncoder()
+        .encodeToString(ByteBuffer.allocate(4).putInt((int) crc.getValue()).array());
   }
 
   /** Adds the host, the time and the signature. */
-  void sign(HttpRequest request, String host, long epochMillis) {
+  void sign(HttpRequest request, String host, Keys keys, long epochMillis) {
+    if (!keys.secretKey().equals(secretKey)) {
+      secretKey = keys.secretKey();
+      signature = new Signature(secretKey);
+    }
     if (epochMillis / 1000 != epochSecond) {
       epochSecond = epochMillis / 1000;
       timestamp = Signature.TIMESTAMP.format(Instant.ofEpochSecond(epochSecond));
-      scope = String.join("/", timestamp.substring(0, 8), settings.region(), "s3", "aws4_request");
+      scope = String.join("/", timestamp.substring(0, 8), region, "s3", "aws4_request");
     }
     HttpHeaders headers = request.headers();
     headers
         .add("host", host)
         .add(Signature.PAYLOAD_HEADER, "UNSIGNED-PAYLOAD")
         .add(Signature.DATE_HEADER, timestamp);
-    List<String> signed = headers.contains(CHECKSUM_HEADER) ? SIGNED_WITH_CHECKSUM : SIGNED;
+    if (keys.sessionToken() != null) {
+      headers.add(TOKEN_HEADER, keys.sessionToken());
+    }
+    List<String> signed = new ArrayList<>(SIGNED);
+    signed.removeIf(name -> !headers.contains(name));
     headers.add(
         "authorization",
         Signature.ALGORITHM
             + " Credential="
-            + settings.accessKey()
+            + keys.accessKey()
             + "/"
             + scope
             + ", SignedHeaders="

@@ -42,7 +42,10 @@ class MinioTest extends BlobStoreContract {
     String address = "127.0.0.1:" + freePort();
     settings =
         new S3Settings(
-            List.of(URI.create("http://" + address)), "graph", "us-east-1", "user", "password");
+            List.of(URI.create("http://" + address)),
+            "graph",
+            "us-east-1",
+            Credentials.fixed("user", "password"));
     ProcessBuilder server =
         new ProcessBuilder(
             PREFIX.resolve("bin/minio").toString(),
@@ -55,9 +58,9 @@ class MinioTest extends BlobStoreContract {
         .putAll(
             Map.of(
                 "MINIO_ROOT_USER",
-                settings.accessKey(),
+                "user",
                 "MINIO_ROOT_PASSWORD",
-                settings.secretKey(),
+                "password",
                 "MINIO_BROWSER",
                 "off",
                 "MINIO_UPDATE",
@@ -87,8 +90,16 @@ class MinioTest extends BlobStoreContract {
     put("there", 1);
     for (S3Settings wrong :
         List.of(
-            new S3Settings(settings.endpoints(), "graph", "us-east-1", "user", "not-the-password"),
-            new S3Settings(settings.endpoints(), "other", "us-east-1", "user", "password"))) {
+            new S3Settings(
+                settings.endpoints(),
+                "graph",
+                "us-east-1",
+                Credentials.fixed("user", "not-the-password")),
+            new S3Settings(
+                settings.endpoints(),
+                "other",
+                "us-east-1",
+                Credentials.fixed("user", "password")))) {
       try (BlobStore refused = S3BlobStore.open(wrong)) {
         assertThat(failureOf(refused.get("there", 0, 1, Urgency.DURABILITY)))
             .isEqualTo(Kind.REJECTED);
@@ -98,14 +109,15 @@ class MinioTest extends BlobStoreContract {
     }
   }
 
-  /** Tries until the server has started. Each try waits, as the SDK backs off. */
-  private void createBucket() {
+  /** Tries until the server has started. */
+  private void createBucket() throws InterruptedException {
     try (SdkClients sdk = new SdkClients(settings)) {
       while (!sdk.forEndpoint(0)
           .createBucket(create -> create.bucket(settings.bucket()))
           .handle((_, failure) -> failure == null || isOurs(failure))
           .join()) {
         assertThat(minio.isAlive() && !Thread.interrupted()).as("MinIO is starting").isTrue();
+        Thread.sleep(100);
       }
     }
   }

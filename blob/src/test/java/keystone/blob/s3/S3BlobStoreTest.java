@@ -57,8 +57,13 @@ class S3BlobStoreTest extends BlobStoreContract {
     List<URI> both = List.of(first.endpoint(), second.endpoint());
     for (S3Settings wrong :
         List.of(
-            new S3Settings(both, LOCAL_BUCKET, LOCAL_REGION, LOCAL_CREDENTIAL, "guess"),
-            new S3Settings(both, LOCAL_BUCKET, LOCAL_REGION, "stranger", LOCAL_CREDENTIAL))) {
+            new S3Settings(
+                both, LOCAL_BUCKET, LOCAL_REGION, Credentials.fixed(LOCAL_CREDENTIAL, "guess")),
+            new S3Settings(
+                both,
+                LOCAL_BUCKET,
+                LOCAL_REGION,
+                Credentials.fixed("stranger", LOCAL_CREDENTIAL)))) {
       try (BlobStore refused = S3BlobStore.open(wrong)) {
         assertThat(
                 List.of(

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import keystone.blob.BlobStore;
 import keystone.bulk.BulkException;
 import keystone.bulk.Progress;
@@ -22,7 +23,7 @@ import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.change.Change;
 import keystone.proxy.transaction.Administration;
-import keystone.store.manifest.ImportNames;
+import keystone.store.manifest.BucketLayout;
 import keystone.store.manifest.SegmentRef;
 
 /**
@@ -74,10 +75,10 @@ public final class Restore {
     // The session's end sweeps its objects away. The fence ends with it, and so stops the attach.
     Catalog.Fence uploading =
         session.call(cluster -> cluster.closeNames(new int[] {Catalog.UNLABELLED}, NO_TYPES));
-    String folder =
-        ImportNames.folder(session.call(Administration::clusterId), uploading.session());
+    BucketLayout layout = session.bucketLayout();
     Map<String, String> newNames = new HashMap<>();
-    SortedMap<Integer, List<Change>> attachments = attachments(folder, newNames);
+    SortedMap<Integer, List<Change>> attachments =
+        attachments(partition -> layout.importPrefix(uploading.session(), partition), newNames);
     List<Copy> needed =
         backup.copies().stream().filter(copy -> newNames.containsKey(copy.name())).toList();
     workers.forEach(
@@ -126,10 +127,11 @@ public final class Restore {
   }
 
   /** Each partition's segments, oldest first, under the new names that this adds to the map. */
-  private SortedMap<Integer, List<Change>> attachments(String folder, Map<String, String> names) {
+  private SortedMap<Integer, List<Change>> attachments(
+      IntFunction<String> prefixOf, Map<String, String> names) {
     SortedMap<Integer, List<Change>> all = new TreeMap<>();
     for (int partition = 0; partition < backup.graph().manifests().size(); partition++) {
-      String prefix = folder + partition + "-";
+      String prefix = prefixOf.apply(partition);
       List<Change> changes =
           backup.graph().manifests().get(partition).segments().stream()
               .map(this::withoutDroppedIndexes)

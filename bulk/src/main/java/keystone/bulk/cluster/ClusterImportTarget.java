@@ -22,7 +22,7 @@ import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
 import keystone.proxy.transaction.Administration;
 import keystone.query.graph.Read;
-import keystone.store.manifest.ImportNames;
+import keystone.store.manifest.BucketLayout;
 import org.jspecify.annotations.Nullable;
 
 /** A live cluster, as an import sees it. */
@@ -33,14 +33,14 @@ public final class ClusterImportTarget implements ImportTarget {
 
   private final ClusterSession session;
   private final int partitionCount;
-  private final long clusterId;
+  private final BucketLayout layout;
   private volatile Catalog.@Nullable Fence fence;
   private volatile Catalog.@Nullable Fence enlistment;
 
   public ClusterImportTarget(ClusterSession session) {
     this.session = session;
     this.partitionCount = session.call(Administration::partitionCount);
-    this.clusterId = session.call(Administration::clusterId);
+    this.layout = session.bucketLayout();
   }
 
   @Override
@@ -55,13 +55,13 @@ public final class ClusterImportTarget implements ImportTarget {
 
   /** The session's id tells a sweep when the objects of an import that died are garbage. */
   @Override
-  public String objectPrefix() {
-    return objectPrefix((enlistment != null ? enlistment : heldFence()).session());
+  public String objectPrefix(int partition) {
+    return objectPrefix((enlistment != null ? enlistment : heldFence()).session(), partition);
   }
 
   @Override
-  public String objectPrefix(long uploader) {
-    return ImportNames.folder(clusterId, uploader);
+  public String objectPrefix(long uploader, int partition) {
+    return layout.importPrefix(uploader, partition);
   }
 
   /**

@@ -10,6 +10,7 @@ import keystone.proxy.transaction.Lane;
 import keystone.proxy.transaction.ProxyCore;
 import keystone.proxy.transaction.TransactionLimits;
 import keystone.runtime.Fiber;
+import keystone.store.manifest.BucketLayout;
 import keystone.wire.Address;
 import keystone.wire.Network;
 import keystone.wire.directory.BucketClaim;
@@ -56,6 +57,10 @@ public final class ClusterSession implements AutoCloseable {
   /** The directory's claim to its bucket, as of now. */
   public BucketClaim claim() {
     return call(cluster -> cluster.read(_ -> cluster.image().claim()));
+  }
+
+  public BucketLayout bucketLayout() {
+    return new BucketLayout(call(Administration::clusterId), claim().tenure());
   }
 
   public void run(Consumer<Administration> work) {

@@ -74,10 +74,10 @@ final class Mailbox {
     return await(blobs.get(name, offset, length, Urgency.BACKGROUND));
   }
 
-  /** The number in front only chooses the partition that deletes what is left behind. */
+  /** The partition only chooses who deletes what is left behind. */
   private String name(long sender, String subject) {
     int sweeper = Math.floorMod(subject.hashCode(), target.partitionCount());
-    return target.objectPrefix(sender) + sweeper + "-" + subject;
+    return target.objectPrefix(sender, sweeper) + subject;
   }
 
   private static int checksum(byte[] message) {

@@ -113,7 +113,7 @@ public final class Uploads {
 
   private synchronized String newName(VertexId anyVertex) {
     int partition = anyVertex.partition(target.partitionCount());
-    names.add(target.objectPrefix() + partition + "-" + names.size());
+    names.add(target.objectPrefix(partition) + names.size());
     return names.getLast();
   }
 

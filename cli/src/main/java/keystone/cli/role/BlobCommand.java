@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import keystone.blob.s3.Keys;
 import keystone.blob.service.BlobServer;
 import keystone.blob.service.BlobSettings;
 import keystone.blob.service.Faults;
@@ -78,13 +79,13 @@ public final class BlobCommand implements Callable<Integer> {
             latency.getLast().toNanos() / 1e6,
             bytesPerSecond,
             errorRate);
-    CredentialsFile file = credentialsFile == null ? null : new CredentialsFile(credentialsFile);
+    Keys keys = credentialsFile == null ? null : new CredentialsFile(credentialsFile, null).read();
     BlobSettings settings =
         new BlobSettings(
             folder,
             listen,
             faults,
-            file == null ? null : new BlobSettings.Credentials(file.accessKey(), file.secretKey()));
+            keys == null ? null : new BlobSettings.Credentials(keys.accessKey(), keys.secretKey()));
     return Roles.serve(() -> monitor.start(() -> BlobServer.start(settings)));
   }
 }

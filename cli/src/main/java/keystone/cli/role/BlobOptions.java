@@ -3,6 +3,8 @@ package keystone.cli.role;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import keystone.blob.s3.CredentialSource;
+import keystone.blob.s3.Credentials;
 import keystone.blob.s3.S3Settings;
 import keystone.cli.CommandFailure;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,19 @@ public final class BlobOptions {
       description = CredentialsFile.DESCRIPTION)
   private @Nullable Path credentialsFile;
 
+  @Option(
+      names = "--blob-credentials-from",
+      paramLabel = "SOURCE",
+      description =
+          "Instead, take temporary ones from: environment, profile, web_identity, container or instance.")
+  private @Nullable CredentialSource source;
+
+  @Option(
+      names = "--blob-profile",
+      paramLabel = "NAME",
+      description = "The profile to take from that file, or from the source 'profile'.")
+  private @Nullable String profile;
+
   public S3Settings settings() {
     return settings(List.of());
   }
@@ -47,15 +62,24 @@ public final class BlobOptions {
     if (chosen.isEmpty()) {
       throw new CommandFailure("name the blob store with --blob-endpoint");
     }
-    return new S3Settings(
-        chosen.stream().map(URI::create).toList(),
-        bucket,
-        region,
-        credentialsFile == null
-            ? S3Settings.LOCAL_CREDENTIAL
-            : new CredentialsFile(credentialsFile).accessKey(),
-        credentialsFile == null
-            ? S3Settings.LOCAL_CREDENTIAL
-            : new CredentialsFile(credentialsFile).secretKey());
+    return new S3Settings(chosen.stream().map(URI::create).toList(), bucket, region, credentials());
+  }
+
+  private Credentials credentials() {
+    if (credentialsFile != null && source != null) {
+      throw new CommandFailure("give either --blob-credentials or --blob-credentials-from");
+    }
+    if (credentialsFile != null) {
+      CredentialsFile file = new CredentialsFile(credentialsFile, profile);
+      var _ = file.read();
+      return new Credentials(file::read);
+    }
+    if (profile != null && source != CredentialSource.PROFILE) {
+      throw new CommandFailure(
+          "--blob-profile needs --blob-credentials FILE, or --blob-credentials-from profile");
+    }
+    return source != null
+        ? source.open(region, profile)
+        : Credentials.fixed(S3Settings.LOCAL_CREDENTIAL, S3Settings.LOCAL_CREDENTIAL);
   }
 }

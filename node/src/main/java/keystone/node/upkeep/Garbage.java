@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import keystone.blob.BlobInfo;
@@ -12,6 +13,7 @@ import keystone.blob.BlobStore;
 import keystone.node.primary.Primary;
 import keystone.node.replica.Copy;
 import keystone.runtime.Loop;
+import keystone.store.manifest.BucketLayout;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -114,32 +116,40 @@ public final class Garbage {
    * then descends from this copy's, and can add only objects of this term or a later one, so this
    * is safe even for a primary that has been deposed and does not know.
    */
-  void sweep(Primary primary, ObjectNames names) {
+  void sweep(Primary primary, String folder) {
     list(
-        names.folder(),
+        folder,
         found -> {
           if (primary.isInOffice()) {
             Set<String> needed = namedBy(primary.copy());
             add(
                 found.stream()
-                    .filter(name -> names.isBefore(name, primary.term()) && !needed.contains(name))
+                    .filter(name -> isBefore(name, primary.term()) && !needed.contains(name))
                     .toList());
           }
         });
   }
 
-  private void list(String prefix, Consumer<List<String>> then) {
-    list(prefix, then, () -> {});
+  private static boolean isBefore(String name, long term) {
+    long madeIn = BucketLayout.leadingNumber(name);
+    return madeIn >= 0 && madeIn < term;
   }
 
-  void list(String prefix, Consumer<List<String>> then, Runnable onFailure) {
-    blobs
-        .list(prefix)
-        .whenComplete((found, failure) -> {
+  private void list(String prefix, Consumer<List<String>> then) {
+    list(List.of(prefix), then, () -> {});
+  }
+
+  /** Gives the names under all of the prefixes, or else fails. */
+  void list(Collection<String> prefixes, Consumer<List<String>> then, Runnable onFailure) {
+    List<CompletableFuture<List<BlobInfo>>> listings = prefixes.stream().map(blobs::list).toList();
+    CompletableFuture.allOf(listings.toArray(CompletableFuture<?>[]::new))
+        .whenComplete((_, failure) -> {
           if (failure == null) {
-            loop.execute(() -> then.accept(found.stream().map(BlobInfo::name).toList()));
+            List<String> found =
+                listings.stream().flatMap(one -> one.join().stream()).map(BlobInfo::name).toList();
+            loop.execute(() -> then.accept(found));
           } else {
-            LOG.debug("Could not list {}; a later sweep will", prefix, failure);
+            LOG.debug("Could not list {}; a later sweep will", prefixes, failure);
             loop.execute(onFailure);
           }
         });

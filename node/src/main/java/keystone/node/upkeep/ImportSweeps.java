@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import keystone.node.primary.Primary;
-import keystone.store.manifest.ImportNames;
+import keystone.store.manifest.BucketLayout;
 import keystone.wire.directory.ClusterImage;
 
 /**
@@ -46,15 +46,20 @@ public final class ImportSweeps {
     }
   }
 
-  /** One listing serves all the partitions that were named since the last tick. */
+  /** One listing of each folder serves all the partitions that were named since the last tick. */
   public void tick(ClusterImage image) {
+    BucketLayout layout = new BucketLayout(image.clusterId(), image.claim().tenure());
     sweeps.keySet().retainAll(image.expiredSessions());
     sweeps.forEach((session, sweep) -> {
       List<Request> requests = List.copyOf(sweep.unlisted.values());
       sweep.unlisted.clear();
       if (!requests.isEmpty()) {
         garbage.list(
-            ImportNames.folder(image.clusterId(), session),
+            requests.stream()
+                .flatMap(
+                    request -> layout.importFolders(session, request.primary.partition()).stream())
+                .distinct()
+                .toList(),
             found -> deleteUnattached(sweep, requests, found),
             () -> requests.forEach(request -> sweep.started.clear(request.primary.partition())));
       }
@@ -63,7 +68,8 @@ public final class ImportSweeps {
 
   private void deleteUnattached(Sweep sweep, List<Request> requests, List<String> found) {
     Map<Integer, List<String>> byPartition =
-        found.stream().collect(Collectors.groupingBy(ObjectNames::importedInto));
+        found.stream()
+            .collect(Collectors.groupingBy(name -> (int) BucketLayout.leadingNumber(name)));
     for (Request request : requests) {
       int partition = request.primary.partition();
       if (!request.primary.isInOffice()) {

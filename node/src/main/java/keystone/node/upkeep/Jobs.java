@@ -13,6 +13,7 @@ import keystone.node.primary.Primaries;
 import keystone.node.primary.Primary;
 import keystone.node.replica.Copy;
 import keystone.node.replica.NodeParts;
+import keystone.store.manifest.BucketLayout;
 import keystone.store.manifest.Manifest;
 import keystone.store.manifest.ManifestEdit;
 import org.jspecify.annotations.Nullable;
@@ -181,12 +182,14 @@ public final class Jobs {
     Term next = unswept.peek();
     if (next != null && now - next.startNanos > node.settings().deletionGrace().toNanos()) {
       unswept.remove();
-      garbage.sweep(next.primary, namesOf(next.primary));
+      layout()
+          .partitionFolders(next.primary.partition())
+          .forEach(folder -> garbage.sweep(next.primary, folder));
     }
   }
 
-  private ObjectNames namesOf(Primary primary) {
-    return new ObjectNames(agent.image().clusterId(), primary.partition());
+  private BucketLayout layout() {
+    return new BucketLayout(agent.image().clusterId(), agent.image().claim().tenure());
   }
 
   private boolean needsFlush(Primary primary) {
@@ -289,7 +292,7 @@ public final class Jobs {
     if (term.jobs == 0 && primary.term() > 1) {
       unswept.add(term);
     }
-    String prefix = namesOf(primary).jobPrefix(primary.term(), ++term.jobs);
+    String prefix = layout().jobPrefix(primary.partition(), primary.term(), ++term.jobs);
     job.apply(prefix)
         .whenComplete((edit, failure) ->
             node.loop()

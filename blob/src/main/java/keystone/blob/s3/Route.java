@@ -1,0 +1,76 @@
+package keystone.blob.s3;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.URLEncoder;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where one endpoint's requests go: to the bucket as the flags name it, or for a while to where a
+ * temporary redirect has pointed. S3 sends those while a new bucket's name spreads. Any thread.
+ */
+final class Route {
+  private static final long DETOUR_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  private record Detour(URI bucket, long sinceNanos) {}
+
+  private final URI home;
+  private volatile @Nullable Detour detour;
+
+  Route(URI endpoint, String bucket) {
+    home = URI.create(endpoint.toString().replaceAll("/$", "") + "/" + encode(bucket) + "/");
+  }
+
+  static String encode(String name) {
+    return URLEncoder.encode(name, UTF_8).replace("%2F", "/");
+  }
+
+  URI home() {
+    return home;
+  }
+
+  /** The URL that an object's name is appended to. */
+  URI bucket() {
+    Detour latest = detour;
+    return latest != null && System.nanoTime() - latest.sinceNanos < DETOUR_NANOS
+        ? latest.bucket
+        : home;
+  }
+
+  /**
+   * Follows the redirect of a request for an object, or with an empty name for the bucket.
+   *
+   * @return false if it leads to another object, or would take the request out of its TLS
+   */
+  boolean redirect(String name, String location) {
+    URI target;
+    try {
+      target = bucket().resolve(new URI(location));
+    } catch (URISyntaxException e) {
+      return false;
+    }
+    String path = Objects.requireNonNullElse(target.getRawPath(), "");
+    path += name.isEmpty() && !path.endsWith("/") ? "/" : "";
+    boolean safe =
+        "https".equals(target.getScheme())
+            ? !isOwn()
+            : home.getScheme().equals("http") && "http".equals(target.getScheme());
+    if (!safe || target.getHost() == null || !path.endsWith("/" + encode(name))) {
+      return false;
+    }
+    String bucketPath = path.substring(0, path.length() - encode(name).length());
+    detour =
+        new Detour(
+            URI.create(target.getScheme() + "://" + target.getRawAuthority() + bucketPath),
+            System.nanoTime());
+    return true;
+  }
+
+  private boolean isOwn() {
+    return home.getScheme().equals(S3Settings.OWN_SCHEME);
+  }
+}
