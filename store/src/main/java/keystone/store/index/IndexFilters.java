@@ -2,7 +2,7 @@ package keystone.store.index;
 
 import java.util.ArrayList;
 import java.util.List;
-import keystone.store.page.BloomFilter;
+import keystone.model.BloomFilter;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,9 +1,9 @@
 package keystone.store.index;
 
 import java.util.BitSet;
+import keystone.model.BloomFilter;
 import keystone.model.io.ByteReader;
 import keystone.model.value.ValueCodec;
-import keystone.store.page.BloomFilter;
 import org.jspecify.annotations.Nullable;
 
 /**

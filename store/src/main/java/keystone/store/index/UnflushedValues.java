@@ -6,12 +6,12 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.function.Consumer;
+import keystone.model.BloomFilter;
 import keystone.model.PropertyMap;
 import keystone.store.column.Chunk;
 import keystone.store.column.Shapes;
 import keystone.store.memory.Entry;
 import keystone.store.memory.MemoryTable;
-import keystone.store.page.BloomFilter;
 import org.jspecify.annotations.Nullable;
 
 /**

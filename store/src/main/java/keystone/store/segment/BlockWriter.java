@@ -5,9 +5,9 @@ import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Collection;
 import java.util.List;
+import keystone.model.BloomFilter;
 import keystone.model.io.ByteWriter;
 import keystone.store.column.Shape;
-import keystone.store.page.BloomFilter;
 import keystone.store.page.Page;
 import keystone.store.page.PageWriter;
 

@@ -1,6 +1,5 @@
-package keystone.store.page;
+package keystone.model;
 
-import keystone.model.VertexHash;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 
