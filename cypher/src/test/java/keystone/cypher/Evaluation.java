@@ -49,7 +49,7 @@ public final class Evaluation implements Environment {
       case Property(var subject, var key) -> Operators.property(value(subject), key);
       case Unary(var operator, var operand) -> Operators.apply(operator, value(operand));
       case Binary(var operator, var left, var right) ->
-          Operators.apply(operator, value(left), value(right));
+          Operators.apply(operator, value(left), value(right), this);
       case Slice(var list, var from, var to) ->
           Operators.slice(value(list), value(from), value(to));
       case FunctionCall(var function, var arguments) ->
@@ -93,4 +93,7 @@ public final class Evaluation implements Environment {
   public String typeName(int token) {
     return "TYPE" + token;
   }
+
+  @Override
+  public void checkpoint() {}
 }

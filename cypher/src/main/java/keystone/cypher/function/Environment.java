@@ -18,6 +18,9 @@ public interface Environment {
 
   RandomGenerator random();
 
+  /** Called within long work. It may let other statements run, and throws if this one must end. */
+  void checkpoint();
+
   /** The name of a label, or null for the token that unlabelled vertices have. */
   @Nullable String labelName(int token);
 

@@ -76,7 +76,7 @@ public final class Functions {
       case SIN, COS, TAN, COT, ASIN, ACOS, ATAN, ATAN2, HAVERSIN, DEGREES, RADIANS ->
           Maths.apply(function, arguments);
       case TO_LOWER, TO_UPPER, TRIM, LTRIM, RTRIM, LEFT, RIGHT, SUBSTRING, REPLACE, SPLIT ->
-          onText(function, (String) arguments[0], arguments);
+          onText(function, (String) arguments[0], arguments, new Texts(environment));
       default -> TemporalFunctions.apply(function, arguments, environment);
     };
   }
@@ -128,10 +128,11 @@ public final class Functions {
     };
   }
 
-  private static Object onText(ScalarFunction function, String text, Object[] arguments) {
+  private static Object onText(
+      ScalarFunction function, String text, Object[] arguments, Texts texts) {
     return switch (function) {
-      case TO_LOWER -> text.toLowerCase(Locale.ROOT);
-      case TO_UPPER -> text.toUpperCase(Locale.ROOT);
+      case TO_LOWER -> texts.changeCase(text, part -> part.toLowerCase(Locale.ROOT));
+      case TO_UPPER -> texts.changeCase(text, part -> part.toUpperCase(Locale.ROOT));
       case LEFT -> Texts.substring(text, 0, (Long) arguments[1]);
       case RIGHT -> Texts.right(text, (Long) arguments[1]);
       case SUBSTRING ->
@@ -139,10 +140,10 @@ public final class Functions {
               text,
               (Long) arguments[1],
               arguments.length > 2 ? (Long) arguments[2] : Long.MAX_VALUE);
-      case REPLACE -> Texts.replace(text, (String) arguments[1], (String) arguments[2]);
-      case SPLIT -> Texts.split(text, Operators.asList(arguments[1]));
+      case REPLACE -> texts.replace(text, (String) arguments[1], (String) arguments[2]);
+      case SPLIT -> texts.split(text, Operators.asList(arguments[1]));
       default ->
-          Texts.trim(
+          texts.trim(
               text,
               arguments.length > 1 ? (String) arguments[1] : null,
               function != ScalarFunction.RTRIM,

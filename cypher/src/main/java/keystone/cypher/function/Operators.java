@@ -7,7 +7,7 @@ import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.ast.UnaryOperator;
 import keystone.cypher.temporal.Components;
 import keystone.model.value.CypherDuration;
-import keystone.model.value.ValueLimits;
+import keystone.model.value.IndexedList;
 import keystone.model.value.Values;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +31,10 @@ public final class Operators {
   }
 
   public static @Nullable Object apply(
-      BinaryOperator operator, @Nullable Object left, @Nullable Object right) {
+      BinaryOperator operator,
+      @Nullable Object left,
+      @Nullable Object right,
+      Environment environment) {
     return switch (operator) {
       case AND -> connect(truth(left), truth(right), false);
       case OR -> connect(truth(left), truth(right), true);
@@ -44,7 +47,7 @@ public final class Operators {
       case GREATER_OR_EQUAL -> Values.lessOrEqual(/* left= */ right, /* right= */ left);
       case STARTS_WITH, ENDS_WITH, CONTAINS, MATCHES ->
           left instanceof String text && right instanceof String part
-              ? testText(operator, text, part)
+              ? testText(operator, text, part, environment)
               : null;
       case IN -> right == null ? null : in(left, right);
       case SUBSCRIPT -> left == null || right == null ? null : subscript(left, right);
@@ -103,15 +106,13 @@ public final class Operators {
     return left == null ? null : right;
   }
 
-  private static boolean testText(BinaryOperator operator, String text, String part) {
+  private static boolean testText(
+      BinaryOperator operator, String text, String part, Environment environment) {
     return switch (operator) {
       case STARTS_WITH -> text.startsWith(part);
       case ENDS_WITH -> text.endsWith(part);
-      case CONTAINS -> {
-        ValueLimits.checkSearch(text.length(), part.length());
-        yield text.contains(part);
-      }
-      default -> Regex.matches(text, part);
+      case CONTAINS -> new Texts(environment).indexOf(text, part, 0) >= 0;
+      default -> Regex.matches(text, part, environment);
     };
   }
 
@@ -119,16 +120,7 @@ public final class Operators {
     if (!(list instanceof List<?> elements)) {
       throw Errors.type("IN", "List", list);
     }
-    Boolean found = false;
-    for (Object element : elements) {
-      Boolean same = Values.equal(value, element);
-      if (same == null) {
-        found = null;
-      } else if (same) {
-        return true;
-      }
-    }
-    return found;
+    return IndexedList.isIn(value, elements);
   }
 
   private static @Nullable Object subscript(Object subject, Object index) {

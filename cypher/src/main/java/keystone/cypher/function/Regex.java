@@ -5,29 +5,51 @@ import java.util.regex.PatternSyntaxException;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 
-/** The {@code =~} operator, with a bound on backtracking so that no pattern can hold a thread. */
+/** The {@code =~} operator. Every step of a match is counted, so no pattern can hold a thread. */
 final class Regex {
   private static final long FREE_STEPS = 2_000_000;
   private static final long STEPS_PER_CHAR = 100;
   private static final int MAX_PATTERN_CHARS = 1 << 16;
 
+  /** One step can cost as much as the pattern is long, so this is divided by that length. */
+  private static final int WORK_PER_CHECKPOINT = 1 << 18;
+
   /** A query tests row after row against one pattern, so the last one is worth keeping. */
-  private static final ThreadLocal<Pattern> LAST =
-      ThreadLocal.withInitial(() -> Pattern.compile(""));
+  private static final ThreadLocal<Regex> LAST = ThreadLocal.withInitial(() -> new Regex(""));
 
-  private Regex() {}
+  private final String source;
+  private final Pattern pattern;
+  private final long stepsPerProbe;
 
-  static boolean matches(String text, String regex) {
+  private Regex(String source) {
+    this.source = source;
+    // As it was written, for its errors. The empty alternative keeps Java from preparing to search
+    // for a
+    // literal, which takes quadratic time.
+    Pattern _ = Pattern.compile("|" + source);
+    RegexProbes probes = new RegexProbes(source);
+    pattern = Pattern.compile("(?=)" + probes.rewritten());
+    stepsPerProbe = 1 + probes.mostBlindRepeats();
+    if (stepsPerProbe > FREE_STEPS) {
+      throw tooComplex();
+    }
+  }
+
+  static boolean matches(String text, String regex, Environment environment) {
     if (regex.length() > MAX_PATTERN_CHARS) {
       throw tooComplex();
     }
     try {
-      Pattern pattern = LAST.get();
-      if (!pattern.pattern().equals(regex)) {
-        pattern = Pattern.compile(regex);
-        LAST.set(pattern);
+      Regex compiled = LAST.get();
+      if (!compiled.source.equals(regex)) {
+        compiled = new Regex(regex);
+        LAST.set(compiled);
       }
-      return pattern.matcher(new Metered(text)).matches();
+      return compiled
+          .pattern
+          .matcher(compiled.new Metered(text, environment))
+          .useTransparentBounds(true)
+          .matches();
     } catch (PatternSyntaxException e) {
       throw new KeystoneException(ErrorCode.SEMANTIC, "Invalid Regex: " + e.getDescription());
     } catch (StackOverflowError _) {
@@ -40,26 +62,46 @@ final class Regex {
         ErrorCode.LIMIT_EXCEEDED, "The regular expression takes too many steps on this text");
   }
 
-  private static final class Metered implements CharSequence {
+  /**
+   * Counts the characters that are read, and separately the {@link RegexProbes} that are passed.
+   */
+  private final class Metered implements CharSequence {
     private final String text;
-    private long stepsLeft;
+    private final Environment environment;
+    private long readsLeft;
+    private long probesLeft;
+    private long work;
 
-    Metered(String text) {
+    Metered(String text, Environment environment) {
       this.text = text;
-      this.stepsLeft = FREE_STEPS + STEPS_PER_CHAR * text.length();
+      this.environment = environment;
+      readsLeft = FREE_STEPS + STEPS_PER_CHAR * text.length();
+      probesLeft = 2 * readsLeft;
     }
 
     @Override
     public char charAt(int index) {
-      if (--stepsLeft < 0) {
-        throw tooComplex();
-      }
+      readsLeft--;
+      spend(source.length());
       return text.charAt(index);
     }
 
     @Override
     public int length() {
+      probesLeft -= stepsPerProbe;
+      spend(source.length() + stepsPerProbe);
       return text.length();
+    }
+
+    private void spend(long most) {
+      work += most;
+      if (work > WORK_PER_CHECKPOINT) {
+        work = 0;
+        if (readsLeft < 0 || probesLeft < 0) {
+          throw tooComplex();
+        }
+        environment.checkpoint();
+      }
     }
 
     @Override

@@ -2,12 +2,24 @@ package keystone.cypher.function;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import keystone.model.value.ValueLimits;
 import org.jspecify.annotations.Nullable;
 
 /** The functions on strings. Lengths and positions count code points. */
 final class Texts {
-  private Texts() {}
+  /** Comparisons of characters between checkpoints: well under a millisecond. */
+  private static final int STEPS_PER_CHECKPOINT = 1 << 16;
+
+  private static final int CASE_PIECE_CHARS = 256;
+
+  private final Environment environment;
+  private long steps;
+
+  /** For one call of a function whose work can grow faster than its text. */
+  Texts(Environment environment) {
+    this.environment = environment;
+  }
 
   static long length(String text) {
     return text.codePointCount(0, text.length());
@@ -29,7 +41,7 @@ final class Texts {
   }
 
   /** Removes the given characters, or else white space, from either end or both. */
-  static String trim(String text, @Nullable String characters, boolean left, boolean right) {
+  String trim(String text, @Nullable String characters, boolean left, boolean right) {
     ValueLimits.checkSearch(text.length(), characters == null ? 1 : characters.length());
     int from = 0;
     int to = text.length();
@@ -42,30 +54,33 @@ final class Texts {
     return text.substring(from, to);
   }
 
-  private static boolean isTrimmed(int codePoint, @Nullable String characters) {
+  private boolean isTrimmed(int codePoint, @Nullable String characters) {
+    spend(characters == null ? 1 : characters.length());
     return characters == null
         ? Character.isWhitespace(codePoint)
         : characters.indexOf(codePoint) >= 0;
   }
 
-  static String replace(String text, String search, String replacement) {
+  String replace(String text, String search, String replacement) {
     if (search.isEmpty()) {
       ValueLimits.checkString(text.length() + (length(text) + 1) * replacement.length());
       return text.isEmpty()
           ? replacement
           : replacement + String.join(replacement, split(text, List.of(""))) + replacement;
     }
-    ValueLimits.checkSearch(text.length(), search.length());
-    long found = 0;
-    for (int at = text.indexOf(search); at >= 0; at = text.indexOf(search, at + search.length())) {
-      found++;
+    StringBuilder result = new StringBuilder();
+    int from = 0;
+    for (int at = indexOf(text, search, 0); at >= 0; at = indexOf(text, search, from)) {
+      ValueLimits.checkString((long) result.length() + at - from + replacement.length());
+      result.append(text, from, at).append(replacement);
+      from = at + search.length();
     }
-    ValueLimits.checkString(text.length() + found * (replacement.length() - search.length()));
-    return text.replace(search, replacement);
+    ValueLimits.checkString((long) result.length() + text.length() - from);
+    return from == 0 ? text : result.append(text, from, text.length()).toString();
   }
 
   /** Splits at any of the delimiters. An empty one splits between all characters. */
-  static List<String> split(String text, List<?> delimiters) {
+  List<String> split(String text, List<?> delimiters) {
     ValueLimits.checkSearch(
         text.length(),
         delimiters.stream().mapToLong(d -> d instanceof String s ? s.length() + 1 : 1).sum());
@@ -87,15 +102,66 @@ final class Texts {
     return parts;
   }
 
-  private static @Nullable String delimiterAt(String text, int at, List<?> delimiters) {
+  private @Nullable String delimiterAt(String text, int at, List<?> delimiters) {
     for (Object candidate : delimiters) {
       if (!(candidate instanceof String delimiter)) {
         throw Errors.type("split()", "String", candidate);
       }
+      spend(1L + delimiter.length());
       if (text.startsWith(delimiter, at)) {
         return delimiter;
       }
     }
     return null;
+  }
+
+  /** Like {@link String#indexOf(String, int)}, a stretch of the text at a time. */
+  int indexOf(String text, String part, int from) {
+    ValueLimits.checkSearch(text.length(), part.length());
+    int starts = 1 + STEPS_PER_CHECKPOINT / (1 + part.length());
+    for (int at = from; at + part.length() <= text.length(); at += starts) {
+      int found = text.indexOf(part, at, Math.min(text.length(), at + starts - 1 + part.length()));
+      spend((found < 0 ? starts : found - at + 1L) * part.length());
+      if (found >= 0) {
+        return found;
+      }
+    }
+    return -1;
+  }
+
+  /**
+   * Converts a piece at a time, since Java's conversions take quadratic time in letters that change
+   * their length. Only the form of a final sigma depends on its neighbours, so pieces end at spaces
+   * where they can.
+   */
+  String changeCase(String text, Function<String, String> conversion) {
+    if (text.length() <= 2 * CASE_PIECE_CHARS) {
+      return conversion.apply(text);
+    }
+    StringBuilder result = new StringBuilder(text.length());
+    for (int from = 0, to; from < text.length(); from = to) {
+      to = Math.min(text.length(), from + CASE_PIECE_CHARS);
+      while (to < text.length() && !canCut(text, to, to - from)) {
+        to++;
+      }
+      result.append(conversion.apply(text.substring(from, to)));
+      ValueLimits.checkString(result.length());
+      environment.checkpoint();
+    }
+    return result.toString();
+  }
+
+  private static boolean canCut(String text, int at, int pieceChars) {
+    return Character.isWhitespace(text.charAt(at))
+        || (pieceChars >= 2 * CASE_PIECE_CHARS
+            && !Character.isSurrogatePair(text.charAt(at - 1), text.charAt(at)));
+  }
+
+  private void spend(long more) {
+    steps += more;
+    if (steps >= STEPS_PER_CHECKPOINT) {
+      steps = 0;
+      environment.checkpoint();
+    }
   }
 }

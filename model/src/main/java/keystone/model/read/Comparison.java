@@ -1,6 +1,7 @@
 package keystone.model.read;
 
 import java.util.List;
+import keystone.model.value.IndexedList;
 import keystone.model.value.Values;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +28,7 @@ public enum Comparison {
       case GREATER -> Boolean.TRUE.equals(Values.less(operand, stored));
       case GREATER_OR_EQUAL -> Boolean.TRUE.equals(Values.lessOrEqual(operand, stored));
       case IN ->
-          operand instanceof List<?> list
-              && list.stream().anyMatch(item -> EQUAL.test(stored, item));
+          operand instanceof List<?> list && Boolean.TRUE.equals(IndexedList.isIn(stored, list));
       case STARTS_WITH ->
           stored instanceof String text
               && operand instanceof String prefix

@@ -2,6 +2,7 @@ package keystone.model.read;
 
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.value.IndexedList;
 import keystone.model.value.ValueCodec;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,10 @@ public record Filter(int property, Comparison comparison, @Nullable Object opera
   public static final int EDGE_ID = -4;
 
   private static final Comparison[] COMPARISONS = Comparison.values();
+
+  public Filter {
+    operand = comparison == Comparison.IN ? IndexedList.of(operand) : operand;
+  }
 
   static Filter read(ByteReader in) {
     return new Filter(in.readVarInt(), in.readEnum(COMPARISONS), ValueCodec.read(in));

@@ -2,9 +2,7 @@ package keystone.model.value;
 
 import java.nio.ByteBuffer;
 import java.time.ZonedDateTime;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import keystone.model.VertexId;
@@ -15,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * "unknown". Order and equivalence serve ORDER BY and grouping, and always have an answer.
  */
 public final class Values {
+  private static final int SHORT_TEXT_CHARS = 1024;
+
   private Values() {}
 
   /** {@code left = right}. */
@@ -66,6 +66,15 @@ public final class Values {
     return left instanceof ZonedDateTime a && right instanceof ZonedDateTime b && a.isEqual(b);
   }
 
+  /** Whether comparing or hashing a value may take long enough to be worth a checkpoint. */
+  public static boolean isLarge(@Nullable Object value) {
+    return value instanceof List<?>
+        || value instanceof Map<?, ?>
+        || value instanceof PathValue
+        || value instanceof byte[]
+        || (value instanceof String text && text.length() > SHORT_TEXT_CHARS);
+  }
+
   /**
    * An object whose {@code equals} and {@code hashCode} are the equivalence of DISTINCT and
    * grouping: equality, except that null is null and NaN is NaN. Most values are their own key.
@@ -76,16 +85,7 @@ public final class Values {
       case Long _, String _, VertexId _ -> value;
       case Double number when Ordering.numbers(number, number.longValue()) == 0 ->
           number.longValue();
-      case List<?> list -> {
-        List<@Nullable Object> keys = new ArrayList<>();
-        list.forEach(element -> keys.add(groupingKey(element)));
-        yield keys;
-      }
-      case Map<?, ?> map -> {
-        Map<Object, @Nullable Object> keys = new HashMap<>();
-        map.forEach((key, element) -> keys.put(key, groupingKey(element)));
-        yield keys;
-      }
+      case List<?> _, Map<?, ?> _ -> Equivalence.of(value);
       case byte[] bytes -> ByteBuffer.wrap(bytes);
       default -> value;
     };

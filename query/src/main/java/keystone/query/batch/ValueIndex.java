@@ -2,6 +2,7 @@ package keystone.query.batch;
 
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import keystone.model.VertexId;
 import keystone.model.column.Column;
@@ -43,8 +44,14 @@ public final class ValueIndex {
     } else if (column instanceof VertexColumn vertices) {
       addVertices(vertices, numbers);
     } else {
+      // A join repeats one list over many rows, and hashing it takes as long as it is.
+      Map<Object, Integer> shared = new IdentityHashMap<>(0);
       for (int row = 0; row < count; row++) {
-        numbers[row] = add(column.value(row), count);
+        Object value = column.value(row);
+        numbers[row] =
+            Values.isLarge(value)
+                ? shared.computeIfAbsent(value, large -> add(large, count))
+                : add(value, count);
       }
     }
     return numbers;

@@ -9,6 +9,7 @@ import keystone.cypher.function.Environment;
 import keystone.model.catalog.Catalog;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
+import keystone.model.value.Values;
 import keystone.query.graph.Graph;
 import keystone.query.graph.Read;
 import keystone.query.result.Counter;
@@ -96,8 +97,16 @@ public final class Execution implements Environment, AutoCloseable {
     }
   }
 
+  @Override
   public void checkpoint() {
     graph.checkpoint();
+  }
+
+  /** For a loop over rows that is about to compare or copy this value. */
+  public void checkpointIfLarge(@Nullable Object value) {
+    if (Values.isLarge(value)) {
+      checkpoint();
+    }
   }
 
   public boolean hasConstant(int index) {

@@ -27,7 +27,7 @@ public record Infix(BinaryOperator operator, Evaluator left, Evaluator right) im
     return fast != null
         ? fast
         : Call.apply(
-            (values, _) -> Operators.apply(operator, values[0], values[1]),
+            (values, _) -> Operators.apply(operator, values[0], values[1], execution),
             a.size(),
             execution,
             a,

@@ -1,62 +1,49 @@
 package keystone.query.expression;
 
-import java.util.List;
 import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.function.Operators;
 import keystone.model.column.Column;
-import keystone.model.column.ValueColumn;
+import keystone.model.value.IndexedList;
 import keystone.query.batch.Batch;
-import keystone.query.batch.ValueIndex;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Execution;
+import keystone.query.graph.Footprint;
 import org.jspecify.annotations.Nullable;
 
-/** {@code item IN list} for a constant list, which is hashed once if it is long and simple. */
-public record Membership(Evaluator item, Constant list, int constantIndex) implements Evaluator {
-  private static final int MIN_HASHED = 8;
+/**
+ * {@code item IN list}. A list that comes twice running, as a parameter or a collected one does, is
+ * hashed for as long as it keeps coming.
+ *
+ * @param constantIndex where a run keeps the latest list
+ */
+public record Membership(Evaluator item, Evaluator list, int constantIndex) implements Evaluator {
+  private record Latest(@Nullable Object list, @Nullable Object indexed) {}
 
   @Override
   public Column evaluate(Batch batch, Execution execution) {
-    Column items = item.evaluate(batch, execution);
-    Object candidates = list.value(execution);
-    if (!execution.hasConstant(constantIndex)) {
-      execution.setConstant(constantIndex, hashed(candidates));
-    }
-    ValueIndex index = (ValueIndex) execution.constant(constantIndex);
-    ValueColumn truths = new ValueColumn(items.size());
-    for (int row = 0; row < items.size(); row++) {
-      Object value = items.value(row);
-      if (index != null && isSimple(value)) {
-        truths.addBoolean(index.find(value) >= 0);
-      } else {
-        truths.add(Operators.apply(BinaryOperator.IN, value, candidates));
-      }
-    }
-    return truths;
+    return Call.apply(
+        this::test,
+        batch.size(),
+        execution,
+        item.evaluate(batch, execution),
+        list.evaluate(batch, execution));
   }
 
   @Override
   public void require(Demand demand) {
     item.require(demand);
+    list.require(demand);
   }
 
-  private static @Nullable ValueIndex hashed(@Nullable Object candidates) {
-    if (!(candidates instanceof List<?> all)
-        || all.size() < MIN_HASHED
-        || all.size() > Batch.ROWS * 128
-        || !all.stream().allMatch(Membership::isSimple)) {
-      return null;
+  private @Nullable Object test(@Nullable Object[] values, Execution execution) {
+    Object candidates = values[1];
+    if (execution.constant(constantIndex) instanceof Latest latest
+        && Footprint.isShared(latest.list, candidates)) {
+      candidates = latest.indexed;
+    } else {
+      execution.setConstant(constantIndex, new Latest(candidates, IndexedList.of(candidates)));
     }
-    ValueColumn column = new ValueColumn(all.size());
-    all.forEach(column::add);
-    ValueIndex index = new ValueIndex();
-    index.addAll(column);
-    return index;
-  }
-
-  /** For these, equality is never null and agrees with equivalence. */
-  private static boolean isSimple(@Nullable Object value) {
-    return value instanceof Long || value instanceof String;
+    return Operators.apply(BinaryOperator.IN, values[0], candidates, execution);
   }
 }

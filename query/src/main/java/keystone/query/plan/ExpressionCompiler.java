@@ -164,7 +164,8 @@ final class ExpressionCompiler {
     BinaryOperator operator = binary.operator();
     if (operator == BinaryOperator.SUBSCRIPT) {
       return onProperties(
-          List.of(binary.left(), binary.right()), (v, _) -> Operators.apply(operator, v[0], v[1]));
+          List.of(binary.left(), binary.right()),
+          (v, execution) -> Operators.apply(operator, v[0], v[1], execution));
     }
     if ((operator == BinaryOperator.EQUAL || operator == BinaryOperator.NOT_EQUAL)
         && bindingOf(binary.left()) instanceof Binding.Edge one
@@ -176,10 +177,8 @@ final class ExpressionCompiler {
     Evaluator evaluator;
     if (operator == BinaryOperator.AND || operator == BinaryOperator.OR) {
       evaluator = new Logic(operator == BinaryOperator.OR, left, right);
-    } else if (operator == BinaryOperator.IN
-        && context.uses(Optimisation.CONSTANTS)
-        && right instanceof Constant list) {
-      evaluator = new Membership(left, list, context.newConstant());
+    } else if (operator == BinaryOperator.IN && context.uses(Optimisation.CONSTANTS)) {
+      evaluator = new Membership(left, right, context.newConstant());
     } else {
       evaluator = new Infix(operator, left, right);
     }

@@ -54,7 +54,7 @@ final class Accumulator {
     makeRoom(groupCount);
     Column[] arguments = Evaluator.evaluateAll(call.arguments(), batch, execution);
     if (seen == null) {
-      addEvery(batch, groups, arguments);
+      addEvery(execution, batch, groups, arguments);
       return;
     }
     int fresh = seen.size();
@@ -66,7 +66,7 @@ final class Accumulator {
     for (int row = 0; row < numbers.length; row++) {
       if (numbers[row] == fresh) {
         fresh++;
-        add(groups == null ? 0 : groups[row], arguments, row, 1);
+        add(execution, groups == null ? 0 : groups[row], arguments, row, 1);
       }
     }
   }
@@ -87,7 +87,8 @@ final class Accumulator {
     return results.build();
   }
 
-  private void addEvery(Batch batch, int @Nullable [] groups, Column[] arguments) {
+  private void addEvery(
+      Execution execution, Batch batch, int @Nullable [] groups, Column[] arguments) {
     long[] addends = call.function() == AggregateFunction.SUM ? Columns.longs(arguments[0]) : null;
     if (arguments.length == 0 || addends != null) {
       for (int row = 0; row < batch.size(); row++) {
@@ -98,11 +99,11 @@ final class Accumulator {
       return;
     }
     for (int row = 0; row < batch.size(); row++) {
-      add(groups == null ? 0 : groups[row], arguments, row, batch.weight(row));
+      add(execution, groups == null ? 0 : groups[row], arguments, row, batch.weight(row));
     }
   }
 
-  private void add(int group, Column[] arguments, int row, long weight) {
+  private void add(Execution execution, int group, Column[] arguments, int row, long weight) {
     if (arguments[0].isNull(row)) {
       return;
     }
@@ -111,6 +112,7 @@ final class Accumulator {
       return;
     }
     Object value = Objects.requireNonNull(arguments[0].value(row));
+    execution.checkpointIfLarge(value);
     Aggregator aggregator = aggregator(group);
     if (arguments.length > 1) {
       aggregator.parameter(arguments[1].value(row));

@@ -128,6 +128,11 @@ public final class SortStep implements Step {
     return new IntComparator() {
       private int comparisons;
 
+      private int order(@Nullable Object one, @Nullable Object other) {
+        execution.checkpointIfLarge(one);
+        return Integer.signum(Values.order(one, other));
+      }
+
       @Override
       public int compare(int one, int other) {
         if ((++comparisons & 0xFFFF) == 0) {
@@ -139,7 +144,7 @@ public final class SortStep implements Step {
           order =
               numbers != null
                   ? Long.compare(numbers[one], numbers[other])
-                  : Integer.signum(Values.order(columns[i].value(one), columns[i].value(other)));
+                  : order(columns[i].value(one), columns[i].value(other));
           order = keys.get(i).descending() ? -order : order;
         }
         return order;

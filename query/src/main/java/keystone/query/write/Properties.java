@@ -32,6 +32,7 @@ public sealed interface Properties {
       @Nullable Object[] values = new Object[tokens.length];
       for (int i = 0; i < values.length; i++) {
         values[i] = PropertyValues.storable(columns[i].value(row));
+        execution.checkpointIfLarge(values[i]);
       }
       return new PropertyMap(tokens, values);
     }
@@ -50,6 +51,7 @@ public sealed interface Properties {
       if (!(source instanceof Map<?, ?> entries)) {
         throw Columns.mismatch("a map", source);
       }
+      execution.checkpoint();
       createTokens(execution, entries);
       TreeMap<Integer, @Nullable Object> sorted = new TreeMap<>();
       entries.forEach((name, value) ->

@@ -25,6 +25,7 @@ public final class MemoryDatabase {
   final MemorySchema schema = new MemorySchema();
   final AtomicLong ids = new AtomicLong();
   long memoryBytes = 1L << 30;
+  long mostCheckpoints = Long.MAX_VALUE;
 
   private final QueryEngine engine = new QueryEngine();
   private final Random random;
@@ -37,6 +38,11 @@ public final class MemoryDatabase {
 
   public void limitMemory(long bytes) {
     memoryBytes = bytes;
+  }
+
+  /** Makes a transaction time out at this checkpoint. */
+  public void limitCheckpoints(long most) {
+    mostCheckpoints = most;
   }
 
   public Outcome run(String text) {

@@ -28,6 +28,7 @@ public final class MemoryGraph implements Graph {
   private final Random random;
   private final WriteSet writes = new WriteSet();
   private final List<ReadSpec> reads = new ArrayList<>();
+  private long checkpoints;
   private int rounds;
   private int openReads;
   private long rowsRead;
@@ -117,7 +118,11 @@ public final class MemoryGraph implements Graph {
   }
 
   @Override
-  public void checkpoint() {}
+  public void checkpoint() {
+    if (++checkpoints > database.mostCheckpoints) {
+      throw new KeystoneException(ErrorCode.TIMED_OUT, "The statement took too long");
+    }
+  }
 
   @Override
   public void charge(long bytes) {
