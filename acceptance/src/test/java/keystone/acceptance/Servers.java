@@ -9,7 +9,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import keystone.bench.system.Neo4jServer;
 import org.jspecify.annotations.Nullable;
 import org.neo4j.driver.AuthTokens;
@@ -17,6 +20,7 @@ import org.neo4j.driver.Driver;
 import org.neo4j.driver.GraphDatabase;
 import org.neo4j.driver.Result;
 import org.neo4j.driver.Session;
+import org.neo4j.driver.Transaction;
 import org.neo4j.driver.TransactionConfig;
 import org.neo4j.driver.exceptions.Neo4jException;
 import org.neo4j.driver.summary.SummaryCounters;
@@ -100,30 +104,75 @@ public final class Servers implements AutoCloseable {
   public interface Reply {
     /** Runs the statement, or an equivalent one, on Neo4j, and describes any difference. */
     Optional<String> differenceFromNeo4j(String equivalent);
+
+    /** The same on Keystone. */
+    Optional<String> differenceFromKeystone(String equivalent);
   }
 
   public Reply askKeystone(
       String statement, Map<String, ? extends @Nullable Object> parameters, boolean ordered) {
-    Object actual = outcome(keystone, statement, parameters, ordered);
-    return equivalent -> {
-      Object expected = outcome(neo4j, equivalent, parameters, ordered);
-      if (expected instanceof Answer && expected.equals(actual)) {
-        return Optional.empty();
+    return reply(
+        statement, parameters, (driver, text) -> answer(driver, text, parameters, ordered));
+  }
+
+  /**
+   * Runs a statement, then a query whose rows join its answer, and rolls their transaction back.
+   */
+  public Reply tryOnKeystone(
+      String statement, Map<String, ? extends @Nullable Object> parameters, String query) {
+    return reply(
+        statement,
+        parameters,
+        (driver, text) -> {
+          try (Session session = driver.session();
+              Transaction transaction = session.beginTransaction(PATIENCE)) {
+            Answer own =
+                answer(transaction.run("CYPHER 25 " + text, new HashMap<>(parameters)), false);
+            Answer after = answer(transaction.run(query), false);
+            return new Answer(
+                own.columns(),
+                own.counters(),
+                Stream.concat(own.rows().stream(), after.rows().stream()).toList());
+          }
+        });
+  }
+
+  private Reply reply(
+      String statement,
+      Map<String, ? extends @Nullable Object> parameters,
+      BiFunction<Driver, String, Answer> ask) {
+    Object actual = outcome(() -> ask.apply(keystone, statement));
+    return new Reply() {
+      @Override
+      public Optional<String> differenceFromNeo4j(String equivalent) {
+        return difference("Neo4j:   ", outcome(() -> ask.apply(neo4j, equivalent)));
       }
-      return Optional.of(
-          "%s %s%n  Neo4j:    %s%n  Keystone: %s"
-              .formatted(
-                  statement, parameters, describe(expected, actual), describe(actual, expected)));
+
+      @Override
+      public Optional<String> differenceFromKeystone(String equivalent) {
+        return difference(
+            equivalent.replace(statement, "...:"), outcome(() -> ask.apply(keystone, equivalent)));
+      }
+
+      private Optional<String> difference(String source, Object expected) {
+        if (expected instanceof Answer && expected.equals(actual)) {
+          return Optional.empty();
+        }
+        return Optional.of(
+            "%s %s%n  %s %s%n  Keystone: %s"
+                .formatted(
+                    statement,
+                    parameters,
+                    source,
+                    describe(expected, actual),
+                    describe(actual, expected)));
+      }
     };
   }
 
-  private static Object outcome(
-      Driver driver,
-      String statement,
-      Map<String, ? extends @Nullable Object> parameters,
-      boolean ordered) {
+  private static Object outcome(Supplier<Answer> answer) {
     try {
-      return answer(driver, statement, parameters, ordered);
+      return answer.get();
     } catch (Neo4jException e) {
       return e.code() + ": " + e.getMessage();
     }
@@ -135,19 +184,23 @@ public final class Servers implements AutoCloseable {
       Map<String, ? extends @Nullable Object> parameters,
       boolean ordered) {
     try (Session session = driver.session()) {
-      Result result = session.run("CYPHER 25 " + statement, new HashMap<>(parameters), PATIENCE);
-      List<String> columns = result.keys();
-      List<List<@Nullable Object>> rows = Answers.rows(result, Answers.Temporals.KEPT);
-      SummaryCounters counted = result.consume().counters();
-      return new Answer(
-          columns,
-          List.of(
-              counted.nodesCreated(),
-              counted.nodesDeleted(),
-              counted.relationshipsCreated(),
-              counted.relationshipsDeleted()),
-          ordered ? rows : Answers.sorted(rows));
+      return answer(
+          session.run("CYPHER 25 " + statement, new HashMap<>(parameters), PATIENCE), ordered);
     }
+  }
+
+  private static Answer answer(Result result, boolean ordered) {
+    List<String> columns = result.keys();
+    List<List<@Nullable Object>> rows = Answers.rows(result, Answers.Temporals.KEPT);
+    SummaryCounters counted = result.consume().counters();
+    return new Answer(
+        columns,
+        List.of(
+            counted.nodesCreated(),
+            counted.nodesDeleted(),
+            counted.relationshipsCreated(),
+            counted.relationshipsDeleted()),
+        ordered ? rows : Answers.sorted(rows));
   }
 
   /** An answer's size, and its rows from the first that the other answer lacks at that place. */

@@ -6,9 +6,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import keystone.acceptance.Scratch;
 import keystone.acceptance.Servers;
+import keystone.cypher.Optimisation;
 
 /**
  * Gives both servers the same seeded graph, and then the same updates and queries.
@@ -20,8 +22,12 @@ final class Campaign {
   private static final int UPDATES = 20;
   private static final int QUERIES_PER_UPDATE = 24;
 
+  private static final int CORNERS_PER_UPDATE = 6;
+  private static final int SEQUENCES_PER_UPDATE = 6;
+
   /** How many generated statements one seed compares. */
-  static final int STATEMENTS_PER_SEED = UPDATES * (1 + QUERIES_PER_UPDATE);
+  static final int STATEMENTS_PER_SEED =
+      UPDATES * (1 + QUERIES_PER_UPDATE + CORNERS_PER_UPDATE + SEQUENCES_PER_UPDATE);
 
   private static final Probe WHOLE_GRAPH =
       new Probe(
@@ -69,12 +75,21 @@ final class Campaign {
     graph.laterStatements().forEach(servers::onBoth);
 
     RandomUpdate updates = new RandomUpdate(dice, graph);
+    Dice more = new Dice(~seed);
     for (int i = 0; i < UPDATES; i++) {
       Stream.generate(() -> RandomQuery.generate(dice.fork()))
           .limit(QUERIES_PER_UPDATE)
           .toList()
           .parallelStream()
           .forEach(query -> compareRead(seed, query));
+      Stream.generate(() -> RandomCorners.generate(more.fork()))
+          .limit(CORNERS_PER_UPDATE)
+          .toList()
+          .parallelStream()
+          .forEach(query -> compareRead(seed, query));
+      Stream.generate(() -> RandomSequence.generate(more.fork()))
+          .limit(SEQUENCES_PER_UPDATE)
+          .forEach(writes -> compareUndone(seed, writes));
       Probe update = updates.generate();
       compare("seed " + seed, update);
       if (!compare("seed " + seed + ", after " + update.text(), WHOLE_GRAPH)) {
@@ -89,6 +104,37 @@ final class Campaign {
    */
   private void compareRead(long seed, Probe probe) {
     Servers.Reply ours = servers.askKeystone(probe.text(), Probe.PARAMETERS, probe.ordered());
+    check(seed, probe, ours);
+  }
+
+  /** Compares a write, and the graph that it leaves, and then rolls it back. */
+  private void compareUndone(long seed, Probe probe) {
+    check(
+        seed,
+        probe,
+        servers.tryOnKeystone(
+            probe.text(),
+            Probe.PARAMETERS,
+            "MATCH (v) OPTIONAL MATCH (v)-[e]->(w) RETURN v, e, w"));
+  }
+
+  /** Options that turn off all the optimisations, or a random half of them. */
+  private static String plainer(long seed, Probe probe) {
+    Dice dice = new Dice(seed ^ probe.text().hashCode());
+    int chance = dice.of(List.of(50, 100));
+    // An unbounded search that tests only whole paths would list every trail.
+    boolean unbounded = probe.text().contains("*]");
+    return Stream.of(Optimisation.values())
+        .filter(each ->
+            dice.percent(chance) && !(unbounded && each == Optimisation.STEPWISE_CONDITIONS))
+        .map(each -> "disable=" + each + " ")
+        .collect(Collectors.joining());
+  }
+
+  /** Keystone must agree with its own plainer plans, and with Neo4j. */
+  private void check(long seed, Probe probe, Servers.Reply ours) {
+    ours.differenceFromKeystone(plainer(seed, probe) + probe.text())
+        .ifPresent(found -> differences.add("seed " + seed + ": " + found));
     Optional<String> other = restatements.of(seed, probe.text());
     other.ifPresent(restated::add);
     String asked = other.orElse(probe.text());

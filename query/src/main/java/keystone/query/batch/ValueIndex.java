@@ -45,7 +45,7 @@ public final class ValueIndex {
       addVertices(vertices, numbers);
     } else {
       // A join repeats one list over many rows, and hashing it takes as long as it is.
-      Map<Object, Integer> shared = new IdentityHashMap<>(0);
+      IdentityHashMap<Object, Integer> shared = new IdentityHashMap<>(0);
       for (int row = 0; row < count; row++) {
         Object value = column.value(row);
         numbers[row] =
