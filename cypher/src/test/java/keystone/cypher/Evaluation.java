@@ -1,5 +1,7 @@
 package keystone.cypher;
 
+import keystone.model.value.ElementIds;
+import keystone.model.VertexId;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -82,6 +84,11 @@ public final class Evaluation implements Environment {
   @Override
   public RandomGenerator random() {
     return random;
+  }
+
+  @Override
+  public long idOf(VertexId vertex) {
+    return ElementIds.id(vertex);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package keystone.cypher.function;
 
+import keystone.model.VertexId;
 import java.time.Instant;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -25,4 +26,7 @@ public interface Environment {
   @Nullable String labelName(int token);
 
   String typeName(int token);
+
+  /** A vertex's {@code id()}. Throws if the statement has had the same one for another vertex. */
+  long idOf(VertexId vertex);
 }

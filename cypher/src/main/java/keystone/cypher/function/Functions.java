@@ -86,7 +86,7 @@ public final class Functions {
       case VertexId vertex when function == ScalarFunction.LABELS ->
           Operators.asList(names.labelName(vertex.label()));
       case VertexId vertex ->
-          function == ScalarFunction.ID ? (Object) ElementIds.id(vertex) : ElementIds.of(vertex);
+          function == ScalarFunction.ID ? (Object) names.idOf(vertex) : ElementIds.of(vertex);
       case EdgeValue edge ->
           switch (function) {
             case ID -> edge.id();

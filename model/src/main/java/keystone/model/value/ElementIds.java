@@ -9,11 +9,39 @@ import org.jspecify.annotations.Nullable;
 public final class ElementIds {
   private static final Pattern VERTEX = Pattern.compile("([vs]):([0-9]{1,6}):(.*)", Pattern.DOTALL);
 
+  /** Room for the generated keys of a graph of 4 trillion vertices and edges. */
+  private static final int KEY_BITS = 42;
+
+  private static final int LABEL_BITS = 10;
+  private static final long FIRST_HASHED = 1L << (KEY_BITS + LABEL_BITS);
+
   private ElementIds() {}
 
-  /** A vertex's {@code id()}: 63 bits of its hash. Unlike its element id, it may not be unique. */
+  /**
+   * A vertex's {@code id()}, which is below 2^53, so that a double holds it exactly. If the label and
+   * an integer key fit in 52 bits, it is those, and is unique. Otherwise it is 2^52 plus 52 bits of
+   * the vertex's hash, and another vertex may have it too.
+   */
   public static long id(VertexId vertex) {
-    return vertex.hash() & Long.MAX_VALUE;
+    boolean fits =
+        vertex.text() == null
+            && vertex.key() >>> KEY_BITS == 0
+            && vertex.label() >>> LABEL_BITS == 0;
+    return fits
+        ? (long) vertex.label() << KEY_BITS | vertex.key()
+        : FIRST_HASHED | vertex.hash() >>> (Long.SIZE - KEY_BITS - LABEL_BITS);
+  }
+
+  /** Whether a number is among the ids that are made from hashes. */
+  public static boolean isHashed(long id) {
+    return id >= FIRST_HASHED && id < 2 * FIRST_HASHED;
+  }
+
+  /** The vertex that an id spells out, whether or not it exists, or null if it spells out none. */
+  public static @Nullable VertexId vertexOf(long id) {
+    return id >= 0 && id < FIRST_HASHED
+        ? VertexId.of((int) (id >>> KEY_BITS), id & ((1L << KEY_BITS) - 1))
+        : null;
   }
 
   /** A vertex's {@code elementId()}, which is unique. */

@@ -1,5 +1,7 @@
 package keystone.query.execution;
 
+import keystone.model.value.ElementIds;
+import keystone.model.VertexId;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -32,6 +34,8 @@ public final class Execution implements Environment, AutoCloseable {
   private @Nullable Entities entities;
   private @Nullable Mutations mutations;
   private @Nullable Runnable passTurn;
+  private @Nullable Turns turns;
+  private @Nullable HashedIds hashedIds;
 
   /** Makes a run of a plan with this many constants, none of which is known yet. */
   public Execution(Graph graph, int constantCount, @Nullable Profile profile) {
@@ -189,5 +193,17 @@ public final class Execution implements Environment, AutoCloseable {
   @Override
   public String typeName(int token) {
     return catalog().types().name(token);
+  }
+
+  @Override
+  public long idOf(VertexId vertex) {
+    long id = ElementIds.id(vertex);
+    if (ElementIds.isHashed(id)) {
+      if (hashedIds == null) {
+        hashedIds = new HashedIds(reserve());
+      }
+      hashedIds.add(id, vertex);
+    }
+    return id;
   }
 }
