@@ -133,7 +133,7 @@ public final class StorageNode {
             profile,
             new DirectoryNews());
     primaries = new Primaries(parts, network, agent);
-    writes = new Writes(primaries, host.store, settings);
+    writes = new Writes(primaries, parts);
 
     joiners = new Joiners(parts, primaries::leaveOffice);
     backups = new Backups(parts, joiners, primaries::leaveOffice);

@@ -73,7 +73,7 @@ public final class Store {
     mergeMemory = new JobMemory(settings.memoryBytes(), settings.workingBytes());
     reserve =
         new HeapReserve(settings.workingBytes() == StoreSettings.UNCHECKED ? 0 : RESERVE_BYTES);
-    tools = new Partition.Tools(tiers, new EntryEncoder(shapes), new Conflicts());
+    tools = new Partition.Tools(tiers, new EntryEncoder(shapes), new Conflicts(shapes));
   }
 
   /** An empty partition, which the caller closes when it drops or replaces it. */

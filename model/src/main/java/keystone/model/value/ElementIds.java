@@ -18,9 +18,9 @@ public final class ElementIds {
   private ElementIds() {}
 
   /**
-   * A vertex's {@code id()}, which is below 2^53, so that a double holds it exactly. If the label and
-   * an integer key fit in 52 bits, it is those, and is unique. Otherwise it is 2^52 plus 52 bits of
-   * the vertex's hash, and another vertex may have it too.
+   * A vertex's {@code id()}, which is below 2^53, so that a double holds it exactly. If the label
+   * and an integer key fit in 52 bits, it is those, and is unique. Otherwise it is 2^52 plus 52
+   * bits of the vertex's hash, and another vertex may have it too.
    */
   public static long id(VertexId vertex) {
     boolean fits =

@@ -1,6 +1,11 @@
 package keystone.node.primary;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import keystone.model.TransactionId;
 import keystone.model.change.Change;
 import keystone.model.io.ByteReader;
@@ -8,54 +13,94 @@ import keystone.model.io.ByteWriter;
 import keystone.node.replica.NodeSettings;
 import keystone.store.Store;
 import keystone.store.job.RowSizes;
+import keystone.node.primary.PremiseLookup.Result;
+import keystone.node.replica.NodeParts;
+import keystone.runtime.Loop;
+import keystone.store.read.PartitionReader;
 import keystone.wire.Peer;
 import keystone.wire.storage.Outcome;
 import keystone.wire.storage.OutcomeReply;
 import keystone.wire.storage.Prepare;
 import keystone.wire.storage.PrepareReply;
 import keystone.wire.storage.PrepareReply.Status;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Takes proxies' prepares and outcomes (W2, W3, W5). Success is answered only once the log is
+ * Takes proxies' prepares and outcomes (W2, W3, W5, W11). Success is answered only once the log is
  * replicated, for a duplicate as much as for the first delivery. Call it on the node's loop only.
  */
 public final class Writes {
   /** While a partition cannot replicate, resent messages must not pile up without end. */
   private static final int MAX_WAITERS = 1 << 16;
 
-  private final Primaries primaries;
-  private final Store store;
-  private final long maxLogBytes;
-  private final int maxPrepareBytes;
+  /** Past this many, a prepare that has to wait for cold data is sent back to its proxy. */
+  private static final int MAX_COLD_PREPARES = 8192;
 
-  public Writes(Primaries primaries, Store store, NodeSettings settings) {
-    this.store = store;
-    this.maxPrepareBytes = settings.requestBytes();
-    this.primaries = primaries;
-    this.maxLogBytes = 4L * settings.partitionLogBytes();
+  private final Loop loop;
+  private final Primaries primaries;
+  private final PartitionReader reader;
+  private final Store store;
+ private final long maxLogBytes;
+ private final int maxPrepareBytes;
+  private final Map<Key, Request> cold = new HashMap<>();
+
+  private record Key(int partition, TransactionId id) {}
+
+  /** A prepare, from its arrival until it is logged or refused. */
+  private static final class Request {
+    final Prepare prepare;
+    final Primary primary;
+    final @Nullable PremiseLookup lookup;
+    Peer from;
+    ByteReader record;
+
+    Request(Peer from, Prepare prepare, ByteReader record, Primary primary) {
+      this.from = from;
+      this.prepare = prepare;
+      this.record = record;
+      this.primary = primary;
+      this.lookup = PremiseLookup.of(prepare, primary.copy().data());
+    }
+
+    void reply(Status status) {
+      int coldReads = lookup == null ? 0 : lookup.coldReads();
+      from.send(new PrepareReply(prepare.partition(), prepare.id(), status, coldReads));
+    }
   }
 
-  /** Takes the message undecoded, since all of it but the partition is the record's body. */
+  public Writes(Primaries primaries, NodeParts parts) {
+    this.loop = parts.loop();
+    this.primaries = primaries;
+    this.store = parts.store();
+ this.reader = store.newReader();
+ this.maxPrepareBytes = parts.settings().requestBytes();
+    this.maxLogBytes = 4L * parts.settings().partitionLogBytes();
+  }
+
+  /** Takes the message undecoded, since its last part is the record's body. */
   public void prepare(Peer from, ByteReader message) {
-    ByteReader rest = new ByteReader(message.array(), message.position(), message.remaining());
+    ByteReader record = new ByteReader(message.array(), message.position(), message.remaining());
     Prepare prepare = Prepare.read(message);
-    int partition = rest.readVarInt();
-    TransactionId id = prepare.id();
-    primaries.pacer().countPrepare(id);
-    Primary primary = primaries.get(partition);
-    Status status = primary == null ? Status.NOT_PRIMARY : admit(primary, prepare, rest);
-    if (primary == null || status != Status.PREPARED) {
-      from.send(new PrepareReply(partition, id, status));
-    } else if (primary.waiterCount() < MAX_WAITERS) {
-      primary.whenReplicated(replicated ->
-          from.send(
-              new PrepareReply(partition, id, replicated ? Status.PREPARED : Status.NOT_PRIMARY)));
+    Prepare.skipToRecord(record);
+    primaries.pacer().countPrepare(prepare.id());
+    Primary primary = primaries.get(prepare.partition());
+    Request first = cold.isEmpty() ? null : cold.get(new Key(prepare.partition(), prepare.id()));
+    if (primary == null) {
+      from.send(new PrepareReply(prepare.partition(), prepare.id(), Status.NOT_PRIMARY));
+    } else if (first != null) {
+      first.from = from;
+    } else {
+      consider(new Request(from, prepare, record, primary));
     }
   }
 
   public void outcome(Peer from, Outcome outcome) {
     int partition = outcome.partition();
     TransactionId id = outcome.id();
+    Request abandoned = cold.isEmpty() ? null : cold.remove(new Key(partition, id));
+    if (abandoned != null) {
+      requireNonNull(abandoned.lookup).cancel();
+    }
     Primary primary = primaries.get(partition);
     if (primary != null && primary.copy().pending().containsKey(id)) {
       primary.logOutcome(id, outcome.version());
@@ -69,8 +114,50 @@ public final class Writes {
     }
   }
 
-  /** Logs the prepare unless it is a duplicate or is refused. */
-  private Status admit(Primary primary, Prepare prepare, ByteReader encoded) {
+  private void consider(Request request) {
+    Primary primary = request.primary;
+    Status status = primary.isInOffice() ? admit(request) : Status.NOT_PRIMARY;
+    if (status == null) {
+      setAside(request, requireNonNull(request.lookup));
+    } else if (status != Status.PREPARED) {
+      request.reply(status);
+    } else if (primary.waiterCount() < MAX_WAITERS) {
+      primary.whenReplicated(
+          replicated -> request.reply(replicated ? Status.PREPARED : Status.NOT_PRIMARY));
+    }
+  }
+
+  /** Considers a prepare again from the start, once the bytes that its lookup lacks have come. */
+  private void setAside(Request request, PremiseLookup lookup) {
+    if (cold.size() >= MAX_COLD_PREPARES) {
+      lookup.cancel();
+      request.reply(Status.UNCONFIRMED);
+      return;
+    }
+    ByteReader record = request.record;
+    int start = record.position();
+    request.record =
+        new ByteReader(Arrays.copyOfRange(record.array(), start, start + record.remaining()));
+    Key key = new Key(request.prepare.partition(), request.prepare.id());
+    cold.put(key, request);
+    var _ =
+        lookup
+            .loaded()
+            .thenRun(() ->
+                loop.execute(() -> {
+                  if (cold.remove(key, request)) {
+                    consider(request);
+                  }
+                }));
+  }
+
+  /**
+   * Logs the prepare unless it is a duplicate or is refused. Returns null if it needs cold data.
+   */
+  private @Nullable Status admit(Request request) {
+    Primary primary = request.primary;
+    Prepare prepare = request.prepare;
+    ByteReader encoded = request.record;
     TransactionId id = prepare.id();
     long snapshot = prepare.snapshot();
     if (primary.copy().pending().containsKey(id) || primary.hasCommitted(id, snapshot)) {
@@ -93,6 +180,14 @@ public final class Writes {
     List<Change> changes = prepare.changes();
     if (primary.copy().data().conflict(snapshot, changes) != null) {
       return Status.CONFLICT;
+    }
+    if (prepare.premises().size() > Prepare.MAX_PREMISES
+        || primary.copy().data().disturbs(snapshot, prepare.premises())) {
+      return Status.UNCONFIRMED;
+    }
+    Result lookedUp = request.lookup == null ? Result.CONFIRMED : request.lookup.run(reader);
+    if (lookedUp != Result.CONFIRMED) {
+      return lookedUp == Result.COLD ? null : Status.UNCONFIRMED;
     }
     RowSizes.Verdict rows =
         store.checkRows(primary.copy().data(), id, changes, encoded.remaining());

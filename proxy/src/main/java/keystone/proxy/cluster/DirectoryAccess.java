@@ -45,19 +45,52 @@ public final class DirectoryAccess {
    * it. Those who ask in one turn share one request, which leaves only after all of them asked.
    */
   public Snapshot awaitSnapshot(Lifeline lifeline) {
+    Request request = requestSnapshot(lifeline);
+    try {
+      return request.await();
+    } catch (RuntimeException e) {
+      request.cancel();
+      throw e;
+    }
+  }
+
+  /** As {@link #awaitSnapshot}, for a caller that has something to do meanwhile. */
+  public Request requestSnapshot(Lifeline lifeline) {
     if (gathering == null) {
       Waiters waiters = new Waiters();
       gathering = waiters;
       loop.atEndOfTurn(() -> request(waiters));
     }
-    Waiters waiters = gathering;
-    waiters.lifelines.add(lifeline);
-    try {
+    gathering.lifelines.add(lifeline);
+    return new Request(gathering, lifeline);
+  }
+
+  /**
+   * The newest version that the process has heard of, or null if it has no session there. It may
+   * lack acknowledged writes, and nothing keeps it readable, so it suits only a short write (W11).
+   */
+  public @Nullable Snapshot newestKnown() {
+    return hub.newestKnown();
+  }
+
+  /** A snapshot on its way. Either cancel it, or release the snapshot that it gives. */
+  public static final class Request {
+    private final Waiters waiters;
+    private final Lifeline lifeline;
+
+    private Request(Waiters waiters, Lifeline lifeline) {
+      this.waiters = waiters;
+      this.lifeline = lifeline;
+    }
+
+    /** Gives the same snapshot each time. */
+    public Snapshot await() {
       lifeline.awaitCluster(waiters, "the directory to give a version");
       return waiters.snapshot();
-    } catch (RuntimeException e) {
+    }
+
+    public void cancel() {
       waiters.leave(lifeline);
-      throw e;
     }
   }
 

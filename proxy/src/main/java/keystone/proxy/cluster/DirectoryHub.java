@@ -22,9 +22,11 @@ public final class DirectoryHub {
   private final ProxySession session;
   private final RunningSnapshots running = new RunningSnapshots();
   private List<Long> sentPins = List.of();
-  private long numberedSession;
-  private AtomicLong sequences = new AtomicLong(FIRST_SEQUENCE);
+  private volatile Numbering numbering = new Numbering(0, new AtomicLong(FIRST_SEQUENCE));
   private volatile Routing routing = Routing.EMPTY;
+
+  /** The sequence numbers of one session's transactions. */
+  private record Numbering(long session, AtomicLong sequences) {}
 
   /**
    * Starts to open the session. Call it on the home loop, or before that has work.
@@ -76,17 +78,27 @@ public final class DirectoryHub {
     session.nextVersion(queries, version -> done.accept(register(version)));
   }
 
+  /** Any thread may call. */
+  @Nullable Snapshot newestKnown() {
+    ReadVersion latest = session.latest();
+    Numbering current = numbering;
+    boolean usable =
+        latest.session() == current.session()
+            && latest.image().partitionCount() > 0
+            && latest.image().version() <= routing.image().version();
+    return usable ? new Snapshot(latest, current.sequences()) : null;
+  }
+
   void updateRouting() {
     routing = routing.at(session.latest().image());
   }
 
   private Snapshot register(ReadVersion version) {
     updateRouting();
-    if (version.session() != numberedSession) {
-      numberedSession = version.session();
-      sequences = new AtomicLong(FIRST_SEQUENCE);
+    if (version.session() != numbering.session()) {
+      numbering = new Numbering(version.session(), new AtomicLong(FIRST_SEQUENCE));
     }
-    Snapshot snapshot = new Snapshot(version, sequences);
+    Snapshot snapshot = new Snapshot(version, numbering.sequences());
     running.add(snapshot, home.nowNanos());
     return snapshot;
   }

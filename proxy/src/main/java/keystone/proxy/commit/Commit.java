@@ -9,7 +9,7 @@ import keystone.wire.storage.Prepare;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to commit, from its prepares until every participant knows the outcome. */
-final class Commit {
+public final class Commit {
   enum Phase {
     PREPARING,
     /** Its id has gone to the directory, whose log alone now decides. */
@@ -19,6 +19,7 @@ final class Commit {
   }
 
   final TransactionId id;
+  final long fenceVersion;
   final Lifeline lifeline;
   final Participant[] participants;
   Phase phase = Phase.PREPARING;
@@ -30,8 +31,9 @@ final class Commit {
   @Nullable CommitOutcome outcome;
 
   /** The prepares must be in the order of their partitions. */
-  Commit(TransactionId id, List<Prepare> prepares, Lifeline lifeline) {
+  Commit(TransactionId id, long fenceVersion, List<Prepare> prepares, Lifeline lifeline) {
     this.id = id;
+    this.fenceVersion = fenceVersion;
     this.lifeline = lifeline;
     this.participants = new Participant[prepares.size()];
     for (int i = 0; i < participants.length; i++) {

@@ -14,6 +14,7 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.TransactionId;
 import keystone.model.change.Change;
+import keystone.model.change.Premise;
 import keystone.model.io.ByteReader;
 import keystone.model.value.RowLimit;
 import keystone.proxy.cluster.DirectoryAccess;
@@ -82,21 +83,48 @@ public final class Committer {
    */
   public long commit(
       Snapshot snapshot, SortedMap<Integer, List<Change>> shares, Lifeline lifeline) {
+    return publish(prepare(snapshot, shares, List.of(), lifeline));
+  }
+
+  /**
+   * The first half of {@link #commit}. The caller must then {@link #publish} or {@link #abort} it.
+   *
+   * @throws Unconfirmed if a premise is false, or is about a partition that has no share
+   */
+  public Commit prepare(
+      Snapshot snapshot,
+      SortedMap<Integer, List<Change>> shares,
+      List<Premise> premises,
+      Lifeline lifeline) {
     lifeline.check();
+    int partitionCount = snapshot.partitionCount();
+    for (Premise premise : premises) {
+      if (!shares.containsKey(premise.vertex().partition(partitionCount))) {
+        throw new Unconfirmed();
+      }
+    }
     TransactionId id = snapshot.newTransactionId();
     List<Prepare> prepares = new ArrayList<>(shares.size());
-    shares.forEach(
-        (partition, share) -> prepares.add(new Prepare(partition, id, snapshot.version(), share)));
-    Commit commit = new Commit(id, prepares, lifeline);
+    shares.forEach((partition, share) -> {
+      List<Premise> own = new ArrayList<>(premises);
+      own.removeIf(premise -> premise.vertex().partition(partitionCount) != partition);
+      prepares.add(new Prepare(partition, own, id, snapshot.version(), share));
+    });
+    Commit commit = new Commit(id, snapshot.catalog().fenceVersion(), prepares, lifeline);
     open.put(id, commit);
     sweeper.ensureRunning();
     try {
       prepare(commit);
     } catch (RuntimeException e) {
-      announce(commit, Outcome.ABORTED);
+      abort(commit);
       throw e;
     }
-    return publish(commit, snapshot.catalog().fenceVersion());
+    return commit;
+  }
+
+  /** Gives up a commit that has not been published. It never blocks. */
+  public void abort(Commit commit) {
+    announce(commit, Outcome.ABORTED);
   }
 
   /** Whether every commit has ended, and its participants have been told. */
@@ -123,10 +151,11 @@ public final class Committer {
     }
   }
 
-  private long publish(Commit commit, long fenceVersion) {
+  /** The second half of {@link #commit}. */
+  public long publish(Commit commit) {
     commit.phase = Phase.DECIDING;
     commit.lifeline.setPastNoReturn(true);
-    directory.commit(commit.id, fenceVersion, outcome -> decided(commit, outcome));
+    directory.commit(commit.id, commit.fenceVersion, outcome -> decided(commit, outcome));
     commit.lifeline.tryAwaitCluster(() -> commit.outcome != null);
     return switch (commit.outcome) {
       case CommitOutcome.Committed committed -> committed.version();
@@ -179,6 +208,7 @@ public final class Committer {
     if (commit == null || participant == null || !(participant.message instanceof Prepare sent)) {
       return;
     }
+    commit.lifeline.meter().addRemoteWork(0, reply.coldReads());
     switch (reply.status()) {
       case PREPARED -> {
         if (!commit.noteAnswer(participant)) {
@@ -196,6 +226,7 @@ public final class Committer {
               new StaleSnapshot(
                   ErrorCode.CONFLICT, "The transaction's version is too old to commit");
       case ROW_TOO_LARGE -> commit.refusal = RowLimit.exceeded();
+      case UNCONFIRMED -> commit.refusal = new Unconfirmed();
       case TOO_LARGE -> commit.refusal = tooLarge();
       case FILLS_NODE ->
           commit.refusal =

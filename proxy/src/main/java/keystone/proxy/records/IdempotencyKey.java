@@ -8,6 +8,7 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
+import keystone.model.column.VertexColumn;
 import keystone.model.read.Comparison;
 import keystone.model.read.Filter;
 import keystone.model.read.Limit;
@@ -16,6 +17,7 @@ import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
 import keystone.query.graph.Graph;
+import keystone.query.graph.Guess;
 import keystone.query.graph.Read;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +62,12 @@ public final class IdempotencyKey {
 
   /** Throws if a transaction with this key had committed by the graph's version. */
   public void requireUnused(Graph graph) {
-    if (Records.fetch(graph, record) != null) {
+    boolean used;
+    try (Read read =
+        graph.open(ReadSpec.Fetch.EXISTENCE, ReadInput.of(VertexColumn.of(record)), Guess.ABSENT)) {
+      used = read.next() != null;
+    }
+    if (used) {
       throw new KeystoneException(
           ErrorCode.ALREADY_APPLIED,
           "A transaction with the idempotency key '" + text + "' has already been applied");

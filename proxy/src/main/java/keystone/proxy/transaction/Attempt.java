@@ -18,6 +18,7 @@ import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.User;
 import keystone.model.change.Change;
+import keystone.model.change.Premise;
 import keystone.model.column.VertexColumn;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
@@ -30,12 +31,14 @@ import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.admission.Tab;
 import keystone.proxy.cluster.Snapshot;
 import keystone.proxy.cluster.StaleSnapshot;
+import keystone.proxy.commit.Unconfirmed;
 import keystone.proxy.read.ReadView;
 import keystone.proxy.records.IdempotencyKey;
 import keystone.proxy.records.StagedDelete;
 import keystone.proxy.waiting.Lifeline;
 import keystone.query.PreparedStatement;
 import keystone.query.graph.Graph;
+import keystone.query.graph.Guess;
 import keystone.query.graph.OpenTransaction;
 import keystone.query.graph.Read;
 import keystone.query.graph.Teams;
@@ -53,6 +56,10 @@ final class Attempt implements Graph {
   // A connection to a storage node breaks when 128 MiB wait in it, and a message may be repeated.
   private static final long MAX_READ_CHANGE_BYTES = 32 << 20;
   private static final long MAX_COMMIT_BYTES = 96 << 20;
+
+
+  /** A larger write gains little from being short, and wastes more if that fails. */
+  private static final long MAX_SHORT_WRITE_BYTES = 64 << 10;
 
   private static final long CATALOG_POLL_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -81,6 +88,9 @@ final class Attempt implements Graph {
 
   /** Null where a vertex may not be deleted in stages. */
   private @Nullable Set<VertexId> stagedDeletes;
+
+  /** Null unless it is a short write. */
+  private @Nullable Premises premises;
 
   /** Takes over the caller's hold on the snapshot. */
   Attempt(
@@ -150,6 +160,21 @@ final class Attempt implements Graph {
     }
   }
 
+  /**
+   * Says, before it runs, that its snapshot may be out of date, so that it is a short write (W11).
+   */
+  void makeShort() {
+    premises = new Premises();
+  }
+
+  boolean isShort() {
+    return premises != null;
+  }
+
+  List<Premise> premises() {
+    return premises == null ? List.of() : premises.all();
+  }
+
   void allowStagedDeletes() {
     stagedDeletes = Set.of();
   }
@@ -161,7 +186,7 @@ final class Attempt implements Graph {
     }
     Map<Counter, Long> counters = new EnumMap<>(Counter.class);
     counters.putAll(summary.counters());
-    try (Administration administration = lane.administer()) {
+    try (Administration administration = administer()) {
       for (VertexId vertex : stagedDeletes) {
         counters.merge(
             Counter.RELATIONSHIPS_DELETED,
@@ -194,15 +219,25 @@ final class Attempt implements Graph {
 
   @Override
   public Read open(ReadSpec spec, ReadInput input) {
+    return open(spec, input, Guess.NONE);
+  }
+
+  @Override
+  public Read open(ReadSpec spec, ReadInput input, Guess guess) {
     lifeline.check();
     reviewRights();
     rights.checkRead(spec, input, catalog);
+    if (joinsNewVertex(input)) {
+      return Read.of(null);
+    }
     List<Change> own = OwnChanges.narrowedTo(spec, writes.visibleTo(spec, input.vertices()));
     requireFit(
         own,
         MAX_READ_CHANGE_BYTES,
         "A read takes along the transaction's changes that it must see");
-    return lane.reads.open(view, spec, input, own);
+    Read presumed =
+        premises == null ? null : premises.add(spec, input, own.isEmpty() ? guess : Guess.NONE);
+    return presumed != null ? presumed : lane.reads.open(view, spec, input, own);
   }
 
   @Override
@@ -226,6 +261,7 @@ final class Attempt implements Graph {
   }
 
   private void makeTokens(SessionCommand.MakeTokens names) {
+    requireUpToDate();
     CatalogLimits.check(names, lane.latestCatalog());
     lane.directory.call(names, lifeline).orThrow();
     catalog = lane.directory.routing().image().catalog();
@@ -237,7 +273,7 @@ final class Attempt implements Graph {
   @Override
   public boolean awaitCatalog(Predicate<Catalog> test, Duration timeout) {
     long startNanos = lane.loop.nowNanos();
-    try (Administration administration = lane.administer()) {
+    try (Administration administration = administer()) {
       while (!test.test(administration.catalog())) {
         if (lane.loop.nowNanos() - startNanos >= timeout.toNanos()) {
           return false;
@@ -250,7 +286,7 @@ final class Attempt implements Graph {
 
   @Override
   public boolean changeSchema(SchemaCommand command) {
-    try (Administration administration = lane.administer()) {
+    try (Administration administration = administer()) {
       boolean changed = new SchemaChanges(administration).apply(command);
       if (changed) {
         Audit.record(identity, "ran " + command);
@@ -262,7 +298,7 @@ final class Attempt implements Graph {
   @Override
   public void setTimeProperty(String type, String property, long recentWindow) {
     rights.require(User.Role.ADMIN, "change the schema");
-    try (Administration administration = lane.administer()) {
+    try (Administration administration = administer()) {
       administration.setTimeProperty(type, property, recentWindow);
     }
     Audit.record(identity, "set the time property of " + type + " to " + property);
@@ -286,6 +322,7 @@ final class Attempt implements Graph {
 
   @Override
   public List<OpenTransaction> transactions() {
+    requireUpToDate();
     return lane.shared.roster().list().stream()
         .filter(open -> rights.isAdmin() || open.user().equals(identity.user()))
         .toList();
@@ -304,11 +341,13 @@ final class Attempt implements Graph {
 
   @Override
   public Users users() {
+    requireUpToDate();
     return new UserChanges(identity, lane.latestCatalog(), lane.shared.workers(), this::change);
   }
 
   @Override
   public Teams teams() {
+    requireUpToDate();
     return new TeamChanges(identity, lane.latestCatalog(), this::change);
   }
 
@@ -348,6 +387,28 @@ final class Attempt implements Graph {
     return inputs.random();
   }
 
+  /** Whether it asks for the edges of one pair, as MERGE does, and one end can have none yet. */
+  private boolean joinsNewVertex(ReadInput input) {
+    VertexColumn partners = input.partners();
+    return partners != null
+        && input.size() == 1
+        && (writes.isNewAndAlone(input.vertices().get(0)) || writes.isNewAndAlone(partners.get(0)));
+  }
+
+  private Administration administer() {
+    requireUpToDate();
+    return lane.administer();
+  }
+
+  /**
+   * A short write's rights are not yet confirmed, so it may do nothing that an abort cannot undo.
+   */
+  private void requireUpToDate() {
+    if (isShort()) {
+      throw new Unconfirmed();
+    }
+  }
+
   /** A statement can run for minutes, and its user be dropped meanwhile. */
   private void reviewRights() {
     Catalog latest = lane.latestCatalog();
@@ -360,7 +421,7 @@ final class Attempt implements Graph {
   private void change(SessionCommand command) {
     // A statement that changes its own user's password must not fail for that.
     rightsAsOf = null;
-    try (Administration administration = lane.administer()) {
+    try (Administration administration = administer()) {
       administration.change(command);
     }
   }
@@ -387,6 +448,9 @@ final class Attempt implements Graph {
 
   private void chargeWrites() {
     if (writes.sizeBytes() != chargedWriteBytes) {
+      if (writes.sizeBytes() > MAX_SHORT_WRITE_BYTES) {
+        requireUpToDate();
+      }
       memory.charge(writes.sizeBytes() - chargedWriteBytes);
       chargedWriteBytes = writes.sizeBytes();
     }

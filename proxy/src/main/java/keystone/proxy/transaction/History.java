@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * compared, in order, not a digest. A transaction that has returned too many is not replayed.
  */
 final class History {
-  private static final long MAX_ROW_BYTES = 256 << 10;
+  static final long MAX_ROW_BYTES = 256 << 10;
 
   private record Step(
       PreparedStatement statement,

@@ -48,6 +48,7 @@ public final class Lane implements Database {
   final Roster.Page transactions;
   final SlowLog slowLog;
   final Outcomes outcomes = new Outcomes();
+  final WriteHabits habits = new WriteHabits();
 
   /** What all the lanes of a process have in common. */
   record Shared(

@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.User;
@@ -18,11 +19,12 @@ import keystone.model.change.Change;
 import keystone.proxy.access.Identity;
 import keystone.proxy.access.Rights;
 import keystone.proxy.admission.Tab;
+import keystone.proxy.cluster.DirectoryAccess;
 import keystone.proxy.cluster.Snapshot;
 import keystone.proxy.cluster.StaleSnapshot;
-import keystone.proxy.commit.Committer;
 import keystone.proxy.commit.Conflict;
 import keystone.proxy.commit.Contention;
+import keystone.proxy.commit.Unconfirmed;
 import keystone.proxy.records.IdempotencyKey;
 import keystone.proxy.waiting.Lifeline;
 import keystone.query.PreparedStatement;
@@ -37,8 +39,14 @@ import org.jspecify.annotations.Nullable;
  * A transaction as a series of {@link Attempt}s. When one cannot go on at its snapshot, because it
  * lost a conflict or the cluster changed under it, the next replays the {@link History} at a new
  * one, and the client notices only the delay.
+ *
+ * <p>A first statement that writes is tried as a short write (W11), which does not wait for a
+ * version. A statement of an explicit transaction may be prepared before its client is answered
+ * (W12), so that a conflict costs a wait, and not an error at the commit.
  */
 final class ProxyTransaction implements Transaction {
+
+  private static final int NO_HABIT = -1;
 
   private final Lane lane;
   private final TransactionOptions options;
@@ -49,9 +57,15 @@ final class ProxyTransaction implements Transaction {
   private final @Nullable IdempotencyKey idempotencyKey;
   private final long number;
   private final History history = new History();
+  private final PendingWrites pending;
   private String text = "";
   private @Nullable Attempt attempt;
+  private DirectoryAccess.@Nullable Request nextSnapshot;
   private Contention.@Nullable Turn turn;
+  // The first statement's entry among the lane's habits, if it writes.
+  private int habit = NO_HABIT;
+  private int statementCount;
+  private boolean tryShort;
   private boolean wroteData;
   private boolean changedSchema;
   private boolean closed;
@@ -68,7 +82,8 @@ final class ProxyTransaction implements Transaction {
         options.timeoutMillis() == TransactionOptions.DEFAULT_TIMEOUT
             ? lane.shared.limits().defaultTimeoutMillis()
             : options.timeoutMillis();
-    this.lifeline = lane.watchdog.watch(timeoutMillis, this::releaseAttempt);
+    this.lifeline = lane.watchdog.watch(timeoutMillis, this::releaseAll);
+    this.pending = new PendingWrites(lane, lifeline);
     this.tab = lane.admission.open(identity.team(), lifeline);
     this.number = lane.transactions.add(this);
   }
@@ -86,6 +101,7 @@ final class ProxyTransaction implements Transaction {
   public Summary run(
       PreparedStatement statement, Map<String, @Nullable Object> parameters, RowSink sink) {
     allow(statement.kind());
+    boolean alone = beginStatement(statement, false);
     long startMillis = lane.loop.epochMillis();
     RowSink recording =
         row -> {
@@ -93,12 +109,32 @@ final class ProxyTransaction implements Transaction {
           sink.row(row);
         };
     Summary summary;
-    try {
-      summary =
-          untilItHolds(current -> execute(current, statement, parameters, startMillis, recording));
-    } catch (NoMoreRowsWanted e) {
-      history.lose();
-      return Summary.EMPTY;
+    if (writes(statement)) {
+      HeldRows rows = new HeldRows(recording);
+      Function<Attempt, Summary> body =
+          current -> {
+            rows.start(current);
+            long locksBefore = current.writes().lockCount();
+            Summary result = execute(current, statement, parameters, startMillis, rows);
+            if ((alone || current.writes().lockCount() > locksBefore)
+                && !current.isShort()
+                && history.isReplayable()
+                && pending.mayPrepareEarly()) {
+              prepareWrites(current);
+            }
+            return result;
+          };
+      summary = untilItHolds(() -> write(body));
+      pending.startExpiry();
+      rows.deliver();
+    } else {
+      try {
+        summary =
+            untilItHolds(() -> execute(current(), statement, parameters, startMillis, recording));
+      } catch (NoMoreRowsWanted e) {
+        history.lose();
+        return Summary.EMPTY;
+      }
     }
     if (statement.kind() == Kind.SCHEMA) {
       // It took effect at once, and a later statement must see it.
@@ -114,14 +150,15 @@ final class ProxyTransaction implements Transaction {
       PreparedStatement statement, Map<String, @Nullable Object> parameters, RowSink sink) {
     allow(statement.kind());
     long startMillis = inputs.startMillis();
-    if (statement.kind() == Kind.READ || statement.kind() == Kind.SCHEMA) {
+    if (!writes(statement)) {
       RowSink unrecorded =
           row -> {
             history.lose();
             sink.row(row);
           };
       try {
-        return untilItHolds(current -> {
+        return untilItHolds(() -> {
+          Attempt current = current();
           current.willOnlyRead();
           return execute(current, statement, parameters, startMillis, unrecorded);
         });
@@ -129,9 +166,10 @@ final class ProxyTransaction implements Transaction {
         return Summary.EMPTY;
       }
     }
+    beginStatement(statement, true);
     List<@Nullable Object[]> rows = new ArrayList<>();
-    Summary summary =
-        untilItHolds(current -> {
+    Function<Attempt, Summary> body =
+        current -> {
           rows.clear();
           current.allowStagedDeletes();
           RowSink holding =
@@ -139,8 +177,12 @@ final class ProxyTransaction implements Transaction {
                 current.charge(Footprint.of(Arrays.asList(row)));
                 rows.add(row);
               };
-          Summary result = execute(current, statement, parameters, startMillis, holding);
-          commit(current);
+          return execute(current, statement, parameters, startMillis, holding);
+        };
+    Summary summary =
+        untilItHolds(() -> {
+          Summary result = write(body);
+          publish();
           return result;
         });
     Summary whole = requireNonNull(attempt).completeStagedDeletes(summary);
@@ -151,8 +193,11 @@ final class ProxyTransaction implements Transaction {
   @Override
   public void commit() {
     lifeline.check();
+    if (habit != NO_HABIT && statementCount == 1) {
+      lane.habits.noteAlone(habit, true);
+    }
     if (attempt != null && !attempt.writes().isEmpty()) {
-      untilItHolds(this::commit);
+      untilItHolds(this::publish);
     }
   }
 
@@ -180,7 +225,8 @@ final class ProxyTransaction implements Transaction {
   public void close() {
     if (!closed) {
       closed = true;
-      dropAttempt();
+      releaseAll();
+      attempt = null;
       tab.close();
       lane.watchdog.forget(lifeline);
       lane.transactions.remove(number);
@@ -235,17 +281,44 @@ final class ProxyTransaction implements Transaction {
     }
   }
 
+  private static boolean writes(PreparedStatement statement) {
+    return statement.kind() == Kind.WRITE || statement.kind() == Kind.READ_WRITE;
+  }
+
+  /** Returns whether the statement writes, and is expected to be the transaction's only one. */
+  private boolean beginStatement(PreparedStatement statement, boolean autoCommit) {
+    pending.outdate();
+    if (attempt != null && attempt.isShort()) {
+      // Its premises cover only its own reads. It is replayed at the version that confirmed it.
+      attempt.release();
+      attempt = null;
+    }
+    if (++statementCount > 1 || !writes(statement)) {
+      if (habit != NO_HABIT) {
+        lane.habits.noteAlone(habit, false);
+      }
+      return false;
+    }
+    habit = WriteHabits.entryOf(text);
+    boolean alone = autoCommit || lane.habits.comesAlone(habit);
+    tryShort = alone && lane.habits.takeShortWay(habit);
+    return alone;
+  }
+
   /** Does some work on the current attempt, or on as many new ones as it takes. */
-  private <T> T untilItHolds(Function<Attempt, T> work) {
+  private <T> T untilItHolds(Supplier<T> work) {
     Retries retries = null;
     tab.beginStep();
     try {
       while (true) {
         try {
           lifeline.check();
-          return work.apply(attempt == null ? newAttempt() : attempt);
+          return work.get();
         } catch (StaleSnapshot failure) {
           tab.stop();
+          if (!(failure instanceof Unconfirmed)) {
+            cancelNextSnapshot();
+          }
           dropAttempt();
           if (!history.isReplayable()) {
             throw failure;
@@ -264,14 +337,65 @@ final class ProxyTransaction implements Transaction {
     }
   }
 
-  private Attempt newAttempt() {
-    Snapshot snapshot = lane.directory.awaitSnapshot(lifeline);
+  /** Runs a statement that writes. If it is short, it is then prepared, and confirmed. */
+  private Summary write(Function<Attempt, Summary> body) {
+    if (!tryShort) {
+      return body.apply(current());
+    }
+    tryShort = false;
+    DirectoryAccess.Request confirmation = requestSnapshot();
+    tab.start();
+    Snapshot known = lane.directory.newestKnown();
+    if (known == null) {
+      tab.stop();
+      return body.apply(current());
+    }
+    boolean confirmed = false;
+    try {
+      Attempt early = begin(known, true);
+      Summary summary = body.apply(early);
+      confirmed =
+          prepareWrites(early)
+              && confirmation.await().catalog().version() == known.catalog().version();
+      if (!confirmed) {
+        throw new Unconfirmed();
+      }
+      version = confirmation.await().version();
+      return summary;
+    } catch (KeystoneException e) {
+      // It may only come of a wrong guess, or of data or rights that are out of date.
+      throw e.code().isTransient() ? e : new Unconfirmed();
+    } finally {
+      lane.habits.noteShortWay(habit, confirmed);
+    }
+  }
+
+  private Attempt current() {
+    if (attempt != null) {
+      return attempt;
+    }
+    Snapshot snapshot = requestSnapshot().await();
+    nextSnapshot = null;
+    version = snapshot.version();
+    return begin(snapshot, false);
+  }
+
+  private DirectoryAccess.Request requestSnapshot() {
+    if (nextSnapshot == null) {
+      nextSnapshot = lane.directory.requestSnapshot(lifeline);
+    }
+    return nextSnapshot;
+  }
+
+  private Attempt begin(Snapshot snapshot, boolean isShort) {
     Attempt fresh = new Attempt(lane, snapshot, lifeline, inputs, identity, tab::noteColdRead);
     attempt = fresh;
+    if (isShort) {
+      fresh.makeShort();
+    }
     if (options.readOnly()) {
       fresh.willOnlyRead();
     }
-    version = snapshot.version();
     Administration.requireFormed(snapshot);
     tab.start();
     if (idempotencyKey != null) {
@@ -292,22 +416,28 @@ final class ProxyTransaction implements Transaction {
     return current.run(statement, parameters, startMillis, sink);
   }
 
-  private long commit(Attempt current) {
+  /** Returns false if there are none. */
+  private boolean prepareWrites(Attempt current) {
     tab.stop();
     List<Change> changes = current.finalChanges(idempotencyKey);
     if (changes.isEmpty()) {
-      return version;
+      return false;
     }
     tab.addChanges(changes.size());
-    Snapshot snapshot = current.snapshot();
-    Fences.pass(current.writes(), snapshot.catalog(), null, lane, lifeline);
-    if (turn == null && history.isReplayable()) {
+    Fences.pass(current.writes(), current.snapshot().catalog(), null, lane, lifeline);
+    // One that holds locks is what the line is waiting for.
+    if (turn == null && history.isReplayable() && !pending.exist()) {
       lane.shared.contention().giveWay(changes, lane.loop, lifeline);
     }
-    version =
-        lane.committer.commit(
-            snapshot, Committer.byPartition(changes, snapshot.partitionCount()), lifeline);
-    current.release();
+    pending.prepare(current, changes);
+    return true;
+  }
+
+  private long publish() {
+    if (pending.areReady() || prepareWrites(current())) {
+      version = pending.publish();
+      releaseAll();
+    }
     return version;
   }
 
@@ -322,7 +452,20 @@ final class ProxyTransaction implements Transaction {
     tab.setHoldsOthersUp(turn != null);
   }
 
+  private void releaseAll() {
+    cancelNextSnapshot();
+    releaseAttempt();
+  }
+
+  private void cancelNextSnapshot() {
+    if (nextSnapshot != null) {
+      nextSnapshot.cancel();
+      nextSnapshot = null;
+    }
+  }
+
   private void releaseAttempt() {
+    pending.abort();
     if (attempt != null) {
       attempt.release();
     }

@@ -1,18 +1,19 @@
 package keystone.query.execution;
 
-import keystone.model.value.ElementIds;
-import keystone.model.VertexId;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import keystone.cypher.function.Environment;
+import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.value.Values;
+import keystone.model.value.ElementIds;
 import keystone.query.graph.Graph;
+import keystone.query.graph.Guess;
 import keystone.query.graph.Read;
 import keystone.query.result.Counter;
 import keystone.runtime.Turns;
@@ -34,7 +35,7 @@ public final class Execution implements Environment, AutoCloseable {
   private @Nullable Entities entities;
   private @Nullable Mutations mutations;
   private @Nullable Runnable passTurn;
-  private @Nullable Turns turns;
+  private Guess guess = Guess.FOUND;
   private @Nullable HashedIds hashedIds;
 
   /** Makes a run of a plan with this many constants, none of which is known yet. */
@@ -56,11 +57,24 @@ public final class Execution implements Environment, AutoCloseable {
 
   /** Starts a read. All reads go through here, so that the write set learns of them. */
   public Read open(ReadSpec spec, ReadInput input) {
+    return open(spec, input, guess);
+  }
+
+  /** Runs a task whose tests of existence could well go either way. */
+  public void withoutGuessing(Runnable task) {
+    Guess before = guess;
+    guess = Guess.NONE;
+    task.run();
+    guess = before;
+  }
+
+  /** As {@link #open(ReadSpec, ReadInput)}, with another guess than that vertices are found. */
+  public Read open(ReadSpec spec, ReadInput input, Guess likely) {
     if (entities != null) {
       entities.checkKeysCanBeTested(spec);
     }
     graph.writes().noteRead(spec, input.vertices());
-    Read read = graph.open(spec, input);
+    Read read = graph.open(spec, input, likely);
     if (passTurn != null) {
       return new TurnTakingRead(read, passTurn);
     }

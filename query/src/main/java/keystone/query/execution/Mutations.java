@@ -126,6 +126,9 @@ public final class Mutations {
     if (replace || removesAny(stored)) {
       stored = effective(entities.row(vertex), stored, replace);
     }
+    if (stored.size() == 0) {
+      writes.noteLock();
+    }
     writes.patchVertex(vertex, stored);
     entities.patched(vertex, stored);
     count(Counter.PROPERTIES_SET, stored.size());
@@ -135,6 +138,9 @@ public final class Mutations {
   public void update(EdgeValue edge, PropertyMap patch, boolean replace) {
     PropertyMap before = entities.row(edge);
     PropertyMap changes = effective(before, patch, replace);
+    if (changes.size() == 0) {
+      writes.noteLock();
+    }
     PropertyMap after = before.patched(changes);
     writes.replaceEdge(edge.start(), edge.type(), edge.end(), edge.id(), after);
     entities.changed(edge, after);

@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The list of the vertices that could have an {@code id()}, or one of a list of them. An id that
- * spells out its vertex needs no read. Hashed ids take one scan for the batch, which runs to its end,
- * so that it meets a second vertex with the same id even if the statement wants only one.
+ * spells out its vertex needs no read. Hashed ids take one scan for the batch, which runs to its
+ * end, so that it meets a second vertex with the same id even if the statement wants only one.
  *
  * @param label that which the vertices must have, or {@link ReadSpec#ANY_LABEL}
  */
@@ -50,7 +50,8 @@ public record VerticesById(int label, Evaluator ids) implements Evaluator {
             integersIn(arguments[0]).stream()
                 .map(id -> ElementIds.isHashed(id) ? hashed.get(id) : ElementIds.vertexOf(id))
                 .filter(Objects::nonNull)
-                .filter(v -> label == ReadSpec.ANY_LABEL ? v.label() < labelCount : v.label() == label)
+                .filter(
+                    v -> label == ReadSpec.ANY_LABEL ? v.label() < labelCount : v.label() == label)
                 .toList();
     return Call.apply(vertices, batch.size(), execution, values);
   }

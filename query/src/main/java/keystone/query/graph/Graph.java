@@ -29,6 +29,14 @@ public interface Graph {
    */
   Read open(ReadSpec spec, ReadInput input);
 
+  /**
+   * As {@link #open}, with a guess for a read that {@link ReadSpec#testsOnlyExistence}. The graph
+   * may give the guess as its answer, if it runs the statement again should that prove wrong.
+   */
+  default Read open(ReadSpec spec, ReadInput input, Guess guess) {
+    return open(spec, input);
+  }
+
   /** The transaction's buffered changes. The same object for all of its statements. */
   WriteSet writes();
 

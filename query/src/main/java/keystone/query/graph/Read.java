@@ -5,6 +5,23 @@ import org.jspecify.annotations.Nullable;
 
 /** A read in flight. The executor always closes it, perhaps before its end. */
 public interface Read extends AutoCloseable {
+  /** A read whose answer is known already: one chunk, or none. */
+  static Read of(@Nullable Rows answer) {
+    return new Read() {
+      private @Nullable Rows left = answer;
+
+      @Override
+      public @Nullable Rows next() {
+        Rows next = left;
+        left = null;
+        return next;
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
   /**
    * Waits for the next chunk, in any order, whose groups name rows of the whole input. Returns null
    * only once the answer is complete. The chunk then belongs to the caller.

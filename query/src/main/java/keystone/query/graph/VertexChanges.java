@@ -101,6 +101,10 @@ final class VertexChanges {
     return false;
   }
 
+  boolean onlyCreate() {
+    return changes.size() == 1 && changes.getFirst() instanceof Change.PutVertex;
+  }
+
   void addAllTo(List<Change> out, boolean sharedPatches) {
     for (Change change : changes) {
       if (sharedPatches && change instanceof Change.PatchVertex patch) {

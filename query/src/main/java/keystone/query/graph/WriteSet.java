@@ -28,6 +28,8 @@ public final class WriteSet {
   private final Map<VertexId, VertexChanges> byVertex = new LinkedHashMap<>();
   private final ReadSet reads = new ReadSet();
   private long sizeBytes;
+  private long lockCount;
+  private boolean locks;
 
   public boolean isEmpty() {
     return byVertex.isEmpty();
@@ -97,10 +99,35 @@ public final class WriteSet {
    * its commit version, and cannot lose another's update.
    */
   public boolean isBlind() {
-    return reads.onlySought(vertex -> {
-      VertexChanges changes = byVertex.get(vertex);
-      return changes != null && changes.holdExistence();
-    });
+    return !locks
+        && reads.onlySought(vertex -> {
+          VertexChanges changes = byVertex.get(vertex);
+          return changes != null && changes.holdExistence();
+        });
+  }
+
+  /** Records that a MERGE has found nothing, and creates its pattern. */
+  public void noteMerge() {
+    lockCount++;
+  }
+
+  /**
+   * Records a write that changes nothing. It can only be meant as a lock, so holds are exclusive.
+   */
+  public void noteLock() {
+    lockCount++;
+    locks = true;
+  }
+
+  /** Rises with each write for which rivals should wait, in place of failing at their commits. */
+  public long lockCount() {
+    return lockCount;
+  }
+
+  /** Whether the transaction has created a vertex, and given it no edge and done nothing before. */
+  public boolean isNewAndAlone(VertexId vertex) {
+    VertexChanges changes = byVertex.get(vertex);
+    return changes != null && changes.onlyCreate();
   }
 
   /** Creates a vertex that the transaction saw to be absent, or replaces all its properties. */

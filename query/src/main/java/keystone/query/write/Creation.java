@@ -13,7 +13,6 @@ import keystone.model.catalog.Catalog;
 import keystone.model.column.Column;
 import keystone.model.column.ValueColumn;
 import keystone.model.column.VertexColumn;
-import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
@@ -22,6 +21,7 @@ import keystone.query.batch.Batch;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Execution;
+import keystone.query.graph.Guess;
 import keystone.query.graph.Read;
 import keystone.query.graph.WriteSet;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  * nothing is buffered until they have been.
  */
 final class Creation {
-  private static final ReadSpec EXISTENCE =
-      new ReadSpec.Fetch(List.of(), new Projection(false, false, new int[0], false, false));
-
   /** Why elements are made, which decides what must be checked and held. */
   enum Reason {
     CREATE,
@@ -152,6 +149,9 @@ final class Creation {
       checkKeysAreFree();
     }
     WriteSet writes = execution.graph().writes();
+    if (reason != Reason.CREATE) {
+      writes.noteMerge();
+    }
     vertices.forEach((vertex, properties) -> {
       if (reason != Reason.CREATE && !isKeyed(vertex)) {
         writes.holdName(MergeNames.of(vertex.label(), properties));
@@ -176,7 +176,7 @@ final class Creation {
     if (keyed.size() == 0) {
       return;
     }
-    try (Read read = execution.open(EXISTENCE, ReadInput.of(keyed))) {
+    try (Read read = execution.open(ReadSpec.Fetch.EXISTENCE, ReadInput.of(keyed), Guess.ABSENT)) {
       for (Rows rows = read.next(); rows != null; rows = read.next()) {
         if (rows.groupCount() > 0) {
           throw alreadyExists(keyed.get(rows.input(0)));

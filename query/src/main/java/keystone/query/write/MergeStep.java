@@ -19,6 +19,7 @@ import keystone.query.execution.Demand;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Execution;
 import keystone.query.execution.Memory;
+import keystone.query.execution.Sink;
 
 /**
  * MERGE. Each row sees what earlier rows created, yet a batch takes only the rounds of one match:
@@ -65,18 +66,16 @@ public final class MergeStep extends WritingStep {
     for (int row = 0; row < batch.size(); row++) {
       matches.add(new IntArrayList(1));
     }
-    plan.match()
-        .run(
-            execution,
-            batch,
-            found -> {
-              for (int row = 0; row < found.size(); row++) {
-                matches.get(found.origin(row)).add(patterns.size() + row);
-              }
-              patterns.add(found);
-              memory.resize(patterns.sizeBytes());
-              return true;
-            });
+    Sink gather =
+        found -> {
+          for (int row = 0; row < found.size(); row++) {
+            matches.get(found.origin(row)).add(patterns.size() + row);
+          }
+          patterns.add(found);
+          memory.resize(patterns.sizeBytes());
+          return true;
+        };
+    execution.withoutGuessing(() -> plan.match().run(execution, batch, gather));
     int since = execution.replacements().count();
     BitSet creators = createMissing(execution, batch, signature, matches, patterns);
     execution.replacements().update(batch, _ -> true, since);

@@ -1,5 +1,6 @@
 package keystone.sim.check;
 
+import java.util.ArrayList;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -40,6 +41,30 @@ public final class HistoryCheck {
       }
     }
     advance(graph, future, Long.MAX_VALUE, history);
+    checkWhatWritesRead(history, commits);
+  }
+
+  /** A write must have read a version that holds every write acknowledged before it began. */
+  private static void checkWhatWritesRead(History history, List<Commit> commits) {
+    Graph graph = new Graph();
+    ArrayDeque<Commit> future = new ArrayDeque<>(commits);
+    List<History.Reply> open = new ArrayList<>(history.replies());
+    for (long version = 0; ; ) {
+      long from = version;
+      long until = future.isEmpty() ? Long.MAX_VALUE : future.getFirst().version();
+      open.removeIf(reply ->
+          reply.floor() < until
+              && reply.ceiling() >= from
+              && reply.write().couldReply(graph, reply.changed(), reply.saw()));
+      if (future.isEmpty()) {
+        break;
+      }
+      version = until;
+      advance(graph, future, version, history);
+    }
+    if (!open.isEmpty()) {
+      throw new AssertionError(open.getFirst() + " is true of no version that it could have read");
+    }
   }
 
   private static void checkReplies(History history, List<Commit> commits) {

@@ -13,11 +13,19 @@ public final class History {
   private final Map<Long, Long> acknowledgedAt = new TreeMap<>();
   private final Map<Long, String> deniedWith = new TreeMap<>();
   private final List<Answer> answers = new ArrayList<>();
-  private long newestVersionSeen;
+  private final List<Reply> replies = new ArrayList<>();
+ private long newestVersionSeen;
   private long claims;
 
   /** The rows, as sorted text, that a question got at a version. */
   public record Answer(Question question, long version, List<String> rows) {}
+
+  /** What a write's client was told, which must be true of some version between two. */
+  public record Reply(Write write, long floor, long ceiling, boolean changed, String saw) {}
+
+  public List<Reply> replies() {
+    return replies;
+  }
 
   public Map<Long, Write> writes() {
     return writes;

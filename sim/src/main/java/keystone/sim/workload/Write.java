@@ -54,6 +54,11 @@ public record Write(
         "MATCH (b:Account {id: $b}) SET b.balance = b.balance + $amount",
         BOTH + "CREATE (a)-[:PAID {op: $op, touches: 0}]->(b)" + RECORDED),
     PAY(BOTH + "CREATE (a)-[:PAID {op: $op, touches: 0}]->(b)" + RECORDED),
+    LOOK_AND_PAY(
+        BOTH
+            + "WITH a, b, [b.balance, COUNT { (a)-[:PAID]->(b) }] AS saw CREATE (a)-[:PAID {op: $op, touches: 0}]->(b)"
+            + RECORDED
+            + " RETURN saw"),
     MARK("MATCH (a:Account {id: $a}) SET a.mark = $op" + RECORDED),
     TOUCH(
         "MATCH (:Account {id: $a})-[e:PAID {op: $amount}]->() SET e.touches = e.touches + 1"
@@ -108,7 +113,7 @@ public record Write(
   }
 
   boolean isPayment() {
-    return kind == Kind.TRANSFER || kind == Kind.TRANSFER_IN_STEPS || kind == Kind.PAY;
+    return kind == Kind.TRANSFER || kind == Kind.TRANSFER_IN_STEPS || kind == Kind.PAY || kind == Kind.LOOK_AND_PAY;
   }
 
   List<String> statements() {
@@ -138,7 +143,7 @@ public record Write(
             b, new Account(graph.account(b).balance() + amount, graph.account(b).mark()));
         graph.add(new Edge("PAID", a, b, number, 0));
       }
-      case PAY -> graph.add(new Edge("PAID", a, b, number, 0));
+      case PAY, LOOK_AND_PAY -> graph.add(new Edge("PAID", a, b, number, 0));
       case MARK -> graph.accounts.put(a, new Account(graph.account(a).balance(), number));
       case TOUCH -> {
         Edge edge =
@@ -150,12 +155,7 @@ public record Write(
       case ARRIVE -> require(graph.guestsBornBy.put(guest, number) == null, "the guest existed");
       case TIP -> graph.add(new Edge("TIPPED", a, guest, number, 0));
       case LINK -> {
-        require(
-            graph
-                .edges(edge ->
-                    edge.type().equals("LINKED") && edge.from() == a && edge.to().equals(guest))
-                .isEmpty(),
-            "the link existed");
+        require(edges(graph, "LINKED", guest) == 0, "the link existed");
         graph.add(new Edge("LINKED", a, guest, number, 0));
       }
       case CLAIM -> requireNonNull(claim).applyTo(graph);
@@ -164,6 +164,24 @@ public record Write(
         graph.edges.values().removeIf(edge -> edge.to().equals(guest));
       }
     }
+  }
+
+  /** Whether its client could have been told this, had it read that graph. */
+  public boolean couldReply(Graph graph, boolean changed, String saw) {
+    boolean guestIsIn = graph.guestsBornBy.containsKey(guest);
+    return switch (kind) {
+      case LOOK_AND_PAY ->
+          saw.equals(List.of(graph.account(b).balance(), edges(graph, "PAID", b)).toString());
+      case TOUCH, UNPAY -> changed == graph.edges.containsKey(amount);
+      case ARRIVE -> changed != guestIsIn;
+      case TIP, LEAVE -> changed == guestIsIn;
+      case LINK -> changed == (guestIsIn && edges(graph, "LINKED", guest) == 0);
+      default -> changed;
+    };
+  }
+
+  private int edges(Graph graph, String type, Object to) {
+    return graph.edges(e -> e.type().equals(type) && e.from() == a && e.to().equals(to)).size();
   }
 
   private void require(boolean condition, String otherwise) {

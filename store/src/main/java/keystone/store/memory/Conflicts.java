@@ -1,7 +1,13 @@
 package keystone.store.memory;
 
+import static java.util.Objects.requireNonNull;
+
 import keystone.model.Direction;
+import keystone.model.VertexId;
 import keystone.model.change.Change;
+import keystone.model.change.Premise;
+import keystone.store.column.Chunk;
+import keystone.store.column.Shapes;
 import keystone.store.segment.VertexKey;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +21,12 @@ import org.jspecify.annotations.Nullable;
 public final class Conflicts {
   private final VertexKey vertex = new VertexKey();
   private final Entry entry = new Entry();
+  private final Chunk edge = new Chunk();
+  private final Shapes shapes;
+
+  public Conflicts(Shapes shapes) {
+    this.shapes = shapes;
+  }
 
   /** Why a change cannot be prepared, or null if it can. */
   public @Nullable String check(MemoryTable table, long snapshot, Change change) {
@@ -40,6 +52,52 @@ public final class Conflicts {
     return conflicts
         ? "another transaction changed " + subject(change) + " at the same time"
         : null;
+  }
+
+  /** Whether a concurrent entry touches what a premise is about. */
+  public boolean disturbs(MemoryTable table, long snapshot, Premise premise) {
+    vertex.set(premise.vertex());
+    return switch (premise.kind()) {
+      case EXISTS, ABSENT, SAME_EXISTENCE -> isRowChanged(table, snapshot, 0);
+      case SAME_ROW -> isRowChanged(table, snapshot, -1);
+      case SAME_EDGES ->
+          isPairChanged(table, snapshot, Direction.OUT, requireNonNull(premise.far()))
+              || isPairChanged(table, snapshot, Direction.IN, premise.far());
+    };
+  }
+
+  private boolean isRowChanged(MemoryTable table, long snapshot, int tokenMask) {
+    if (!table.mayChangeRows(vertex.label(), tokenMask)) {
+      return false;
+    }
+    table.newest(MemoryTable.rowChain(vertex.hash()), entry);
+    for (; entry.exists(); entry.moveBack()) {
+      if (isConcurrent(snapshot) && entry.touches(tokenMask) && entry.isOf(vertex)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A deleted edge's entry does not name its far end, so it counts for every pair. */
+  private boolean isPairChanged(
+      MemoryTable table, long snapshot, Direction direction, VertexId far) {
+    table.newest(MemoryTable.edgeChain(vertex.hash(), direction), entry);
+    for (; entry.exists(); entry.moveBack()) {
+      if (isConcurrent(snapshot)
+          && entry.isEdge()
+          && entry.isOf(vertex)
+          && (entry.kind() == Entry.DELETE_EDGE || endsAt(entry.edge(shapes, edge), far))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean endsAt(Chunk edge, VertexId far) {
+    String text = edge.farText(0);
+    return edge.farLabel(0) == far.label()
+        && (text == null ? edge.farInteger(0) == far.key() : text.equals(far.text()));
   }
 
   private boolean isDeleted(MemoryTable table, long snapshot) {

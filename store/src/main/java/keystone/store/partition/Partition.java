@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import keystone.model.TransactionId;
 import keystone.model.VertexHash;
 import keystone.model.change.Change;
+import keystone.model.change.Premise;
 import keystone.store.manifest.Manifest;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.memory.Conflicts;
@@ -131,6 +132,22 @@ public final class Partition implements AutoCloseable {
       }
     }
     return null;
+  }
+
+  /**
+   * Whether any change that is pending, or committed after a snapshot, touches what these premises
+   * are about. An import may touch anything. The snapshot is as for {@link #conflict}.
+   */
+  public boolean disturbs(long snapshot, List<Premise> premises) {
+    PartitionView current = view;
+    for (Premise premise : premises) {
+      if (tools.conflicts.disturbs(current.memory(), snapshot, premise)) {
+        return true;
+      }
+    }
+    return !premises.isEmpty()
+        && !current.imports().isEmpty()
+        && !current.imports().stream().allMatch(layer -> isCommittedBy(snapshot, layer));
   }
 
   /** Adds a transaction's changes as pending, without checking them. */

@@ -4,16 +4,14 @@ import keystone.model.TransactionId;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.wire.Message;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a {@link Prepare}. A refusal speaks only of this delivery: an earlier or later duplicate
  * may be logged, so a proxy that gives up still sends the abort.
  *
- * @param blocker on a conflict, the transaction in the way, if that one is still pending
+ * @param coldReads how many pieces the node had to fetch to check the premises
  */
-public record PrepareReply(
-    int partition, TransactionId id, Status status, @Nullable TransactionId blocker)
+public record PrepareReply(int partition, TransactionId id, Status status, int coldReads)
     implements Message {
   private static final Status[] STATUSES = Status.values();
 
@@ -34,19 +32,18 @@ public record PrepareReply(
     /** It would take a row past {@link keystone.model.value.RowLimit}. Give up. */
     ROW_TOO_LARGE,
     /** It, or its other prepares, take most of the node's room for unflushed data. Give up. */
-    FILLS_NODE
+    FILLS_NODE,
+    /** A premise is false, or could not be checked. Run again at a version that is up to date. */
+    UNCONFIRMED
   }
 
   public PrepareReply(int partition, TransactionId id, Status status) {
-    this(partition, id, status, null);
+    this(partition, id, status, 0);
   }
 
   public static PrepareReply read(ByteReader in) {
     return new PrepareReply(
-        in.readVarInt(),
-        TransactionId.read(in),
-        in.readEnum(STATUSES),
-        in.readOptional(TransactionId::read));
+        in.readVarInt(), TransactionId.read(in), in.readEnum(STATUSES), in.readVarInt());
   }
 
   @Override
@@ -59,6 +56,6 @@ public record PrepareReply(
     out.writeVarInt(partition);
     id.write(out);
     out.writeEnum(status);
-    out.writeOptional(blocker, TransactionId::write);
+    out.writeVarInt(coldReads);
   }
 }

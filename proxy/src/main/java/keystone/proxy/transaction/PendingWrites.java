@@ -1,0 +1,101 @@
+package keystone.proxy.transaction;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.List;
+import keystone.model.change.Change;
+import keystone.proxy.cluster.Snapshot;
+import keystone.proxy.commit.Commit;
+import keystone.proxy.commit.Committer;
+import keystone.proxy.waiting.Lifeline;
+import keystone.runtime.Loop;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A transaction's writes, from their prepare until they are published. An explicit transaction may
+ * prepare them before its client asks to commit (W12). They then act as locks, until a later
+ * prepare takes their place.
+ */
+final class PendingWrites {
+  /** A client that takes longer to commit loses its locks, so that others' writes go on. */
+  private static final long MAX_LOCK_NANOS = MILLISECONDS.toNanos(500);
+
+  /** Once this many changes have been prepared in vain, nothing more is prepared early. */
+  private static final int MAX_WASTED_CHANGES = 64;
+
+  private final Lane lane;
+  private final Lifeline lifeline;
+  private @Nullable Commit commit;
+  private Loop.@Nullable Timer expiry;
+  private long preparedChanges;
+  private long catalogVersion;
+  private boolean whole;
+
+  PendingWrites(Lane lane, Lifeline lifeline) {
+    this.lane = lane;
+    this.lifeline = lifeline;
+  }
+
+  boolean exist() {
+    return commit != null;
+  }
+
+  boolean mayPrepareEarly() {
+    return preparedChanges < MAX_WASTED_CHANGES;
+  }
+
+  /** Whether they are all of the transaction's writes, and were checked against today's rights. */
+  boolean areReady() {
+    return commit != null && whole && catalogVersion == lane.latestCatalog().version();
+  }
+
+  /** Another statement runs, which may write more, or make a shared hold exclusive. */
+  void outdate() {
+    whole = false;
+  }
+
+  /** The abort of the earlier prepare leaves in the same packets, so a rival seldom slips in. */
+  void prepare(Attempt attempt, List<Change> changes) {
+    abort();
+    Snapshot snapshot = attempt.snapshot();
+    catalogVersion = lane.latestCatalog().version();
+    commit =
+        lane.committer.prepare(
+            snapshot,
+            Committer.byPartition(changes, snapshot.partitionCount()),
+            attempt.premises(),
+            lifeline);
+    preparedChanges += changes.size();
+    whole = true;
+  }
+
+  /** Call it before waiting for the client. */
+  void startExpiry() {
+    if (commit != null && expiry == null) {
+      expiry = lane.loop.schedule(MAX_LOCK_NANOS, this::abort);
+    }
+  }
+
+  long publish() {
+    return lane.committer.publish(requireNonNull(take()));
+  }
+
+  /** Anything on the loop may call it. */
+  void abort() {
+    Commit taken = take();
+    if (taken != null) {
+      lane.committer.abort(taken);
+    }
+  }
+
+  private @Nullable Commit take() {
+    if (expiry != null) {
+      expiry.cancel();
+      expiry = null;
+    }
+    Commit taken = commit;
+    commit = null;
+    return taken;
+  }
+}

@@ -1,0 +1,115 @@
+package keystone.sim.workload;
+
+import keystone.wire.storage.Outcome;
+import keystone.wire.storage.ReadReply;
+import keystone.wire.storage.Read;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import keystone.proxy.transaction.Database;
+import keystone.proxy.transaction.Transaction;
+import keystone.proxy.transaction.TransactionOptions;
+import keystone.runtime.Fiber;
+import keystone.sim.Scenario;
+import keystone.sim.check.Observer;
+import keystone.sim.cluster.Machine;
+import keystone.sim.cluster.SimCluster;
+import keystone.simkit.SimProcess;
+import keystone.simkit.Simulation;
+import keystone.wire.Message;
+import org.jspecify.annotations.Nullable;
+
+/** A simulated cluster with two proxies and no faults, for tests that arrange their own races. */
+final class CalmCluster {
+  private static final Duration LIMIT = Duration.ofMinutes(1);
+
+  final Simulation simulation = new Simulation(1);
+
+  /** What the proxies and the storage nodes have sent each other, but for probes and answers to reads. */
+  final List<Message> messages = new ArrayList<>();
+
+  /** While set, a commit stays pending at its primaries until they ask the directory. */
+  boolean losesOutcomes;
+
+  private final List<SimProcess> processes = new ArrayList<>();
+  private final List<Database> databases = new ArrayList<>();
+  private boolean deaf;
+
+  CalmCluster(int partitions) {
+    Observer observer = new Observer();
+    Scenario scenario = new Scenario(3, 0, partitions, 2, false, List.of());
+    SimCluster cluster = new SimCluster(simulation, scenario, observer, this::proxyStarted);
+    simulation
+        .network()
+        .setTap((from, to, message) -> {
+          boolean probe = message instanceof Read read && read.serials().length == 0;
+          if ((from + to).contains("proxy") && (from + to).contains("storage") && !probe && !(message instanceof ReadReply)) {
+            messages.add(message);
+          }
+          return !(deaf && to.equals(processes.get(1).name())) && !(losesOutcomes && message instanceof Outcome); });
+    cluster.machines().forEach(Machine::start);
+    simulation.runUntil(() -> cluster.isFullyReplicated() && databases.size() == 2, LIMIT);
+  }
+
+  /** Starts some work in a transaction of a proxy. */
+  <T> CompletableFuture<T> start(int proxy, Function<Transaction, T> work) {
+    return start(proxy, TransactionOptions.DEFAULT, work);
+  }
+
+  <T> CompletableFuture<T> start(
+      int proxy, TransactionOptions options, Function<Transaction, T> work) {
+    return Fiber.submit(
+        processes.get(proxy),
+        () -> {
+          try (Transaction transaction = databases.get(proxy).begin(options)) {
+            return work.apply(transaction);
+          }
+        });
+  }
+
+  <T> T await(CompletableFuture<T> result) {
+    return simulation.await(result, LIMIT);
+  }
+
+  /** Runs an auto-commit statement, and returns its rows as text. */
+  String run(int proxy, String statement) {
+    return await(start(proxy, transaction -> autoCommit(transaction, statement, Map.of())));
+  }
+
+  /** Runs a statement on proxy 0, in such a way that proxy 1 has not heard of it. */
+  void runUnheard(String statement) {
+    run(1, "RETURN 1");
+    deaf = true;
+    run(0, statement);
+    deaf = false;
+    messages.clear();
+  }
+
+  static String autoCommit(Transaction transaction, String statement, Map<String, ?> parameters) {
+    List<String> rows = new ArrayList<>();
+    transaction.runAndCommit(
+        transaction.prepare(statement), copy(parameters), row -> rows.add(Arrays.toString(row)));
+    return String.join("", rows);
+  }
+
+  static String step(Transaction transaction, String statement, Map<String, ?> parameters) {
+    List<String> rows = new ArrayList<>();
+    transaction.run(
+        transaction.prepare(statement), copy(parameters), row -> rows.add(Arrays.toString(row)));
+    return String.join("", rows);
+  }
+
+  private static Map<String, @Nullable Object> copy(Map<String, ?> parameters) {
+    return new HashMap<>(parameters);
+  }
+
+  private void proxyStarted(SimProcess process, Database database) {
+    processes.add(process);
+    databases.add(database);
+  }
+}
