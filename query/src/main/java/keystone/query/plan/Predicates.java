@@ -95,11 +95,11 @@ final class Predicates {
     return ReadSpec.ANY_LABEL;
   }
 
-  /** What a node's element id must equal or be in, if that is known by now. */
-  @Nullable Expression elementIdsOf(String node) {
+  /** What a node's id or element id must equal or be in, if that is known by now. */
+  @Nullable Expression idsOf(String node, ScalarFunction kind) {
     Expression id =
         new Expression.FunctionCall(
-            ScalarFunction.ELEMENT_ID, List.of(new Expression.Variable(node)));
+            kind, List.of(new Expression.Variable(node)));
     for (Term term : mentioning(node)) {
       if (term.expression instanceof Expression.Binary(var operator, var left, var right)
           && !term.mentions.unrepeatable) {

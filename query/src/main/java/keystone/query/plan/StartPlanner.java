@@ -1,5 +1,7 @@
 package keystone.query.plan;
 
+import keystone.query.expression.VerticesById;
+import keystone.cypher.function.ScalarFunction;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -75,8 +77,8 @@ final class StartPlanner {
     }
     Expression candidates = pattern.candidates.get(node);
     Predicates.Test keys = keyTest(node, Comparison.IN);
-    Expression elementIds =
-        context.uses(Optimisation.KEY_LOOKUPS) ? predicates.elementIdsOf(node) : null;
+    Expression elementIds = idTest(node, ScalarFunction.ELEMENT_ID);
+ Expression numbers = idTest(node, ScalarFunction.ID);
     if (candidates != null) {
       bind(node, builder.unwind(builder.compile(candidates), node), ReadSpec.ANY_LABEL);
     } else if (keys != null) {
@@ -93,8 +95,11 @@ final class StartPlanner {
               (v, execution) -> verticesOf(v[0], execution.catalog()));
       bind(node, builder.unwind(ids, node), ReadSpec.ANY_LABEL);
       checkExists(node);
-    } else {
-      scans.scan(node);
+    } else if (numbers != null) {
+      Evaluator ids = new VerticesById(predicates.labelOf(node), builder.compile(numbers));
+      bind(node, builder.unwind(ids, node), ReadSpec.ANY_LABEL);
+      checkExists(node);
+    } else { scans.scan(node);
     }
     return true;
   }
@@ -107,10 +112,14 @@ final class StartPlanner {
     if (pattern.candidates.containsKey(node)) {
       return Integer.MAX_VALUE;
     }
-    if (keyTest(node, Comparison.IN) != null || predicates.elementIdsOf(node) != null) {
+    if (keyTest(node, Comparison.IN) != null || idTest(node, ScalarFunction.ELEMENT_ID) != null || idTest(node, ScalarFunction.ID) != null) {
       return Integer.MAX_VALUE - 1;
     }
     return scans.merit(node);
+  }
+
+  private @Nullable Expression idTest(String node, ScalarFunction kind) {
+    return context.uses(Optimisation.KEY_LOOKUPS) ? predicates.idsOf(node, kind) : null;
   }
 
   private Predicates.@Nullable Test keyTest(String node, Comparison comparison) {
