@@ -35,3 +35,5 @@ Every read-then-write transaction in `verify` and the simulator read a property 
 | X3a a scan keeps the shared hold | A wrong count in `TICKETS` |
 | X3b a test of a vertex that is not held keeps it | The same |
 | X4a, X4b a write that changes nothing holds no vertex, or no edge | The same |
+
+`verify --attach --seconds 15 --rate 200` against release 0.1.0 itself reported `NO_LOST_UPDATE` for 64 of its 289 acknowledged claims.

@@ -11,7 +11,8 @@ The client has seen rows, and chose its next statements by them. If everything t
 the same at a new version, it would have sent the same statements there, so that version will do.
 
 - **Counters are compared too.** A client can learn from `nodesCreated` whether its MERGE matched.
-  The price is that a lost MERGE race in a managed transaction is retried by the driver.
+  The price was that a lost MERGE race in a managed transaction was retried by the driver, until
+  such statements were [prepared early](short-writes.md#racing-merges).
 - **Rows are kept and compared, not hashed.** A digest that is safe against collisions costs more
   than keeping a reference, and is paid by every transaction, though few are replayed. Past 256 KiB
   of rows a transaction is simply not replayable.

@@ -1,7 +1,5 @@
 package keystone.cypher;
 
-import keystone.model.value.ElementIds;
-import keystone.model.VertexId;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -25,6 +23,8 @@ import keystone.cypher.function.Environment;
 import keystone.cypher.function.Functions;
 import keystone.cypher.function.Operators;
 import keystone.model.KeystoneException;
+import keystone.model.VertexId;
+import keystone.model.value.ElementIds;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates an expression of literals, operators and functions, without an executor. */

@@ -1,8 +1,8 @@
 package keystone.cypher.function;
 
-import keystone.model.VertexId;
 import java.time.Instant;
 import java.util.random.RandomGenerator;
+import keystone.model.VertexId;
 import org.jspecify.annotations.Nullable;
 
 /** What functions take from outside their arguments. The executor has one for each statement. */

@@ -26,7 +26,8 @@ public sealed interface ReadSpec {
   /** Gives a group of one row for each input vertex that exists and passes. */
   record Fetch(List<Filter> filters, Projection projection) implements ReadSpec {
     /** Asks only which of them exist. */
-    public static final Fetch EXISTENCE = new Fetch(List.of(), new Projection(false, false, new int[0], false, false));
+    public static final Fetch EXISTENCE =
+        new Fetch(List.of(), new Projection(false, false, new int[0], false, false));
 
     @Override
     public void write(ByteWriter out) {

@@ -10,12 +10,11 @@ import keystone.model.TransactionId;
 import keystone.model.change.Change;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
-import keystone.node.replica.NodeSettings;
-import keystone.store.Store;
-import keystone.store.job.RowSizes;
 import keystone.node.primary.PremiseLookup.Result;
 import keystone.node.replica.NodeParts;
 import keystone.runtime.Loop;
+import keystone.store.Store;
+import keystone.store.job.RowSizes;
 import keystone.store.read.PartitionReader;
 import keystone.wire.Peer;
 import keystone.wire.storage.Outcome;
@@ -40,8 +39,8 @@ public final class Writes {
   private final Primaries primaries;
   private final PartitionReader reader;
   private final Store store;
- private final long maxLogBytes;
- private final int maxPrepareBytes;
+  private final long maxLogBytes;
+  private final int maxPrepareBytes;
   private final Map<Key, Request> cold = new HashMap<>();
 
   private record Key(int partition, TransactionId id) {}
@@ -72,8 +71,8 @@ public final class Writes {
     this.loop = parts.loop();
     this.primaries = primaries;
     this.store = parts.store();
- this.reader = store.newReader();
- this.maxPrepareBytes = parts.settings().requestBytes();
+    this.reader = store.newReader();
+    this.maxPrepareBytes = parts.settings().requestBytes();
     this.maxLogBytes = 4L * parts.settings().partitionLogBytes();
   }
 

@@ -57,7 +57,6 @@ final class Attempt implements Graph {
   private static final long MAX_READ_CHANGE_BYTES = 32 << 20;
   private static final long MAX_COMMIT_BYTES = 96 << 20;
 
-
   /** A larger write gains little from being short, and wastes more if that fails. */
   private static final long MAX_SHORT_WRITE_BYTES = 64 << 10;
 

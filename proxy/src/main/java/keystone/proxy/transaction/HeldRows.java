@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * can be run again unseen. Rows that are too many for a replay go straight on.
  */
 final class HeldRows implements RowSink {
-  
 
   private final RowSink client;
   private final List<@Nullable Object[]> rows = new ArrayList<>();

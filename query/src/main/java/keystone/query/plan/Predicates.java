@@ -97,9 +97,7 @@ final class Predicates {
 
   /** What a node's id or element id must equal or be in, if that is known by now. */
   @Nullable Expression idsOf(String node, ScalarFunction kind) {
-    Expression id =
-        new Expression.FunctionCall(
-            kind, List.of(new Expression.Variable(node)));
+    Expression id = new Expression.FunctionCall(kind, List.of(new Expression.Variable(node)));
     for (Term term : mentioning(node)) {
       if (term.expression instanceof Expression.Binary(var operator, var left, var right)
           && !term.mentions.unrepeatable) {

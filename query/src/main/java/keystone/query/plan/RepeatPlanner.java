@@ -189,7 +189,7 @@ final class RepeatPlanner {
         || !builder.scope.has(link.from(reversed))
         || builder.scope.has(far)
         || steps.size() > 1
-        || predicates.elementIdsOf(far) != null
+        || predicates.idsOf(far, ScalarFunction.ELEMENT_ID) != null
         || predicates.testsOn(far).stream().anyMatch(Predicates.Test::isExact)) {
       return false;
     }

@@ -1,7 +1,5 @@
 package keystone.query.plan;
 
-import keystone.query.expression.VerticesById;
-import keystone.cypher.function.ScalarFunction;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -10,6 +8,7 @@ import java.util.Set;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.function.Operators;
+import keystone.cypher.function.ScalarFunction;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.read.Comparison;
@@ -19,6 +18,7 @@ import keystone.query.batch.Columns;
 import keystone.query.execution.Evaluator;
 import keystone.query.expression.Call;
 import keystone.query.expression.VertexByKey;
+import keystone.query.expression.VerticesById;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the nodes of a MATCH that no link leads to: by their keys, or else by a scan. */
@@ -78,7 +78,7 @@ final class StartPlanner {
     Expression candidates = pattern.candidates.get(node);
     Predicates.Test keys = keyTest(node, Comparison.IN);
     Expression elementIds = idTest(node, ScalarFunction.ELEMENT_ID);
- Expression numbers = idTest(node, ScalarFunction.ID);
+    Expression numbers = idTest(node, ScalarFunction.ID);
     if (candidates != null) {
       bind(node, builder.unwind(builder.compile(candidates), node), ReadSpec.ANY_LABEL);
     } else if (keys != null) {
@@ -99,7 +99,8 @@ final class StartPlanner {
       Evaluator ids = new VerticesById(predicates.labelOf(node), builder.compile(numbers));
       bind(node, builder.unwind(ids, node), ReadSpec.ANY_LABEL);
       checkExists(node);
-    } else { scans.scan(node);
+    } else {
+      scans.scan(node);
     }
     return true;
   }
@@ -112,7 +113,9 @@ final class StartPlanner {
     if (pattern.candidates.containsKey(node)) {
       return Integer.MAX_VALUE;
     }
-    if (keyTest(node, Comparison.IN) != null || idTest(node, ScalarFunction.ELEMENT_ID) != null || idTest(node, ScalarFunction.ID) != null) {
+    if (keyTest(node, Comparison.IN) != null
+        || idTest(node, ScalarFunction.ELEMENT_ID) != null
+        || idTest(node, ScalarFunction.ID) != null) {
       return Integer.MAX_VALUE - 1;
     }
     return scans.merit(node);

@@ -83,26 +83,30 @@ public record Client(Database database, History history, RandomGenerator random)
       if (statements.size() == 1 && random.nextInt(3) > 0) {
         created =
             transaction
-                .runAndCommit(transaction.prepare(statements.getFirst()), new HashMap<>(parameters), sink)
+                .runAndCommit(
+                    transaction.prepare(statements.getFirst()), new HashMap<>(parameters), sink)
                 .counters()
                 .getOrDefault(Counter.NODES_CREATED, 0L);
       } else {
         for (String statement : statements) {
           created +=
               transaction
-                  .run(
-                      transaction.prepare(statement),
-                      new HashMap<>(parameters), sink)
+                  .run(transaction.prepare(statement), new HashMap<>(parameters), sink)
                   .counters()
                   .getOrDefault(Counter.NODES_CREATED, 0L);
-          pause(); }
+          pause();
+        }
         if (random.nextInt(20) == 0 && write.kind() != Write.Kind.OPEN_ACCOUNTS) {
           history.denied().put(write.number(), "that it was rolled back");
           return false;
         }
-        transaction.commit(); } saw(transaction.version(), floor, write);
+        transaction.commit();
+      }
+      saw(transaction.version(), floor, write);
       String saw = String.valueOf(parameters.get("saw"));
-      history.replies().add(new History.Reply(write, floor, transaction.version(), created > 0, saw));
+      history
+          .replies()
+          .add(new History.Reply(write, floor, transaction.version(), created > 0, saw));
       if (created > 0) {
         history.acknowledged().put(write.number(), transaction.version());
       } else {

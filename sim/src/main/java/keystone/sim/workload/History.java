@@ -14,7 +14,7 @@ public final class History {
   private final Map<Long, String> deniedWith = new TreeMap<>();
   private final List<Answer> answers = new ArrayList<>();
   private final List<Reply> replies = new ArrayList<>();
- private long newestVersionSeen;
+  private long newestVersionSeen;
   private long claims;
 
   /** The rows, as sorted text, that a question got at a version. */

@@ -113,7 +113,10 @@ public record Write(
   }
 
   boolean isPayment() {
-    return kind == Kind.TRANSFER || kind == Kind.TRANSFER_IN_STEPS || kind == Kind.PAY || kind == Kind.LOOK_AND_PAY;
+    return kind == Kind.TRANSFER
+        || kind == Kind.TRANSFER_IN_STEPS
+        || kind == Kind.PAY
+        || kind == Kind.LOOK_AND_PAY;
   }
 
   List<String> statements() {

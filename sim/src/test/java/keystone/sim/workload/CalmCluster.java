@@ -1,8 +1,5 @@
 package keystone.sim.workload;
 
-import keystone.wire.storage.Outcome;
-import keystone.wire.storage.ReadReply;
-import keystone.wire.storage.Read;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import keystone.node.replica.NodeSettings;
 import keystone.proxy.transaction.Database;
 import keystone.proxy.transaction.Transaction;
 import keystone.proxy.transaction.TransactionOptions;
@@ -22,6 +20,9 @@ import keystone.sim.cluster.SimCluster;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
 import keystone.wire.Message;
+import keystone.wire.storage.Outcome;
+import keystone.wire.storage.Read;
+import keystone.wire.storage.ReadReply;
 import org.jspecify.annotations.Nullable;
 
 /** A simulated cluster with two proxies and no faults, for tests that arrange their own races. */
@@ -30,7 +31,10 @@ final class CalmCluster {
 
   final Simulation simulation = new Simulation(1);
 
-  /** What the proxies and the storage nodes have sent each other, but for probes and answers to reads. */
+  /**
+   * What the proxies and the storage nodes have sent each other, but for probes and answers to
+   * reads.
+   */
   final List<Message> messages = new ArrayList<>();
 
   /** While set, a commit stays pending at its primaries until they ask the directory. */
@@ -43,15 +47,21 @@ final class CalmCluster {
   CalmCluster(int partitions) {
     Observer observer = new Observer();
     Scenario scenario = new Scenario(3, 0, partitions, 2, false, List.of());
-    SimCluster cluster = new SimCluster(simulation, scenario, observer, this::proxyStarted);
+    SimCluster cluster =
+        new SimCluster(simulation, scenario, NodeSettings.tiny(), observer, this::proxyStarted);
     simulation
         .network()
         .setTap((from, to, message) -> {
           boolean probe = message instanceof Read read && read.serials().length == 0;
-          if ((from + to).contains("proxy") && (from + to).contains("storage") && !probe && !(message instanceof ReadReply)) {
+          if ((from + to).contains("proxy")
+              && (from + to).contains("storage")
+              && !probe
+              && !(message instanceof ReadReply)) {
             messages.add(message);
           }
-          return !(deaf && to.equals(processes.get(1).name())) && !(losesOutcomes && message instanceof Outcome); });
+          return !(deaf && to.equals(processes.get(1).name()))
+              && !(losesOutcomes && message instanceof Outcome);
+        });
     cluster.machines().forEach(Machine::start);
     simulation.runUntil(() -> cluster.isFullyReplicated() && databases.size() == 2, LIMIT);
   }

@@ -22,12 +22,12 @@ import keystone.wire.storage.Read;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** W11 and W12.  */
+/** W11 and W12. */
 final class ShortWriteTest {
   private static final String PAY =
       "MATCH (a:Account {id: 1}), (b:Account {id: $b}) CREATE (a)-[:PAID]->(b) RETURN b.id";
   // Accounts 1 and 5 are in different partitions.
- private static final Map<String, Long> PAYEE = Map.of("b", 5L);
+  private static final Map<String, Long> PAYEE = Map.of("b", 5L);
   private static final long THINK_NANOS = Duration.ofMillis(5).toNanos();
 
   private final CalmCluster cluster = new CalmCluster(16);
@@ -36,7 +36,7 @@ final class ShortWriteTest {
   void load() {
     cluster.run(0, "CREATE CONSTRAINT FOR (n:Account) REQUIRE n.id IS UNIQUE");
     cluster.run(0, "CREATE (:Account {id: 1, n: 0})-[:PAID]->(:Account {id: 2})-[:USED]->()");
- cluster.run(0, "CREATE (:Account {id: 5})");
+    cluster.run(0, "CREATE (:Account {id: 5})");
     cluster.run(1, "RETURN 1");
   }
 
@@ -50,7 +50,9 @@ final class ShortWriteTest {
         };
     cluster.await(cluster.start(0, explicit));
     for (var pay : List.of(explicit, transaction -> autoCommit(transaction, PAY, PAYEE))) {
-      assertThat(messagesOf(pay)).hasSize(8).containsOnly(Prepare.class, PrepareReply.class, Outcome.class, OutcomeReply.class);
+      assertThat(messagesOf(pay))
+          .hasSize(8)
+          .containsOnly(Prepare.class, PrepareReply.class, Outcome.class, OutcomeReply.class);
     }
     assertThat(cluster.run(1, "MATCH ()-[e:PAID]->() RETURN count(e)")).isEqualTo("[4]");
   }
@@ -68,11 +70,12 @@ final class ShortWriteTest {
   @Test
   void itSeesWhatAnotherProxyHasJustCommitted() {
     String pay = PAY.replace("$b", "3");
-    cluster.runUnheard("CREATE (:Account {id: 3})"); assertThat(cluster.run(1, pay)).isEqualTo("[3]");
+    cluster.runUnheard("CREATE (:Account {id: 3})");
+    assertThat(cluster.run(1, pay)).isEqualTo("[3]");
     cluster.runUnheard("MATCH (b:Account {id: 3}) DETACH DELETE b");
     assertThat(cluster.run(1, "CREATE (b:Account {id: 3}) RETURN b.id")).isEqualTo("[3]");
     cluster.runUnheard("CREATE (:Account {id: 4})");
- assertThatThrownBy(() -> cluster.run(1, "CREATE (:Account {id: 4})"))
+    assertThatThrownBy(() -> cluster.run(1, "CREATE (:Account {id: 4})"))
         .hasMessageContaining("already exists");
     cluster.runUnheard("MATCH (a:Account {id: 1}), (b:Account {id: 3}) CREATE (a)-[:USED]->(b)");
     cluster.run(1, "MATCH (a:Account {id: 1}), (b:Account {id: 3}) MERGE (a)-[:USED]->(b)");
@@ -96,8 +99,37 @@ final class ShortWriteTest {
   }
 
   @Test
+  void aStatementAfterAShortWriteReadsAtTheVersionThatConfirmedIt() {
+    Function<Transaction, String> alone =
+        transaction -> {
+          step(transaction, PAY, PAYEE);
+          transaction.commit();
+          return "";
+        };
+    cluster.await(cluster.start(1, alone));
+    cluster.runUnheard("CREATE (:Account {id: 3})");
+    CompletableFuture<String> seen =
+        cluster.start(
+            1,
+            transaction -> {
+              step(transaction, PAY, PAYEE);
+              Fiber.sleep(Duration.ofSeconds(1).toNanos());
+              String rows =
+                  step(transaction, "UNWIND [3, 4] AS k MATCH (a:Account {id: k}) RETURN k", PAYEE);
+              transaction.commit();
+              return rows;
+            });
+    cluster.simulation.runFor(Duration.ofMillis(200));
+    assertThat(cluster.messages).hasAtLeastOneElementOfType(Prepare.class);
+    cluster.run(0, "CREATE (:Account {id: 4})");
+    assertThat(cluster.await(seen)).isEqualTo("[3]");
+    assertThat(cluster.run(0, "MATCH ()-[e:PAID]->() RETURN count(e)")).isEqualTo("[3]");
+  }
+
+  @Test
   void rightsThatHaveJustEndedDoNotServe() {
-    cluster.runUnheard("CALL keystone.setUser('ana', {password: 'a long password', role: 'admin'})");
+    cluster.runUnheard(
+        "CALL keystone.setUser('ana', {password: 'a long password', role: 'admin'})");
     assertThatThrownBy(() -> cluster.run(1, "MATCH (a:Account {id: 1}) SET a.n = 1"))
         .hasMessageContaining("users have changed");
     assertThat(cluster.messages).hasAtLeastOneElementOfType(Prepare.class);
@@ -194,8 +226,8 @@ final class ShortWriteTest {
 
   private List<Class<?>> messagesOf(Function<Transaction, String> work) {
     cluster.simulation.runFor(Duration.ofSeconds(1));
- cluster.run(0, "RETURN 1");
- cluster.messages.clear();
+    cluster.run(0, "RETURN 1");
+    cluster.messages.clear();
     cluster.await(cluster.start(0, work));
     cluster.simulation.runFor(Duration.ofMillis(200));
     return cluster.messages.stream().<Class<?>>map(Object::getClass).toList();
