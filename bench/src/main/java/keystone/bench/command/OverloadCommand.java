@@ -1,5 +1,6 @@
 package keystone.bench.command;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -10,16 +11,18 @@ import keystone.bench.report.Result;
 import keystone.bench.report.Surge;
 import keystone.bench.run.Runner;
 import keystone.bench.run.Trial;
-import keystone.bench.system.KeystoneCluster;
+import keystone.bench.system.BoltTarget;
 import keystone.bench.system.Product;
+import keystone.bench.system.Target;
 import keystone.bench.teams.Tenants;
 import keystone.bench.workload.Schedule;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Offers a multiple of the peak and then, with no pause, an ordinary load again. */
-@Command(name = "overload", description = "fraud at three times its peak, which --rate gives.")
-final class OverloadCommand extends WorkloadCommand {
+abstract class OverloadCommand extends WorkloadCommand {
   private static final double SHARE_OF_PEAK_AFTER = 0.6;
   private static final int SECONDS_AFTER = 10;
   private static final int CONNECTIONS = 8_000;
@@ -33,8 +36,45 @@ final class OverloadCommand extends WorkloadCommand {
   @Option(names = "--teams", paramLabel = "N", description = "Spread it over this many teams.")
   int teams;
 
-  OverloadCommand() {
-    super(WorkloadName.FRAUD);
+  @Option(
+      names = "--password",
+      paramLabel = "TEXT",
+      description = "With --attach and --teams, for the users that it creates, admin among them.")
+  @Nullable String password;
+
+  @Command(name = "overload", description = "fraud at three times its peak, which --rate gives.")
+  static final class OfFraud extends OverloadCommand {
+    OfFraud() {
+      super(WorkloadName.FRAUD);
+    }
+  }
+
+  @Command(name = "churn-overload", description = "The same with churn.")
+  static final class OfChurn extends OverloadCommand {
+    @Mixin Churn churn;
+
+    OfChurn() {
+      super(WorkloadName.RECENT);
+    }
+
+    @Override
+    void prepare() {
+      super.prepare();
+      churn.prepare(servers, tiers);
+    }
+
+    @Override
+    Closeable background(Target target) throws IOException {
+      return churn.start(target, servers, teams > 0 ? tenants().admin() : Login.NONE, report);
+    }
+  }
+
+  OverloadCommand(WorkloadName workload) {
+    super(workload);
+  }
+
+  Tenants tenants() {
+    return password == null ? new Tenants(teams) : new Tenants(teams, password);
   }
 
   @Override
@@ -42,23 +82,30 @@ final class OverloadCommand extends WorkloadCommand {
     if (!(times >= 1) || !faults.isEmpty()) {
       throw new IllegalArgumentException("--times must be at least 1, and --at is not taken");
     }
-    servers.connections = servers.connections == 0 ? CONNECTIONS : servers.connections;
+    if (teams > 0 && !servers.attach.isEmpty() && password == null) {
+      throw new IllegalArgumentException(
+          "--teams turns sign-in on for good, so with --attach it needs --password");
+    }
+    servers.connections =
+        servers.connections == 0 ? CONNECTIONS / servers.generators : servers.connections;
   }
 
   @Override
-  void connect(KeystoneCluster cluster, Runner runner) throws IOException {
+  void connect(BoltTarget cluster, Runner runner) throws IOException {
     List<Login> logins = List.of(Login.NONE);
     if (teams > 0) {
-      new Tenants(teams).enrol(cluster);
-      logins = new Tenants(teams).logins(teams, false);
+      if (servers.generator == 0) {
+        tenants().enrol(cluster);
+      }
+      runner.awaitOtherGenerators();
+      logins = tenants().logins(teams, false);
     }
     Endpoint endpoint = cluster.endpoint(Product.KEYSTONE.statements().all(), logins);
     runner.use(endpoint.waitingAtMost(WAIT_FOR_CONNECTION));
   }
 
   @Override
-  Result runOn(KeystoneCluster cluster, Runner runner, Trial trial)
-      throws IOException, InterruptedException {
+  Result run(Target target, Runner runner, Trial trial) throws IOException, InterruptedException {
     double peakRate = peak ? findPeak(runner, trial.mix()).rate() : rate;
     long surgeNanos = TimeUnit.SECONDS.toNanos(seconds);
     Surge surge = new Surge(peakRate, seconds, SECONDS_AFTER);
@@ -72,7 +119,6 @@ final class OverloadCommand extends WorkloadCommand {
                     times / SHARE_OF_PEAK_AFTER,
                     surgeNanos + TimeUnit.SECONDS.toNanos(SECONDS_AFTER));
               }
-              surge.watch(schedules);
             });
     surge.describe(result).forEach(report::line);
     return result;

@@ -10,6 +10,7 @@ import keystone.bench.report.Report;
 import keystone.bench.report.Result;
 import keystone.bench.run.Runner;
 import keystone.bench.run.Trial;
+import keystone.bench.system.BoltTarget;
 import keystone.bench.system.KeystoneCluster;
 import keystone.bench.system.Product;
 import keystone.bench.teams.Abuse;
@@ -86,7 +87,7 @@ abstract class TeamsCommand extends WorkloadCommand {
   }
 
   @Override
-  void connect(KeystoneCluster cluster, Runner runner) throws IOException {
+  void connect(BoltTarget cluster, Runner runner) throws IOException {
     long startNanos = System.nanoTime();
     Tenants tenants = new Tenants(teams);
     tenants.enrol(cluster);
@@ -110,7 +111,8 @@ abstract class TeamsCommand extends WorkloadCommand {
     try (Flood flood =
         new Flood(
             cluster.endpoint(
-                abuses.stream().map(Abuse::statement).toList(), List.of(Tenants.FLOOD)),
+                abuses.stream().map(Abuse::statement).toList(),
+                List.of(new Tenants(teams).flood())),
             abuses.stream().map(abuse -> abuse.on(generated)).toList(),
             floodConnections)) {
       Result flooded =

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import keystone.bench.check.Verdict;
 import keystone.bench.graph.FraudGraph;
+import keystone.bench.load.Login;
 import keystone.bench.report.HistogramFile;
 import keystone.bench.report.Report;
 import keystone.bench.report.Result;
@@ -21,6 +22,7 @@ import keystone.bench.run.PeakSearch;
 import keystone.bench.run.Runner;
 import keystone.bench.run.Trial;
 import keystone.bench.system.BlobService;
+import keystone.bench.system.BoltTarget;
 import keystone.bench.system.KeystoneCluster;
 import keystone.bench.system.Product;
 import keystone.bench.system.Target;
@@ -52,6 +54,27 @@ abstract class WorkloadCommand implements Callable<Integer> {
     @Override
     void prepare() {
       tiers.fewPartitions(servers);
+    }
+  }
+
+  @Command(
+      name = "churn",
+      description = "The main job: recent, with 85%% cold, 2%% moving and an index being built.")
+  static final class Churning extends WorkloadCommand {
+    @Mixin Churn churn;
+
+    Churning() {
+      super(WorkloadName.RECENT);
+    }
+
+    @Override
+    void prepare() {
+      churn.prepare(servers, tiers);
+    }
+
+    @Override
+    Closeable background(Target target) throws IOException {
+      return churn.start(target, servers, Login.NONE, report);
     }
   }
 
@@ -166,10 +189,18 @@ abstract class WorkloadCommand implements Callable<Integer> {
   /** Sets the defaults that a variant of the workload has. */
   void prepare() {}
 
-  /** Chooses other connections to a local Keystone cluster, before the warm-up. */
-  void connect(KeystoneCluster cluster, Runner runner) throws IOException {}
+  /** Chooses other connections to Keystone, before the warm-up. */
+  void connect(BoltTarget cluster, Runner runner) throws IOException {}
 
-  /** Makes the measured run, on a local Keystone cluster that has been warmed up. */
+  /** Makes the measured run, on servers that have been warmed up. */
+  Result run(Target target, Runner runner, Trial trial) throws IOException, InterruptedException {
+    if (target instanceof KeystoneCluster cluster) {
+      return runOn(cluster, runner, trial);
+    }
+    return peak ? findPeak(runner, trial.mix()) : runner.run(trial);
+  }
+
+  /** The same on a local Keystone cluster. */
   Result runOn(KeystoneCluster cluster, Runner runner, Trial trial)
       throws IOException, InterruptedException {
     if (peak) {
@@ -192,15 +223,14 @@ abstract class WorkloadCommand implements Callable<Integer> {
     if (target instanceof KeystoneCluster cluster) {
       tiers.apply(cluster, report);
       FaultInjector.prepare(cluster, faults);
-      connect(cluster, runner);
+    }
+    if (product == Product.KEYSTONE && target instanceof BoltTarget proxies) {
+      connect(proxies, runner);
     }
     Result result;
     try (Closeable _ = background(target)) {
       WarmUp.run(runner, trial.mix(), rate, warmupSeconds, step -> report.step("warm-up", step));
-      result =
-          target instanceof KeystoneCluster cluster
-              ? runOn(cluster, runner, trial)
-              : peak ? findPeak(runner, trial.mix()) : runner.run(trial);
+      result = run(target, runner, trial);
       describe(result);
       for (double tried : sweep) {
         attempt(runner, trial.mix(), "sweep", tried, probeSeconds);

@@ -73,12 +73,17 @@ public final class Fleet implements Closeable {
       }
     }
     before = links.compareClocks();
-    var _ = links.exchange(new byte[0]);
+    awaitAll();
     ByteWriter out = new ByteWriter();
     out.writeLong(System.nanoTime() + (place.count() == 1 ? LEAD_ALONE : LEAD_TOGETHER).toNanos());
     startNanos =
         new ByteReader(links.exchange(out.toArray()).getFirst()).readLong() - before.middleNanos();
     return startNanos;
+  }
+
+  /** Returns once every generator has called it. */
+  public void awaitAll() throws IOException {
+    var _ = links.exchange(new byte[0]);
   }
 
   /** Waits for the run to end everywhere, and returns the other generators' parts. */

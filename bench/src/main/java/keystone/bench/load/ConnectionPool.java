@@ -21,6 +21,7 @@ final class ConnectionPool implements AutoCloseable {
   }
 
   private static final long REDIAL_NANOS = Duration.ofMillis(5).toNanos();
+  private static final int DIALS_AT_ONCE = 16;
   private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(60);
 
   private final Endpoint endpoint;
@@ -41,28 +42,28 @@ final class ConnectionPool implements AutoCloseable {
     this.listener = listener;
   }
 
-  /**
-   * Opens the missing connections, one at a time so as not to overflow the server's accept queue.
-   */
+  /** Opens the missing connections, a few at a time so as not to overflow an accept queue. */
   void fill() throws IOException {
     selector.selectNow(onReady);
     long deadlineNanos = System.nanoTime() + OPEN_TIMEOUT.toNanos();
     int failedInARow = 0;
     while (idle.size() < size) {
       InetSocketAddress address = nextAddress();
+      int idleBefore = idle.size();
+      int dials = Math.min(DIALS_AT_ONCE, size - open.size());
       lastFailure = null;
-      if (open.size() < size) {
+      for (int i = 0; i < dials; i++) {
         dial();
       }
-      while (lastFailure == null && idle.size() < open.size()) {
+      while (idle.size() < open.size() && System.nanoTime() < deadlineNanos) {
         selector.select(onReady, 100);
-        if (System.nanoTime() > deadlineNanos) {
-          lastFailure = new IOException("no greeting in " + OPEN_TIMEOUT.toSeconds() + " s");
-        }
       }
-      if (lastFailure == null) {
-        failedInARow = 0;
-      } else if (++failedInARow == endpoint.addresses().size()) {
+      if (idle.size() < open.size()) {
+        throw new IOException(
+            "cannot connect to " + address + ": no greeting in " + OPEN_TIMEOUT.toSeconds() + " s");
+      }
+      failedInARow = idle.size() > idleBefore ? 0 : failedInARow + dials;
+      if (lastFailure != null && failedInARow >= endpoint.addresses().size()) {
         throw new IOException(
             "cannot connect to " + address + ": " + lastFailure.getMessage(), lastFailure);
       }

@@ -14,17 +14,11 @@ public final class Surge {
   private final double peakRate;
   private final int seconds;
   private final int secondsAfter;
-  private List<Schedule> run = List.of();
 
   public Surge(double peakRate, int seconds, int secondsAfter) {
     this.peakRate = peakRate;
     this.seconds = seconds;
     this.secondsAfter = secondsAfter;
-  }
-
-  /** Takes the schedules that are about to be played. */
-  public void watch(List<Schedule> schedules) {
-    run = schedules;
   }
 
   /** Latencies count from the intended start, so a wait for a connection is in them. */
@@ -35,7 +29,7 @@ public final class Surge {
     long unsent = 0;
     long unknown = 0;
     long lastFailureNanos = 0;
-    for (Schedule schedule : run) {
+    for (Schedule schedule : result.timings().schedules()) {
       for (int request = 0; request < schedule.size(); request++) {
         long dueNanos = schedule.dueNanos(request);
         long nanos = schedule.doneNanos(request) - result.timings().startNanos() - dueNanos;

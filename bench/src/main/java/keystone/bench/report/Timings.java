@@ -18,6 +18,7 @@ public final class Timings {
   private final Map<Operation, Latencies> byOperation = new EnumMap<>(Operation.class);
   private final Map<Traffic, List<Latencies>> bySecond = new EnumMap<>(Traffic.class);
   private final Map<String, Failures> failures = new TreeMap<>();
+  private final List<Schedule> schedules;
   private final int seconds;
   private final long startNanos;
   private final long lastDueNanos;
@@ -29,6 +30,7 @@ public final class Timings {
   private long lastAnswerNanos;
 
   public Timings(List<Schedule> run, long startNanos, int seconds) {
+    this.schedules = run;
     this.seconds = seconds;
     this.startNanos = startNanos;
     this.lastDueNanos =
@@ -80,6 +82,11 @@ public final class Timings {
     } else {
       latencies.answered(latencyNanos, duringRun);
     }
+  }
+
+  /** Every load generator's. */
+  List<Schedule> schedules() {
+    return schedules;
   }
 
   long startNanos() {

@@ -93,6 +93,10 @@ public final class Runner implements Closeable {
         new LoadGenerator(endpoint, pools * settings.threads(), pools * settings.connections());
   }
 
+  public void awaitOtherGenerators() throws IOException {
+    fleet.awaitAll();
+  }
+
   /** What checking found in all trials so far, warm-ups included. */
   public Verdict verdict() {
     return verdict;

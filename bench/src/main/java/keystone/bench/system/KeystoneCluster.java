@@ -30,7 +30,7 @@ import keystone.wire.netty.PeerIdentity;
 import keystone.wire.netty.Security;
 
 /** A local Keystone cluster, driven as a user would: by the {@code keystone} command and Bolt. */
-public final class KeystoneCluster implements Target {
+public final class KeystoneCluster implements BoltTarget {
   private final Path folder;
   private final Launcher launcher;
   private final List<String> upFlags;
@@ -131,7 +131,7 @@ public final class KeystoneCluster implements Target {
     return endpoint(statements, List.of(Login.NONE));
   }
 
-  /** Connections that sign in as each of these in turn. */
+  @Override
   public Endpoint endpoint(List<Statement> statements, List<Login> logins) throws IOException {
     Supplier<Codec> codecs = BoltCodec.factory(statements, Map.of(), logins);
     UnaryOperator<Codec> transport = transport();
@@ -139,6 +139,7 @@ public final class KeystoneCluster implements Target {
     return logins.size() > 1 ? endpoint.usedInTurn() : endpoint;
   }
 
+  @Override
   public BoltClient client(Login login) throws IOException {
     return new BoltClient(proxies().getFirst(), login, transport());
   }

@@ -9,26 +9,35 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import keystone.bench.load.BoltClient;
 import keystone.bench.load.Login;
-import keystone.bench.system.KeystoneCluster;
+import keystone.bench.system.BoltTarget;
 
 /** The benchmark's teams, each with one user of the same name. */
-public record Tenants(int count) {
-  /** These users exist only in the benchmark's own clusters, on loopback. */
-  private static final String PASSWORD = "only a benchmark";
+public record Tenants(int count, String password) {
+  /** Only for the benchmark's own clusters, on loopback. */
+  private static final String LOCAL_PASSWORD = "only a benchmark";
 
-  public static final Login ADMIN = new Login("admin", PASSWORD);
-  public static final Login FLOOD = new Login("flood", PASSWORD);
+  public Tenants(int count) {
+    this(count, LOCAL_PASSWORD);
+  }
+
+  public Login admin() {
+    return new Login("admin", password);
+  }
+
+  public Login flood() {
+    return new Login("flood", password);
+  }
 
   /** Creates the users, unless an earlier run did, and signs each in once. */
-  public void enrol(KeystoneCluster cluster) throws IOException {
-    BoltClient admin = cluster.client(ADMIN);
+  public void enrol(BoltTarget cluster) throws IOException {
+    BoltClient admin = cluster.client(admin());
     long existing = admin.run("CALL keystone.users() YIELD user RETURN count(*)").getLong(0);
     boolean create = existing < count + 2;
     if (existing == 0) {
-      admin.run(creation(ADMIN, "admin"));
+      admin.run(creation(admin(), "admin"));
     }
     if (create) {
-      admin.run(creation(FLOOD, "write"));
+      admin.run(creation(flood(), "write"));
     }
     try {
       IntStream.range(0, count)
@@ -65,12 +74,12 @@ public record Tenants(int count) {
     return logins;
   }
 
-  private static Login login(int team) {
-    return new Login("team-" + team, PASSWORD);
+  private Login login(int team) {
+    return new Login("team-" + team, password);
   }
 
   private static String creation(Login login, String role) {
     return "CALL keystone.setUser('%s', {password: '%s', role: '%s'})"
-        .formatted(login.user(), login.password(), role);
+        .formatted(login.user(), login.password().replace("\\", "\\\\").replace("'", "\\'"), role);
   }
 }

@@ -2,23 +2,20 @@ package keystone.bench.command;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.util.List;
 import keystone.bench.index.IndexBuilds;
 import keystone.bench.load.BoltClient;
+import keystone.bench.load.Login;
+import keystone.bench.report.Report;
 import keystone.bench.system.KeystoneCluster;
 import keystone.bench.system.Launcher;
 import keystone.bench.system.Product;
 import keystone.bench.system.Target;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** Runs {@code recent} on a mostly cold graph, while partitions move and indexes are built. */
-@Command(
-    name = "churn",
-    description = "The main job: recent, with 85%% cold, 2%% moving and an index being built.")
-final class ChurnCommand extends WorkloadCommand {
+/** What makes {@code recent} into {@code churn}: a mostly cold graph, moves and index builds. */
+final class Churn {
   @Option(
       names = "--directory",
       paramLabel = "HOST:PORT,...",
@@ -30,13 +27,8 @@ final class ChurnCommand extends WorkloadCommand {
     String keepMoving(String percent) throws IOException;
   }
 
-  ChurnCommand() {
-    super(WorkloadName.RECENT);
-  }
-
-  @Override
-  void prepare() {
-    if (attachedToKeystone() && directory == null) {
+  void prepare(ServerOptions servers, TierOptions tiers) {
+    if (attachedToKeystone(servers) && directory == null) {
       throw new IllegalArgumentException("churn needs --directory with --attach");
     }
     tiers.memoryPercent = tiers.memoryPercent == 0 ? 15 : tiers.memoryPercent;
@@ -45,27 +37,29 @@ final class ChurnCommand extends WorkloadCommand {
     tiers.fewPartitions(servers);
   }
 
-  /** The warm-up has moves and builds too, since their code also has to be compiled. */
-  @Override
-  Closeable background(Target target) throws IOException {
+  /** Starts the moves and builds, if the servers are Keystone's and this is the first generator. */
+  Closeable start(Target target, ServerOptions servers, Login administrator, Report report)
+      throws IOException {
     if (target instanceof KeystoneCluster cluster) {
-      return churn(percent -> cluster.admin("churn", percent), cluster.proxies().getFirst());
+      return start(
+          percent -> cluster.admin("churn", percent), cluster.client(administrator), report);
     }
-    if (attachedToKeystone() && servers.generator == 0) {
+    if (attachedToKeystone(servers) && servers.generator == 0) {
       Launcher launcher = new Launcher(servers.launcher, servers.serverCores);
-      return churn(
+      return start(
           percent -> launcher.run(List.of("admin", "churn", percent, "--directory=" + directory)),
-          servers.attach.getFirst());
+          new BoltClient(servers.attach.getFirst()).as(administrator),
+          report);
     }
-    return super.background(target);
+    return () -> {};
   }
 
-  private boolean attachedToKeystone() {
+  private static boolean attachedToKeystone(ServerOptions servers) {
     return !servers.attach.isEmpty() && servers.products.contains(Product.KEYSTONE);
   }
 
-  private Closeable churn(Mover mover, InetSocketAddress proxy) throws IOException {
-    IndexBuilds builds = new IndexBuilds(new BoltClient(proxy));
+  private static Closeable start(Mover mover, BoltClient client, Report report) throws IOException {
+    IndexBuilds builds = new IndexBuilds(client);
     mover.keepMoving("2");
     return () -> {
       report.line(mover.keepMoving("0").strip());
