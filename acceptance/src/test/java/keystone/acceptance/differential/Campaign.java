@@ -135,9 +135,9 @@ final class Campaign {
   private void check(long seed, Probe probe, Servers.Reply ours) {
     ours.differenceFromKeystone(plainer(seed, probe) + probe.text())
         .ifPresent(found -> differences.add("seed " + seed + ": " + found));
-    Optional<String> other = restatements.of(seed, probe.text());
+    Optional<String> other = restatements.of(seed, probe.forNeo4j());
     other.ifPresent(restated::add);
-    String asked = other.orElse(probe.text());
+    String asked = other.orElse(probe.forNeo4j());
     ours.differenceFromNeo4j(asked)
         .ifPresent(found ->
             (ours.differenceFromNeo4j(OTHER_RUNTIME + asked).isEmpty() ? explained : differences)

@@ -132,12 +132,13 @@ final class RandomCorners {
   }
 
   private String boundList() {
-    return "MATCH (:A {id: %d})%s() WITH rs MATCH %s%s%s RETURN a.u, b.u, size(rs)"
+    // Neo4j follows a bound list twice from a self-loop, and in reverse order if it has no arrow.
+    return "MATCH (:A {id: %d})%s() WITH rs MATCH %s%s%s«¦ WHERE own = rs» RETURN a.u, b.u, size(rs)"
         .formatted(
             dice.below(4),
             patterns.arrow("[rs*" + dice.of("1..2", "2") + "]"),
             dice.of("(a)", "(a:A)", "(a:A {id: 1})"),
-            patterns.arrow("[rs" + patterns.types() + dice.of("*1..3", "*2", "*..1") + "]"),
+            patterns.arrow("[«rs¦own»" + patterns.types() + dice.of("*1..3", "*2", "*..1") + "]"),
             dice.of("(b)", "(b:B)", "(b)-->()"));
   }
 

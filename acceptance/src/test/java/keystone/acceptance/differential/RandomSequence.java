@@ -8,6 +8,10 @@ import java.util.stream.Stream;
 /**
  * One statement whose rows come in a fixed order, and whose writes read what earlier rows wrote. A
  * plan that takes its rows together where it must not leaves another graph behind.
+ *
+ * <p>Neo4j is told to end each clause before the next, which by itself it often fails to do when
+ * two variables hold one vertex. It refuses subqueries in a MERGE, and makes an edge before it
+ * works out that edge's properties, so those places get none.
  */
 final class RandomSequence {
   private final Dice dice;
@@ -20,12 +24,12 @@ final class RandomSequence {
     RandomSequence writes = new RandomSequence(dice);
     List<Integer> numbers = Stream.generate(() -> dice.below(4)).limit(4).toList();
     return new Probe(
-        "UNWIND range(0, 3) AS j WITH j, %s[j] AS i MATCH (a:A {id: i}), (b:A {id: %s}) WITH * ORDER BY j %s%s"
+        "«¦updateStrategy=eager »UNWIND range(0, 3) AS j WITH j, %s[j] AS i MATCH (a:A {id: i}), (b:A {id: %s}) WITH * ORDER BY j %s%s"
             .formatted(
                 numbers,
                 dice.of("1", "j", "(i + 1) % 4"),
                 writes.clauses(2, true),
-                dice.maybe(50, " RETURN j, " + writes.value() + " AS r")),
+                dice.percent(50) ? " RETURN j, " + writes.value() + " AS r" : " FINISH"),
         false);
   }
 
@@ -43,22 +47,22 @@ final class RandomSequence {
     return fill(
         dice.of(
             "SET #.c = ?",
-            "SET #.c = ?, #.n = ?",
+            "«¦FOREACH (@ IN [1] | »SET #.c = ?, #.n = ?«¦)»",
             "SET a.c = ?, a.n = ?",
             "SET # += {c: ?}",
             "SET #[['c', 'n'][i % 2]] = ?",
             "SET (CASE WHEN ~ > 0 THEN a ELSE b END).c = i",
             "REMOVE #.c",
             "CREATE (:W {k: ?})",
-            "CREATE (#)-[:T {c: ?}]->(#)",
+            "CREATE (#)-[:T {c: ~}]->(#)",
             "CREATE (#)-[:R]->(:W {k: ?})",
             "MERGE (@:W {k: coalesce(~, 0)})",
-            "MERGE (@:W {k: i}) ON CREATE SET @.c = ? ON MATCH SET @.c = @.c + 1",
-            "MERGE (@:W {k: coalesce(~, 0)}) ON CREATE SET #.c = ?",
-            "MERGE (@:A {id: 50 + i}) ON CREATE SET @.c = ? ON MATCH SET @.n = @.c",
-            "MERGE (@:A {id: 60 + coalesce(~, 0)}) ON MATCH SET #.c = ?",
-            "MERGE (a)-[@:T]->(b) ON CREATE SET @.c = ? ON MATCH SET #.c = coalesce(~, 0) + 1",
-            "MERGE (@:B {mail: i}) ON CREATE SET @.id = 'm' + i ON MATCH SET @.c = ?"));
+            "MERGE (@:W {k: i}) ON CREATE SET @.c = ~ ON MATCH SET @.c = @.c + 1",
+            "MERGE (@:W {k: coalesce(~, 0)}) ON CREATE SET #.c = ~",
+            "MERGE (@:A {id: 50 + i}) ON CREATE SET @.c = ~ ON MATCH SET @.n = @.c",
+            "MERGE (@:A {id: 60 + coalesce(~, 0)}) ON MATCH SET #.c = ~",
+            "MERGE (a)-[@:T]->(b) ON CREATE SET @.c = ~ ON MATCH SET #.c = coalesce(~, 0) + 1",
+            "MERGE (@:B {mail: i}) ON CREATE SET @.id = 'm' + i ON MATCH SET @.c = ~"));
   }
 
   private String foreach(int depth) {
@@ -90,11 +94,11 @@ final class RandomSequence {
                 "UNWIND [1, 2] AS @ ",
                 "MATCH (@:A {id: 1}) WHERE @.c IS NULL ",
                 "OPTIONAL MATCH (@:A {id: 50 + i}) "));
-    return "CALL (*) { %s%s%s }"
+    return "CALL (*) { %s%s%s"
         .formatted(
             guard,
             clauses(depth, true),
-            dice.maybe(25, " RETURN sum(" + value() + ") AS " + dice.name("x")));
+            dice.percent(25) ? fill(" RETURN sum(?) AS @ } SET #.r = @") : " }");
   }
 
   /**
