@@ -49,6 +49,11 @@ public final class Workers {
     return new Workers(count * factor, progress, check);
   }
 
+  /** The first few, for a step in which each needs much memory. */
+  public Workers atMost(long most) {
+    return new Workers(Math.clamp(most, 1, count), progress, check);
+  }
+
   public void forEach(String step, int pieces, Task task) {
     AtomicInteger taken = new AtomicInteger();
     AtomicInteger done = new AtomicInteger();

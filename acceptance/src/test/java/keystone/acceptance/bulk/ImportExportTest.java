@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -88,6 +89,27 @@ class ImportExportTest {
     long sold = sales.join();
     assertThat(cluster.query("MATCH (s:Shop) RETURN s.sales").getFirst().get(0).asLong())
         .isEqualTo(sold);
+  }
+
+  @Test
+  void longRowsLoadInASmallHeapOnManyThreads(@TempDir Path folder) throws IOException {
+    Path file = Files.writeString(folder.resolve("letters.csv"), "id,text\n");
+    for (int id = 0; id < 24; id++) {
+      Files.writeString(
+          file, id + "," + "\u6f22".repeat(2_000_000) + "\n", StandardOpenOption.APPEND);
+    }
+    succeeds(
+        Keystone.runProgram(
+            "env",
+            "",
+            "KEYSTONE_JAVA_OPTIONS=-Xmx512m",
+            Keystone.HOME.resolve("keystone"),
+            "import",
+            "--dir=" + cluster.folder(),
+            "--threads=32",
+            "--nodes=Letter=" + file));
+    String count = "MATCH (l:Letter) DELETE l RETURN count(*)";
+    assertThat(cluster.query(count).getFirst().get(0).asLong()).isEqualTo(24);
   }
 
   private long sellUntil(AtomicBoolean done) {

@@ -36,10 +36,12 @@ final class Buckets implements AutoCloseable {
   private final Crew crew;
   private final int count;
   private final int sliceBytes;
+  private final long memoryBytes;
   private final Records.OfBucket[] inMemory;
 
   Buckets(ImportRequest request, List<Layout> files, int partitions, Crew crew) {
     this.files = files;
+    this.memoryBytes = request.memoryBytes();
     this.crew = crew;
     this.inMemory = Records.OfBucket.forWorkers(request.threads());
     long affordableBytes = request.memoryBytes() / request.threads() / SLICES_PER_WORKER;
@@ -77,6 +79,15 @@ final class Buckets implements AutoCloseable {
 
   int sliceBytes() {
     return sliceBytes;
+  }
+
+  /** How many workers fit in memory, where long rows have made slices larger than planned. */
+  long affordableWorkers() {
+    long largestBytes = Math.max(outgoing.largestExtentBytes(), incoming.largestExtentBytes());
+    for (int bucket = 0; bucket < count; bucket++) {
+      largestBytes = Math.max(largestBytes, vertices.whole(bucket).sizeBytes());
+    }
+    return memoryBytes / SLICES_PER_WORKER / Math.max(1, largestBytes);
   }
 
   int ownerOf(int bucket) {

@@ -2,6 +2,7 @@ package keystone.bulk.load;
 
 import java.io.IOException;
 import keystone.bulk.mapping.Layout;
+import keystone.bulk.spill.Spill;
 import keystone.bulk.table.Batch;
 import keystone.bulk.table.Problems;
 import keystone.model.VertexHash;
@@ -59,6 +60,11 @@ final class EdgeSink implements FileScan.Sink<Layout.Edges> {
         rows.end(out, RecordFormat.begin(out, type, from, to, rows.origin(row)), row);
       }
     }
+  }
+
+  @Override
+  public Spill spill() {
+    return buckets.outgoing;
   }
 
   @Override

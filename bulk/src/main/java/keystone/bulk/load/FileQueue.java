@@ -3,6 +3,7 @@ package keystone.bulk.load;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.DoubleAdder;
 import keystone.bulk.table.InputFile;
 import keystone.bulk.table.Table;
@@ -11,11 +12,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Hands out the chunks of one member's share of some files, once. Cutting a file into chunks is
  * serial, so each worker has a file to itself until none is left, and only then helps with
- * another's.
+ * another's. Chunks wait for room, so that long rows are parsed a few at a time.
  */
 final class FileQueue implements AutoCloseable {
   /** A chunk, and the number of its file. */
   record Work(int file, Table.Chunk chunk) {}
+
+  /** A row is held as characters, twice; as a string; as UTF-8; and in a buffer that doubles. */
+  private static final int BYTES_PER_CHAR = 16;
+
+  private final Semaphore roomChars;
+  private final int maxChunkChars;
 
   private final List<InputFile> files;
   private final FileShares shares;
@@ -27,13 +34,17 @@ final class FileQueue implements AutoCloseable {
   private final List<Cursor> started = new ArrayList<>();
   private int nextFile;
 
-  FileQueue(List<InputFile> files, FileShares shares, int workers) {
+  FileQueue(List<InputFile> files, FileShares shares, int workers, long memoryBytes) {
+    int chars = Math.clamp(memoryBytes / BYTES_PER_CHAR, 2, Integer.MAX_VALUE);
+    this.roomChars = new Semaphore(chars, true);
+    this.maxChunkChars = Math.min(Table.MAX_ROW_CHARS, chars / 2);
     this.files = files;
     this.shares = shares;
     this.totalBytes = shares.openedBytes();
     this.ofWorker = new Cursor[workers];
   }
 
+  /** Null at the end. The caller must give any other result to {@link #finished}. */
   @Nullable Work next(int worker) throws IOException {
     Cursor cursor = ofWorker[worker];
     Work work = cursor == null ? null : cursor.next();
@@ -42,6 +53,14 @@ final class FileQueue implements AutoCloseable {
     }
     ofWorker[worker] = cursor;
     return work;
+  }
+
+  void finished(Work work) {
+    roomChars.release(roomFor(work.chunk));
+  }
+
+  private int roomFor(Table.Chunk chunk) {
+    return (int) Math.min(maxChunkChars, chunk.lengthChars());
   }
 
   double fractionRead() {
@@ -78,7 +97,19 @@ final class FileQueue implements AutoCloseable {
       this.file = file;
     }
 
+    /** A chunk's length is known only once it has been cut, so it starts with the most room. */
     synchronized @Nullable Work next() throws IOException {
+      roomChars.acquireUninterruptibly(maxChunkChars);
+      Work work = null;
+      try {
+        work = cut();
+        return work;
+      } finally {
+        roomChars.release(maxChunkChars - (work == null ? 0 : roomFor(work.chunk)));
+      }
+    }
+
+    private @Nullable Work cut() throws IOException {
       while (!closed) {
         Table open = table == null ? files.get(file).open() : table;
         table = open;

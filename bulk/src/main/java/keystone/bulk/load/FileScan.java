@@ -8,6 +8,7 @@ import keystone.bulk.Workers;
 import keystone.bulk.cell.InferredType;
 import keystone.bulk.crew.Crew;
 import keystone.bulk.mapping.Layout;
+import keystone.bulk.spill.Spill;
 import keystone.bulk.table.Batch;
 import keystone.bulk.table.InputFile;
 import keystone.bulk.table.Problems;
@@ -23,6 +24,9 @@ final class FileScan<L extends Layout> {
     /** Called on any worker. Adds what is wrong with a row to the problems. */
     void accept(int worker, L layout, Batch batch, Problems problems) throws IOException;
 
+    /** Where it puts them. */
+    Spill spill();
+
     /** Forgets all rows, since they are about to come again. */
     void restart() throws IOException;
   }
@@ -32,10 +36,12 @@ final class FileScan<L extends Layout> {
   private final Progress progress;
   private final List<InferredType> inferred;
   private final Crew crew;
+  private final long memoryBytes;
   private final FileShares shares;
   private final List<InputFile> files;
 
-  FileScan(String step, List<L> layouts, Crew crew, Progress progress) {
+  FileScan(String step, List<L> layouts, Crew crew, long memoryBytes, Progress progress) {
+    this.memoryBytes = memoryBytes;
     this.crew = crew;
     this.files = layouts.stream().map(layout -> layout.cells().file()).toList();
     this.shares = new FileShares(files, crew);
@@ -80,10 +86,13 @@ final class FileScan<L extends Layout> {
   private boolean readAll(Workers workers, Sink<L> sink) throws IOException {
     Problems problems = new Problems();
     AtomicBoolean typesHold = new AtomicBoolean(true);
-    try (FileQueue queue = new FileQueue(files, shares, workers.count())) {
+    try (FileQueue queue = new FileQueue(files, shares, workers.count(), memoryBytes)) {
       workers.drain(worker -> {
         FileQueue.Work work = problems.isFull() ? null : queue.next(worker);
-        if (work != null) {
+        if (work == null) {
+          return false;
+        }
+        try {
           progress.update(step, queue.fractionRead());
           L layout = layouts.get(work.file());
           Batch batch = work.chunk().parse(layout.cells().types(), problems);
@@ -91,9 +100,12 @@ final class FileScan<L extends Layout> {
             typesHold.set(false);
           } else if (typesHold.get()) {
             sink.accept(worker, layout, batch, problems);
+            sink.spill().writeIfFull(worker);
           }
+          return true;
+        } finally {
+          queue.finished(work);
         }
-        return work != null;
       });
     }
     problems.pool(crew).throwIfAny("Those rows cannot be read.");

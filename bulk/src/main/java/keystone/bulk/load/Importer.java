@@ -80,9 +80,10 @@ public final class Importer {
         "found the stored properties to have different types. Declare them with --type");
     mapping.choices().forEach(progress::note);
     FileScan<Layout.Vertices> vertexScan =
-        new FileScan<>("Reading vertices", mapping.vertices(), crew, progress);
+        new FileScan<>(
+            "Reading vertices", mapping.vertices(), crew, request.memoryBytes(), progress);
     FileScan<Layout.Edges> edgeScan =
-        new FileScan<>("Reading edges", mapping.edges(), crew, progress);
+        new FileScan<>("Reading edges", mapping.edges(), crew, request.memoryBytes(), progress);
     vertexScan.sample();
     edgeScan.sample();
     List<Layout> files =
@@ -177,7 +178,9 @@ public final class Importer {
 
   private void forEachBucket(String step, Buckets buckets, Workers.Task task) {
     int[] owned = buckets.owned();
-    workers.forEach(step, owned.length, (worker, piece) -> task.run(worker, owned[piece]));
+    workers
+        .atMost(buckets.affordableWorkers())
+        .forEach(step, owned.length, (worker, piece) -> task.run(worker, owned[piece]));
   }
 
   private void noteInferredTypes() {

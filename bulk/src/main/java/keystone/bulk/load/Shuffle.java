@@ -51,7 +51,8 @@ final class Shuffle {
   static void complete(Crew crew, Workers workers, Buckets buckets, Spill spill, String contents) {
     workers.onEach(spill::seal);
     if (crew.size() > 1) {
-      new Shuffle(crew, workers, buckets, spill, contents).run();
+      long affordable = crew.numbers(buckets.affordableWorkers()).min().orElseThrow();
+      new Shuffle(crew, workers.atMost(affordable), buckets, spill, contents).run();
       workers.onEach(spill::seal);
     }
   }

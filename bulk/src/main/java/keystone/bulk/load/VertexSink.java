@@ -7,6 +7,7 @@ import keystone.bulk.ImportTarget;
 import keystone.bulk.cell.BadCell;
 import keystone.bulk.mapping.Labels;
 import keystone.bulk.mapping.Layout;
+import keystone.bulk.spill.Spill;
 import keystone.bulk.table.Batch;
 import keystone.bulk.table.Problems;
 import keystone.model.VertexId;
@@ -48,6 +49,11 @@ record VertexSink(
       ByteWriter out = buckets.vertices.add(worker, buckets.of(vertex));
       rows.end(out, RecordFormat.begin(out, 0, vertex, NO_END, rows.origin(row)), row);
     }
+  }
+
+  @Override
+  public Spill spill() {
+    return buckets.vertices;
   }
 
   @Override

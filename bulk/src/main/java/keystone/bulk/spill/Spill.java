@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import keystone.model.io.ByteWriter;
 
 /**
@@ -59,6 +60,16 @@ public final class Spill implements AutoCloseable {
   /** The same for whole records that another spill has counted. */
   public ByteWriter add(int worker, int bucket, long records) throws IOException {
     return writers[worker].add(bucket, records);
+  }
+
+  /** Between records, lets go of a worker's buffers if a long record has overfilled them. */
+  public void writeIfFull(int worker) throws IOException {
+    writers[worker].writeIfFull();
+  }
+
+  /** The most that a slice must hold at once: one bucket's records in one run. */
+  public int largestExtentBytes() {
+    return Stream.of(writers).mapToInt(SpillWriter::largestExtentBytes).max().orElse(0);
   }
 
   /** Writes out what one worker still holds, and frees its buffers. */

@@ -49,6 +49,7 @@ final class SpillWriter {
   private ByteWriter latest = new ByteWriter(0);
   private int latestStart;
   private int bufferedBytes;
+  private int largestExtentBytes;
 
   SpillWriter(Path folder, int buckets, int runBytes) {
     this.folder = folder;
@@ -58,10 +59,7 @@ final class SpillWriter {
   }
 
   ByteWriter add(int bucket, long records) throws IOException {
-    bufferedBytes += latest.size() - latestStart;
-    if (bufferedBytes >= runBytes) {
-      writeRun();
-    }
+    writeIfFull();
     ByteWriter buffer = buffers[bucket];
     if (buffer == null) {
       buffer = new ByteWriter();
@@ -71,6 +69,18 @@ final class SpillWriter {
     latest = buffer;
     latestStart = buffer.size();
     return buffer;
+  }
+
+  void writeIfFull() throws IOException {
+    bufferedBytes += latest.size() - latestStart;
+    latestStart = latest.size();
+    if (bufferedBytes >= runBytes) {
+      writeRun();
+    }
+  }
+
+  int largestExtentBytes() {
+    return largestExtentBytes;
   }
 
   void seal() throws IOException {
@@ -117,6 +127,7 @@ final class SpillWriter {
       ByteWriter buffer = buffers[bucket];
       run.offsets[bucket + 1] = run.offsets[bucket] + (buffer == null ? 0 : buffer.size());
       if (buffer != null) {
+        largestExtentBytes = Math.max(largestExtentBytes, buffer.size());
         stage(buffer, staged, file);
         buffer.truncate(0);
         // Otherwise skew that wanders would leave every buffer as large as a run.
@@ -127,6 +138,8 @@ final class SpillWriter {
     }
     writeStaged(staged, file);
     runs.add(run);
+    latest = new ByteWriter(0);
+    latestStart = 0;
     bufferedBytes = 0;
   }
 

@@ -37,6 +37,11 @@ record CsvChunk(String file, CsvTable.Format format, ReadOptions options, Record
     return rows.toBatch();
   }
 
+  @Override
+  public long lengthChars() {
+    return piece.chars().length;
+  }
+
   static String causeOf(CsvParseException failure) {
     Throwable cause = failure.getCause() instanceof CsvParseException inner ? inner : failure;
     return String.valueOf(cause.getMessage());

@@ -9,7 +9,8 @@ import keystone.model.column.ValueColumn;
 import org.jspecify.annotations.Nullable;
 
 /** Some rows of a Parquet file, with their cells one row after another. */
-record ParquetChunk(String file, List<String> header, long firstRow, List<@Nullable Object> cells)
+record ParquetChunk(
+    String file, List<String> header, long firstRow, List<@Nullable Object> cells, long lengthChars)
     implements Table.Chunk {
 
   @Override

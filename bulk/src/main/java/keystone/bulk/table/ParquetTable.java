@@ -57,19 +57,32 @@ final class ParquetTable implements Table {
   public @Nullable Chunk next() {
     List<@Nullable Object> cells = new ArrayList<>(CELLS_PER_CHUNK + header.size());
     long firstRow = rowsRead + 1;
+    long lengthChars = 0;
     try {
       RowReader reader = rows == null ? file.rowReader() : rows;
       rows = reader;
-      for (; cells.size() < CELLS_PER_CHUNK && reader.hasNext(); rowsRead++) {
+      for (;
+          cells.size() < CELLS_PER_CHUNK && lengthChars < CHUNK_CHARS && reader.hasNext();
+          rowsRead++) {
         reader.next();
         for (int column = 0; column < header.size(); column++) {
           cells.add(ParquetValues.detach(reader.getValue(column), unsigned[column]));
+          lengthChars += lengthOf(cells.getLast());
         }
       }
     } catch (RuntimeException e) {
       throw unreadable(name, e);
     }
-    return cells.isEmpty() ? null : new ParquetChunk(name, header, firstRow, cells);
+    return cells.isEmpty() ? null : new ParquetChunk(name, header, firstRow, cells, lengthChars);
+  }
+
+  private static long lengthOf(@Nullable Object cell) {
+    if (cell instanceof List<?> items) {
+      return items.stream().mapToLong(ParquetTable::lengthOf).sum();
+    }
+    return cell instanceof String text
+        ? text.length()
+        : cell instanceof byte[] bytes ? bytes.length : 4;
   }
 
   @Override

@@ -15,13 +15,10 @@ final class RecordCutter {
   /** Whole records, the first of which starts on the given line of the file. */
   record Piece(char[] chars, int length, long firstLine) {}
 
-  private static final int PIECE_CHARS = 128 << 10;
-  private static final int MAX_RECORD_CHARS = 8 << 20;
-
   private final String file;
   private final Reader reader;
   private final CsvTable.Format format;
-  private char[] buffer = new char[PIECE_CHARS];
+  private char[] buffer = new char[Table.CHUNK_CHARS];
   private int length;
   private long line;
   private boolean ended;
@@ -43,10 +40,10 @@ final class RecordCutter {
     fill();
     scan();
     while (cut == 0 && !ended) {
-      if (buffer.length >= MAX_RECORD_CHARS) {
+      if (buffer.length >= Table.MAX_ROW_CHARS) {
         throw openQuoteLine >= 0
             ? unclosedQuote()
-            : failure(0, "the row is longer than " + MAX_RECORD_CHARS + " characters");
+            : failure(0, "the row is longer than " + Table.MAX_ROW_CHARS + " characters");
       }
       buffer = Arrays.copyOf(buffer, buffer.length * 2);
       fill();
@@ -59,7 +56,7 @@ final class RecordCutter {
     Piece piece = new Piece(buffer, pieceLength, line);
     length -= pieceLength;
     line += linesBeforeCut;
-    buffer = new char[ended ? 0 : Math.max(PIECE_CHARS, length)];
+    buffer = new char[ended ? 0 : Math.max(Table.CHUNK_CHARS, length)];
     System.arraycopy(piece.chars, pieceLength, buffer, 0, length);
     return pieceLength == 0 ? null : piece;
   }

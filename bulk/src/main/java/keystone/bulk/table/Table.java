@@ -7,6 +7,12 @@ import org.jspecify.annotations.Nullable;
 
 /** An open input file: a header, then chunks of rows that can be parsed side by side. */
 public interface Table extends AutoCloseable {
+  /** No row of text is longer. */
+  int MAX_ROW_CHARS = 8 << 20;
+
+  /** A chunk ends at about this length, or with its first row. */
+  int CHUNK_CHARS = 128 << 10;
+
   /** The columns' names. */
   List<String> header();
 
@@ -23,5 +29,8 @@ public interface Table extends AutoCloseable {
   interface Chunk {
     /** Bad rows are reported and left out. There is one type for each column of the header. */
     Batch parse(List<ColumnType> types, Problems problems);
+
+    /** About how long the rows are, as text. */
+    long lengthChars();
   }
 }
