@@ -323,6 +323,7 @@ public final class StorageNode {
     @Override
     public void imageChanged(ClusterImage previous, ClusterImage image, int[] changedPartitions) {
       membership.imageChanged(previous, image, changedPartitions);
+      warmUp.imageChanged(previous, image, agent.node());
     }
 
     @Override

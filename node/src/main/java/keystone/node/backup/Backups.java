@@ -101,6 +101,7 @@ public final class Backups {
     }
     long matched = merge(replica, entry);
     replica.heldCopy().noteReplicated(Math.min(matched, entry.replicatedIndex()));
+    joiners.installIfJoining(replica);
     boolean cold = joiners.isWarming(entry.partition());
     return reply(replica, entry, cold ? Status.MATCHED_COLD : Status.MATCHED, matched);
   }

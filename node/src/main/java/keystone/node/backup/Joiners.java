@@ -118,6 +118,19 @@ public final class Joiners {
     }
   }
 
+  /**
+   * Switches a joiner to its newest replicated manifest at once (P5). Nobody reads it yet, and the
+   * objects of the one that it came with may have been deleted long ago.
+   */
+  void installIfJoining(Replica replica) {
+    if (!attempts.isEmpty() && attempts.containsKey(replica.partition())) {
+      Copy.LoggedManifest manifest = replica.heldCopy().installable();
+      if (manifest != null) {
+        replica.install(manifest);
+      }
+    }
+  }
+
   /** Whether a move should wait. The first call, which follows an append, starts the warming. */
   boolean isWarming(int partition) {
     Attempt attempt = attempts.isEmpty() ? null : attempts.get(partition);

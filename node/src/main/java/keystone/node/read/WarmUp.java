@@ -7,7 +7,7 @@ import keystone.wire.directory.CopyId;
 import keystone.wire.directory.Placement;
 
 /**
- * Whether a process that has just started is still filling its caches. It rejoins its partitions at
+ * Whether a process that has just started, or come back from a suspicion, is still filling its caches. It rejoins its partitions at
  * once, since a third copy matters more than speed, but asks proxies to read elsewhere meanwhile.
  *
  * <p>It is over when the node holds what it should and a request to warm all of it returns within a
@@ -31,6 +31,18 @@ public final class WarmUp {
     return warming;
   }
 
+  /** Begins again if the directory has taken the node back, since it will have missed flushes. */
+  public void imageChanged(ClusterImage previous, ClusterImage image, int nodeId) {
+    // A node that was cut off sees only that its entry has changed, and that it has lost its places.
+    if (!warming
+        && image.node(nodeId).changedAt() != previous.node(nodeId).changedAt()
+        && !isWhole(image, nodeId)) {
+      warming = true;
+      ticks = 0;
+      wholeAtTick = -1;
+    }
+  }
+
   public void tick(ClusterImage image, int nodeId) {
     if (!warming) {
       return;
@@ -38,7 +50,7 @@ public final class WarmUp {
     if (++ticks > MAX_TICKS || (round.isDone() && wholeAtTick == ticks - 1)) {
       warming = false;
     } else if (round.isDone()) {
-      boolean whole = image.placements().stream().noneMatch(at -> isAwaited(image, at, nodeId));
+      boolean whole = isWhole(image, nodeId);
       wholeAtTick = whole ? ticks : -1;
       round = whole ? warmAll() : round;
     }
@@ -51,6 +63,10 @@ public final class WarmUp {
             .map(replica ->
                 node.store().warm(replica.partition(), replica.heldCopy().data().manifest()))
             .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private static boolean isWhole(ClusterImage image, int nodeId) {
+    return image.placements().stream().noneMatch(at -> isAwaited(image, at, nodeId));
   }
 
   /** A move does not count: it warms its own partition before it switches. */
