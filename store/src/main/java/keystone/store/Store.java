@@ -140,19 +140,22 @@ public final class Store {
 
   /**
    * Whether segments should be merged, or lack index files or have spare ones. Only a new manifest
-   * or catalog changes the answer.
+   * or catalog, or {@link Partition#hasCostlyDeadRows}, changes the answer.
    */
   public boolean wantsMerge(Partition partition, Catalog catalog) {
-    return MergePlan.choose(partition.mergeableLayers(), catalog) != null
+    return planFor(partition, catalog) != null
         || IndexJob.isDue(partition.view().layers(), catalog);
   }
 
   /** Does the work that {@link #wantsMerge} found. A flush may run beside it. */
   public CompletableFuture<ManifestEdit> merge(
       Partition partition, String namePrefix, Catalog catalog) {
-    MergePlan plan = MergePlan.choose(partition.mergeableLayers(), catalog);
+    MergePlan plan = planFor(partition, catalog);
     List<Layer> layers = plan != null ? plan.inputs() : partition.view().layers();
     partition.claimForMerge(layers);
+    if (plan != null && plan.includesOldest()) {
+      partition.forgetHiddenRows();
+    }
     JobContext context = newJob(partition, namePrefix, catalog, Priority.BACKGROUND);
     return run(
         context,
@@ -213,12 +216,18 @@ public final class Store {
     return tiers.status();
   }
 
+  private @Nullable MergePlan planFor(Partition partition, Catalog catalog) {
+    return MergePlan.choose(
+        partition.mergeableLayers(), catalog, settings.mergePolicy(), partition.hiddenRowsRead());
+  }
+
   private JobContext newJob(
       Partition partition, String namePrefix, Catalog catalog, Priority priority) {
     return new JobContext(
         tiers,
         shapes,
         settings.segmentLimits(),
+        settings.mergePolicy(),
         catalog,
         partition.id(),
         namePrefix,

@@ -1,5 +1,6 @@
 package keystone.store;
 
+import keystone.store.job.MergePolicy;
 import keystone.store.read.ReadLimits;
 import keystone.store.segment.SegmentLimits;
 
@@ -8,15 +9,19 @@ import keystone.store.segment.SegmentLimits;
  *
  * @param memoryBytes the budget for segments' footers, resident segments and the cache. The node
  *     bounds the memory tables itself, by flushing
- * @param workingBytes what the heap has beside all data, or {@link #UNCHECKED} where the store
+ * @param workingBytes the most heap that one job may take, or {@link #UNCHECKED} where the store
  *     shares its process
  */
 public record StoreSettings(
-    long memoryBytes, long workingBytes, SegmentLimits segmentLimits, ReadLimits readLimits) {
+    long memoryBytes,
+    long workingBytes,
+    SegmentLimits segmentLimits,
+    ReadLimits readLimits,
+    MergePolicy mergePolicy) {
   public static final long UNCHECKED = Long.MAX_VALUE;
 
   public StoreSettings(long memoryBytes, SegmentLimits segmentLimits, ReadLimits readLimits) {
-    this(memoryBytes, UNCHECKED, segmentLimits, readLimits);
+    this(memoryBytes, UNCHECKED, segmentLimits, readLimits, MergePolicy.DEFAULT);
   }
 
   /** Half of the heap for data, which leaves room for memory tables, jobs and the collector. */
@@ -29,6 +34,10 @@ public record StoreSettings(
   }
 
   public StoreSettings withWorkingBytes(long bytes) {
-    return new StoreSettings(memoryBytes, bytes, segmentLimits, readLimits);
+    return new StoreSettings(memoryBytes, bytes, segmentLimits, readLimits, mergePolicy);
+  }
+
+  public StoreSettings withMergePolicy(MergePolicy policy) {
+    return new StoreSettings(memoryBytes, workingBytes, segmentLimits, readLimits, policy);
   }
 }

@@ -22,6 +22,7 @@ import picocli.CommandLine.Command;
       OverloadCommand.OfFraud.class,
       OverloadCommand.OfChurn.class,
       TierDesignsCommand.class,
+      MergePoliciesCommand.class,
       FormsCommand.class,
       WaitingCommand.class,
       ControlPlaneCommand.class,

@@ -3,6 +3,7 @@ package keystone.bench.store;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -23,6 +24,9 @@ import keystone.model.VertexHash;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.change.Change;
+import keystone.model.column.VertexColumn;
+import keystone.model.read.ReadInput;
+import keystone.model.read.ReadSpec;
 import keystone.runtime.Loop;
 import keystone.store.Store;
 import keystone.store.StoreSettings;
@@ -31,7 +35,12 @@ import keystone.store.manifest.ManifestEdit;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.page.BlobSink;
 import keystone.store.partition.Partition;
+import keystone.store.read.PartitionReader;
+import keystone.store.read.ReadTask;
 import keystone.store.segment.SegmentWriter;
+import keystone.wire.storage.Read;
+import keystone.wire.storage.ReadCursor;
+import keystone.wire.storage.ReadReply;
 
 /** The fraud graph in one store, as a node that holds every partition has it. */
 final class LoadedStore {
@@ -125,6 +134,38 @@ final class LoadedStore {
     }
     store.maintain();
     return writtenBytes;
+  }
+
+  /** Reads as a node would, waiting for what is cold. */
+  static ReadReply read(
+      PartitionReader reader,
+      long version,
+      ReadSpec spec,
+      VertexColumn vertices,
+      Partition[] targets) {
+    int[] none = {};
+    ReadTask task =
+        new ReadTask(
+            new Read(
+                0,
+                version,
+                0,
+                1000,
+                false,
+                spec,
+                ReadInput.of(vertices),
+                none,
+                0,
+                none,
+                Map.of(),
+                List.of(),
+                ReadCursor.START),
+            targets);
+    ReadReply reply;
+    while ((reply = reader.read(task)) == null) {
+      task.loaded().join();
+    }
+    return reply;
   }
 
   private long install(Partition partition, CompletableFuture<ManifestEdit> job) {

@@ -10,7 +10,6 @@ import java.io.PrintStream;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import keystone.bench.graph.EdgeList;
 import keystone.bench.graph.FraudGraph;
@@ -20,14 +19,10 @@ import keystone.model.read.Comparison;
 import keystone.model.read.Filter;
 import keystone.model.read.Limit;
 import keystone.model.read.Projection;
-import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.runtime.Loop;
 import keystone.store.partition.Partition;
 import keystone.store.read.PartitionReader;
-import keystone.store.read.ReadTask;
-import keystone.wire.storage.Read;
-import keystone.wire.storage.ReadCursor;
 import keystone.wire.storage.ReadReply;
 
 /**
@@ -135,29 +130,7 @@ public final class StoreTimer {
       vertices.add(ACCOUNT, keys[from + row], null);
       targets[row] = data.partitionOf(vertices.hash(row));
     }
-    int[] none = {};
-    ReadTask task =
-        new ReadTask(
-            new Read(
-                0,
-                data.version,
-                0,
-                1000,
-                false,
-                spec,
-                ReadInput.of(vertices),
-                none,
-                0,
-                none,
-                Map.of(),
-                List.of(),
-                ReadCursor.START),
-            targets);
-    ReadReply reply;
-    while ((reply = reader.read(task)) == null) {
-      task.loaded().join();
-    }
-    return reply;
+    return LoadedStore.read(reader, data.version, spec, vertices, targets);
   }
 
   private void check() {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowBuffer {
   /** What {@link #find} gives for a token that a row lacks. */
-  public static final int NO_CELL = -1;
+  static final int NO_CELL = -1;
 
   private static final int CELL_BYTES = Integer.BYTES + 1 + Long.BYTES;
 
@@ -159,8 +159,18 @@ public final class RowBuffer {
     }
   }
 
+  /** A row's integer under a token, or its datetime there in seconds, or else a given number. */
+  public long time(int row, int token, long otherwise) {
+    int cell = find(row, token);
+    return switch (cell == NO_CELL ? Shape.BOOLEAN : kinds[cell]) {
+      case Shape.LONG -> bits[cell];
+      case Shape.VALUE -> ValueCodec.epochSecond(reader(cell)).orElse(otherwise);
+      default -> otherwise;
+    };
+  }
+
   /** A row's cell for a token, or {@link #NO_CELL}. */
-  public int find(int row, int token) {
+  private int find(int row, int token) {
     return Math.max(NO_CELL, Arrays.binarySearch(tokens, starts[row], starts[row + 1], token));
   }
 
@@ -240,11 +250,11 @@ public final class RowBuffer {
   }
 
   /** One of {@link Shape}'s kinds. */
-  public int kind(int cell) {
+  int kind(int cell) {
     return kinds[cell];
   }
 
-  public long bits(int cell) {
+  long bits(int cell) {
     return bits[cell];
   }
 

@@ -33,9 +33,6 @@ import org.jspecify.annotations.Nullable;
 public final class FlushJob {
   private static final long ALWAYS_ABSORBED_BYTES = 32 * 1024;
 
-  /** A changed vertex adds about 25 bytes, so this allows some twenty times the writing. */
-  private static final long ABSORBED_BYTES_PER_VERTEX = 512;
-
   private final JobContext context;
   private final PartitionView view;
   private final Visibility visibility;
@@ -136,7 +133,9 @@ public final class FlushJob {
         && top.segment().slabs() != null
         && topBytes <= context.limits.absorbedBytes()
         && topBytes
-            <= Math.max(ALWAYS_ABSORBED_BYTES, (long) changedVertices * ABSORBED_BYTES_PER_VERTEX);
+            <= Math.max(
+                ALWAYS_ABSORBED_BYTES,
+                (long) changedVertices * context.policy.absorbedBytesPerVertex());
   }
 
   /** What is folded in is first written to memory. A patch writes its whole row. */

@@ -25,6 +25,7 @@ public final class JobContext {
   final Tiers tiers;
   final Shapes shapes;
   final SegmentLimits limits;
+  final MergePolicy policy;
   final Catalog catalog;
   final int partition;
   private final String namePrefix;
@@ -49,6 +50,7 @@ public final class JobContext {
       Tiers tiers,
       Shapes shapes,
       SegmentLimits limits,
+      MergePolicy policy,
       Catalog catalog,
       int partition,
       String namePrefix,
@@ -58,6 +60,7 @@ public final class JobContext {
     this.tiers = tiers;
     this.shapes = shapes;
     this.limits = limits;
+    this.policy = policy.under(catalog);
     this.catalog = catalog;
     this.partition = partition;
     this.namePrefix = namePrefix;

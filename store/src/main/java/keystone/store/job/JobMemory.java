@@ -98,7 +98,7 @@ public final class JobMemory {
         Math.clamp(inputBytes * UNPACKING, LEAST_BUFFER_BYTES, MOST_BUFFER_BYTES) + otherBytes;
     if (bytes > mostBytes) {
       throw new IllegalStateException(
-          "the job needs %d MiB, and the heap has %d beside --memory"
+          "it needs %d MiB, and the heap can spare %d; raise -Xmx"
               .formatted(bytes >> 20, mostBytes >> 20));
     }
 

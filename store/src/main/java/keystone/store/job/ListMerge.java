@@ -116,11 +116,6 @@ final class ListMerge {
     }
   }
 
-  /** Whether a surviving row replaces one in an older segment. */
-  boolean isReplacement(int row) {
-    return !tombstones.isEmpty() && tombstones.contains(rows.edgeId(row));
-  }
-
   private void fold(int tag, Ends ends, boolean first) {
     from = first ? Long.MIN_VALUE : to + 1;
     to = Long.MAX_VALUE;

@@ -18,9 +18,8 @@ import keystone.store.segment.VertexRecord;
  * Merges adjacent segments. It streams: a long list is taken a range of ids at a time, which covers
  * at most one group of each input.
  *
- * <p>It may write two segments, with the recent edges in the upper one. Tombstones go there too,
- * and so must the rows that replace what they hide, since a tombstone hides rows in any segment
- * below its own.
+ * <p>It may write two segments, with the recent edges in the upper one. Tombstones go in the lower,
+ * which lies above all that they hide.
  */
 public final class MergeJob implements ListMerge.Ends {
 
@@ -50,8 +49,7 @@ public final class MergeJob implements ListMerge.Ends {
       cursors.add(new SegmentCursor(input.segment(), context.tiers));
     }
     if (plan.splits()) {
-      window =
-          RecentWindow.of(context.catalog, cursors.stream().map(SegmentCursor::footer).toList());
+      window = RecentWindow.of(context, plan.inputs());
     }
     cursors.removeIf(cursor -> !cursor.next());
     while (!cursors.isEmpty()) {
@@ -105,7 +103,7 @@ public final class MergeJob implements ListMerge.Ends {
     // Outgoing lists are read most, so they go first, in the cache lines after the directory.
     tags.unstableSort((a, b) -> Integer.compare(placeOf(a), placeOf(b)));
     for (int i = 0; i < tags.size(); i++) {
-      list.run(tags.getInt(i), this, plan.includesOldest() ? null : upper.writer());
+      list.run(tags.getInt(i), this, plan.includesOldest() ? null : lower.writer());
     }
     context.worked(4, holders.getFirst().record.sizeBytes());
   }
@@ -146,7 +144,7 @@ public final class MergeJob implements ListMerge.Ends {
 
   @Override
   public void write(int tag, RowBuffer rows, int row) {
-    boolean isRecent = !plan.splits() || window.isRecent(tag, rows, row) || list.isReplacement(row);
+    boolean isRecent = !plan.splits() || window.isRecent(tag, rows, row);
     (isRecent ? upper : lower).writer().nextRowOf(tag).addFrom(rows, row);
   }
 

@@ -1,55 +1,68 @@
 package keystone.store.job;
 
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
-import keystone.model.Direction;
+import java.util.function.LongConsumer;
 import keystone.model.catalog.Catalog;
+import keystone.model.io.ByteReader;
+import keystone.model.value.ValueCodec;
 import keystone.store.column.Chunk;
 import keystone.store.column.RowBuffer;
 import keystone.store.column.Shape;
+import keystone.store.manifest.SegmentRef;
+import keystone.store.partition.Layer;
 import keystone.store.segment.ListTag;
-import keystone.store.segment.SegmentFooter;
+import keystone.store.segment.SegmentWriter;
 import keystone.store.segment.VertexRecord;
 
 /**
- * Which edges are recent: those whose time is within their type's window of the latest time in the
- * data. No clock is consulted, and the answer only decides which segment an edge goes to.
+ * Which edges are recent: those whose time is within their type's window of the {@link LatestTime}
+ * in the data, or after it. No clock is consulted, and the answer only decides which segment an
+ * edge goes to. A time is an integer, or a datetime in seconds.
  */
 final class RecentWindow {
-  static final RecentWindow NONE = new RecentWindow(Catalog.EMPTY, Int2LongMaps.EMPTY_MAP);
+  static final RecentWindow NONE = new RecentWindow(Catalog.EMPTY);
+
+  private static final long NO_TIME = Long.MIN_VALUE;
 
   private final Catalog catalog;
-  private final Int2LongMap earliestByType;
-  private final int[] selection = new int[Chunk.MAX_ROWS];
+  private final Int2LongMap earliestByType = new Int2LongOpenHashMap();
 
-  private RecentWindow(Catalog catalog, Int2LongMap earliestByType) {
+  private RecentWindow(Catalog catalog) {
     this.catalog = catalog;
-    this.earliestByType = earliestByType;
   }
 
-  static RecentWindow of(Catalog catalog, List<SegmentFooter> footers) {
-    Int2LongMap earliestByType = new Int2LongOpenHashMap();
-    for (Catalog.TimeProperty time : catalog.timeProperties()) {
-      for (int i = 0; time.recentWindow() > 0 && i < footers.size() * 2; i++) {
-        Direction direction = Direction.values()[i % 2];
-        Shape summary = footers.get(i / 2).summary(ListTag.of(time.type(), direction));
-        int column = summary == null ? -1 : summary.findLongs(time.property());
-        if (summary != null && column >= 0) {
-          long latest = Math.max(summary.max(column), Long.MIN_VALUE + time.recentWindow());
-          earliestByType.mergeLong(time.type(), latest - time.recentWindow(), Math::max);
-        }
+  static boolean isDeclared(Catalog catalog) {
+    return catalog.timeProperties().stream().anyMatch(time -> time.recentWindow() > 0);
+  }
+
+  /** Reads the times in a merge's inputs, but for those that have left the window already. */
+  static RecentWindow of(JobContext context, List<Layer> inputs) {
+    RecentWindow window = new RecentWindow(context.catalog);
+    Int2ObjectMap<LatestTime> latest = new Int2ObjectOpenHashMap<>();
+    for (Catalog.TimeProperty time : context.catalog.timeProperties()) {
+      if (time.recentWindow() > 0) {
+        latest.put(time.type(), new LatestTime(time.recentWindow()));
       }
     }
-    return new RecentWindow(catalog, earliestByType);
+    for (Layer input : inputs) {
+      if (input.ref().age() != SegmentRef.Age.OLD
+          || input.ref().layout() != SegmentWriter.layoutOf(context.catalog)) {
+        window.addTimes(context, new SegmentCursor(input.segment(), context.tiers), latest);
+      }
+    }
+    latest.forEach((type, times) ->
+        times.startOfWindow().ifPresent(start -> window.earliestByType.put((int) type, start)));
+    return window;
   }
 
   boolean isRecent(int tag, RowBuffer rows, int row) {
     int type = ListTag.type(tag);
     return earliestByType.containsKey(type)
-        && rows.value(row, catalog.timeProperty(type)) instanceof Long time
-        && time >= earliestByType.get(type);
+        && rows.time(row, catalog.timeProperty(type), NO_TIME) >= earliestByType.get(type);
   }
 
   /** Whether the cursor's record has a recent edge, in which case its row is wanted with it. */
@@ -57,23 +70,56 @@ final class RecentWindow {
     VertexRecord record = cursor.record;
     boolean[] found = {false};
     for (record.rewind(); !found[0] && record.next(); ) {
-      int tag = record.tag();
-      if (ListTag.isEdges(tag) && earliestByType.containsKey(ListTag.type(tag))) {
+      int type = ListTag.type(record.tag());
+      if (isEdges(record.tag()) && earliestByType.containsKey(type)) {
+        long earliest = earliestByType.get(type);
         found[0] = record.isLong();
         if (!record.isLong()) {
-          cursor.forEachChunk(0, 0, chunk -> found[0] |= hasRecentRow(ListTag.type(tag), chunk));
+          cursor.forEachChunk(
+              0, 0, chunk -> forEachTime(type, chunk, time -> found[0] |= time >= earliest));
         }
       }
     }
     return found[0];
   }
 
-  private boolean hasRecentRow(int type, Chunk chunk) {
-    int column = chunk.shape().findLongs(catalog.timeProperty(type));
-    long earliest = earliestByType.get(type);
-    return column >= 0
-        && chunk.keepBetween(
-                column, earliest, Long.MAX_VALUE, selection, chunk.selectAll(selection))
-            > 0;
+  private void addTimes(
+      JobContext context, SegmentCursor cursor, Int2ObjectMap<LatestTime> latest) {
+    VertexRecord record = cursor.record;
+    while (cursor.next()) {
+      while (record.next()) {
+        int type = ListTag.type(record.tag());
+        LatestTime times = isEdges(record.tag()) ? latest.get(type) : null;
+        if (times != null) {
+          cursor.forEachChunk(
+              Long.MIN_VALUE,
+              Long.MAX_VALUE,
+              chunk -> {
+                forEachTime(type, chunk, times::add);
+                context.worked(1 + chunk.rows() / 8, 0);
+              });
+        }
+      }
+    }
+  }
+
+  private void forEachTime(int type, Chunk chunk, LongConsumer visitor) {
+    int column = chunk.shape().find(catalog.timeProperty(type));
+    int kind = column < 0 ? Shape.BOOLEAN : chunk.shape().kind(column);
+    for (int row = 0; kind == Shape.LONG && row < chunk.rows(); row++) {
+      visitor.accept(chunk.bits(column, row));
+    }
+    for (int row = 0; kind == Shape.VALUE && row < chunk.rows(); row++) {
+      ByteReader value = chunk.encoded(column, row);
+      if (value != null && !ValueCodec.isPrimitive(value)) {
+        ValueCodec.epochSecond(value).ifPresent(visitor);
+      } else if (value != null && ValueCodec.read(value) instanceof Long time) {
+        visitor.accept(time);
+      }
+    }
+  }
+
+  private static boolean isEdges(int tag) {
+    return ListTag.isEdges(tag) && !ListTag.isTombstones(tag);
   }
 }

@@ -52,6 +52,7 @@ public final class MemoryTable {
   // Which tokens any patch has touched, above which labels any put or delete has, as masks.
   private volatile long rowChanges;
   private int chains;
+  private int tombstoneCount;
   private boolean hasVertexDeletes;
   private int[] chainLengths = NO_OFFSETS;
   private boolean hasLongChain;
@@ -184,6 +185,11 @@ public final class MemoryTable {
     return hasLongChain;
   }
 
+  /** How many entries delete a vertex, or delete or replace an edge. The writer's thread. */
+  public int tombstoneCount() {
+    return tombstoneCount;
+  }
+
   boolean hasVertexDeletes() {
     return hasVertexDeletes;
   }
@@ -210,6 +216,8 @@ public final class MemoryTable {
       rowCount = count + 1;
     }
     hasVertexDeletes |= entry.kind() == Entry.DELETE;
+    tombstoneCount +=
+        entry.kind() == Entry.DELETE || (entry.isEdge() && entry.kind() != Entry.ADD_EDGE) ? 1 : 0;
     if ((chains + 1) * 2 > slots.length) {
       growSlots();
     }

@@ -36,6 +36,9 @@ public final class Partition implements AutoCloseable {
   private @Nullable Prepared newestPending;
   private @Nullable SegmentRef claimedByFlush;
   private @Nullable SegmentRef newestAtLastMerge;
+  private DeadRows deadRows = DeadRows.of(List.of());
+  // Readers race on this, and may lose counts.
+  private volatile long hiddenRowsRead;
   private long writtenRowBytes;
   private boolean closed;
   private final Runnable forgetFilters = this::forgetIndexFilters;
@@ -100,6 +103,32 @@ public final class Partition implements AutoCloseable {
   /** Notes that a merge has begun on these segments, so that no flush claims one of them. */
   public void claimForMerge(List<Layer> layers) {
     newestAtLastMerge = layers.isEmpty() ? null : layers.getLast().ref();
+  }
+
+  /** Counts deleted rows that a read has passed over. Any thread. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // It is only an estimate.
+  public void noteHiddenRows(long count) {
+    hiddenRowsRead += count;
+  }
+
+  public long hiddenRowsRead() {
+    return hiddenRowsRead;
+  }
+
+  /** Says that a merge is about to remove them. */
+  public void forgetHiddenRows() {
+    hiddenRowsRead = 0;
+  }
+
+  /** Whether the segments' dead rows are worth a merge. */
+  public boolean hasCostlyDeadRows() {
+    return deadRows.isWorthMerging(0, hiddenRowsRead);
+  }
+
+  /** Whether a flush is due because its deletes would make that so. */
+  public boolean hasCostlyDeletes() {
+    return !hasCostlyDeadRows()
+        && deadRows.isWorthMerging(view.memory().tombstoneCount(), hiddenRowsRead);
   }
 
   /** A count of the bytes of all changes to vertices' rows, flushed or not. */
@@ -279,6 +308,7 @@ public final class Partition implements AutoCloseable {
   private void publish(MemoryTable memory, List<Layer> layers, List<Layer> imports) {
     PartitionView old = view;
     view = new PartitionView(memory, manifest.version(), layers, imports);
+    deadRows = DeadRows.of(layers);
     if (!closed) {
       forEachObject(view, tools.tiers::retain);
       forEachObject(old, tools.tiers::release);

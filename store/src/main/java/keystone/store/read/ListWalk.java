@@ -112,7 +112,9 @@ final class ListWalk {
 
   private void visit(Chunk rows, EdgeSink sink) {
     context.examinedRows += rows.rows();
-    int count = tombstones.narrow(rows, context.selection, filter.select(rows, context.selection));
+    int passing = filter.select(rows, context.selection);
+    int count = tombstones.narrow(rows, context.selection, passing);
+    context.hiddenRows += passing - count;
     if (count > 0) {
       sink.accept(rows, count);
     }

@@ -250,6 +250,10 @@ public final class PartitionReader {
       } catch (FormatException corrupt) {
         failure = corrupt;
       }
+      if (context.hiddenRows > 0) {
+        partition.noteHiddenRows(context.hiddenRows);
+        context.hiddenRows = 0;
+      }
       if (failure != null) {
         rows.truncate(groupsBefore);
         fetches.truncateWanted(wantedBefore);

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class Prefetcher {
   static final int BATCH = 64;
 
-  private static final int MAX_LOOKUPS = 4 * BATCH;
+  private static final int MAX_SEGMENTS = 12;
+  private static final int MAX_LOOKUPS = MAX_SEGMENTS * BATCH;
   private static final int CHAIN_LINKS = 4;
   private static final Segment[] NO_SEGMENTS = {};
 
@@ -37,6 +38,8 @@ final class Prefetcher {
   private final int[] offsets = new int[MAX_LOOKUPS];
   private final int[] entries = new int[BATCH];
   private final long[] sum = new long[1];
+  // A guess at the room to make for each target, from the last batches.
+  private int segmentsEach = 4;
 
   /**
    * Loads a batch of targets.
@@ -72,17 +75,20 @@ final class Prefetcher {
   private int touchSegments(@Nullable PartitionView[] views, long atHand, int reach) {
     long wanted = ~atHand & -1L >>> -views.length;
     // Arrays of references are made anew: storing into young ones needs no collector barrier.
-    Segment[] segments = new Segment[4 * Long.bitCount(wanted)];
+    Segment[] segments = new Segment[segmentsEach * Long.bitCount(wanted)];
     int lookups = 0;
+    int mostSegments = 0;
     for (; wanted != 0; wanted &= wanted - 1) {
       int i = Long.numberOfTrailingZeros(wanted);
       PartitionView view = views[i];
       Segment[] ofView = view == null ? NO_SEGMENTS : view.segments();
+      mostSegments = Math.max(mostSegments, ofView.length);
       for (int s = 0; s < ofView.length && lookups < segments.length; s++) {
         lookupHashes[lookups] = hashes[i];
         segments[lookups++] = ofView[s];
       }
     }
+    segmentsEach = Math.clamp(mostSegments, Math.max(4, segmentsEach - 1), MAX_SEGMENTS);
     ResidentRecords[] residents = new ResidentRecords[lookups];
     int residentCount = 0;
     for (int i = 0; i < lookups; i++) {

@@ -27,6 +27,9 @@ public final class ReadContext {
   /** The stored rows looked at so far, which bounds the time that one reply takes. */
   long examinedRows;
 
+  /** Those of the target in hand that would have passed, but have been deleted. */
+  long hiddenRows;
+
   /** What {@link #rows} take, as {@link RowEmitter} counts. */
   long replyBytes;
 

@@ -43,7 +43,14 @@ final class VertexLayers {
   void locate(PartitionView view, VertexKey vertex, @Nullable EdgeFilter filter) {
     Segment[] segments = view.segments();
     count = 0;
-    for (int position = 0; position < segments.length; position++) {
+    // Below the oldest segment that may have a row to give, tombstones have nothing to hide.
+    int end = segments.length;
+    while (end > 0
+        && (segments[end - 1].resident() == null || segments[end - 1].isOld())
+        && !isWorthFetching(segments[end - 1], filter, false)) {
+      end--;
+    }
+    for (int position = 0; position < end; position++) {
       if (count == found.length) {
         found = Arrays.copyOf(found, count + 1);
         found[count] = new Found();
@@ -52,7 +59,7 @@ final class VertexLayers {
       ResidentRecords resident = segments[position].resident();
       if (resident != null
           ? resident.find(vertex, next.record)
-          : isWorthFetching(segments[position], filter)
+          : isWorthFetching(segments[position], filter, true)
               && context.fetches.record(segments[position], vertex, lists.onlyTag(), next.record)) {
         next.position = position;
         next.mayHaveTombstones = resident == null || resident.hasEdgeTombstones();
@@ -97,7 +104,8 @@ final class VertexLayers {
   }
 
   /** Bounds may rule out a segment's rows, but never its tombstones for older segments. */
-  private boolean isWorthFetching(Segment segment, @Nullable EdgeFilter filter) {
+  private boolean isWorthFetching(
+      Segment segment, @Nullable EdgeFilter filter, boolean forTombstones) {
     SegmentFooter footer = context.fetches.footer(segment);
     if (footer == null) {
       return false;
@@ -107,7 +115,7 @@ final class VertexLayers {
       Shape rows = footer.summary(tag);
       if (lists.wants(tag)
           && ((rows != null && (filter == null || !filter.excludes(footer, tag, rows)))
-              || footer.summary(ListTag.tombstonesOf(tag)) != null)) {
+              || (forTombstones && footer.summary(ListTag.tombstonesOf(tag)) != null))) {
         return true;
       }
     }

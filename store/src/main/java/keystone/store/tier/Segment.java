@@ -31,6 +31,11 @@ public final class Segment extends StoredObject {
     return resident;
   }
 
+  /** Whether its edges have left their recent window. */
+  public boolean isOld() {
+    return age == SegmentRef.Age.OLD;
+  }
+
   @Override
   protected SegmentFooter decode(ByteReader payload) {
     SegmentFooter footer = new SegmentFooter(payload, shapes);

@@ -1,0 +1,64 @@
+package keystone.store.job;
+
+import java.util.List;
+import keystone.model.catalog.Catalog;
+import keystone.store.partition.Layer;
+
+/**
+ * Trades rewriting against the number of segments that a read looks into, for a partition that is
+ * laid out by time. {@code keystone bench merge-policies} compares several.
+ *
+ * @param fresh for the flushes above the recent window
+ * @param old for the slices that have left it
+ * @param absorbedBytesPerVertex a flush rewrites the one before it, rather than add a segment, if
+ *     that has at most this much for each vertex that has changed
+ */
+public record MergePolicy(Tiering fresh, Tiering old, long absorbedBytesPerVertex) {
+  /**
+   * For the fewest segments, and for any partition without a window, all of whose segments every
+   * read meets. A changed vertex adds about 25 bytes, so a flush may write twenty times its own.
+   */
+  public static final MergePolicy EAGER =
+      new MergePolicy(new Tiering(3, 2, 4 << 20), new Tiering(3, 2, 4 << 20), 512);
+
+  public static final MergePolicy DEFAULT =
+      new MergePolicy(Tiering.byFanIn(4), Tiering.byFanIn(4), 0);
+
+  /**
+   * A run of segments is merged once its oldest is small enough beside the rest.
+   *
+   * @param leastRun the fewest segments that are worth a merge
+   * @param ratio the most that the oldest may be of the rest together
+   * @param cheapBytes up to this size, even two segments are worth merging
+   */
+  public record Tiering(int leastRun, double ratio, long cheapBytes) {
+    /** Below this size a segment costs less to rewrite than to keep looking into. */
+    static final long SMALL_BYTES = 16 * 1024;
+
+    /** Merges about this many segments of one size at a time. */
+    public static Tiering byFanIn(int fanIn) {
+      return new Tiering(fanIn, 1.4 / (fanIn - 1), 4 * SMALL_BYTES);
+    }
+
+    /** The start of the longest run up to the last of these that is due, or their count. */
+    int startOfRun(List<Layer> layers) {
+      int start = layers.size();
+      long restBytes = 0;
+      for (int oldest = layers.size() - 1; oldest >= 0; oldest--) {
+        long bytes = layers.get(oldest).ref().sizeBytes();
+        int least = bytes + restBytes <= cheapBytes ? 2 : leastRun;
+        if (layers.size() - oldest >= least
+            && bytes <= Math.max(SMALL_BYTES, ratio * (double) restBytes)) {
+          start = oldest;
+        }
+        restBytes += bytes;
+      }
+      return start;
+    }
+  }
+
+  /** The policy for a partition under a catalog. */
+  public MergePolicy under(Catalog catalog) {
+    return RecentWindow.isDeclared(catalog) ? this : EAGER;
+  }
+}
