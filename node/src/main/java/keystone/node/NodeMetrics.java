@@ -49,6 +49,10 @@ final class NodeMetrics {
         .counter("storage_log_syncs", "Syncs of the log.", log.syncs())
         .counter("storage_flushes", "Flushes to the blob store.", work.flushes())
         .counter("storage_merges", "Merges of segments.", work.merges())
+        .gauge(
+            "storage_jobs_set_aside",
+            "Flushes, merges and index builds that keep failing.",
+            work.jobsSetAside())
         .gauge("storage_joins", "Copies that this node is bringing in.", work.joinsRunning())
         .gauge("storage_garbage_objects", "Objects waiting to be deleted.", work.objectsToDelete());
   }

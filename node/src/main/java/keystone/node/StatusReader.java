@@ -44,6 +44,7 @@ record StatusReader(
     copies().copies().forEach(copy -> partitions[copy.tier()]++);
     TierStatus store = node.store().status();
     List<String> missing = audit.missing();
+    List<String> setAside = jobs.setAside();
     WriteAheadLog wal = node.wal();
     return new NodeStatus(
         Build.VERSION,
@@ -63,7 +64,12 @@ record StatusReader(
             store.coldReadBytes()),
         new NodeStatus.Log(wal.sizeBytes(), wal.writtenBytes(), wal.syncCount()),
         new NodeStatus.Work(
-            jobs.flushCount(), jobs.mergeCount(), primaries.runningJoins(), garbage.size()),
+            jobs.flushCount(),
+            jobs.mergeCount(),
+            primaries.runningJoins(),
+            garbage.size(),
+            setAside.size(),
+            setAside.isEmpty() ? "" : setAside.getFirst()),
         new NodeStatus.Bucket(
             bucket.permitsWrites(),
             bucket.fault().orElse(""),

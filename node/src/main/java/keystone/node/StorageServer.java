@@ -50,7 +50,8 @@ public final class StorageServer implements Server, Monitored {
     Store store =
         new Store(
             blobs,
-            StoreSettings.withMemory(settings.memoryBytes() - settings.unflushedBytes()),
+            StoreSettings.withMemory(settings.memoryBytes() - settings.unflushedBytes())
+                .withWorkingBytes(settings.workingBytes()),
             own(new NettyLoop("store")));
     NettyLoop core = own(new NettyLoop("core"));
     ExecutorService diskThreads =
@@ -97,6 +98,11 @@ public final class StorageServer implements Server, Monitored {
   @Override
   public CompletableFuture<Optional<String>> obstacle() {
     return node.obstacle();
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> concern() {
+    return node.status().thenApply(status -> status.work().trouble());
   }
 
   @Override

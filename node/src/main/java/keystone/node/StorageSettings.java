@@ -27,6 +27,10 @@ public record StorageSettings(
     long diskCacheBytes,
     long blobBytesPerSecond) {
   public static final long MIN_MEMORY_BYTES = 8 << 20;
+
+  /** What the heap must have beside the data: for requests, replies, fetched bytes and jobs. */
+  private static final long LEAST_WORKING_BYTES = 512 << 20;
+
   private static final int MAX_READ_THREADS = 256;
 
   /** More would only lengthen a restart, and slow the reads of busy vertices. */
@@ -43,6 +47,31 @@ public record StorageSettings(
     if (memoryBytes < MIN_MEMORY_BYTES) {
       throw new IllegalArgumentException("a storage node needs at least 8m of memory");
     }
+    if (memoryBytes > mostMemoryBytes()) {
+      throw new IllegalArgumentException(
+          "--memory is %d MiB, which needs a heap of at least %d MiB, and this JVM has %d. Lower --memory, or raise -Xmx in KEYSTONE_JAVA_OPTIONS"
+              .formatted(
+                  memoryBytes >> 20,
+                  (memoryBytes + LEAST_WORKING_BYTES) >> 20,
+                  Runtime.getRuntime().maxMemory() >> 20));
+    }
+  }
+
+  /** Half of the heap, or less if that would leave too little for anything else. */
+  public static long defaultMemoryBytes() {
+    return Math.max(
+        MIN_MEMORY_BYTES, Math.min(Runtime.getRuntime().maxMemory() / 2, mostMemoryBytes()));
+  }
+
+  private static long mostMemoryBytes() {
+    return Runtime.getRuntime().maxMemory() - LEAST_WORKING_BYTES;
+  }
+
+  /**
+   * The most that one job may take: what the heap has beside the data, less a share for all else.
+   */
+  long workingBytes() {
+    return (Runtime.getRuntime().maxMemory() - memoryBytes) * 3 / 4;
   }
 
   /** The share of memory for logs and unflushed changes. */

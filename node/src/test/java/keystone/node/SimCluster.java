@@ -44,6 +44,7 @@ final class SimCluster {
   final Simulation simulation;
   final MemoryBlobStore blobs = new MemoryBlobStore(Runnable::run);
   final List<Machine> machines = new ArrayList<>();
+  StoreSettings storeSettings = StoreSettings.defaults();
   private final NodeSettings settings;
   private final DirectoryCore directory;
   private final AdminClient admin;
@@ -91,7 +92,7 @@ final class SimCluster {
               disk,
               task -> run.schedule(diskDelayNanos, () -> diskThread.execute(task)),
               view,
-              new Store(view, StoreSettings.defaults(), run),
+              new Store(view, storeSettings, run),
               cause -> {
                 failure = cause;
                 run.kill();

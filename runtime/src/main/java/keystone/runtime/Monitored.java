@@ -11,5 +11,10 @@ public interface Monitored {
   /** What keeps it from taking its share of the work, if anything does. */
   CompletableFuture<Optional<String>> obstacle();
 
+  /** What is wrong that neither a restart nor a wait would cure, if anything. */
+  default CompletableFuture<Optional<String>> concern() {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
+
   CompletableFuture<Readings> readings();
 }

@@ -3,6 +3,7 @@ package keystone.cli.local;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import keystone.cli.Units;
 import keystone.wire.directory.Standstill;
@@ -119,6 +120,11 @@ public final class StatusCommand implements Callable<Integer> {
             node.detail() == null ? "?" : node.detail().build());
       }
       printTiers(cluster, out);
+      for (StatusReport.Node node : cluster.nodes()) {
+        Optional.ofNullable(node.detail())
+            .flatMap(detail -> detail.work().trouble())
+            .ifPresent(why -> out.println(node.name() + " has " + why + "."));
+      }
     }
     if (!report.processes().isEmpty()) {
       out.printf("%n%-14s %-17s %-17s %s%n", "PROCESS", "ADDRESS", "MONITOR", "PID");

@@ -92,7 +92,7 @@ public final class StorageCommand implements Callable<Integer> {
       paramLabel = "BYTES",
       converter = Units.Bytes.class,
       description = "The budget for data, such as 4g. Default: half of the JVM's heap.")
-  private long memoryBytes = Runtime.getRuntime().maxMemory() / 2;
+  private long memoryBytes = StorageSettings.defaultMemoryBytes();
 
   @Option(
       names = "--disk-cache",

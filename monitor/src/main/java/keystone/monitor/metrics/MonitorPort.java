@@ -91,7 +91,7 @@ public final class MonitorPort implements Site, AutoCloseable {
                   .thenApplyAsync(
                       all -> new Reply(OK, Exposition.CONTENT_TYPE, Exposition.of(all)), loop),
               "its threads do not answer");
-      case "/health" -> inTime(readings().thenApply(_ -> HEALTHY), "its threads do not answer");
+      case "/health" -> inTime(readings().thenCompose(_ -> health()), "its threads do not answer");
       case "/ready" -> inTime(readiness(), "it cannot reach the cluster");
       default -> completedFuture(Reply.text(NOT_FOUND, "Ask for /metrics, /health or /ready"));
     };
@@ -105,6 +105,16 @@ public final class MonitorPort implements Site, AutoCloseable {
   private CompletableFuture<Readings> readings() {
     Monitored running = server;
     return running == null ? completedFuture(new Readings()) : running.readings();
+  }
+
+  private CompletableFuture<Reply> health() {
+    Monitored running = server;
+    return running == null
+        ? completedFuture(HEALTHY)
+        : running
+            .concern()
+            .thenApply(
+                found -> found.map(why -> Reply.text(OK, "running, with " + why)).orElse(HEALTHY));
   }
 
   private CompletableFuture<Reply> readiness() {

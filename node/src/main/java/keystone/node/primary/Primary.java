@@ -40,6 +40,7 @@ public final class Primary {
   private long durableEpoch;
   private long syncingIndex;
   private long durableIndex;
+  private boolean unflushable;
   private boolean queued;
   private boolean urgent;
   private boolean inOffice = true;
@@ -107,6 +108,15 @@ public final class Primary {
   /** Whether a flush at this version would take at least half of the unflushed commits. */
   public boolean isWorthFlushingAt(long version) {
     return 2L * commits.countThrough(version) >= commits.size();
+  }
+
+  /** Says whether flushes are set aside. The partition must not then fill its nodes' memory. */
+  public void setUnflushable(boolean setAside) {
+    unflushable = setAside;
+  }
+
+  boolean isUnflushable() {
+    return unflushable;
   }
 
   public boolean hasCommitsThrough(long version) {

@@ -40,6 +40,7 @@ public final class Writes {
   private final PartitionReader reader;
   private final Store store;
   private final long maxLogBytes;
+  private final long maxUnflushableBytes;
   private final int maxPrepareBytes;
   private final Map<Key, Request> cold = new HashMap<>();
 
@@ -74,6 +75,7 @@ public final class Writes {
     this.reader = store.newReader();
     this.maxPrepareBytes = parts.settings().requestBytes();
     this.maxLogBytes = 4L * parts.settings().partitionLogBytes();
+    this.maxUnflushableBytes = Math.min(parts.settings().unflushedBytes() / 32, maxLogBytes);
   }
 
   /** Takes the message undecoded, since its last part is the record's body. */
@@ -172,7 +174,8 @@ public final class Writes {
       return Status.FILLS_NODE;
     }
     if (primary.isFull()
-        || primary.copy().flushableBytes() > maxLogBytes
+        || primary.copy().flushableBytes()
+            > (primary.isUnflushable() ? maxUnflushableBytes : maxLogBytes)
         || primary.waiterCount() >= MAX_WAITERS) {
       return Status.OVERLOADED;
     }

@@ -7,8 +7,9 @@ import keystone.wire.directory.CopyId;
 import keystone.wire.directory.Placement;
 
 /**
- * Whether a process that has just started, or come back from a suspicion, is still filling its caches. It rejoins its partitions at
- * once, since a third copy matters more than speed, but asks proxies to read elsewhere meanwhile.
+ * Whether a process that has just started, or come back from a suspicion, is still filling its
+ * caches. It rejoins its partitions at once, since a third copy matters more than speed, but asks
+ * proxies to read elsewhere meanwhile.
  *
  * <p>It is over when the node holds what it should and a request to warm all of it returns within a
  * tick, or after half a minute. Only {@link #isWarming} may be called off the node's loop.
@@ -33,7 +34,8 @@ public final class WarmUp {
 
   /** Begins again if the directory has taken the node back, since it will have missed flushes. */
   public void imageChanged(ClusterImage previous, ClusterImage image, int nodeId) {
-    // A node that was cut off sees only that its entry has changed, and that it has lost its places.
+    // A node that was cut off sees only that its entry has changed, and that it has lost its
+    // places.
     if (!warming
         && image.node(nodeId).changedAt() != previous.node(nodeId).changedAt()
         && !isWhole(image, nodeId)) {

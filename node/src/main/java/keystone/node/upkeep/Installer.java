@@ -58,7 +58,7 @@ public final class Installer {
 
   private boolean isStale(int partition, Warming started) {
     return !started.copy.equals(node.replicas().get(partition).copy())
- || started.manifest.index() <= started.copy.log().baseIndex();
+        || started.manifest.index() <= started.copy.log().baseIndex();
   }
 
   private void warm(Replica replica, Warming started) {

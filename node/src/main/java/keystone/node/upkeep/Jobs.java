@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import keystone.directory.client.NodeAgent;
 import keystone.model.catalog.Catalog;
 import keystone.node.primary.Primaries;
@@ -40,7 +41,10 @@ public final class Jobs {
   private static final int MAX_MERGES = 12;
 
   private static final int MAX_LARGE_MERGES = 4;
-  private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long WARNING_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A queue that is always being emptied is not flushed for its deletes more often than this. */
+  private static final long DELETES_GAP_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final NodeParts node;
   private final NodeAgent agent;
@@ -67,7 +71,9 @@ public final class Jobs {
     boolean merging;
     // The log's size when its flush began, until that flush is installed.
     int flushingBytes;
-    long notBeforeNanos;
+    long flushedAtNanos;
+    final JobFailures flushFailures;
+    final JobFailures mergeFailures;
     // What was last found to need no merge.
     @Nullable Manifest settledManifest;
     long settledCatalog;
@@ -75,7 +81,10 @@ public final class Jobs {
     Term(Primary primary, long nowNanos) {
       this.primary = primary;
       this.startNanos = nowNanos;
-      this.notBeforeNanos = nowNanos;
+      this.flushedAtNanos = nowNanos;
+      flushFailures = new JobFailures("the flush of partition " + primary.partition(), nowNanos);
+      mergeFailures =
+          new JobFailures("a merge or index build of partition " + primary.partition(), nowNanos);
     }
   }
 
@@ -93,7 +102,7 @@ public final class Jobs {
     this.primaries = primaries;
     this.garbage = garbage;
     this.hand = new FlushHand(primaries, node.pressure());
-    this.lastWarningNanos = node.loop().nowNanos() - RETRY_NANOS;
+    this.lastWarningNanos = node.loop().nowNanos() - WARNING_GAP_NANOS;
   }
 
   public long flushCount() {
@@ -102,6 +111,16 @@ public final class Jobs {
 
   public long mergeCount() {
     return mergeCount;
+  }
+
+  /** The jobs that are set aside, each with its cause. */
+  public List<String> setAside() {
+    return Stream.of(terms)
+        .flatMap(Stream::ofNullable)
+        .filter(term -> term.primary.isInOffice())
+        .flatMap(term -> Stream.of(term.flushFailures, term.mergeFailures))
+        .flatMap(failures -> Stream.ofNullable(failures.setAside()))
+        .toList();
   }
 
   /**
@@ -131,13 +150,14 @@ public final class Jobs {
       term.flushingBytes = term.flushing || !installed ? term.flushingBytes : 0;
       flushes += term.flushing ? 1 : 0;
       flushingBytes += term.flushingBytes;
-      if (bucketProven && mayStart(term, now)) {
-        if (!term.flushing && needsFlush(term.primary)) {
+      if (bucketProven && mayStart(term)) {
+        boolean mayFlush = !term.flushing && term.flushFailures.mayStart(now);
+        if (mayFlush && needsFlush(term, now)) {
           toFlush.add(term);
-        } else if (!term.flushing && pins.isAwaitedAfter(term.primary.copy().data().manifest())) {
+        } else if (mayFlush && pins.isAwaitedAfter(term.primary.copy().data().manifest())) {
           awaited.add(term);
         }
-        if (!term.merging && !isSettled(term)) {
+        if (!term.merging && term.mergeFailures.mayStart(now) && !isSettled(term)) {
           mergeQueue.add(term);
         }
       }
@@ -164,14 +184,16 @@ public final class Jobs {
     return terms[partition];
   }
 
-  private static boolean mayStart(Term term, long now) {
-    return term.primary.copy().uninstalled().isEmpty()
-        && term.primary.isEstablished()
-        && now - term.notBeforeNanos >= 0;
+  private static boolean mayStart(Term term) {
+    return term.primary.copy().uninstalled().isEmpty() && term.primary.isEstablished();
   }
 
   private boolean flushEarly(@Nullable Term term, long now) {
-    return term != null && !term.flushing && mayStart(term, now) && flush(term, false);
+    return term != null
+        && !term.flushing
+        && mayStart(term)
+        && term.flushFailures.mayStart(now)
+        && flush(term, false);
   }
 
   /** Listings are dear and never urgent, so they keep clear of the failover that calls for them. */
@@ -192,11 +214,13 @@ public final class Jobs {
     return new BucketLayout(agent.image().clusterId(), agent.image().claim().tenure());
   }
 
-  private boolean needsFlush(Primary primary) {
+  private boolean needsFlush(Term term, long now) {
+    Primary primary = term.primary;
     Copy copy = primary.copy();
     return copy.flushableBytes()
             > Math.min(node.settings().partitionLogBytes(), primary.flushAboveBytes())
         || copy.data().hasCrowdedVertex()
+        || (now - term.flushedAtNanos > DELETES_GAP_NANOS && copy.data().hasCostlyDeletes())
         || copy.importVersion() > copy.data().manifest().version();
   }
 
@@ -239,9 +263,12 @@ public final class Jobs {
     term.flushingBytes = copy.flushableBytes();
     run(
         term,
+        term.flushFailures,
         prefix -> node.store().flush(copy.data(), version, pins.versions(), prefix, catalog()),
         () -> {
           term.flushing = false;
+          term.flushedAtNanos = node.loop().nowNanos();
+          primary.setUnflushable(term.flushFailures.setAside() != null);
           flushCount++;
         });
     return true;
@@ -250,7 +277,9 @@ public final class Jobs {
   private boolean isSettled(Term term) {
     Manifest manifest = term.primary.copy().data().manifest();
     return manifest.segments().isEmpty()
-        || (manifest.equals(term.settledManifest) && catalog().version() == term.settledCatalog);
+        || (manifest.equals(term.settledManifest)
+            && catalog().version() == term.settledCatalog
+            && !term.primary.copy().data().hasCostlyDeadRows());
   }
 
   private void startMerges() {
@@ -267,6 +296,7 @@ public final class Jobs {
       if (!node.store().wantsMerge(copy.data(), catalog())) {
         term.settledManifest = copy.data().manifest();
         term.settledCatalog = catalog().version();
+        term.mergeFailures.clear();
         continue;
       }
       long bytes = copy.data().manifest().sizeBytes();
@@ -275,6 +305,7 @@ public final class Jobs {
       term.merging = true;
       run(
           term,
+          term.mergeFailures,
           prefix -> node.store().merge(copy.data(), prefix, catalog()),
           () -> {
             term.merging = false;
@@ -287,7 +318,10 @@ public final class Jobs {
   }
 
   private void run(
-      Term term, Function<String, CompletableFuture<ManifestEdit>> job, Runnable ended) {
+      Term term,
+      JobFailures failures,
+      Function<String, CompletableFuture<ManifestEdit>> job,
+      Runnable ended) {
     Primary primary = term.primary;
     if (term.jobs == 0 && primary.term() > 1) {
       unswept.add(term);
@@ -298,8 +332,10 @@ public final class Jobs {
             node.loop()
                 .execute(() -> {
                   if (failure == null) {
+                    failures.clear();
                     log(primary, edit);
                   } else {
+                    failures.failed(failure, node.loop().nowNanos());
                     failed(term, prefix, failure);
                   }
                   ended.run();
@@ -317,9 +353,9 @@ public final class Jobs {
 
   private void failed(Term term, String prefix, Throwable failure) {
     long now = node.loop().nowNanos();
-    term.notBeforeNanos = now + RETRY_NANOS;
+
     garbage.addAllUnder(prefix);
-    if (term.primary.isInOffice() && now - lastWarningNanos >= RETRY_NANOS) {
+    if (term.primary.isInOffice() && now - lastWarningNanos >= WARNING_GAP_NANOS) {
       lastWarningNanos = now;
       LOG.warn("The job {} failed, and will be tried again", prefix, failure);
     }

@@ -46,8 +46,28 @@ public record NodeStatus(
   /** The write-ahead log. */
   public record Log(long sizeBytes, long writtenBytes, long syncs) {}
 
-  /** Background work. The last two are what is under way or waiting now. */
-  public record Work(long flushes, long merges, long joinsRunning, long objectsToDelete) {}
+  /**
+   * Background work. All but the first two are as things stand now.
+   *
+   * @param firstSetAside one of the jobs that have failed and been set aside, with its cause, or
+   *     empty
+   */
+  public record Work(
+      long flushes,
+      long merges,
+      long joinsRunning,
+      long objectsToDelete,
+      long jobsSetAside,
+      String firstSetAside) {
+    /** What an operator must look into, if anything. */
+    public Optional<String> trouble() {
+      return jobsSetAside == 0
+          ? Optional.empty()
+          : Optional.of(
+              "jobs that failed and are set aside: %d, such as %s"
+                  .formatted(jobsSetAside, firstSetAside));
+    }
+  }
 
   /**
    * How the node finds its bucket.
@@ -88,7 +108,13 @@ public record NodeStatus(
             in.readVarLong(),
             in.readVarLong()),
         new Log(in.readVarLong(), in.readVarLong(), in.readVarLong()),
-        new Work(in.readVarLong(), in.readVarLong(), in.readVarLong(), in.readVarLong()),
+        new Work(
+            in.readVarLong(),
+            in.readVarLong(),
+            in.readVarLong(),
+            in.readVarLong(),
+            in.readVarLong(),
+            in.readString()),
         new Bucket(in.readBoolean(), in.readString(), in.readVarLong(), in.readString()));
   }
 
@@ -112,7 +138,9 @@ public record NodeStatus(
     writeAll(
         out, tiers.resident, tiers.onDisk, tiers.onDemand, tiers.coldReads, tiers.coldReadBytes);
     writeAll(out, log.sizeBytes, log.writtenBytes, log.syncs);
-    writeAll(out, work.flushes, work.merges, work.joinsRunning, work.objectsToDelete);
+    writeAll(
+        out, work.flushes, work.merges, work.joinsRunning, work.objectsToDelete, work.jobsSetAside);
+    out.writeString(work.firstSetAside);
     out.writeBoolean(bucket.proven);
     out.writeString(bucket.fault);
     out.writeVarLong(bucket.missingObjects);
