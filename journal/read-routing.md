@@ -47,6 +47,8 @@ A read that is never hedged pays nothing.
 
 ## When to hedge
 
+This section describes release 0.1.0. [peer-health.md](peer-health.md) has what replaced its probe.
+
 A fixed delay cannot tell a paused node, which must be hedged within about 15 ms to keep a four-hop
 query under 50 ms, from a cold read of 25 to 120 ms, where a hedge triples the blob traffic. So
 silence is met with an empty read as a probe after 4 ms, and only a node that ignores that for 8 ms

@@ -30,6 +30,8 @@ public enum Optimisation {
   BOUND_PATHS,
   /** Reading only the properties that are used, with the step that binds their owner. */
   TRACED_PROPERTIES,
+  /** Giving a vertex the value that nearly all have, unless a filter says that it may differ. */
+  COMMON_VALUES,
   /** Merging or dropping rows that later steps cannot tell apart. */
   MERGED_ROWS,
   /** Reading only the rows that a LIMIT or an EXISTS needs. */

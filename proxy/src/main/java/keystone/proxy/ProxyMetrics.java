@@ -24,6 +24,10 @@ final class ProxyMetrics {
                     "proxy_memory_bytes",
                     "Memory that large requests hold.",
                     core.memory().takenBytes())
+                .counter(
+                    "proxy_fetches_spared",
+                    "Vertices that were known to have a common value, and were not fetched.",
+                    core.outliers().sparedFetches())
                 .gauge("proxy_connections", "Bolt connections that are open.", connections),
             ProxyMetrics::add)
         .thenApplyAsync(out -> addTeams(out, core.teams().usage()));

@@ -202,7 +202,8 @@ public final class Run {
 
   private void changeIndexes(Client client) {
     while (storming) {
-      var _ = client.changeAnyIndex();
+      var _ =
+          client.random().nextInt(6) == 0 ? client.declareCommonFlag() : client.changeAnyIndex();
       Fiber.sleep(client.random().nextLong(10 * MAX_THINK_NANOS));
     }
   }

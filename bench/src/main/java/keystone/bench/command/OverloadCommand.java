@@ -65,7 +65,7 @@ abstract class OverloadCommand extends WorkloadCommand {
 
     @Override
     Closeable background(Target target) throws IOException {
-      return churn.start(target, servers, teams > 0 ? tenants().admin() : Login.NONE, report);
+      return churn.start(target, servers, administrator(), report);
     }
   }
 
@@ -88,6 +88,11 @@ abstract class OverloadCommand extends WorkloadCommand {
     }
     servers.connections =
         servers.connections == 0 ? CONNECTIONS / servers.generators : servers.connections;
+  }
+
+  @Override
+  Login administrator() {
+    return teams > 0 ? tenants().admin() : Login.NONE;
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import keystone.bench.graph.FraudGraph;
 import keystone.bench.load.Flood;
+import keystone.bench.load.Login;
 import keystone.bench.report.Report;
 import keystone.bench.report.Result;
 import keystone.bench.run.Runner;
@@ -84,6 +85,11 @@ abstract class TeamsCommand extends WorkloadCommand {
         servers.connections == 0
             ? CONNECTIONS_PER_TEAM * teams
             : Math.max(teams, servers.connections);
+  }
+
+  @Override
+  Login administrator() {
+    return new Tenants(teams).admin();
   }
 
   @Override

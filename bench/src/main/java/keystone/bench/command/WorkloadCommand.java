@@ -23,6 +23,7 @@ import keystone.bench.run.Runner;
 import keystone.bench.run.Trial;
 import keystone.bench.system.BlobService;
 import keystone.bench.system.BoltTarget;
+import keystone.bench.system.FlagIndex;
 import keystone.bench.system.KeystoneCluster;
 import keystone.bench.system.Product;
 import keystone.bench.system.Target;
@@ -126,6 +127,9 @@ abstract class WorkloadCommand implements Callable<Integer> {
   @Option(names = "--uniform", description = "Start at every account alike, not by Zipf's law.")
   boolean uniform;
 
+  @Option(names = "--no-flag-index", description = "Leave Keystone without its index on flagged.")
+  boolean noFlagIndex;
+
   @Option(
       names = "--only",
       split = ",",
@@ -192,6 +196,11 @@ abstract class WorkloadCommand implements Callable<Integer> {
   /** Chooses other connections to Keystone, before the warm-up. */
   void connect(BoltTarget cluster, Runner runner) throws IOException {}
 
+  /** Who may change the schema, once {@link #connect} has run. */
+  Login administrator() {
+    return Login.NONE;
+  }
+
   /** Makes the measured run, on servers that have been warmed up. */
   Result run(Target target, Runner runner, Trial trial) throws IOException, InterruptedException {
     if (target instanceof KeystoneCluster cluster) {
@@ -220,12 +229,13 @@ abstract class WorkloadCommand implements Callable<Integer> {
 
   private void measure(Product product, Target target, Runner runner, Trial trial)
       throws IOException, InterruptedException {
+    if (product == Product.KEYSTONE && target instanceof BoltTarget proxies) {
+      connect(proxies, runner);
+      FlagIndex.set(proxies.client(administrator()), !noFlagIndex);
+    }
     if (target instanceof KeystoneCluster cluster) {
       tiers.apply(cluster, report);
       FaultInjector.prepare(cluster, faults);
-    }
-    if (product == Product.KEYSTONE && target instanceof BoltTarget proxies) {
-      connect(proxies, runner);
     }
     Result result;
     try (Closeable _ = background(target)) {

@@ -59,6 +59,7 @@ public final class Neo4jServer implements Target {
   @Override
   public void load(GraphCsv files) throws IOException {
     load(files.importArguments(), List.of("Account", "Device"));
+    FlagIndex.set(new BoltClient(address), true);
   }
 
   /** Imports the files that these arguments name, and makes {@code id} the key of these labels. */

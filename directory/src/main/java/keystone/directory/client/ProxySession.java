@@ -19,6 +19,7 @@ import keystone.wire.directory.Decisions;
 import keystone.wire.directory.ImageDelta;
 import keystone.wire.directory.Mark;
 import keystone.wire.directory.PinRequest;
+import keystone.wire.directory.RecentOutliers;
 import keystone.wire.directory.Refusal;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.SessionWork;
@@ -61,6 +62,7 @@ public final class ProxySession {
   private volatile ReadVersion latest = new ReadVersion(0, 0, ClusterImage.EMPTY, Decisions.NONE);
   private Outbox outbox = new Outbox();
   private Mark mark = Mark.NONE;
+  private @Nullable OutlierListener outliers;
   private long session;
   private long nonce;
   private List<Long> pins = List.of();
@@ -143,6 +145,11 @@ public final class ProxySession {
   public void submit(SessionCommand command, Consumer<CommandResult> done) {
     outbox.addCommand(command, done);
     work.plan();
+  }
+
+  /** Call it before any version is asked for. */
+  public void tellOfOutliers(OutlierListener listener) {
+    outliers = listener;
   }
 
   /** Sets the versions that are pinned (F5), from the next tick on. */
@@ -247,6 +254,7 @@ public final class ProxySession {
     session = reply.session();
     mark = mark.orLater(reply.mark());
     if (reply.version() >= latest.version()) {
+      passOn(reply.outliers());
       latest =
           new ReadVersion(
               reply.version(),
@@ -261,6 +269,21 @@ public final class ProxySession {
     }
     while (!readers.isEmpty() && readers.peek().tick <= reply.number()) {
       readers.remove().done.accept(current);
+    }
+  }
+
+  /** Runs before the reply's version is published, so no filter is behind a reader (R11). */
+  private void passOn(RecentOutliers recent) {
+    if (outliers == null) {
+      return;
+    }
+    if (recent.afterVersion() > latest.version()) {
+      outliers.missedSome();
+    }
+    for (RecentOutliers.Committed committed : recent.committed()) {
+      if (committed.version() > latest.version()) {
+        outliers.committed(committed.outliers());
+      }
     }
   }
 

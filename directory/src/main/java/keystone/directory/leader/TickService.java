@@ -14,6 +14,7 @@ import keystone.model.io.ByteWriter;
 import keystone.runtime.Loop;
 import keystone.wire.Peer;
 import keystone.wire.directory.Decisions;
+import keystone.wire.directory.RecentOutliers;
 import keystone.wire.directory.Tick;
 import keystone.wire.directory.TickReply;
 import org.jspecify.annotations.Nullable;
@@ -120,7 +121,8 @@ final class TickService {
               Deltas.NONE,
               0,
               List.of(),
-              encode(Decisions.NONE)));
+              encode(Decisions.NONE),
+              RecentOutliers.UNKNOWN));
       return;
     }
     if (opening) {
@@ -144,7 +146,8 @@ final class TickService {
             live ? deltas.since(tick.imageVersion()) : Deltas.NONE,
             session.firstResult(),
             session.results(),
-            live ? decisions : encode(session.decisions())));
+            live ? decisions : encode(session.decisions()),
+            state.outliers().after(tick.witness().mark().version())));
   }
 
   private static byte[] encode(Decisions decisions) {

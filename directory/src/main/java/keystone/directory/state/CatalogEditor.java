@@ -9,10 +9,12 @@ import java.util.Objects;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.CommonValue;
 import keystone.model.catalog.Team;
 import keystone.model.catalog.Tokens;
 import keystone.model.catalog.User;
 import keystone.wire.directory.SessionCommand;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the catalog that follows one command. A command that is refused throws, and changes
@@ -36,6 +38,7 @@ final class CatalogEditor {
   private final List<Catalog.Index> indexes;
   private final List<User> users;
   private final List<Team> teams;
+  private boolean declaredValue;
 
   CatalogEditor(Catalog old, long version) {
     this.old = old;
@@ -52,10 +55,11 @@ final class CatalogEditor {
   }
 
   /**
-   * The new catalog, or the old one if nothing changed. Fences and keys invalidate planned writes.
+   * The new catalog, or the old one if nothing changed. Fences, keys and common values invalidate
+   * planned writes.
    */
   Catalog result() {
-    boolean fenced = !keys.equals(old.keys()) || !fences.equals(old.fences());
+    boolean fenced = declaredValue || !keys.equals(old.keys()) || !fences.equals(old.fences());
     Catalog edited = stamped(old.version(), old.fenceVersion());
     return edited.equals(old) ? old : stamped(version, fenced ? version : old.fenceVersion());
   }
@@ -263,13 +267,16 @@ final class CatalogEditor {
     indexes.replaceAll(index ->
         index.id() != id || index.populationPercent() >= percent
             ? index
-            : new Catalog.Index(
-                id,
-                index.name(),
-                index.onEdges(),
-                index.labelOrType(),
-                index.properties(),
-                percent));
+            : index.withProgress(percent));
+  }
+
+  /** Of two proxies that declare a value, the first wins. */
+  void setCommonValue(int id, @Nullable CommonValue common) {
+    indexes.replaceAll(index ->
+        index.id() == id && index.canHaveCommonValue() && (common == null || index.common() == null)
+            ? index.withCommon(common)
+            : index);
+    declaredValue = common != null && !indexes.equals(old.indexes());
   }
 
   private void requireFreeName(String name) {

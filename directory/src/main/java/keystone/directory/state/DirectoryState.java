@@ -16,6 +16,7 @@ import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.ImageDelta;
 import keystone.wire.directory.Mark;
+import keystone.wire.directory.Outliers;
 import keystone.wire.directory.PartitionRequest;
 import keystone.wire.directory.Placement;
 import keystone.wire.directory.Registration;
@@ -39,6 +40,7 @@ public final class DirectoryState {
   private final PlacementTable placements;
   private final SessionTable sessions = new SessionTable();
   private final Offices offices = new Offices();
+  private final OutlierLog outliers = new OutlierLog();
   private final BitSet anchored = new BitSet();
   private ClusterImage image;
   private Catalog catalog;
@@ -88,6 +90,10 @@ public final class DirectoryState {
 
   public SessionTable sessions() {
     return sessions;
+  }
+
+  public OutlierLog outliers() {
+    return outliers;
   }
 
   public int partitions() {
@@ -254,6 +260,8 @@ public final class DirectoryState {
         case SessionCommand.DropKey(long fence, int label) ->
             edit(editor -> editor.dropKey(fence, label));
         case SessionCommand.SetTimeProperty time -> edit(editor -> editor.setTimeProperty(time));
+        case SessionCommand.SetCommonValue set -> setCommonValue(set);
+        case SessionCommand.ListOutliers(Outliers listed) -> outliers.add(version, listed);
         case SessionCommand.ReplaceUser user -> edit(editor -> editor.replaceUser(user));
         case SessionCommand.ReplaceTeam team -> edit(editor -> editor.replaceTeam(team));
         case SessionCommand.AdoptCatalog adopt -> {
@@ -277,6 +285,15 @@ public final class DirectoryState {
       return new CommandResult(version, value, null, "");
     } catch (KeystoneException refused) {
       return CommandResult.failure(version, refused.code(), refused.getMessage());
+    }
+  }
+
+  /** A filter that is left from an earlier declaration lacks the outliers made since. */
+  private void setCommonValue(SessionCommand.SetCommonValue set) {
+    Catalog before = catalog;
+    edit(editor -> editor.setCommonValue(set.index(), set.common()));
+    if (!catalog.equals(before)) {
+      outliers.add(version, Outliers.unlisted(set.index()));
     }
   }
 
@@ -331,6 +348,7 @@ public final class DirectoryState {
     int format = in.readFormat("the directory's snapshot", SNAPSHOT_FORMAT);
     DirectoryState state = new DirectoryState(ClusterImage.EMPTY.with(ImageDelta.read(in, format)));
     state.version = in.readVarLong();
+    state.outliers.startAfter(state.version);
     state.partitions = in.readVarInt();
     state.expectedNodes = in.readVarInt();
     state.nextId = in.readVarLong();

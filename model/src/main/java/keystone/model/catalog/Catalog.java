@@ -94,6 +94,8 @@ public record Catalog(
    *
    * @param id from 1, and never reused, even for the same name
    * @param populationPercent the share of partitions that have built it; 100 only once all have
+   * @param common what nearly all of the vertices have, if commits list those that get another
+   *     value
    */
   public record Index(
       int id,
@@ -101,29 +103,64 @@ public record Catalog(
       boolean onEdges,
       int labelOrType,
       List<Integer> properties,
-      int populationPercent) {
+      int populationPercent,
+      @Nullable CommonValue common) {
+    private static final int FORMAT = 2;
+
+    /** An index with no common value. */
+    public Index(
+        int id,
+        String name,
+        boolean onEdges,
+        int labelOrType,
+        List<Integer> properties,
+        int populationPercent) {
+      this(id, name, onEdges, labelOrType, properties, populationPercent, null);
+    }
+
+    public Index withProgress(int percent) {
+      return new Index(id, name, onEdges, labelOrType, properties, percent, common);
+    }
+
+    public Index withCommon(@Nullable CommonValue value) {
+      return new Index(id, name, onEdges, labelOrType, properties, populationPercent, value);
+    }
+
+    public boolean canHaveCommonValue() {
+      return !onEdges && properties.size() == 1;
+    }
+
     /** Only a hint for planning: a replica still checks each segment for the index's file. */
     public boolean ready() {
       return populationPercent == 100;
     }
 
+    /**
+     * Format 1 starts with the id, which is never 0. Later ones start with a 0 and their number.
+     */
     public static Index read(ByteReader in) {
+      int first = in.readVarInt();
+      int format = first == 0 ? in.readFormat("an index", FORMAT) : 1;
       return new Index(
-          in.readVarInt(),
+          first == 0 ? in.readVarInt() : first,
           in.readString(),
           in.readBoolean(),
           in.readVarInt(),
           List.copyOf(in.readList(ByteReader::readVarInt)),
-          in.readVarInt());
+          in.readVarInt(),
+          format == 1 ? null : in.readOptional(CommonValue::read));
     }
 
     public void write(ByteWriter out) {
+      out.writeByte(0);
+      out.writeByte(FORMAT);
       out.writeVarInt(id);
       out.writeString(name);
       out.writeBoolean(onEdges);
       out.writeVarInt(labelOrType);
       out.writeList(properties, (property, to) -> to.writeVarInt(property));
       out.writeVarInt(populationPercent);
+      out.writeOptional(common, CommonValue::write);
     }
   }
 
@@ -166,6 +203,11 @@ public record Catalog(
       }
     }
     return null;
+  }
+
+  /** The index with that id, or null. */
+  public @Nullable Index index(int id) {
+    return indexes.stream().filter(index -> index.id == id).findAny().orElse(null);
   }
 
   /** The user of that name, or null. */

@@ -1,6 +1,7 @@
 package keystone.model.read;
 
 import java.util.List;
+import java.util.Objects;
 import keystone.model.value.IndexedList;
 import keystone.model.value.Values;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,13 @@ public enum Comparison {
   IN,
   STARTS_WITH,
   IS_NULL,
-  IS_NOT_NULL;
+  IS_NOT_NULL,
+  /**
+   * The value is not identical to the operand, which may be null. A scan with it as its first
+   * filter reads no row where an index serves, so it may give other vertices too. It gives only
+   * their {@link keystone.model.VertexId#key()}s.
+   */
+  MAY_DIFFER;
 
   public boolean test(@Nullable Object stored, @Nullable Object operand) {
     return switch (this) {
@@ -35,6 +42,7 @@ public enum Comparison {
               && text.startsWith(prefix);
       case IS_NULL -> stored == null;
       case IS_NOT_NULL -> stored != null;
+      case MAY_DIFFER -> !Objects.equals(stored, operand);
     };
   }
 }

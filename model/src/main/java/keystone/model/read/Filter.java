@@ -1,5 +1,6 @@
 package keystone.model.read;
 
+import java.util.List;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.value.IndexedList;
@@ -21,6 +22,13 @@ public record Filter(int property, Comparison comparison, @Nullable Object opera
 
   public Filter {
     operand = comparison == Comparison.IN ? IndexedList.of(operand) : operand;
+  }
+
+  /**
+   * Whether a scan with these filters asks only for candidates, by {@link Comparison#MAY_DIFFER}.
+   */
+  public static boolean seekOutliers(List<Filter> filters) {
+    return !filters.isEmpty() && filters.getFirst().comparison == Comparison.MAY_DIFFER;
   }
 
   static Filter read(ByteReader in) {

@@ -3,6 +3,7 @@ package keystone.proxy.cluster;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import keystone.directory.client.OutlierListener;
 import keystone.directory.client.ProxySession;
 import keystone.directory.client.ReadVersion;
 import keystone.runtime.Loop;
@@ -34,10 +35,15 @@ public final class DirectoryHub {
    * @param boltAddress what to advertise to drivers, or null for a process that takes no clients
    */
   public DirectoryHub(
-      Loop home, Network network, List<Address> members, @Nullable Address boltAddress) {
+      Loop home,
+      Network network,
+      List<Address> members,
+      @Nullable Address boltAddress,
+      OutlierListener outliers) {
     this.home = home;
     this.boltAddress = boltAddress;
     this.session = new ProxySession(home, network, members, boltAddress, this::oldestSnapshot);
+    session.tellOfOutliers(outliers);
   }
 
   /** At least as new as every snapshot and command result handed out. Any thread may call. */

@@ -5,6 +5,7 @@ import keystone.directory.client.CommitOutcome;
 import keystone.model.KeystoneException;
 import keystone.model.TransactionId;
 import keystone.proxy.waiting.Lifeline;
+import keystone.wire.directory.Outliers;
 import keystone.wire.storage.Prepare;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ public final class Commit {
 
   final TransactionId id;
   final long fenceVersion;
+  final List<Outliers> outliers;
   final Lifeline lifeline;
   final Participant[] participants;
   Phase phase = Phase.PREPARING;
@@ -31,9 +33,15 @@ public final class Commit {
   @Nullable CommitOutcome outcome;
 
   /** The prepares must be in the order of their partitions. */
-  Commit(TransactionId id, long fenceVersion, List<Prepare> prepares, Lifeline lifeline) {
+  Commit(
+      TransactionId id,
+      long fenceVersion,
+      List<Outliers> outliers,
+      List<Prepare> prepares,
+      Lifeline lifeline) {
     this.id = id;
     this.fenceVersion = fenceVersion;
+    this.outliers = outliers;
     this.lifeline = lifeline;
     this.participants = new Participant[prepares.size()];
     for (int i = 0; i < participants.length; i++) {

@@ -25,6 +25,8 @@ import keystone.proxy.waiting.Lifeline;
 import keystone.proxy.waiting.Sweeper;
 import keystone.runtime.Loop;
 import keystone.wire.Network;
+import keystone.wire.directory.Outliers;
+import keystone.wire.directory.SessionCommand;
 import keystone.wire.storage.Outcome;
 import keystone.wire.storage.OutcomeReply;
 import keystone.wire.storage.Prepare;
@@ -110,7 +112,8 @@ public final class Committer {
       own.removeIf(premise -> premise.vertex().partition(partitionCount) != partition);
       prepares.add(new Prepare(partition, own, id, snapshot.version(), share));
     });
-    Commit commit = new Commit(id, snapshot.catalog().fenceVersion(), prepares, lifeline);
+    List<Outliers> outliers = Outliers.madeBy(shares.values(), snapshot.catalog());
+    Commit commit = new Commit(id, snapshot.catalog().fenceVersion(), outliers, prepares, lifeline);
     open.put(id, commit);
     sweeper.ensureRunning();
     try {
@@ -155,6 +158,10 @@ public final class Committer {
   public long publish(Commit commit) {
     commit.phase = Phase.DECIDING;
     commit.lifeline.setPastNoReturn(true);
+    // Every tick that carries the commit carries these too, unless they have been applied.
+    for (Outliers outliers : commit.outliers) {
+      directory.submit(new SessionCommand.ListOutliers(outliers), _ -> {});
+    }
     directory.commit(commit.id, commit.fenceVersion, outcome -> decided(commit, outcome));
     commit.lifeline.tryAwaitCluster(() -> commit.outcome != null);
     return switch (commit.outcome) {

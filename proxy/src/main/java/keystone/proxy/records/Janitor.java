@@ -55,7 +55,8 @@ public final class Janitor {
     });
   }
 
-  private void repeat(long periodNanos, Runnable work) {
+  /** Does some work about once in each period, for ever. */
+  public void repeat(long periodNanos, Runnable work) {
     while (true) {
       Fiber.sleep(loop.random().nextLong(periodNanos / 2, periodNanos * 3 / 2));
       try {

@@ -7,6 +7,7 @@ import java.util.function.Function;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.CommonValue;
 import keystone.model.change.Change;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
@@ -108,6 +109,11 @@ public final class Administration implements Transactor, AutoCloseable {
     change(
         new SessionCommand.SetTimeProperty(
             catalog.types().token(type), catalog.properties().token(property), recentWindow));
+  }
+
+  /** Declares an index's common value unless it has one, or with null withdraws it (R11). */
+  public void setCommonValue(int index, @Nullable CommonValue common) {
+    change(new SessionCommand.SetCommonValue(index, common));
   }
 
   /**

@@ -32,6 +32,7 @@ import keystone.proxy.admission.Tab;
 import keystone.proxy.cluster.Snapshot;
 import keystone.proxy.cluster.StaleSnapshot;
 import keystone.proxy.commit.Unconfirmed;
+import keystone.proxy.outliers.FilteredFetch;
 import keystone.proxy.read.ReadView;
 import keystone.proxy.records.IdempotencyKey;
 import keystone.proxy.records.StagedDelete;
@@ -236,7 +237,20 @@ final class Attempt implements Graph {
         "A read takes along the transaction's changes that it must see");
     Read presumed =
         premises == null ? null : premises.add(spec, input, own.isEmpty() ? guess : Guess.NONE);
-    return presumed != null ? presumed : lane.reads.open(view, spec, input, own);
+    if (presumed != null) {
+      return presumed;
+    }
+    return spec instanceof ReadSpec.Fetch fetch && own.isEmpty()
+        ? FilteredFetch.open(
+            fetch,
+            input,
+            new FilteredFetch.View(
+                lane.shared.outliers(),
+                snapshot.catalog(),
+                snapshot.version(),
+                guess == Guess.KNOWN),
+            asked -> lane.reads.open(view, spec, asked, own))
+        : lane.reads.open(view, spec, input, own);
   }
 
   @Override

@@ -18,6 +18,8 @@ import keystone.proxy.cluster.DirectoryHub;
 import keystone.proxy.cluster.IdLeases;
 import keystone.proxy.commit.Committer;
 import keystone.proxy.commit.Contention;
+import keystone.proxy.outliers.OutlierFilters;
+import keystone.proxy.outliers.OutlierUpkeep;
 import keystone.proxy.read.ReadCounts;
 import keystone.proxy.read.ReadRouter;
 import keystone.proxy.records.Janitor;
@@ -55,6 +57,7 @@ public final class Lane implements Database {
       DirectoryHub hub,
       Planning planning,
       Contention contention,
+      OutlierFilters outliers,
       MemoryBudget memory,
       TeamLedger teams,
       Roster roster,
@@ -128,6 +131,18 @@ public final class Lane implements Database {
     loop.execute(() -> {
       Fiber.start(loop, new Janitor(loop, administer())::resumeDeletes);
       Fiber.start(loop, new Janitor(loop, administer())::expireKeys);
+    });
+  }
+
+  /** Has this lane keep the process's filters of outliers. Any thread may call, once. */
+  public void startOutlierUpkeep() {
+    loop.execute(() -> {
+      Administration administration = administer();
+      OutlierUpkeep upkeep =
+          new OutlierUpkeep(
+              loop, shared.outliers(), new BackgroundGraph(administration), shared.memory());
+      Janitor janitor = new Janitor(loop, administration);
+      Fiber.start(loop, () -> janitor.repeat(OutlierUpkeep.PERIOD_NANOS, upkeep::review));
     });
   }
 

@@ -50,7 +50,7 @@ final class Premises {
       return switch (guess) {
         case FOUND -> Premise.Kind.EXISTS;
         case ABSENT -> Premise.Kind.ABSENT;
-        case NONE -> Premise.Kind.SAME_EXISTENCE;
+        case NONE, KNOWN -> Premise.Kind.SAME_EXISTENCE;
       };
     }
     return switch (spec) {

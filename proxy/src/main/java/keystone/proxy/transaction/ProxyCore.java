@@ -8,6 +8,7 @@ import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.admission.TeamLedger;
 import keystone.proxy.cluster.DirectoryHub;
 import keystone.proxy.commit.Contention;
+import keystone.proxy.outliers.OutlierFilters;
 import keystone.proxy.waiting.Workers;
 import keystone.runtime.Loop;
 import keystone.wire.Address;
@@ -58,12 +59,14 @@ public final class ProxyCore {
       TransactionLimits limits,
       Workers workers,
       boolean exposed) {
-    DirectoryHub hub = new DirectoryHub(home, network, directory, boltAddress);
+    OutlierFilters outliers = new OutlierFilters();
+    DirectoryHub hub = new DirectoryHub(home, network, directory, boltAddress, outliers);
     shared =
         new Lane.Shared(
             hub,
             new Planning(workers),
             new Contention(),
+            outliers,
             new MemoryBudget(limits.memoryBytes()),
             new TeamLedger(home, () -> teamSettings(hub.routing().image())),
             new Roster(),
@@ -86,6 +89,10 @@ public final class ProxyCore {
 
   private static TeamLedger.Settings teamSettings(ClusterImage image) {
     return new TeamLedger.Settings(image.catalog(), image.proxies().size());
+  }
+
+  public OutlierFilters outliers() {
+    return shared.outliers();
   }
 
   public MemoryBudget memory() {

@@ -33,6 +33,10 @@ public final class Pipeline {
     this.allowed = allowed;
   }
 
+  public boolean uses(Optimisation optimisation) {
+    return allowed.test(optimisation);
+  }
+
   /** A slot, unique in the whole plan, that a step of this pipeline will fill. */
   public int newSlot() {
     if (slotCount == MAX_SLOTS) {

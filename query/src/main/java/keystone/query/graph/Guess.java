@@ -1,8 +1,10 @@
 package keystone.query.graph;
 
-/** What a test of whether some vertices exist will most likely find. */
+/** What a read will most likely find of whether its vertices exist. */
 public enum Guess {
   FOUND,
   ABSENT,
-  NONE
+  NONE,
+  /** Not a guess, and good for any fetch: an edge or an earlier read has shown each to exist. */
+  KNOWN
 }

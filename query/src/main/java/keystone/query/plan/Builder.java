@@ -151,7 +151,7 @@ final class Builder {
     String name = presumed.remove(slot);
     if (name != null) {
       VertexRead read = readOf(name, slot);
-      read.mustPass(List.of());
+      read.mustExist();
       context.lookups.put(slot, read);
     } else if (outer != null) {
       outer.confirm(slot);

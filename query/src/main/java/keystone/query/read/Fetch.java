@@ -13,6 +13,7 @@ import keystone.query.batch.Columns;
 import keystone.query.execution.Execution;
 import keystone.query.execution.Memory;
 import keystone.query.graph.Footprint;
+import keystone.query.graph.Guess;
 import keystone.query.graph.Read;
 import org.jspecify.annotations.Nullable;
 
@@ -40,14 +41,17 @@ final class Fetch {
     for (int i = 0; i < answers.length; i++) {
       answers[i] = new ValueColumn(distinct.size());
     }
-    read =
-        distinct.size() == 0 || needsOnlyKeys()
-            ? null
-            : execution.open(
-                new ReadSpec.Fetch(
-                    PushedFilter.resolve(target.filters(), execution),
-                    new Projection(false, false, tokens, target.wantsWholeRows(), false)),
-                ReadInput.of(distinct));
+    read = distinct.size() == 0 || needsOnlyKeys() ? null : open();
+  }
+
+  private Read open() {
+    ReadSpec spec =
+        new ReadSpec.Fetch(
+            PushedFilter.resolve(target.filters(), execution),
+            new Projection(false, false, tokens, target.wantsWholeRows(), false));
+    return target.mayBeAbsent()
+        ? execution.open(spec, ReadInput.of(distinct))
+        : execution.open(spec, ReadInput.of(distinct), Guess.KNOWN);
   }
 
   /** Returns false if it stops because the innermost scope has come to hold more than this. */

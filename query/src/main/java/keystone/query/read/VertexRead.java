@@ -2,6 +2,7 @@ package keystone.query.read;
 
 import java.util.ArrayList;
 import java.util.List;
+import keystone.cypher.Optimisation;
 import keystone.model.catalog.Catalog;
 import keystone.model.column.Column;
 import keystone.model.column.ValueColumn;
@@ -17,6 +18,7 @@ public final class VertexRead {
   private final PropertySlots properties;
   private final List<PushedFilter> filters = new ArrayList<>();
   private boolean dropsRows;
+  private boolean mayBeAbsent;
   private boolean wholeRows;
 
   /** The name is only for EXPLAIN. */
@@ -24,6 +26,7 @@ public final class VertexRead {
     this.name = name;
     this.slot = slot;
     this.properties = new PropertySlots(pipeline);
+    this.mayBeAbsent = !pipeline.uses(Optimisation.COMMON_VALUES);
   }
 
   public int slot() {
@@ -40,6 +43,12 @@ public final class VertexRead {
     filters.addAll(more);
   }
 
+  /** Drops the rows whose vertex is absent, where nothing else would. */
+  public void mustExist() {
+    dropsRows = true;
+    mayBeAbsent = true;
+  }
+
   /** Has the read leave whole rows with {@link Entities}, which saves a later round. */
   public void rememberWholeRows() {
     wholeRows = true;
@@ -47,6 +56,11 @@ public final class VertexRead {
 
   boolean dropsRows() {
     return dropsRows;
+  }
+
+  /** If not, a vertex is absent only in rows that a later step drops. */
+  boolean mayBeAbsent() {
+    return mayBeAbsent;
   }
 
   boolean readsNothing() {

@@ -25,6 +25,7 @@ import keystone.directory.consensus.ReplicatedLog;
 import keystone.node.StorageNode;
 import keystone.node.replica.NodeSettings;
 import keystone.proxy.transaction.Database;
+import keystone.proxy.transaction.Lane;
 import keystone.proxy.transaction.ProxyCore;
 import keystone.proxy.transaction.TransactionLimits;
 import keystone.sim.Scenario;
@@ -112,6 +113,10 @@ public final class SimCluster {
 
   public List<Machine> machines() {
     return machines;
+  }
+
+  public List<Address> directoryAddresses() {
+    return directory;
   }
 
   public List<Machine> storage() {
@@ -287,6 +292,8 @@ public final class SimCluster {
         new ProxyCore(
             process, process, directory, new Address(process.name(), 1), TransactionLimits.DEFAULT);
     machine.onStop(() -> core.handOver(() -> true));
-    return core.newLane(process, process.newBatchingNetwork());
+    Lane lane = core.newLane(process, process.newBatchingNetwork());
+    lane.startOutlierUpkeep();
+    return lane;
   }
 }

@@ -10,7 +10,11 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.CommonValue;
+import keystone.proxy.transaction.Administration;
 import keystone.proxy.transaction.Database;
+import keystone.proxy.transaction.Lane;
 import keystone.proxy.transaction.Transaction;
 import keystone.proxy.transaction.TransactionOptions;
 import keystone.query.result.Counter;
@@ -33,7 +37,7 @@ public record Client(Database database, History history, RandomGenerator random)
         transaction.runAndCommit(transaction.prepare(statement), Map.of(), IGNORE);
       }
     }
-    return write(history.openAccounts());
+    return administer(Index.FLAG.create()) && write(history.openAccounts());
   }
 
   public boolean writeAnything() {
@@ -44,6 +48,28 @@ public record Client(Database database, History history, RandomGenerator random)
   public boolean changeAnyIndex() {
     Index index = Index.values()[random.nextInt(Index.values().length)];
     return administer(random.nextInt(4) == 0 ? index.drop() : index.create());
+  }
+
+  /**
+   * Gives the index of flags a common value afresh, be it common or not. Eight accounts are too few
+   * for a proxy to find one, and would soon all be in its filter.
+   */
+  public boolean declareCommonFlag() {
+    CommonValue common = new CommonValue(random.nextInt(8) == 0 ? null : false);
+    try (Administration administration = ((Lane) database).administer()) {
+      for (Catalog.Index index : administration.catalog().indexes()) {
+        if (index.name().equals(Index.FLAG.name())) {
+          administration.setCommonValue(index.id(), null);
+          administration.setCommonValue(index.id(), common);
+        }
+      }
+      return true;
+    } catch (KeystoneException e) {
+      if (e.code() != ErrorCode.OUTCOME_UNKNOWN) {
+        requireExcusable(e, common);
+      }
+      return false;
+    }
   }
 
   /** Creates the indexes that are missing, and waits until all are ready. */

@@ -6,10 +6,13 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The workload's graph as plain maps: what the cluster should hold, one commit after another. */
 public final class Graph {
   final Map<Long, Account> accounts = new TreeMap<>();
+  // An account that is not here has the flag false. One that is here with null has none.
+  final Map<Long, @Nullable Boolean> flags = new TreeMap<>();
   final Map<String, Long> guestsBornBy = new TreeMap<>();
   final Map<Long, Edge> edges = new TreeMap<>();
 
@@ -22,6 +25,10 @@ public final class Graph {
 
   List<Edge> edges(Predicate<Edge> test) {
     return new ArrayList<>(edges.values().stream().filter(test).toList());
+  }
+
+  @Nullable Boolean flag(Object account) {
+    return flags.getOrDefault(account, false);
   }
 
   Account account(long id) {

@@ -4,6 +4,7 @@ package keystone.sim.workload;
 enum Index {
   BALANCE("(n:Account) ON (n.balance)"),
   MARK_AND_BALANCE("(n:Account) ON (n.mark, n.balance)"),
+  FLAG("(n:Account) ON (n.flag)"),
   BIRTH("(n:Guest) ON (n.op)"),
   TOUCHES("()-[e:PAID]-() ON (e.touches)"),
   TIP_ORDER("()-[e:TIPPED]-() ON (e.op)");

@@ -1,6 +1,7 @@
 package keystone.sim.workload;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,11 @@ public enum Question {
       "MATCH (a:Account {id: 1})-[:PAID]->(:Account)-[:PAID]->(:Account)-[:PAID]->(a) RETURN count(*)"),
   // Each count must be that of the commit order, or an update was lost.
   TICKETS("MATCH (t:Ticket) RETURN t.id, t.saw UNION ALL MATCH (t:Stub) RETURN t.id, t.saw"),
+  // These go through a filter of outliers while the index of flags has a common value.
+  PAYEES_FLAGS(
+      "UNWIND range(0, $last) AS id MATCH (:Account {id: id})-[:PAID]->(b:Account) RETURN DISTINCT b.id, b.flag"),
+  FLAGGED_PAYEES(
+      "UNWIND range(0, $last) AS id MATCH (:Account {id: id})-[:PAID]->(b:Account) WHERE b.flag = true RETURN DISTINCT b.id, b.balance"),
   // These go through an index where a segment has its file, and must not be able to tell.
   IN_CREDIT("MATCH (a:Account) WHERE a.balance > 0.0 RETURN a.id, a.balance"),
   POOREST("MATCH (a:Account) RETURN a.id, a.balance ORDER BY a.balance, a.id LIMIT 1"),
@@ -58,6 +64,11 @@ public enum Question {
           case TICKETS ->
               graph.tickets.entrySet().stream().map(t -> List.of(t.getKey(), t.getValue().saw()));
           case LATER_PAYMENTS -> Stream.of(laterPayments(graph));
+          case PAYEES_FLAGS -> payees(graph).map(id -> Arrays.asList(id, graph.flag(id)));
+          case FLAGGED_PAYEES ->
+              payees(graph)
+                  .filter(id -> Boolean.TRUE.equals(graph.flag(id)))
+                  .map(id -> List.of(id, graph.account(id).balance()));
           case RINGS -> Stream.of(List.of(rings(graph)));
           case IN_CREDIT ->
               graph.accounts.entrySet().stream()
@@ -85,6 +96,12 @@ public enum Question {
 
   private static List<Object> row(Edge edge) {
     return List.of(edge.type(), edge.from(), edge.to(), edge.operation(), edge.touches());
+  }
+
+  private static Stream<Long> payees(Graph graph) {
+    return graph.edges(edge -> edge.type().equals("PAID")).stream()
+        .map(edge -> (Long) edge.to())
+        .distinct();
   }
 
   private static List<Object> laterPayments(Graph graph) {

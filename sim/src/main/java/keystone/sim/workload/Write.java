@@ -41,7 +41,7 @@ public record Write(
     OPEN_ACCOUNTS(
         "UNWIND range(0, "
             + (ACCOUNTS - 1)
-            + ") AS id CREATE (:Account {id: id, balance: 0, mark: 0})"
+            + ") AS id CREATE (:Account {id: id, balance: 0, mark: 0, flag: false})"
             + ANY_CHANGED
             + Claim.OPEN_DESKS
             + RECORDED),
@@ -60,6 +60,9 @@ public record Write(
             + RECORDED
             + " RETURN saw"),
     MARK("MATCH (a:Account {id: $a}) SET a.mark = $op" + RECORDED),
+    FLAG(
+        "MATCH (a:Account {id: $a}) SET a.flag = [false, false, true, null][$amount % 4]"
+            + RECORDED),
     TOUCH(
         "MATCH (:Account {id: $a})-[e:PAID {op: $amount}]->() SET e.touches = e.touches + 1"
             + RECORDED),
@@ -148,6 +151,7 @@ public record Write(
       }
       case PAY, LOOK_AND_PAY -> graph.add(new Edge("PAID", a, b, number, 0));
       case MARK -> graph.accounts.put(a, new Account(graph.account(a).balance(), number));
+      case FLAG -> graph.flags.put(a, amount % 4 == 3 ? null : amount % 4 == 2);
       case TOUCH -> {
         Edge edge =
             graph.edges.computeIfPresent(

@@ -8,8 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import keystone.directory.client.ProxySession;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.CommonValue;
 import keystone.node.replica.NodeSettings;
+import keystone.proxy.transaction.Administration;
 import keystone.proxy.transaction.Database;
+import keystone.proxy.transaction.Lane;
 import keystone.proxy.transaction.Transaction;
 import keystone.proxy.transaction.TransactionOptions;
 import keystone.runtime.Fiber;
@@ -19,7 +24,11 @@ import keystone.sim.cluster.Machine;
 import keystone.sim.cluster.SimCluster;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
+import keystone.wire.Address;
 import keystone.wire.Message;
+import keystone.wire.directory.CommandResult;
+import keystone.wire.directory.Outliers;
+import keystone.wire.directory.SessionCommand;
 import keystone.wire.storage.Outcome;
 import keystone.wire.storage.Read;
 import keystone.wire.storage.ReadReply;
@@ -42,6 +51,7 @@ final class CalmCluster {
 
   private final List<SimProcess> processes = new ArrayList<>();
   private final List<Database> databases = new ArrayList<>();
+  private final List<Address> members;
   private boolean deaf;
 
   CalmCluster(int partitions) {
@@ -62,6 +72,7 @@ final class CalmCluster {
           return !(deaf && to.equals(processes.get(1).name()))
               && !(losesOutcomes && message instanceof Outcome);
         });
+    members = cluster.directoryAddresses();
     cluster.machines().forEach(Machine::start);
     simulation.runUntil(() -> cluster.isFullyReplicated() && databases.size() == 2, LIMIT);
   }
@@ -93,11 +104,44 @@ final class CalmCluster {
 
   /** Runs a statement on proxy 0, in such a way that proxy 1 has not heard of it. */
   void runUnheard(String statement) {
+    unheard(() -> run(0, statement));
+  }
+
+  /** Does something in such a way that proxy 1 has not heard of it. */
+  void unheard(Runnable work) {
     run(1, "RETURN 1");
     deaf = true;
-    run(0, statement);
+    work.run();
     deaf = false;
     messages.clear();
+  }
+
+  /** Declares an index's common value through proxy 0, or with null withdraws it. */
+  void setCommonValue(String name, @Nullable Boolean value) {
+    await(
+        Fiber.submit(
+            processes.getFirst(),
+            () -> {
+              try (Administration administration = ((Lane) databases.getFirst()).administer()) {
+                for (Catalog.Index index : administration.catalog().indexes()) {
+                  if (index.name().equals(name)) {
+                    administration.setCommonValue(
+                        index.id(), value == null ? null : new CommonValue(value));
+                  }
+                }
+                return true;
+              }
+            }));
+  }
+
+  /** Lists so many outliers of another index that the directory forgets all earlier ones. */
+  void floodOutlierLog() {
+    SimProcess process = simulation.newProcess("flood");
+    ProxySession session = new ProxySession(process, process, members, null, () -> Long.MAX_VALUE);
+    CompletableFuture<CommandResult> done = new CompletableFuture<>();
+    Outliers many = new Outliers(Integer.MAX_VALUE, new long[100_000]);
+    process.execute(() -> session.submit(new SessionCommand.ListOutliers(many), done::complete));
+    await(done);
   }
 
   static String autoCommit(Transaction transaction, String statement, Map<String, ?> parameters) {

@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import keystone.model.catalog.CommonValue;
 import keystone.model.read.Comparison;
 import keystone.model.read.Filter;
 import keystone.store.column.Chunk;
@@ -30,6 +32,7 @@ public final class IndexProbe {
   private final Condition cutoff;
   private final boolean needsFirstProperty;
   private final boolean equality;
+  private final @Nullable CommonValue common;
   private int strength;
 
   public IndexProbe(List<Integer> properties, List<Filter> filters) {
@@ -37,8 +40,11 @@ public final class IndexProbe {
     entryFilter =
         new RowFilter(filters.stream().filter(f -> properties.contains(f.property())).toList());
     cutoff = entryFilter.add(properties.getFirst());
-    needsFirstProperty =
-        on(filters, 0).stream().anyMatch(f -> f.comparison() != Comparison.IS_NULL);
+    needsFirstProperty = on(filters, 0).stream().anyMatch(IndexProbe::failsNull);
+    common =
+        Filter.seekOutliers(filters) && properties.equals(List.of(filters.getFirst().property()))
+            ? new CommonValue(filters.getFirst().operand())
+            : null;
     List<List<@Nullable Object>> prefixes = List.of(List.of());
     int column = 0;
     for (; column < properties.size(); column++) {
@@ -61,6 +67,7 @@ public final class IndexProbe {
     }
     equality = !ranges.isEmpty() && ranges.stream().allMatch(ValueRange::isHashed);
     strength += next.stream().anyMatch(IndexProbe::isBound) ? 2 : needsFirstProperty ? 1 : 0;
+    strength += common == null ? 0 : 1;
   }
 
   /** How narrow the probe is likely to be, for choosing among indexes. 0 if no filter helps. */
@@ -132,6 +139,12 @@ public final class IndexProbe {
     for (ValueRange range : ranges) {
       run.markPages(range, pages);
     }
+    for (int page = 0; common != null && !run.isBare() && page < run.pageCount(); page++) {
+      Object value = common.value();
+      if (Objects.equals(run.least(page), value) && Objects.equals(run.greatest(page), value)) {
+        pages.clear(page);
+      }
+    }
     return pages;
   }
 
@@ -165,6 +178,10 @@ public final class IndexProbe {
                 ? ValueHash.ofAll(prefix)
                 : ValueHash.of(prefix.getFirst());
     return new ValueRange(low, high, endsWithPrefix, hashed, hash);
+  }
+
+  private static boolean failsNull(Filter filter) {
+    return !filter.comparison().test(null, filter.operand());
   }
 
   private static boolean isBound(Filter filter) {

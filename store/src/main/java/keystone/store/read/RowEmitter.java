@@ -90,6 +90,15 @@ final class RowEmitter {
     properties(chunk, count);
   }
 
+  /** Appends vertices without the text of their keys, and returns how many. */
+  int keys(VertexColumn vertices) {
+    for (int row = 0; row < vertices.size(); row++) {
+      rows.vertices().add(vertices.label(row), vertices.key(row), null);
+    }
+    context.replyBytes += vertices.size() * fixedBytes;
+    return vertices.size();
+  }
+
   /** Appends the row that a resolver found, if it passes. */
   boolean vertex(VertexKey vertex, RowResolver found, RowFilter filter) {
     if (!found.isChanged()) {

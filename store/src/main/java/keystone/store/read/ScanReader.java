@@ -9,6 +9,7 @@ import keystone.model.VertexHash;
 import keystone.model.catalog.Catalog;
 import keystone.model.column.VertexColumn;
 import keystone.model.column.VertexSet;
+import keystone.model.read.Filter;
 import keystone.model.read.Limit;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadSpec;
@@ -49,6 +50,7 @@ final class ScanReader implements TargetReader {
   private final Limit limit;
   private final long anyOrderLimit;
   private final int decidingTokens;
+  private final boolean givesCandidates;
   private final RowFilter filter;
   private final @Nullable Condition withinCutoff;
   private final BestSoFar best;
@@ -74,6 +76,7 @@ final class ScanReader implements TargetReader {
     decidingTokens =
         RowEmitter.tokenMask(spec.filters(), Projection.COUNT)
             | (limit.orderBy() >= 0 ? Entry.maskOf(limit.orderBy()) : 0);
+    givesCandidates = Filter.seekOutliers(spec.filters());
     filter = new RowFilter(spec.filters());
     withinCutoff = limit.orderBy() >= 0 ? filter.add(limit.orderBy()) : null;
     best = new BestSoFar(limit, spec.projection(), context.rows);
@@ -131,11 +134,13 @@ final class ScanReader implements TargetReader {
     wanted = anyOrderLimit - before;
     emitted = 0;
     chosen = null;
-    if (plan.usesIndex() || plan.sources().isEmpty()) {
+    if (givesCandidates || plan.usesIndex() || plan.sources().isEmpty()) {
       Sought sought = label == ReadSpec.ANY_LABEL ? null : planner.sought(cutoff);
       collectChanged(partition, view, sought, this::mayMakeAMatch);
       plan.sources().forEach(source -> propose(source, cutoff, chosen()));
-      if (chosen != null) {
+      if (chosen != null && givesCandidates) {
+        emitted = emitter.keys(chosen.vertices());
+      } else if (chosen != null) {
         resolveAll(view, chosen.vertices());
       }
     } else {

@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses a {@link Source} for each segment, for one scan. */
 public final class SourcePlanner {
-  /** Following an entry costs several times as much as reading a row in its block. */
+  /**
+   * Following an entry costs several times as much as reading a row in its block. A search for
+   * outliers follows none.
+   */
   private static final int SCAN_ADVANTAGE = 4;
 
   private static final int ALWAYS_WORTH_PAGES = 4;
@@ -190,8 +193,9 @@ public final class SourcePlanner {
       hasAllRows |= cutoff.excludesNulls();
     }
     int pages = source.chosenPages();
+    int worthPages = Filter.seekOutliers(filters) ? allPages : allPages / SCAN_ADVANTAGE;
     if (!hasAllRows
-        || pages > Math.clamp(allPages / SCAN_ADVANTAGE, ALWAYS_WORTH_PAGES, MAX_PAGES)
+        || pages > Math.clamp(worthPages, ALWAYS_WORTH_PAGES, MAX_PAGES)
         || (pages > ALWAYS_WORTH_PAGES && source.chosenBytes() > MAX_PAGE_BYTES)) {
       return false;
     }

@@ -1,6 +1,7 @@
 package keystone.store.testing;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -17,6 +18,9 @@ import keystone.model.read.ReadSpec;
 
 /** Seeded reads that combine every push-down. */
 public record RandomReads(RandomData data) {
+  private static final List<Comparison> EXACT =
+      List.copyOf(EnumSet.complementOf(EnumSet.of(Comparison.MAY_DIFFER)));
+
   /** A spec and its input. */
   public record Request(ReadSpec spec, ReadInput input) {}
 
@@ -60,8 +64,7 @@ public record RandomReads(RandomData data) {
   }
 
   private Request expand(VertexColumn vertices) {
-    Filter bound =
-        data.oneIn(6) ? new Filter(0, data.pick(List.of(Comparison.values())), null) : null;
+    Filter bound = data.oneIn(6) ? new Filter(0, data.pick(EXACT), null) : null;
     ValueColumn bounds = new ValueColumn(0);
     IntStream.range(0, vertices.size()).forEach(_ -> bounds.add(data.operand(0)));
     Limit limit = limit(Filter.EDGE_ID);
@@ -102,7 +105,7 @@ public record RandomReads(RandomData data) {
     List<Filter> filters = new ArrayList<>();
     while (filters.isEmpty() ? !data.oneIn(3) : data.oneIn(3)) {
       int token = data.oneIn(2) ? 0 : data.random.nextInt(RandomData.PROPERTIES + 1) - 1;
-      Comparison comparison = data.pick(List.of(Comparison.values()));
+      Comparison comparison = data.pick(EXACT);
       if (data.oneIn(8)) {
         long operand = data.random.nextInt(pseudoProperty == Filter.KEY ? 5 : 2000);
         filters.add(new Filter(pseudoProperty, comparison, operand));

@@ -3,6 +3,7 @@ package keystone.wire.directory;
 import java.util.List;
 import java.util.Objects;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.CommonValue;
 import keystone.model.catalog.NameLimits;
 import keystone.model.catalog.Team;
 import keystone.model.catalog.User;
@@ -156,6 +157,25 @@ public sealed interface SessionCommand {
     }
   }
 
+  /** Declares an index's common value unless it has one, or with null withdraws it (R11). */
+  record SetCommonValue(int index, @Nullable CommonValue common) implements SessionCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(50);
+      out.writeVarInt(index);
+      out.writeOptional(common, CommonValue::write);
+    }
+  }
+
+  /** Tells every proxy of outliers. It goes no later than the commit that makes them (R11). */
+  record ListOutliers(Outliers outliers) implements SessionCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(51);
+      outliers.write(out);
+    }
+  }
+
   /** Changes a team, or with null drops it, if it is still as the proxy saw it. */
   record ReplaceTeam(Team seen, @Nullable Team team) implements SessionCommand {
     @Override
@@ -240,6 +260,8 @@ public sealed interface SessionCommand {
               in.readString(), in.readOptional(User::read), in.readOptional(User::read));
       case 20 -> new Withdraw();
       case 30 -> new AdoptCatalog(Catalog.read(in), in.readVarLong());
+      case 50 -> new SetCommonValue(in.readVarInt(), in.readOptional(CommonValue::read));
+      case 51 -> new ListOutliers(Outliers.read(in));
       default -> throw new FormatException("unknown session command: " + kind);
     };
   }

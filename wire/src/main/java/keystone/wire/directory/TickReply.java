@@ -22,7 +22,8 @@ public record TickReply(
     byte[] delta,
     long firstResult,
     List<CommandResult> results,
-    byte[] decisions)
+    byte[] decisions,
+    RecentOutliers outliers)
     implements Message {
   public static final int TAG = 2;
 
@@ -54,7 +55,8 @@ public record TickReply(
         in.readBytes(),
         in.readVarLong(),
         in.readList(CommandResult::read),
-        in.readBytes());
+        in.readBytes(),
+        RecentOutliers.read(in));
   }
 
   @Override
@@ -68,5 +70,6 @@ public record TickReply(
     out.writeVarLong(firstResult);
     out.writeList(results, CommandResult::write);
     out.writeBytes(decisions);
+    outliers.write(out);
   }
 }

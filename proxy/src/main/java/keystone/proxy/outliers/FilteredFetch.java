@@ -1,0 +1,157 @@
+package keystone.proxy.outliers;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import keystone.model.catalog.Catalog;
+import keystone.model.column.VertexColumn;
+import keystone.model.read.Filter;
+import keystone.model.read.ReadInput;
+import keystone.model.read.ReadSpec;
+import keystone.model.read.Rows;
+import keystone.query.graph.Read;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A fetch that asks storage nodes only about possible outliers. The other vertices have the common
+ * values, so either they all fail one of the fetch's tests, or their rows can be made here.
+ */
+public final class FilteredFetch implements Read {
+  private final int[] asked;
+  private final Read rest;
+  private @Nullable Rows madeHere;
+
+  /**
+   * The view that a fetch reads. The transaction must have no changes of its own for it to see.
+   *
+   * @param allExist whether the fetched vertices are known to exist at this version
+   */
+  public record View(OutlierFilters filters, Catalog catalog, long version, boolean allExist) {
+    private @Nullable OutlierFilter filter(VertexColumn vertices, int property) {
+      return filters.find(vertices, property, catalog, version);
+    }
+  }
+
+  private FilteredFetch(int[] asked, Read rest, @Nullable Rows madeHere) {
+    this.asked = asked;
+    this.rest = rest;
+    this.madeHere = madeHere;
+  }
+
+  /** Starts a fetch, of which {@code storage} gets whatever the filters cannot answer. */
+  public static Read open(
+      ReadSpec.Fetch spec, ReadInput input, View view, Function<ReadInput, Read> storage) {
+    VertexColumn vertices = input.vertices();
+    if (view.catalog.indexes().isEmpty() || !haveOneLabel(vertices)) {
+      return storage.apply(input);
+    }
+    List<OutlierFilter> needed = new ArrayList<>();
+    boolean canMakeRows = view.allExist && hasOnlyProperties(spec);
+    for (Filter test : spec.filters()) {
+      OutlierFilter filter = view.filter(vertices, test.property());
+      if (filter == null) {
+        canMakeRows = false;
+      } else if (test.comparison().test(filter.common.value(), test.operand())) {
+        needed.add(filter);
+      } else {
+        return divide(input, List.of(filter), null, spec, view, storage);
+      }
+    }
+    int[] properties = spec.projection().properties();
+    @Nullable Object[] row = new Object[properties.length];
+    int key = view.catalog.keyProperty(vertices.label(0));
+    for (int i = 0; i < properties.length && canMakeRows; i++) {
+      // A key is not stored as a property, so a node would give null too.
+      if (properties[i] != key) {
+        OutlierFilter filter = view.filter(vertices, properties[i]);
+        if (filter == null) {
+          return storage.apply(input);
+        }
+        needed.add(filter);
+        row[i] = filter.common.value();
+      }
+    }
+    return canMakeRows && !needed.isEmpty()
+        ? divide(input, needed, row, spec, view, storage)
+        : storage.apply(input);
+  }
+
+  /** Gives each vertex that none of the filters has this row, or none if it is null. */
+  private static Read divide(
+      ReadInput input,
+      List<OutlierFilter> filters,
+      @Nullable Object @Nullable [] row,
+      ReadSpec.Fetch spec,
+      View view,
+      Function<ReadInput, Read> storage) {
+    Rows rows = row == null ? null : new Rows(spec.projection(), input.size());
+    int[] asked = new int[input.size()];
+    int count = 0;
+    for (int vertex = 0; vertex < asked.length; vertex++) {
+      if (mayBeOutlier(input.vertices().hash(vertex), filters)) {
+        asked[count++] = vertex;
+      } else if (rows != null && row != null) {
+        for (int i = 0; i < row.length; i++) {
+          rows.property(i).add(row[i]);
+        }
+        rows.endGroup(vertex, 1);
+      }
+    }
+    view.filters.spared.add(asked.length - count);
+    return new FilteredFetch(
+        asked,
+        count == 0 ? Read.of(null) : storage.apply(input.gather(asked, count)),
+        count == asked.length ? null : rows);
+  }
+
+  private static boolean mayBeOutlier(long hash, List<OutlierFilter> filters) {
+    for (int i = 0; i < filters.size(); i++) {
+      if (filters.get(i).mayContain(hash)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean hasOnlyProperties(ReadSpec.Fetch spec) {
+    return !spec.projection().wholeRows() && !spec.projection().vertices();
+  }
+
+  private static boolean haveOneLabel(VertexColumn vertices) {
+    for (int row = 1; !vertices.isPlain() && row < vertices.size(); row++) {
+      if (vertices.label(row) != vertices.label(0)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public @Nullable Rows next() {
+    Rows rows = madeHere;
+    if (rows != null) {
+      madeHere = null;
+      return rows;
+    }
+    rows = rest.next();
+    if (rows != null) {
+      rows.renumberInputs(asked);
+    }
+    return rows;
+  }
+
+  @Override
+  public int nodesAsked() {
+    return rest.nodesAsked();
+  }
+
+  @Override
+  public int coldReads() {
+    return rest.coldReads();
+  }
+
+  @Override
+  public void close() {
+    rest.close();
+  }
+}

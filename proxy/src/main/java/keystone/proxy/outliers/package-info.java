@@ -1,0 +1,2 @@
+/** Answers fetches of a property that is nearly always the same without asking a node (R11). */
+package keystone.proxy.outliers;

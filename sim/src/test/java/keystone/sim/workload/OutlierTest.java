@@ -1,0 +1,156 @@
+package keystone.sim.workload;
+
+import static keystone.sim.workload.CalmCluster.step;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import keystone.model.read.ReadSpec;
+import keystone.runtime.Fiber;
+import keystone.wire.storage.Read;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A property that is nearly always the same is fetched only for its outliers (R11). */
+class OutlierTest {
+  private static final String USERS = "MATCH (:Device {id: 0})<-[:USED]-(b:Account) ";
+  private static final String FLAGS =
+      USERS + "RETURN count(CASE WHEN b.flagged THEN 1 END), count(b.flagged), count(*)";
+
+  private final CalmCluster cluster = new CalmCluster(4);
+
+  @BeforeEach
+  void load() {
+    cluster.run(0, "CREATE CONSTRAINT FOR (n:Account) REQUIRE n.id IS UNIQUE");
+    cluster.run(0, "CREATE CONSTRAINT FOR (n:Device) REQUIRE n.id IS UNIQUE");
+    cluster.run(0, "CREATE INDEX flags FOR (a:Account) ON (a.flagged)");
+    cluster.run(0, "CREATE INDEX names FOR (a:Account) ON (a.name)");
+    cluster.run(0, "CREATE (:Device {id: 0})");
+    for (int from = 0; from < 600; from += 50) {
+      cluster.run(
+          0,
+          "MATCH (d:Device {id: 0}) UNWIND range(%d, %d) AS id".formatted(from, from + 49)
+              + " CREATE (:Account {id: id, flagged: id % 100 = 0, name: 'n' + id})-[:USED]->(d)");
+    }
+    cluster.run(0, "CALL db.awaitIndexes()");
+  }
+
+  @Test
+  void onlyOutliersAreFetchedOnceTheProxyHasSeenEnough() {
+    assertThat(fetchedBy(FLAGS, "[6, 600, 600]")).isEqualTo(600);
+    learn(FLAGS);
+    assertThat(fetchedBy(FLAGS, "[6, 600, 600]")).isEqualTo(6);
+    assertThat(fetchedBy(USERS + "WHERE b.flagged = true RETURN max(b.name)", "[n500]"))
+        .isEqualTo(6);
+    assertThat(fetchedBy(USERS + "WHERE b.flagged = false RETURN count(*)", "[594]")).isEqualTo(6);
+    assertThat(fetchedBy(USERS + "WHERE b.flagged = false RETURN max(b.name)", "[n99]"))
+        .isEqualTo(600);
+  }
+
+  @Test
+  void aPropertyWithNoCommonValueIsStillFetched() {
+    String names = USERS + "RETURN count(DISTINCT b.name)";
+    learn(names);
+    assertThat(fetchedBy(names, "[600]")).isEqualTo(600);
+  }
+
+  @Test
+  void everyWayToLeaveTheCommonValueIsSeenAtOnceByAnotherProxy() {
+    learn(FLAGS);
+    cluster.runUnheard("MATCH (a:Account {id: 1}) SET a.flagged = true");
+    assertThat(fetchedBy(FLAGS, "[7, 600, 600]")).isEqualTo(7);
+    cluster.runUnheard("MATCH (a:Account {id: 2}) REMOVE a.flagged");
+    assertThat(fetchedBy(FLAGS, "[7, 599, 600]")).isEqualTo(8);
+    cluster.runUnheard("MATCH (a:Account {id: 3}) SET a = {id: 3}");
+    assertThat(fetchedBy(FLAGS, "[7, 598, 600]")).isEqualTo(9);
+    cluster.runUnheard("MATCH (d:Device {id: 0}) CREATE (:Account {id: 600})-[:USED]->(d)");
+    assertThat(fetchedBy(FLAGS, "[7, 598, 601]")).isEqualTo(10);
+    cluster.runUnheard("MATCH (a:Account {id: 100}) SET a.flagged = false");
+    assertThat(cluster.run(1, FLAGS)).isEqualTo("[6, 598, 601]");
+  }
+
+  @Test
+  void anAbsentVertexIsNotGivenTheCommonValue() {
+    learn(FLAGS);
+    assertThat(cluster.run(1, "MATCH (a:Account {id: 9999}) RETURN a.flagged")).isEmpty();
+    assertThat(cluster.run(1, "MATCH (a:Account {id: 9999, flagged: false}) RETURN 1")).isEmpty();
+  }
+
+  @Test
+  void aTransactionSeesItsOwnWrites() {
+    learn(FLAGS);
+    CompletableFuture<String> seen =
+        cluster.start(
+            1,
+            transaction -> {
+              step(transaction, "MATCH (a:Account {id: 1}) SET a.flagged = true", Map.of());
+              return step(transaction, FLAGS, Map.of());
+            });
+    assertThat(cluster.await(seen)).isEqualTo("[7, 600, 600]");
+  }
+
+  @Test
+  void aWriteThatWasPlannedBeforeTheValueWasDeclaredIsListedToo() {
+    CompletableFuture<?> release = new CompletableFuture<>();
+    CompletableFuture<?> write =
+        cluster.start(
+            0,
+            transaction -> {
+              step(transaction, "RETURN 1", Map.of());
+              step(transaction, "MATCH (a:Account {id: 1}) SET a.flagged = true", Map.of());
+              Fiber.await(release);
+              transaction.commit();
+              return true;
+            });
+    learn(FLAGS);
+    release.complete(null);
+    cluster.await(write);
+    assertThat(fetchedBy(FLAGS, "[7, 600, 600]")).isEqualTo(7);
+  }
+
+  @Test
+  void aValueThatIsDeclaredAgainStartsWithANewFilter() {
+    learn(FLAGS);
+    cluster.unheard(() -> {
+      cluster.setCommonValue("flags", null);
+      cluster.run(0, "MATCH (a:Account {id: 1}) SET a.flagged = true");
+      cluster.setCommonValue("flags", false);
+    });
+    assertThat(fetchedBy(FLAGS, "[7, 600, 600]")).isEqualTo(600);
+    learn(FLAGS);
+    assertThat(fetchedBy(FLAGS, "[7, 600, 600]")).isEqualTo(7);
+  }
+
+  @Test
+  void aProxyThatHasMissedOutliersFetchesUntilItHasBuiltAgain() {
+    learn(FLAGS);
+    cluster.unheard(() -> {
+      cluster.run(0, "MATCH (a:Account {id: 1}) SET a.flagged = true");
+      cluster.floodOutlierLog();
+    });
+    assertThat(fetchedBy(FLAGS, "[7, 600, 600]")).isEqualTo(600);
+    learn(FLAGS);
+    assertThat(fetchedBy(FLAGS, "[7, 600, 600]")).isEqualTo(7);
+  }
+
+  private void learn(String query) {
+    for (int i = 0; i < 4; i++) {
+      cluster.run(1, query);
+      cluster.simulation.runFor(Duration.ofMillis(800));
+    }
+  }
+
+  /** Checks a query's answer on proxy 1, and returns how many vertices it fetched. */
+  private long fetchedBy(String query, String answer) {
+    cluster.messages.clear();
+    assertThat(cluster.run(1, query)).isEqualTo(answer);
+    return cluster.messages.stream()
+        .filter(message -> message instanceof Read read && read.spec() instanceof ReadSpec.Fetch)
+        .map(message -> ((Read) message).input().vertices())
+        .flatMapToLong(vertices -> Arrays.stream(vertices.keys(), 0, vertices.size()))
+        .distinct()
+        .count();
+  }
+}
