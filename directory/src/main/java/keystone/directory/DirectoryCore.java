@@ -9,6 +9,8 @@ import keystone.directory.consensus.Departure;
 import keystone.directory.consensus.ElectionTimeout;
 import keystone.directory.consensus.ReplicatedLog;
 import keystone.directory.consensus.RollCall;
+import keystone.directory.consensus.SlowMembers;
+import keystone.directory.consensus.Succession;
 import keystone.directory.leader.Leader;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
@@ -22,6 +24,7 @@ import keystone.wire.directory.AdminRequest;
 import keystone.wire.directory.ClusterStatus;
 import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.Standstill;
+import keystone.wire.directory.TermReply;
 import keystone.wire.directory.Tick;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +46,9 @@ public final class DirectoryCore implements Receiver {
   private final RollCall rollCall;
   private final Confirmations confirmations;
   private final Departure departure;
+  private final Succession succession;
+  private final SlowMembers slowMembers;
+  private final HeldTicks heldTicks = new HeldTicks();
   private final ElectionTimeout electionTimeout;
   private DirectoryState state = new DirectoryState();
   private int leaderPosition = ReplicatedLog.NOBODY;
@@ -68,6 +74,8 @@ public final class DirectoryCore implements Receiver {
     rollCall = new RollCall(network, members, position, this::report);
     confirmations = new Confirmations(loop, rollCall, log::leadingTerm);
     departure = new Departure(loop, rollCall, log);
+    succession = new Succession(loop, rollCall, log, electionTimeout);
+    slowMembers = new SlowMembers(loop, rollCall, log);
   }
 
   /**
@@ -118,6 +126,10 @@ public final class DirectoryCore implements Receiver {
         : Optional.of("it lacks entries that the leader has committed");
   }
 
+  long takeovers() {
+    return succession.takeovers();
+  }
+
   /** The cluster as this member sees it, if it leads. */
   @Nullable ClusterStatus status() {
     return leader == null ? null : leader.status();
@@ -129,6 +141,8 @@ public final class DirectoryCore implements Receiver {
       rollCall.receive(from, tag, body);
     } else if (Admission.takes(tag)) {
       admission.receive(from, tag, body);
+    } else if (tag == Tick.TAG) {
+      tick(from, Tick.read(body));
     } else if (leader != null) {
       leader.receive(from, tag, body);
     } else if (admission.phase() != Admission.Phase.RUNNING) {
@@ -136,12 +150,24 @@ public final class DirectoryCore implements Receiver {
     }
   }
 
+  private void tick(Peer from, Tick tick) {
+    if (leader != null && log.leadingTerm() != 0) {
+      leader.tick(from, tick);
+    } else if (log.term() == 0) {
+      admission.hear(tick.witness());
+    } else {
+      from.send(new TermReply(tick.number(), log.term()));
+      heldTicks.hold(from, tick, loop.nowNanos());
+      if (tick.late()) {
+        succession.doubtLeader();
+      }
+    }
+  }
+
   private void receiveWhileWaiting(Peer from, int tag, ByteReader body) {
     Standstill standstill = admission.standstill();
     if (tag == Heartbeat.TAG) {
       admission.hear(Heartbeat.read(body).witness());
-    } else if (tag == Tick.TAG) {
-      admission.hear(Tick.read(body).witness());
     } else if (tag == AdminRequest.TAG && standstill != null) {
       from.send(standstill);
     }
@@ -149,13 +175,20 @@ public final class DirectoryCore implements Receiver {
 
   @Override
   public void disconnected(Peer peer) {
+    heldTicks.forget(peer);
     if (leader != null) {
       leader.disconnected(peer);
     }
   }
 
   private RollCall.Report report() {
-    return new RollCall.Report(log.term(), log.isFed(), false, departure.intent());
+    return new RollCall.Report(
+        log.term(),
+        log.isFed(),
+        succession.accuses(),
+        slowMembers.hasStalled(),
+        log.syncNanos(),
+        departure.intent());
   }
 
   private void takeOffice() {
@@ -166,11 +199,15 @@ public final class DirectoryCore implements Receiver {
             loop,
             log,
             confirmations,
+            slowMembers,
             state,
             members,
             position,
             new Command.Found(clusterId, shape.partitions(), shape.expectedNodes()),
             admission::stopFor);
+    if (log.leadingTerm() != 0) {
+      heldTicks.release(loop.nowNanos(), leader::tick);
+    }
   }
 
   private void leaveOffice() {
@@ -210,12 +247,15 @@ public final class DirectoryCore implements Receiver {
         electionTimeout.leaderLost();
       }
       leaderPosition = next;
+      succession.leaderChanged(next);
       if (next == position) {
         takeOffice();
       }
     }
 
     @Override
-    public void refusedCandidate() {}
+    public void refusedCandidate() {
+      succession.refusedCandidate();
+    }
   }
 }

@@ -1,10 +1,13 @@
 package keystone.directory;
 
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import keystone.runtime.Readings;
+import keystone.wire.Address;
 import keystone.wire.directory.ClusterStatus;
 import keystone.wire.directory.NodeInfo;
+import keystone.wire.directory.Slowness;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,14 +15,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param status null unless it leads, so that sums over the members count the cluster once
  */
-record DirectoryMetrics(long version, @Nullable ClusterStatus status) {
+record DirectoryMetrics(long version, long takeovers, @Nullable ClusterStatus status) {
   Readings readings() {
     Readings out =
         new Readings()
             .gauge("directory_leader", "1 on the member that leads.", status == null ? 0 : 1)
-            .gauge("directory_version", "The last version applied.", (double) version);
+            .gauge("directory_version", "The last version applied.", (double) version)
+            .counter(
+                "directory_takeovers",
+                "Elections that it has called because the leader was late or dead.",
+                (double) takeovers);
     if (status != null) {
       addNodes(out, status);
+      addMembers(out, status);
       addPartitions(out, status);
       Readings.Metric built =
           out.gauges("index_built_ratio", "The share of partitions that have built it.", "index");
@@ -47,11 +55,27 @@ record DirectoryMetrics(long version, @Nullable ClusterStatus status) {
             .add(node.name(), 1);
       }
     }
-    out.gauge("proxies", "Proxies with a live session.", status.image().proxies().size())
-        .gauge(
-            "directory_absent_members",
-            "Members that are down, cut off, behind or not yet admitted.",
-            status.absentMembers());
+    out.gauge("proxies", "Proxies with a live session.", status.image().proxies().size());
+  }
+
+  private static void addMembers(Readings out, ClusterStatus status) {
+    out.gauge(
+        "directory_absent_members",
+        "Members that are down, cut off, behind or not yet admitted.",
+        status.absentMembers());
+    List<Address> members = status.image().claim().members();
+    for (Slowness slowness : EnumSet.complementOf(EnumSet.of(Slowness.NONE))) {
+      Readings.Metric slow =
+          out.gauges(
+              "directory_slow_" + slowness.name().toLowerCase(Locale.ROOT),
+              "1 for a member that is slow because " + slowness.reason() + ".",
+              "member");
+      for (int position = 0; position < members.size(); position++) {
+        slow.add(
+            members.get(position).toString(),
+            status.memberSlowness().get(position) == slowness ? 1 : 0);
+      }
+    }
   }
 
   private static void addPartitions(Readings out, ClusterStatus status) {

@@ -97,7 +97,8 @@ public final class DirectoryServer implements Server, Monitored {
   public CompletableFuture<Readings> readings() {
     // Counting partitions takes too long for the loop that every query waits on.
     return CompletableFuture.supplyAsync(
-            () -> new DirectoryMetrics(core.state().version(), core.status()), loops.getFirst())
+            () -> new DirectoryMetrics(core.state().version(), core.takeovers(), core.status()),
+            loops.getFirst())
         .thenApplyAsync(DirectoryMetrics::readings);
   }
 
@@ -152,7 +153,6 @@ public final class DirectoryServer implements Server, Monitored {
 
     @Override
     public void disconnected(Peer peer) {
-      members.disconnected(peer);
       clients.disconnected(peer);
     }
   }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import keystone.directory.admission.LogEnd;
 import keystone.directory.admission.StoredLog;
 import keystone.directory.client.ProxySession;
 import keystone.simkit.SimDisk;
@@ -77,6 +78,7 @@ final class RewindTest {
     startMembers(StoredLog.EMPTY, StoredLog.EMPTY, StoredLog.EMPTY);
     cluster.runMillis(1_000);
     startNodes();
+    cluster.runMillis(200);
 
     assertThat(cluster.standstill().reason()).contains("belongs to an existing cluster");
     assertThat(cluster.nodes()).allMatch(node -> node.failure == null);
@@ -171,6 +173,34 @@ final class RewindTest {
     assertThat(cluster.group.folder(0).end()).isEqualTo(foreign.end());
 
     replace(0, StoredLog.EMPTY);
+    write();
+  }
+
+  @Test
+  void aLogFromBeforeTheFirstPlacementWaitsForWitnessesToo() {
+    write();
+    StoredLog good = cluster.group.folder(cluster.group.leader());
+    // The third entry founds the cluster. A shorter log counts as an empty one.
+    for (int length = 3; length < good.entries().size(); length++) {
+      stopEverything();
+      LogEnd end = new LogEnd(good.end().term(), length);
+      StoredLog old =
+          new StoredLog(
+              good.term(),
+              good.snapshotEnd(),
+              good.snapshot(),
+              good.entries().subList(0, length),
+              end);
+      startMembers(old, good, old);
+      cluster.runMillis(1_000);
+      assertThat(cluster.standstill().reason()).contains("waits for");
+      startMembers(old, old, old);
+      startNodes();
+      cluster.runMillis(1_000);
+      assertThat(cluster.standstill().needsRepair()).isTrue();
+      assertThat(folders()).extracting(StoredLog::end).containsOnly(end);
+    }
+    replace(1, good);
     write();
   }
 

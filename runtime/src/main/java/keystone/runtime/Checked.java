@@ -35,13 +35,18 @@ public final class Checked {
     return checksum(payload) == checksum ? payload : null;
   }
 
-  /** Replaces a file with one frame, atomically and durably. */
-  public static void writeFile(Disk disk, String name, byte[] payload) throws IOException {
+  /** Puts one frame at the start of a file, without a sync. */
+  public static void overwrite(Disk.File file, byte[] payload) throws IOException {
     ByteWriter out = new ByteWriter(HEADER_BYTES + payload.length);
     write(payload, out);
+    file.write(0, out.buffer());
+  }
+
+  /** Replaces a file with one frame, atomically and durably. */
+  public static void writeFile(Disk disk, String name, byte[] payload) throws IOException {
     try (Disk.File file = disk.open(name + ".new")) {
       file.truncate(0);
-      file.write(0, out.buffer());
+      overwrite(file, payload);
       file.force();
     }
     disk.rename(name + ".new", name);

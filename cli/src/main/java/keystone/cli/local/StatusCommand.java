@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import keystone.cli.Units;
+import keystone.wire.directory.ClusterStatus;
 import keystone.wire.directory.Standstill;
 import keystone.wire.storage.NodeStatus;
 import picocli.CommandLine.Command;
@@ -97,6 +98,9 @@ public final class StatusCommand implements Callable<Integer> {
               + ".");
     }
     if (cluster != null) {
+      for (ClusterStatus.SlowMember slow : cluster.slowMembers()) {
+        out.printf("The directory member at %s is slow: %s.%n", slow.address(), slow.reason());
+      }
       out.printf(
           "Version %d. %s stored in %d partitions: %d take writes, %d are under-replicated, %d are moving.%n",
           cluster.version(),

@@ -40,6 +40,7 @@ record StatusReport(
   record Cluster(
       long version,
       int absentMembers,
+      List<ClusterStatus.SlowMember> slowMembers,
       int partitions,
       int serving,
       int underReplicated,
@@ -115,6 +116,7 @@ record StatusReport(
     return new Cluster(
         status.version(),
         status.absentMembers(),
+        status.slowMembers(),
         status.partitions(),
         status.serving(),
         status.underReplicated(),

@@ -181,7 +181,6 @@ public final class Admission implements Receiver {
     if (next == Phase.RUNNING) {
       history = new History(new DirectoryState());
       refutation = null;
-
       host.startRaft(log);
     } else {
       probe(nonce, 1);
@@ -218,7 +217,7 @@ public final class Admission implements Receiver {
         members.size(),
         phase,
         phase == Phase.RUNNING && host.leads(),
-        stored.term(),
+        adopting ? stored.term() : stored.term() + 1,
         stored.end(),
         adopting
             ? Assessment.of(history, Assessment.Verdict.VOUCHED, "")
@@ -352,9 +351,9 @@ public final class Admission implements Receiver {
     }
   }
 
-  private void adoptCompared(StoredLog log, History itsHistory, long highestTerm) {
+  private void adoptCompared(StoredLog log, History itsHistory, long term) {
     LOG.info("Compared logs with every member; adopting {}, from {}", log.end(), stored.end());
-    adopt(log.inTerm(Math.max(highestTerm, log.term()) + 1), itsHistory, Phase.ADOPTED);
+    adopt(log.inTerm(Math.max(term, log.end().term() + 1)), itsHistory, Phase.ADOPTED);
   }
 
   private boolean allOthersAre(Phase one, Phase another) {

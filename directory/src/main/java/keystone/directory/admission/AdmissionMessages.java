@@ -46,6 +46,9 @@ final class AdmissionMessages {
 
   /**
    * The term, the log's end and its assessment mean something only if the sender is not running.
+   *
+   * @param term above any that the sender has run in. One that has adopted a log repeats that log's
+   *     term, so that all start in the same one and the last does not depose the first leader
    */
   record Standing(
       long nonce,

@@ -36,6 +36,12 @@ sealed interface Choice {
                         each.assessment().verdict() != Assessment.Verdict.REFUTED)
                     .thenComparing(Standing::end))
             .orElseThrow();
+    // No node can vouch for a log that names none, so it waits for those of the other logs.
+    for (Standing other : best.assessment().hasNodes() ? List.<Standing>of() : standings) {
+      if (other.assessment().verdict() == Assessment.Verdict.UNDECIDED) {
+        return new Wait(new Standstill(other.assessment().reason(), false));
+      }
+    }
     String reason = best.assessment().reason();
     return switch (best.assessment().verdict()) {
       case VOUCHED -> new Adopt(best);

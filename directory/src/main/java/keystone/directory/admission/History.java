@@ -6,6 +6,7 @@ import java.util.stream.Collectors;
 import keystone.directory.state.DirectoryState;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
+import keystone.wire.directory.NodeInfo;
 import keystone.wire.directory.Witness;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,7 @@ public final class History {
     return !state.image().nodes().isEmpty();
   }
 
-  /** The names of the nodes that hold copies, as of the first call. */
+  /** The names of the nodes that hold copies, or of all before any does, as of the first call. */
   Set<String> holders() {
     if (holders == null) {
       ClusterImage image = state.image();
@@ -38,6 +39,9 @@ public final class History {
               .distinct()
               .map(node -> image.node(node).name())
               .collect(Collectors.toCollection(TreeSet::new));
+      if (holders.isEmpty()) {
+        holders.addAll(image.nodes().stream().map(NodeInfo::name).toList());
+      }
     }
     return holders;
   }

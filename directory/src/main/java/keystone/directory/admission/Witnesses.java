@@ -76,7 +76,7 @@ final class Witnesses {
         .forEach(witness -> silent.remove(witness.name()));
     int all = history.holders().size();
     if (silent.isEmpty() || 2 * silent.size() < all) {
-      return all > 0 && loop.nowNanos() - heardAllNanos < 0
+      return history.clusterId() != 0 && loop.nowNanos() - heardAllNanos < 0
           ? Assessment.of(history, Assessment.Verdict.UNDECIDED, "it is starting")
           : Assessment.of(history, Assessment.Verdict.VOUCHED, "");
     }

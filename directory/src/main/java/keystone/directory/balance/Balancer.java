@@ -71,7 +71,7 @@ public final class Balancer {
   }
 
   public void reportLoad(PartitionRequest.ReportLoad load) {
-    weights.report(load);
+    weights.report(load, state.image().partitionCount());
   }
 
   /** Keeps primaries away for a while from a node that has given one up. */

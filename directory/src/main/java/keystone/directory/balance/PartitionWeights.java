@@ -25,20 +25,23 @@ final class PartitionWeights {
   private double unitBytes = NEGLIGIBLE_BYTES;
   private double unitHeat = NEGLIGIBLE_HEAT;
 
-  void report(PartitionRequest.ReportLoad load) {
+  void report(PartitionRequest.ReportLoad load, int partitions) {
+    setCount(partitions);
     int partition = load.partition();
-    if (partition < heats.length) {
-      sizesBytes[partition] = load.sizeBytes();
-      heats[partition] += HEAT_SMOOTHING * (load.heat() - heats[partition]);
+    sizesBytes[partition] = load.sizeBytes();
+    heats[partition] += HEAT_SMOOTHING * (load.heat() - heats[partition]);
+  }
+
+  private void setCount(int partitions) {
+    if (heats.length != partitions) {
+      sizesBytes = new long[partitions];
+      heats = new double[partitions];
     }
   }
 
   /** Recomputes the means. Partitions that nobody has reported yet are left out of them. */
   void weigh(int partitions) {
-    if (heats.length != partitions) {
-      sizesBytes = new long[partitions];
-      heats = new double[partitions];
-    }
+    setCount(partitions);
     unitBytes =
         Math.max(
             NEGLIGIBLE_BYTES,

@@ -12,8 +12,8 @@ import keystone.wire.directory.Standstill;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reaches the directory's leader. Only a leader answers, so there is no redirect: a message goes to
- * the member that last answered, or to all of them after a silence.
+ * Reaches the directory's leader. Only a leader answers nodes and operators, so there is no
+ * redirect: a message goes to the member that last answered, or to all of them after a silence.
  */
 final class LeaderLink implements Receiver {
   private final List<Network.Link> members = new ArrayList<>();

@@ -76,10 +76,8 @@ final class MarkFile {
     payload.writeByte(FORMAT);
     payload.writeLong(clusterId);
     mark.write(payload);
-    ByteWriter frame = new ByteWriter();
-    Checked.write(payload.toArray(), frame);
     try (Disk.File file = disk.open(NAME)) {
-      file.write(0, frame.buffer());
+      Checked.overwrite(file, payload.toArray());
       if (sync) {
         file.force();
       }

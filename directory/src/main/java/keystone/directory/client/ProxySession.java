@@ -12,7 +12,6 @@ import keystone.model.io.ByteReader;
 import keystone.runtime.Loop;
 import keystone.wire.Address;
 import keystone.wire.Network;
-import keystone.wire.Peer;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.Decisions;
@@ -20,7 +19,6 @@ import keystone.wire.directory.ImageDelta;
 import keystone.wire.directory.Mark;
 import keystone.wire.directory.PinRequest;
 import keystone.wire.directory.RecentOutliers;
-import keystone.wire.directory.Refusal;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.SessionWork;
 import keystone.wire.directory.Tick;
@@ -40,20 +38,23 @@ import org.slf4j.LoggerFactory;
  */
 public final class ProxySession {
   private static final Logger LOG = LoggerFactory.getLogger(ProxySession.class);
-  private static final long RESEND_NANOS = MILLISECONDS.toNanos(30);
+  private static final long UPKEEP_NANOS = MILLISECONDS.toNanos(30);
   private static final long KEEP_ALIVE_NANOS = MILLISECONDS.toNanos(200);
 
-  /** At 10,000 versions a second the gap is 0.4 ms, and at 5,000 commits a second 3 ms. */
-  private static final long VERSION_GAP_NANOS = 40;
+  /** At 10,000 versions a second the gap is 0.4 ms. */
+  private static final TickLane.Pace VERSIONS =
+      new TickLane.Pace(
+          40, MICROSECONDS.toNanos(2_500), MILLISECONDS.toNanos(1), 2, MILLISECONDS.toNanos(3));
 
-  private static final long WORK_GAP_NANOS = 600;
-  private static final long MAX_VERSION_GAP_NANOS = MICROSECONDS.toNanos(2_500);
-  private static final long MAX_WORK_GAP_NANOS = MICROSECONDS.toNanos(4_000);
+  /** At 5,000 commits a second the gap is 3 ms. A tick takes two round trips and a sync. */
+  private static final TickLane.Pace WORK =
+      new TickLane.Pace(
+          600, MILLISECONDS.toNanos(4), MILLISECONDS.toNanos(2), 3, MILLISECONDS.toNanos(8));
 
   private record Reader(long tick, Consumer<ReadVersion> done) {}
 
   private final Loop loop;
-  private final LeaderLink link;
+  private final TickLink link;
   private final @Nullable Address boltAddress;
   private final LongSupplier oldestSnapshot;
   private final TickLane versions;
@@ -84,15 +85,15 @@ public final class ProxySession {
       @Nullable Address boltAddress,
       LongSupplier oldestSnapshot) {
     this.loop = loop;
-    this.link = new LeaderLink(network, members, this::receive);
+    this.link = new TickLink(loop, network, members, new Replies());
     this.boltAddress = boltAddress;
     this.oldestSnapshot = oldestSnapshot;
-    versions = new TickLane(loop, 0, VERSION_GAP_NANOS, MAX_VERSION_GAP_NANOS, this::askVersion);
-    work = new TickLane(loop, 1, WORK_GAP_NANOS, MAX_WORK_GAP_NANOS, this::sendWork);
+    versions = new TickLane(loop, 0, VERSIONS, link::roundTripNanos, this::askVersion);
+    work = new TickLane(loop, 1, WORK, link::roundTripNanos, this::sendWork);
     loop.execute(() -> {
       nonce = loop.random().nextLong();
       sendWork();
-      watch();
+      upkeep();
     });
   }
 
@@ -179,6 +180,7 @@ public final class ProxySession {
 
   private Tick tick(TickLane lane, SessionWork carried) {
     ClusterImage image = latest.image();
+    boolean late = lane.isLate();
     long oldest = Math.min(oldestSnapshot.getAsLong(), latest.version());
     return new Tick(
         new Witness(image.clusterId(), "", mark, 0),
@@ -186,6 +188,7 @@ public final class ProxySession {
         nonce,
         session == 0 ? boltAddress : null,
         lane.take(image.proxies().size()),
+        late,
         image.version(),
         oldest,
         new PinRequest(++ticksSent, closed ? List.of() : pins, boltAddress == null),
@@ -193,64 +196,70 @@ public final class ProxySession {
         carried);
   }
 
-  /** The one timer: resends an unanswered tick to every member, and keeps an idle session alive. */
-  private void watch() {
+  /**
+   * Reports finished transactions that no commit has taken along, and keeps an idle session alive.
+   */
+  private void upkeep() {
     if (closed) {
       return;
     }
-    long waitNanos =
-        Math.min(resendIfDue(versions, this::askVersion), resendIfDue(work, this::sendWork));
-    if (outbox.hasFinished()
-        || Math.min(versions.quietNanos(), work.quietNanos()) >= KEEP_ALIVE_NANOS) {
+    if (outbox.hasFinished() && !work.inFlight()) {
       work.plan();
+    } else if (Math.min(versions.quietNanos(), work.quietNanos()) >= KEEP_ALIVE_NANOS) {
+      versions.plan();
     }
-    loop.schedule(waitNanos, this::watch);
+    loop.schedule(UPKEEP_NANOS, this::upkeep);
   }
 
-  /** Returns how soon to look again. */
-  private long resendIfDue(TickLane lane, Runnable send) {
-    if (!lane.inFlight()) {
-      return RESEND_NANOS;
+  private final class Replies implements TickLink.Listener {
+    @Override
+    public void answered(TickReply reply, long number) {
+      if (!closed) {
+        take(reply, number);
+      }
     }
-    long leftNanos = RESEND_NANOS - lane.quietNanos();
-    if (leftNanos > 0) {
-      return leftNanos;
+
+    @Override
+    public void refused(String reason) {
+      if (!refused) {
+        refused = true;
+        LOG.error("The directory refuses this proxy: {}", reason);
+      }
     }
-    link.doubtLeader();
-    send.run();
-    return RESEND_NANOS;
+
+    @Override
+    public void leaderDisconnected() {
+      versions.giveUpWaiting();
+      work.giveUpWaiting();
+    }
+
+    @Override
+    public long ageNanos(long number) {
+      return versions.ageNanos(number);
+    }
   }
 
-  private void receive(Peer from, int tag, ByteReader body) {
-    if (tag == TickReply.TAG && !closed) {
-      take(TickReply.read(body));
-    } else if (tag == Refusal.TAG && !refused) {
-      refused = true;
-      LOG.error("The directory refuses this proxy: {}", Refusal.read(body).reason());
-    }
-  }
-
-  private void take(TickReply reply) {
+  private void take(TickReply reply, long number) {
     boolean otherSession = reply.nonce() != nonce || (session != 0 && reply.session() != session);
-    TickLane lane = versions.owns(reply.number()) ? versions : work;
-    if (otherSession || !lane.answer(reply.number())) {
+    TickLane lane = Tick.isForVersion(reply.number()) ? versions : work;
+    if (otherSession || !lane.answer(number)) {
       return;
     }
     Decisions decisions = Decisions.read(new ByteReader(reply.decisions()));
     if (reply.standing() == TickReply.Standing.LIVE) {
-      advance(reply, decisions);
+      advance(reply, number, decisions);
     } else {
       reopen(reply, decisions);
     }
-    if (!readers.isEmpty()) {
+    if (!readers.isEmpty() && !versions.inFlight()) {
       versions.plan();
     }
-    if (outbox.waiting() > 0 || session == 0) {
+    if ((outbox.waiting() > 0 || session == 0) && !work.inFlight()) {
       work.plan();
     }
   }
 
-  private void advance(TickReply reply, Decisions decisions) {
+  private void advance(TickReply reply, long number, Decisions decisions) {
     session = reply.session();
     mark = mark.orLater(reply.mark());
     if (reply.version() >= latest.version()) {
@@ -263,11 +272,11 @@ public final class ProxySession {
               decisions);
     }
     ReadVersion current = latest;
-    if (work.owns(reply.number())) {
+    if (!Tick.isForVersion(reply.number())) {
       outbox.settle(reply, decisions, current.image().catalog().fenceVersion());
       return;
     }
-    while (!readers.isEmpty() && readers.peek().tick <= reply.number()) {
+    while (!readers.isEmpty() && readers.peek().tick <= number) {
       readers.remove().done.accept(current);
     }
   }

@@ -2,47 +2,75 @@ package keystone.directory.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.Arrays;
+import java.util.function.LongSupplier;
+import keystone.runtime.Alarm;
 import keystone.runtime.Loop;
 
 /**
- * One of a session's two series of ticks: their numbers, and when the next may go. One is in flight
- * at a time.
+ * One of a session's two series of ticks: their numbers, and when the next may go.
  *
  * <p>A tick costs the same however full it is. So the gap between two grows with the rate of
  * callers, and with the root of the number of proxies that share the leader. A lone caller's gap is
- * shorter than a round trip.
+ * shorter than a round trip. Near the leader one tick is in flight at a time. Far from it they
+ * overlap, so that a caller waits for one round trip and not for two.
+ *
+ * <p>A reply answers every tick before it too. One that is late is followed by another, which also
+ * makes TCP repair a lost packet at once.
  */
 final class TickLane {
-  /** The lanes' numbers alternate, so that a reply's number tells which it belongs to. */
   private static final int LANES = 2;
-
+  private static final int MAX_OVERLAPPING = 4;
   private static final long MEMORY_NANOS = MILLISECONDS.toNanos(50);
+  private static final long MAX_RESEND_NANOS = MILLISECONDS.toNanos(30);
+  private static final int REMEMBERED = 32;
+
+  /**
+   * How a lane is paced.
+   *
+   * @param overlapNanos how long a tick must have been out before another joins it
+   * @param roundTrips how many a tick may take before it is late, with {@code slackNanos} besides
+   */
+  record Pace(
+      long gapNanosAtOneASecond,
+      long maxGapNanos,
+      long overlapNanos,
+      int roundTrips,
+      long slackNanos) {}
 
   private final Loop loop;
-  private final long gapNanosAtOneASecond;
-  private final long maxGapNanos;
+  private final Pace pace;
+  private final LongSupplier roundTripNanos;
   private final Runnable send;
-  private final Runnable sendAsPlanned = this::sendAsPlanned;
+  private final Alarm sending;
+  private final Alarm resending;
+
+  /** When the latest ticks were sent, as a ring. */
+  private final long[] sentAtNanos = new long[REMEMBERED];
+
   private long next;
   private long answered;
-  private long sentAtNanos;
+  private long owedSinceNanos;
   private long gapNanos;
   private double recentCallers;
-  private boolean planned;
+  private boolean wanted;
 
   /**
    * Makes a lane.
    *
-   * @param position 0 or 1
+   * @param parity that of its numbers, which tells a reply's lane
    * @param send sends a tick, with a number from {@link #take}
    */
-  TickLane(Loop loop, int position, long gapNanosAtOneASecond, long maxGapNanos, Runnable send) {
+  TickLane(Loop loop, int parity, Pace pace, LongSupplier roundTripNanos, Runnable send) {
     this.loop = loop;
-    this.gapNanosAtOneASecond = gapNanosAtOneASecond;
-    this.maxGapNanos = maxGapNanos;
+    this.pace = pace;
+    this.roundTripNanos = roundTripNanos;
     this.send = send;
-    answered = position;
+    sending = new Alarm(loop, this::sendIfWanted);
+    resending = new Alarm(loop, this::resendIfDue);
+    answered = parity;
     next = answered + LANES;
+    Arrays.fill(sentAtNanos, loop.nowNanos() - pace.maxGapNanos);
   }
 
   /** The number of the next tick to be sent. */
@@ -50,54 +78,76 @@ final class TickLane {
     return next;
   }
 
-  boolean owns(long number) {
-    return (next - number) % LANES == 0;
-  }
-
   boolean inFlight() {
     return answered < next - LANES;
   }
 
+  boolean isLate() {
+    return inFlight() && loop.nowNanos() - owedSinceNanos >= patienceNanos();
+  }
+
   long quietNanos() {
-    return loop.nowNanos() - sentAtNanos;
+    return ageNanos(next - LANES);
+  }
+
+  /** How long ago a tick was sent, or a lower bound if that is forgotten. */
+  long ageNanos(long number) {
+    return loop.nowNanos() - sentAtNanos(number);
   }
 
   void count(int callers) {
     recentCallers += callers;
   }
 
-  /** Has a tick sent when its gap has passed, unless one is in flight. */
+  /** Has a tick sent as soon as the pace allows. */
   void plan() {
-    if (planned || inFlight()) {
-      return;
-    }
-    planned = true;
-    long waitNanos = gapNanos - quietNanos();
-    if (gapNanos > 0 && waitNanos > 0) {
-      loop.schedule(waitNanos, sendAsPlanned);
-    } else {
-      loop.atEndOfTurn(sendAsPlanned);
+    wanted = true;
+    long overlapping = (next - answered) / LANES - 1;
+    if (overlapping < MAX_OVERLAPPING) {
+      long waitNanos = overlapping == 0 ? gapNanos : Math.max(gapNanos, pace.overlapNanos);
+      sending.setNoLaterThan(sentAtNanos(next - LANES) + waitNanos);
     }
   }
 
   /** Numbers a tick that is being sent. */
   long take(int proxies) {
-    recentCallers *= Math.exp(-(double) Math.max(0, quietNanos()) / MEMORY_NANOS);
+    long now = loop.nowNanos();
+    recentCallers *= Math.exp(-(double) quietNanos() / MEMORY_NANOS);
     double perSecond = recentCallers * 1e9 / MEMORY_NANOS;
     gapNanos =
         Math.min(
-            maxGapNanos,
-            (long) (perSecond * (double) gapNanosAtOneASecond * Math.sqrt(Math.max(1, proxies))));
-    sentAtNanos = loop.nowNanos();
+            pace.maxGapNanos,
+            (long)
+                (perSecond * (double) pace.gapNanosAtOneASecond * Math.sqrt(Math.max(1, proxies))));
+    owedSinceNanos = inFlight() ? owedSinceNanos : now;
+    sentAtNanos[slot(next)] = now;
+    wanted = false;
     next += LANES;
+    resending.setNoLaterThan(resendAtNanos());
     return next - LANES;
   }
 
   /** Notes a reply, and says whether it is news. */
   boolean answer(long number) {
-    boolean news = number > answered;
-    answered = Math.max(answered, number);
-    return news;
+    if (number <= answered) {
+      return false;
+    }
+    answered = number;
+    if (inFlight()) {
+      owedSinceNanos = sentAtNanos(answered + LANES);
+    }
+    if (wanted) {
+      plan();
+    }
+    return true;
+  }
+
+  /** The leader's connection has broken, so there is no point in waiting. */
+  void giveUpWaiting() {
+    if (inFlight() && !isLate()) {
+      owedSinceNanos = loop.nowNanos() - patienceNanos();
+      send.run();
+    }
   }
 
   /** Stops waiting for the ticks in flight. */
@@ -105,8 +155,38 @@ final class TickLane {
     answered = next - LANES;
   }
 
-  private void sendAsPlanned() {
-    planned = false;
-    send.run();
+  private void sendIfWanted() {
+    if (wanted) {
+      send.run();
+    }
+  }
+
+  private void resendIfDue() {
+    if (inFlight() && loop.nowNanos() - resendAtNanos() >= 0) {
+      send.run();
+    } else if (inFlight()) {
+      resending.setNoLaterThan(resendAtNanos());
+    }
+  }
+
+  /** When the oldest tick becomes late, and from then on after twice as long each time. */
+  private long resendAtNanos() {
+    long lastNanos = sentAtNanos(next - LANES);
+    long owedNanos = lastNanos - owedSinceNanos;
+    long patienceNanos = patienceNanos();
+    long waitNanos = owedNanos < patienceNanos ? patienceNanos - owedNanos : owedNanos;
+    return lastNanos + Math.min(waitNanos, MAX_RESEND_NANOS);
+  }
+
+  private long patienceNanos() {
+    return pace.roundTrips * roundTripNanos.getAsLong() + pace.slackNanos;
+  }
+
+  private long sentAtNanos(long number) {
+    return sentAtNanos[slot(Math.max(number, next - LANES * REMEMBERED))];
+  }
+
+  private static int slot(long number) {
+    return (int) (number / LANES % REMEMBERED);
   }
 }

@@ -6,17 +6,17 @@ import java.util.function.IntConsumer;
 import keystone.runtime.Loop;
 
 /**
- * How long followers wait for a silent leader. It is short, since every query waits out an
- * election, but doubles when leaders keep falling, as on a starved machine, and halves again in
- * quiet times. It also starts long: a new process runs uncompiled, and after a power loss its first
- * work is its heaviest.
+ * How long followers wait for a silent leader, and in proportion for a late one ({@link
+ * Succession}). It is short, since every query waits out an election, but doubles when leaders keep
+ * falling, as on a starved machine, and halves again in quiet times. It also starts long: a new
+ * process runs uncompiled, and after a power loss its first work is its heaviest.
  */
 public final class ElectionTimeout {
   public static final int SHORTEST_MILLIS = 150;
   private static final int STARTING_MILLIS = 1_200;
   private static final long STARTING_NANOS = SECONDS.toNanos(10);
   private static final int LONGEST_MILLIS = 2_400;
-  private static final long FLAPPING_NANOS = SECONDS.toNanos(3);
+  private static final long FLAPPING_NANOS = SECONDS.toNanos(10);
   private static final long QUIET_NANOS = SECONDS.toNanos(15);
 
   private final Loop loop;

@@ -30,6 +30,7 @@ public final class MemoryLogGroup {
   private static final long MAX_STEP_NANOS = MICROSECONDS.toNanos(750);
   private static final long POLL_NANOS = MILLISECONDS.toNanos(40);
   private static final long ELECTION_NANOS = MILLISECONDS.toNanos(250);
+  private static final long UNAWARE_NANOS = MILLISECONDS.toNanos(3_000);
   private static final int SNAPSHOT_EVERY = 200;
   private static final byte[] EMPTY = new byte[0];
 
@@ -71,6 +72,11 @@ public final class MemoryLogGroup {
     requireNonNull(members.get(position)).write(folder);
   }
 
+  /** Sets what a member reports of its disk. A quorum of the others does not wait for it. */
+  public void setSyncNanos(int position, long nanos) {
+    requireNonNull(members.get(position)).syncNanos = nanos;
+  }
+
   /** The leader's position, or -1. */
   public int leader() {
     return leader == null ? ReplicatedLog.NOBODY : leader.position;
@@ -97,6 +103,7 @@ public final class MemoryLogGroup {
     private long knownLeaderTerm;
     private long leaderSeenNanos;
     private long lastAppendNanos;
+    private long syncNanos;
 
     Member(int position, Loop loop, BooleanSupplier reachable, StoredLog folder) {
       this.position = position;
@@ -200,19 +207,34 @@ public final class MemoryLogGroup {
     }
 
     @Override
+    public long syncNanos() {
+      return syncNanos;
+    }
+
+    @Override
     public void setElectionTimeout(int millis) {}
 
     @Override
     public void standForElection() {
       long inTerm = term;
       later(() -> {
-        if (term == inTerm && leadingTerm() == 0 && !elect()) {
-          members.values().stream()
-              .filter(other -> takesPart() && other.takesPart() && other.isAheadOf(this))
-              .forEach(
-                  other -> other.later(() -> requireNonNull(other.machine).refusedCandidate()));
+        if (term == inTerm && leadingTerm() == 0 && takesPart() && !elect()) {
+          loseElection();
         }
       });
+    }
+
+    /** The followers enter the new term, and those with longer logs have refused their votes. */
+    private void loseElection() {
+      long newTerm = term + 1;
+      for (Member other : members.values()) {
+        if (other.takesPart() && !other.equals(leader) && other.term < newTerm) {
+          other.term = newTerm;
+          if (other.isAheadOf(this)) {
+            other.later(() -> requireNonNull(other.machine).refusedCandidate());
+          }
+        }
+      }
     }
 
     private boolean isAheadOf(Member other) {
@@ -274,7 +296,8 @@ public final class MemoryLogGroup {
     }
 
     private void poll() {
-      if (!hearLeader() && loop.nowNanos() - leaderSeenNanos >= ELECTION_NANOS) {
+      long patienceNanos = knownLeader == position && !takesPart() ? UNAWARE_NANOS : ELECTION_NANOS;
+      if (!hearLeader() && loop.nowNanos() - leaderSeenNanos >= patienceNanos) {
         follow(NOBODY);
         if (leader == null || !leader.leads()) {
           elect();

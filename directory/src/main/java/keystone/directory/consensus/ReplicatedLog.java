@@ -56,6 +56,9 @@ public interface ReplicatedLog {
   /** On the leader, how many members are down, cut off, not yet admitted or not being fed. */
   int absentMembers();
 
+  /** How long this member's disk has lately taken to sync entries, or 0 if it has had none. */
+  long syncNanos();
+
   /** Sets how long to wait for a silent leader. It lasts until the member leaves the group. */
   void setElectionTimeout(int millis);
 

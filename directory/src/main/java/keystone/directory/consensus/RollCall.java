@@ -25,9 +25,17 @@ public final class RollCall implements Receiver {
    *
    * @param term as {@link ReplicatedLog#term} gives it
    * @param accuses whether it finds the leader of that term late
+   * @param stalled whether its process has lately stood still
+   * @param syncNanos as {@link ReplicatedLog#syncNanos} gives it
    */
-  public record Report(long term, boolean fed, boolean accuses, Departure.Intent intent) {
-    static final Report NONE = new Report(0, false, false, Departure.Intent.STAYING);
+  public record Report(
+      long term,
+      boolean fed,
+      boolean accuses,
+      boolean stalled,
+      long syncNanos,
+      Departure.Intent intent) {
+    static final Report NONE = new Report(0, false, false, false, 0, Departure.Intent.STAYING);
   }
 
   /** Is told what the roll call hears. */
@@ -63,6 +71,8 @@ public final class RollCall implements Receiver {
               in.readVarLong(),
               in.readBoolean(),
               in.readBoolean(),
+              in.readBoolean(),
+              in.readVarLong(),
               in.readEnum(Departure.Intent.values())));
     }
 
@@ -73,6 +83,8 @@ public final class RollCall implements Receiver {
       out.writeVarLong(report.term);
       out.writeBoolean(report.fed);
       out.writeBoolean(report.accuses);
+      out.writeBoolean(report.stalled);
+      out.writeVarLong(report.syncNanos);
       out.writeEnum(report.intent);
     }
   }

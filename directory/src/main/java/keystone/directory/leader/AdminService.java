@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import keystone.directory.balance.Balancer;
 import keystone.directory.balance.Planner;
+import keystone.directory.consensus.SlowMembers;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
 import keystone.model.ErrorCode;
@@ -31,6 +32,7 @@ final class AdminService {
   private final Rounds rounds;
   private final Balancer balancer;
   private final FailureDetector detector;
+  private final SlowMembers slowMembers;
 
   /** By id, why each of the latest commands was refused, or nothing if it was applied. */
   private final LinkedHashMap<Long, String> answered = new LinkedHashMap<>();
@@ -41,13 +43,15 @@ final class AdminService {
       DirectoryState state,
       Rounds rounds,
       Balancer balancer,
-      FailureDetector detector) {
+      FailureDetector detector,
+      SlowMembers slowMembers) {
     this.position = position;
     this.office = office;
     this.state = state;
     this.rounds = rounds;
     this.balancer = balancer;
     this.detector = detector;
+    this.slowMembers = slowMembers;
   }
 
   void receive(Peer from, AdminRequest request) {
@@ -82,6 +86,7 @@ final class AdminService {
     return new ClusterStatus(
         position,
         rounds.absentMembers(),
+        slowMembers.verdicts(),
         state.version(),
         state.partitions(),
         state.image(),

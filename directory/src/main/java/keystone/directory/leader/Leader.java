@@ -8,6 +8,7 @@ import keystone.directory.admission.History;
 import keystone.directory.balance.Balancer;
 import keystone.directory.consensus.Confirmations;
 import keystone.directory.consensus.ReplicatedLog;
+import keystone.directory.consensus.SlowMembers;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
 import keystone.model.io.ByteReader;
@@ -54,6 +55,7 @@ public final class Leader implements Receiver {
       Loop loop,
       ReplicatedLog log,
       Confirmations confirmations,
+      SlowMembers slowMembers,
       DirectoryState state,
       List<Address> members,
       int position,
@@ -73,7 +75,8 @@ public final class Leader implements Receiver {
     ticks = new TickService(loop, state, rounds, deltas);
     nodes = new NodeService(loop, state, rounds, deltas, ticks, balancer, detector);
     admin =
-        new AdminService(position, loop.random().nextLong() | 1, state, rounds, balancer, detector);
+        new AdminService(
+            position, loop.random().nextLong() | 1, state, rounds, balancer, detector, slowMembers);
     long now = loop.nowNanos();
     loop.execute(() -> check(now));
   }
@@ -93,18 +96,19 @@ public final class Leader implements Receiver {
     nodes.pushChanges();
   }
 
+  /** Call it only while this member is still in the term in which it took office. */
+  public void tick(Peer from, Tick tick) {
+    if (isLocated() && accepts(from, tick.witness())) {
+      ticks.receive(from, tick);
+    }
+  }
+
   @Override
   public void receive(Peer from, int tag, ByteReader body) {
     if (!isLocated()) {
       return;
     }
     switch (tag) {
-      case Tick.TAG -> {
-        Tick tick = Tick.read(body);
-        if (accepts(from, tick.witness())) {
-          ticks.receive(from, tick);
-        }
-      }
       case Heartbeat.TAG -> {
         Heartbeat heartbeat = Heartbeat.read(body);
         if (accepts(from, heartbeat.witness())) {

@@ -8,46 +8,65 @@ import keystone.directory.consensus.Confirmations;
 import keystone.directory.consensus.ReplicatedLog;
 import keystone.directory.state.Command;
 import keystone.directory.state.EntryFormat;
+import keystone.runtime.Alarm;
 import keystone.runtime.Loop;
 
 /**
- * Gathers waiting work into quorum rounds. Those that may write an entry run one at a time, and so
- * do those that only confirm the leader, which therefore never wait for a disk.
+ * Gathers waiting work into quorum rounds. A round costs the same however full it is, so the next
+ * begins when the last has ended, or once that has been out for long enough to show that the
+ * members are far apart.
  */
 final class Rounds {
-  /** These bound the rate of rounds when many proxies tick out of step. */
-  private static final long ENTRY_GAP_NANOS = MICROSECONDS.toNanos(1_000);
+  /** This bounds the rate of rounds when many proxies tick out of step. */
+  private static final long SHARED_GAP_NANOS = MICROSECONDS.toNanos(1_000);
 
-  private static final long CONFIRMATION_GAP_NANOS = MICROSECONDS.toNanos(250);
+  private static final long OVERLAP_NANOS = MICROSECONDS.toNanos(1_500);
+  private static final int MAX_IN_FLIGHT = 3;
 
   private final Loop loop;
   private final ReplicatedLog log;
-  private final Confirmations confirmer;
-  private final Series entries;
-  private final Series confirmations;
+  private final Confirmations confirmations;
+  private final long term;
+  private final Alarm alarm;
+  private List<Command> commands = new ArrayList<>();
+  private List<ReplicatedLog.Completion> waiting = new ArrayList<>();
+  private long startedAtNanos;
+  private long gapNanos;
+  private int inFlight;
   private boolean stopped;
 
-  Rounds(Loop loop, ReplicatedLog log, Confirmations confirmer) {
-    this.confirmer = confirmer;
+  Rounds(Loop loop, ReplicatedLog log, Confirmations confirmations) {
     this.loop = loop;
     this.log = log;
-    entries = new Series(ENTRY_GAP_NANOS);
-    confirmations = new Series(CONFIRMATION_GAP_NANOS);
+    this.confirmations = confirmations;
+    term = log.leadingTerm();
+    alarm = new Alarm(loop, this::start);
+    startedAtNanos = loop.nowNanos();
+  }
+
+  /** Raft's term, which lasts as long as this object is used. */
+  long term() {
+    return term;
   }
 
   void propose(Command command) {
-    entries.commands.add(command);
-    entries.plan();
+    commands.add(command);
+    plan();
   }
 
   /** Calls back after the next round to begin, which holds every command proposed so far. */
   void afterNext(ReplicatedLog.Completion done) {
-    entries.add(done);
+    waiting.add(done);
+    plan();
   }
 
-  /** Calls back after a round that begins from now on, without waiting for proposed commands. */
+  /** Calls back after a round that begins now, without waiting for proposed commands. */
   void afterConfirmation(ReplicatedLog.Completion done) {
-    confirmations.add(done);
+    confirmations.confirm(succeeded -> {
+      if (!stopped) {
+        done.complete(succeeded);
+      }
+    });
   }
 
   int absentMembers() {
@@ -58,57 +77,36 @@ final class Rounds {
     stopped = true;
   }
 
-  private final class Series {
-    private final long sharedGapNanos;
-    private List<Command> commands = new ArrayList<>();
-    private List<ReplicatedLog.Completion> waiting = new ArrayList<>();
-    private long nextStartNanos = loop.nowNanos();
-    private boolean busy;
-
-    Series(long sharedGapNanos) {
-      this.sharedGapNanos = sharedGapNanos;
+  /** A round with no entry would not wait for those in flight, so it never overlaps them. */
+  private void plan() {
+    if (commands.isEmpty() ? inFlight == 0 && !waiting.isEmpty() : inFlight < MAX_IN_FLIGHT) {
+      alarm.setNoLaterThan(startedAtNanos + (inFlight == 0 ? gapNanos : OVERLAP_NANOS));
     }
+  }
 
-    void add(ReplicatedLog.Completion done) {
-      waiting.add(done);
-      plan();
+  private void start() {
+    if (stopped) {
+      return;
     }
-
-    void plan() {
-      if (busy || (commands.isEmpty() && waiting.isEmpty())) {
-        return;
-      }
-      busy = true;
-      long waitNanos = nextStartNanos - loop.nowNanos();
-      if (waitNanos > 0) {
-        loop.schedule(waitNanos, this::start);
-      } else {
-        loop.atEndOfTurn(this::start);
-      }
-    }
-
-    private void start() {
-      if (stopped) {
-        return;
-      }
-      List<Command> proposed = commands;
-      List<ReplicatedLog.Completion> served = waiting;
-      commands = new ArrayList<>();
-      waiting = new ArrayList<>();
-      nextStartNanos = loop.nowNanos() + (served.size() > 1 ? sharedGapNanos : 0);
-      ReplicatedLog.Completion finish =
-          succeeded -> {
-            busy = false;
-            if (!stopped) {
-              served.forEach(done -> done.complete(succeeded));
-              plan();
-            }
-          };
-      if (proposed.isEmpty()) {
-        confirmer.confirm(finish);
-      } else {
-        log.append(EntryFormat.encode(proposed), finish);
-      }
+    List<Command> proposed = commands;
+    List<ReplicatedLog.Completion> served = waiting;
+    commands = new ArrayList<>();
+    waiting = new ArrayList<>();
+    startedAtNanos = loop.nowNanos();
+    gapNanos = served.size() > 1 ? SHARED_GAP_NANOS : 0;
+    inFlight++;
+    ReplicatedLog.Completion finish =
+        succeeded -> {
+          inFlight--;
+          if (!stopped) {
+            served.forEach(done -> done.complete(succeeded));
+            plan();
+          }
+        };
+    if (proposed.isEmpty()) {
+      confirmations.confirm(finish);
+    } else {
+      log.append(EntryFormat.encode(proposed), finish);
     }
   }
 }

@@ -89,6 +89,8 @@ final class TickService {
         };
     if (tick.session() == 0 || !tick.work().isEmpty() || tick.closing()) {
       rounds.afterNext(answer);
+    } else if (Tick.isForVersion(tick.number())) {
+      reply(from, tick);
     } else {
       rounds.afterConfirmation(answer);
     }
@@ -115,6 +117,7 @@ final class TickService {
           new TickReply(
               tick.nonce(),
               tick.number(),
+              rounds.term(),
               tick.session(),
               TickReply.Standing.FORGOTTEN,
               state.mark(),
@@ -140,6 +143,7 @@ final class TickService {
         new TickReply(
             tick.nonce(),
             tick.number(),
+            rounds.term(),
             session.id(),
             live ? TickReply.Standing.LIVE : TickReply.Standing.EXPIRED,
             state.mark(),

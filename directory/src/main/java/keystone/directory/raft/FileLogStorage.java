@@ -1,5 +1,7 @@
 package keystone.directory.raft;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.EnumOutter;
@@ -23,13 +25,17 @@ import org.slf4j.LoggerFactory;
 final class FileLogStorage implements LogStorage {
   static final LogEntryCodecFactory CODEC = LogEntryV2CodecFactory.getInstance();
   private static final Logger LOG = LoggerFactory.getLogger(FileLogStorage.class);
+  private static final long SYNC_MEMORY_NANOS = SECONDS.toNanos(10);
 
   private interface Write {
     void run() throws IOException;
   }
 
+  private record Syncs(long lastNanos, long previousNanos, long endedAtNanos) {}
+
   private final LogFiles files;
   private final ConcurrentSkipListMap<Long, byte[]> entries = new ConcurrentSkipListMap<>();
+  private volatile Syncs syncs = new Syncs(0, 0, 0);
 
   /** Takes files that hold just the given log's entries. */
   FileLogStorage(LogFiles files, StoredLog log) {
@@ -38,6 +44,14 @@ final class FileLogStorage implements LogStorage {
     for (byte[] entry : log.entries()) {
       entries.put(++index, entry);
     }
+  }
+
+  /** The shorter of the last two appends, so that one hiccup is not reported. 0 when idle. */
+  long syncNanos() {
+    Syncs latest = syncs;
+    return System.nanoTime() - latest.endedAtNanos > SYNC_MEMORY_NANOS
+        ? 0
+        : Math.min(latest.lastNanos, latest.previousNanos);
   }
 
   @Override
@@ -95,9 +109,12 @@ final class FileLogStorage implements LogStorage {
     }
     long firstIndex = batch.getFirst().getId().getIndex();
     List<byte[]> encoded = batch.stream().map(CODEC.encoder()::encode).toList();
+    long startNanos = System.nanoTime();
     if (!attempt(() -> files.append(firstIndex, encoded))) {
       return 0;
     }
+    long endNanos = System.nanoTime();
+    syncs = new Syncs(endNanos - startNanos, syncs.lastNanos, endNanos);
     for (int i = 0; i < encoded.size(); i++) {
       entries.put(firstIndex + i, encoded.get(i));
     }

@@ -1,6 +1,7 @@
 package keystone.directory.raft;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.alipay.sofa.jraft.error.InvokeTimeoutException;
 import com.alipay.sofa.jraft.error.RemotingException;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import keystone.model.io.ByteReader;
+import keystone.model.io.ByteWriter;
 import keystone.runtime.Loop;
 import keystone.wire.Address;
 import keystone.wire.Network;
@@ -22,6 +24,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends JRaft's requests over Keystone's network, and matches the responses to them. */
 final class RaftCaller implements Receiver {
+  /** The tag of an empty message, which needs no answer. */
+  static final int KEEP_OPEN = 174;
+
+  private static final long KEEP_OPEN_NANOS = SECONDS.toNanos(1);
+
+  private record KeepOpen(int tag) implements keystone.wire.Message {
+    @Override
+    public void write(ByteWriter out) {}
+  }
+
   private record Pending(int member, Message request, InvokeCallback callback, Loop.Timer timer) {}
 
   private final Loop loop;
@@ -30,10 +42,23 @@ final class RaftCaller implements Receiver {
   private final AtomicLong lastNumber = new AtomicLong();
   private final Map<Long, Pending> pending = new LinkedHashMap<>();
 
-  RaftCaller(Loop loop, Network network, List<Address> members) {
+  RaftCaller(Loop loop, Network network, List<Address> members, int self) {
     this.loop = loop;
     this.links = members.stream().map(member -> network.connect(member, this)).toList();
     this.feedings = members.stream().map(_ -> new Feeding()).toList();
+    loop.execute(() -> keepOpen(self));
+  }
+
+  /**
+   * Followers say nothing to each other until an election, which should not wait for a handshake.
+   */
+  private void keepOpen(int self) {
+    for (int member = 0; member < links.size(); member++) {
+      if (member != self) {
+        links.get(member).send(new KeepOpen(KEEP_OPEN));
+      }
+    }
+    loop.schedule(KEEP_OPEN_NANOS, () -> keepOpen(self));
   }
 
   /** How many other members this one has lately kept up to date. */

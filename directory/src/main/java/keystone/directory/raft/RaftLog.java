@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.alipay.sofa.jraft.entity.EnumOutter;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.PeerId;
-import com.alipay.sofa.jraft.rpc.RpcRequests;
 import com.google.protobuf.Message;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -41,8 +40,6 @@ public final class RaftLog implements ReplicatedLog, Receiver {
   private final MemberFolder folder;
   private final RaftCaller caller;
 
-  private final LeaderWatch leaderWatch;
-
   private final ExecutorService blocking =
       Executors.newCachedThreadPool(
           Thread.ofPlatform().daemon().name("raft-blocking-", 0).factory());
@@ -73,13 +70,12 @@ public final class RaftLog implements ReplicatedLog, Receiver {
     self = RpcPlugin.peer(position);
     folder = new MemberFolder(path, peers, self);
     found = folder.read();
-    caller = new RaftCaller(loop, network, members);
-    leaderWatch = new LeaderWatch(loop, caller, peers, position, this::standForElection);
+    caller = new RaftCaller(loop, network, members, position);
   }
 
   /** Whether a tag is that of a message of JRaft's, for {@link #receive}. */
   public static boolean takes(int tag) {
-    return tag == RaftCall.REQUEST;
+    return tag == RaftCall.REQUEST || tag == RaftCaller.KEEP_OPEN;
   }
 
   @Override
@@ -135,6 +131,11 @@ public final class RaftLog implements ReplicatedLog, Receiver {
   }
 
   @Override
+  public long syncNanos() {
+    return generation == null ? 0 : generation.log().syncNanos();
+  }
+
+  @Override
   public void setElectionTimeout(int millis) {
     if (run != null) {
       run.setElectionTimeout(millis);
@@ -143,11 +144,11 @@ public final class RaftLog implements ReplicatedLog, Receiver {
 
   @Override
   public void receive(Peer from, int tag, ByteReader body) {
+    if (tag == RaftCaller.KEEP_OPEN) {
+      return;
+    }
     RaftCall call = RaftCall.read(tag, body);
     Message request = call.message();
-    if (request instanceof RpcRequests.AppendEntriesRequest append) {
-      leaderWatch.heard(from, append);
-    }
     Consumer<Message> reply =
         response ->
             from.send(requireNonNull(RaftCall.of(RaftCall.RESPONSE, call.number(), response)));
@@ -156,11 +157,6 @@ public final class RaftLog implements ReplicatedLog, Receiver {
     } else {
       run.serve(request, reply);
     }
-  }
-
-  @Override
-  public void disconnected(Peer peer) {
-    leaderWatch.disconnected(peer);
   }
 
   @Override

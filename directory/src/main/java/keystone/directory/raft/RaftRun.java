@@ -151,8 +151,27 @@ final class RaftRun extends StateMachineAdapter {
             reply.accept(response);
           });
     } else {
-      RaftResponder.serve(loop, blocking, server, request, reply);
+      RaftResponder.serve(
+          loop,
+          blocking,
+          server,
+          request,
+          response -> {
+            reply.accept(response);
+            if (!stopped && isRefusalOfAShortLog(request, response)) {
+              machine.refusedCandidate();
+            }
+          });
     }
+  }
+
+  private boolean isRefusalOfAShortLog(Message request, Message response) {
+    return request instanceof RpcRequests.RequestVoteRequest vote
+        && response instanceof RpcRequests.RequestVoteResponse answer
+        && !vote.getPreVote()
+        && !answer.getGranted()
+        && vote.getTerm() == term()
+        && files.term().getVotedFor().isEmpty();
   }
 
   /** Skips the election timeout, unless this member has just voted in an election under way. */

@@ -15,7 +15,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The member's term, in a file that also carries the format of the whole folder: a format byte, the
  * size of the group and the term. A vote is not stored, because a member never votes in the term
- * that it starts in.
+ * that it starts in. An election waits for this file, so it is overwritten in place, within one
+ * sector, with one sync.
  */
 final class TermFile implements RaftMetaStorage {
   private static final Logger LOG = LoggerFactory.getLogger(TermFile.class);
@@ -55,7 +56,10 @@ final class TermFile implements RaftMetaStorage {
     out.writeByte(FORMAT);
     out.writeVarInt(groupSize);
     out.writeVarLong(term);
-    Checked.writeFile(disk, NAME, out.toArray());
+    try (Disk.File file = disk.open(NAME)) {
+      Checked.overwrite(file, out.toArray());
+      file.force();
+    }
   }
 
   @Override

@@ -31,7 +31,9 @@ final class ConfirmationsTest {
               process,
               addresses,
               self,
-              () -> new RollCall.Report(terms[self], true, false, Departure.Intent.STAYING));
+              () ->
+                  new RollCall.Report(
+                      terms[self], true, false, false, 0, Departure.Intent.STAYING));
       process.listen(addresses.get(position), rollCall);
       processes.add(process);
       members.add(new Confirmations(process, rollCall, () -> self == 0 && terms[0] == 7 ? 7 : 0));

@@ -18,6 +18,7 @@ record Survey(
     boolean serving,
     int directoryMembers,
     int absentMembers,
+    List<ClusterStatus.SlowMember> slowMembers,
     int proxies,
     List<Node> nodes,
     Partitions partitions) {
@@ -69,6 +70,7 @@ record Survey(
         status.isServing(),
         directoryMembers,
         status.absentMembers(),
+        status.slowMembers(),
         status.image().proxies().size(),
         status.image().nodes().stream().map(node -> node(node, details.get(node.id()))).toList(),
         partitions(status, held));

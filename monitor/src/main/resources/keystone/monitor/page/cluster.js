@@ -19,6 +19,10 @@ export function verdictOn(cluster) {
   if (slow.length > 0) {
     return ["warn", slow.length === 1 ? `${slow[0]} is slow` : `${slow.length} nodes are slow`];
   }
+  if (cluster.slowMembers.length > 0) {
+    const { address, reason } = cluster.slowMembers[0];
+    return ["warn", `The directory member at ${address} is slow: ${reason}`];
+  }
   return inState(cluster, SHORT) > 0 || cluster.absentMembers > 0
     ? ["warn", "Serving, with copies missing"]
     : ["good", "Serving"];
@@ -41,7 +45,7 @@ export function showCluster(cluster) {
     tile(
       `${directoryMembers - absentMembers} of ${directoryMembers}`,
       "directory members",
-      absentMembers ? "warn" : "",
+      absentMembers || cluster.slowMembers.length ? "warn" : "",
     ),
     tile(count(cluster.proxies), cluster.proxies === 1 ? "proxy" : "proxies", ""),
     tile(count(all - stalled), "partitions serving", stalled ? "bad" : ""),

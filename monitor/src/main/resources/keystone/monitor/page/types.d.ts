@@ -30,6 +30,7 @@ interface Survey {
   serving: boolean;
   directoryMembers: number;
   absentMembers: number;
+  slowMembers: { address: string; reason: string }[];
   proxies: number;
   nodes: StorageNode[];
   partitions: {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -117,6 +118,17 @@ public final class SimCluster {
 
   public List<Address> directoryAddresses() {
     return directory;
+  }
+
+  /** The directory's members, with the leader first if there is one. */
+  public List<Machine> membersFromLeader() {
+    List<Machine> members = new ArrayList<>(machines.subList(0, MEMBERS));
+    Collections.rotate(members, -consensus.leader());
+    return members;
+  }
+
+  public List<Machine> proxies() {
+    return machines.subList(MEMBERS + storage.size(), machines.size());
   }
 
   public List<Machine> storage() {

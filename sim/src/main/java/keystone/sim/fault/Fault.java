@@ -26,5 +26,6 @@ public enum Fault {
   SLOW_DISK,
   STUTTER,
   ZONE_CUT,
-  WRONG_BUCKET
+  WRONG_BUCKET,
+  LEADER_CUT
 }

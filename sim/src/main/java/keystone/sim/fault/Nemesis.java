@@ -72,6 +72,7 @@ public final class Nemesis {
       case PAUSE -> during(fault, any, any::pause, any::resume);
       case ISOLATE -> cutOff(fault, List.of(any));
       case ZONE_CUT -> cutOff(fault, cluster.zoneOf(node));
+      case LEADER_CUT -> cutLeader(fault);
       case LATE -> slow(fault, Slowness.LATE, any);
       case LOSSY -> slow(fault, Slowness.LOSSY, any);
       case SLOW_DISK -> slow(fault, Slowness.SLOW_DISK, node);
@@ -184,6 +185,28 @@ public final class Nemesis {
 
   private void cutOff(Fault fault, List<Machine> group) {
     during(fault, group, () -> cluster.cutOff(group), simulation.network()::healCuts);
+  }
+
+  /**
+   * The leader loses the other members. One proxy loses some of those too, so that it goes on
+   * hearing the old leader while the rest of the cluster follows a new one.
+   */
+  private void cutLeader(Fault fault) {
+    List<Machine> members = cluster.membersFromLeader();
+    Machine proxy = pick(cluster.proxies());
+    during(
+        fault,
+        List.of(members.getFirst(), proxy),
+        () -> {
+          for (Machine follower : members.subList(1, members.size())) {
+            cut(members.getFirst(), follower);
+            cut(follower, members.getFirst());
+            if (random.nextInt(3) > 0) {
+              cut(follower, proxy);
+            }
+          }
+        },
+        simulation.network()::healCuts);
   }
 
   private void cut(Machine from, Machine to) {

@@ -2,14 +2,17 @@ package keystone.wire.directory;
 
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.wire.Address;
 
 /**
  * The cluster's health, as the directory's leader sees it.
  *
  * @param leader the leader's place in the list of members
  * @param absentMembers how many members are down, cut off, behind or not yet admitted
+ * @param memberSlowness what is slow about each member, if anything, in the order of their list
  * @param partitions how many there are, or will be once the expected nodes have registered
  * @param nodesHeard whether this leader has heard from every node that the image calls alive
  * @param balanced whether the balancer has nothing under way and nothing to start
@@ -20,6 +23,7 @@ import keystone.model.io.ByteWriter;
 public record ClusterStatus(
     int leader,
     int absentMembers,
+    List<Slowness> memberSlowness,
     long version,
     int partitions,
     ClusterImage image,
@@ -29,6 +33,18 @@ public record ClusterStatus(
     long movesCompleted,
     long oldestMoveMillis,
     List<Long> partitionBytes) {
+
+  /** A member of the directory that is slow, and why, in words for operators. */
+  public record SlowMember(String address, String reason) {}
+
+  public List<SlowMember> slowMembers() {
+    List<Address> members = image.claim().members();
+    return IntStream.range(0, Math.min(members.size(), memberSlowness.size()))
+        .filter(position -> memberSlowness.get(position) != Slowness.NONE)
+        .mapToObj(position ->
+            new SlowMember(members.get(position).toString(), memberSlowness.get(position).reason()))
+        .toList();
+  }
 
   /** Whether every partition takes reads and writes. */
   public boolean isServing() {
@@ -67,6 +83,7 @@ public record ClusterStatus(
     return new ClusterStatus(
         in.readVarInt(),
         in.readVarInt(),
+        in.readList(each -> each.readEnum(Slowness.values())),
         in.readVarLong(),
         in.readVarInt(),
         ClusterImage.EMPTY.with(ImageDelta.read(in)),
@@ -81,6 +98,7 @@ public record ClusterStatus(
   public void write(ByteWriter out) {
     out.writeVarInt(leader);
     out.writeVarInt(absentMembers);
+    out.writeList(memberSlowness, (slowness, to) -> to.writeEnum(slowness));
     out.writeVarLong(version);
     out.writeVarInt(partitions);
     image.since(0).write(out);

@@ -1,8 +1,10 @@
 package keystone.wire.directory;
 
-/** Why a storage node is benched. The ordinals are stored, so new ones go last. */
+/**
+ * Why a storage node is benched, or a member is slow. The ordinals are stored, so new ones go last.
+ */
 public enum Slowness {
-  /** It is not benched. */
+  /** It is not slow. */
   NONE(""),
   /** Its peers find it late, and it finds nothing wrong with itself: most likely the network. */
   LATE("it answers late"),

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param session 0 to open one
  * @param nonce makes opening idempotent; new for each session
  * @param boltAddress given only when opening, and only by a proxy that takes clients
+ * @param number even if it only asks for a version, and odd in the lane that carries work
+ * @param late whether an earlier tick has waited too long, so that the leader is in doubt (T6)
  * @param closing asks that the session expire now
  */
 public record Tick(
@@ -20,6 +22,7 @@ public record Tick(
     long nonce,
     @Nullable Address boltAddress,
     long number,
+    boolean late,
     long imageVersion,
     long oldestSnapshot,
     PinRequest pins,
@@ -27,6 +30,11 @@ public record Tick(
     SessionWork work)
     implements Message {
   public static final int TAG = 1;
+
+  /** Whether the tick of this number only asks for a version. */
+  public static boolean isForVersion(long number) {
+    return number % 2 == 0;
+  }
 
   @Override
   public int tag() {
@@ -40,6 +48,7 @@ public record Tick(
         in.readLong(),
         in.readOptional(Address::read),
         in.readVarLong(),
+        in.readBoolean(),
         in.readVarLong(),
         in.readVarLong(),
         PinRequest.read(in),
@@ -54,6 +63,7 @@ public record Tick(
     out.writeLong(nonce);
     out.writeOptional(boltAddress, Address::write);
     out.writeVarLong(number);
+    out.writeBoolean(late);
     out.writeVarLong(imageVersion);
     out.writeVarLong(oldestSnapshot);
     pins.write(out);

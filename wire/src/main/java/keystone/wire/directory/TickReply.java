@@ -6,8 +6,11 @@ import keystone.model.io.ByteWriter;
 import keystone.wire.Message;
 
 /**
- * The directory's state after a quorum round that began after the tick arrived and holds its work.
+ * The leader's state. For a tick of work it follows a quorum round that began after the tick
+ * arrived and holds its work. For a version it is sent at once, and counts only with {@link
+ * TermReply}s (T4).
  *
+ * @param term the one in which the sender leads
  * @param delta for {@link ImageDelta#decode}
  * @param results those of the session's commands numbered from {@code firstResult}
  * @param decisions an encoded {@link Decisions}, shared by the replies of one round. An expired
@@ -16,6 +19,7 @@ import keystone.wire.Message;
 public record TickReply(
     long nonce,
     long number,
+    long term,
     long session,
     Standing standing,
     Mark mark,
@@ -50,6 +54,7 @@ public record TickReply(
         in.readLong(),
         in.readVarLong(),
         in.readVarLong(),
+        in.readVarLong(),
         in.readEnum(Standing.values()),
         Mark.read(in),
         in.readBytes(),
@@ -63,6 +68,7 @@ public record TickReply(
   public void write(ByteWriter out) {
     out.writeLong(nonce);
     out.writeVarLong(number);
+    out.writeVarLong(term);
     out.writeVarLong(session);
     out.writeEnum(standing);
     mark.write(out);

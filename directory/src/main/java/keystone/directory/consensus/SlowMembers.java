@@ -1,0 +1,108 @@
+package keystone.directory.consensus;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import keystone.runtime.Loop;
+import keystone.wire.directory.Slowness;
+import keystone.wire.health.HealthMonitor;
+import keystone.wire.health.PeerHealth;
+
+/**
+ * Finds out which members are slow, and why, for operators. Its regular roll call also keeps the
+ * connections between members open, since opening one takes longer than an election.
+ */
+public final class SlowMembers implements RollCall.Listener {
+  private static final long ROUND_NANOS = MILLISECONDS.toNanos(100);
+  private static final long MARGIN_NANOS = MILLISECONDS.toNanos(25);
+  private static final long STALL_MEMORY_NANOS = SECONDS.toNanos(3);
+  private static final int STALLS = 3;
+
+  private final Loop loop;
+  private final RollCall rollCall;
+  private final ReplicatedLog log;
+
+  /** By position. This member's own is never sent anything. */
+  private final List<PeerHealth> health = new ArrayList<>();
+
+  /** When the latest few rounds that began late did so. */
+  private final ArrayDeque<Long> stallsAtNanos = new ArrayDeque<>();
+
+  public SlowMembers(Loop loop, RollCall rollCall, ReplicatedLog log) {
+    this.loop = loop;
+    this.rollCall = rollCall;
+    this.log = log;
+    HealthMonitor monitor = new HealthMonitor(loop, MARGIN_NANOS, () -> {});
+    for (int position = 0; position < rollCall.size(); position++) {
+      health.add(monitor.add(""));
+    }
+    rollCall.listen(this);
+    loop.execute(() -> round(loop.nowNanos()));
+  }
+
+  /** Whether this process has lately stood still several times. */
+  public boolean hasStalled() {
+    return stallsAtNanos.size() == STALLS
+        && loop.nowNanos() - stallsAtNanos.getFirst() < STALL_MEMORY_NANOS;
+  }
+
+  /** Each member's, by position. One that cannot be reached is absent, and not slow. */
+  public List<Slowness> verdicts() {
+    long[] syncNanos = new long[rollCall.size()];
+    BitSet stalled = new BitSet();
+    stalled.set(rollCall.self(), hasStalled());
+    syncNanos[rollCall.self()] = log.syncNanos();
+    for (RollCall.Member other : rollCall.others()) {
+      syncNanos[other.position] = other.answer.syncNanos();
+      stalled.set(other.position, other.answer.stalled());
+    }
+    return IntStream.range(0, rollCall.size())
+        .mapToObj(position -> verdict(position, syncNanos, stalled))
+        .toList();
+  }
+
+  private Slowness verdict(int position, long[] syncNanos, BitSet stalled) {
+    if (health.get(position).isBroken()) {
+      return Slowness.NONE;
+    }
+    if (stalled.get(position) && stalled.cardinality() < rollCall.quorum()) {
+      return Slowness.STALLS;
+    }
+    if (health.get(position).isSlow()) {
+      return Slowness.LATE;
+    }
+    long usualNanos = Arrays.stream(syncNanos).sorted().toArray()[(syncNanos.length - 1) / 2];
+    return syncNanos[position] > MARGIN_NANOS + 2 * usualNanos ? Slowness.DISK : Slowness.NONE;
+  }
+
+  @Override
+  public void answered(RollCall.Member member) {
+    health.get(member.position).answered(member.answeredNumber, loop.nowNanos());
+  }
+
+  @Override
+  public void disconnected(RollCall.Member member) {
+    health.get(member.position).broke();
+  }
+
+  /** The gaps vary, so that the rounds cannot keep step with a member's stalls. */
+  private void round(long dueNanos) {
+    long now = loop.nowNanos();
+    if (now - dueNanos > MARGIN_NANOS) {
+      stallsAtNanos.add(now);
+      if (stallsAtNanos.size() > STALLS) {
+        stallsAtNanos.remove();
+      }
+    }
+    long number = rollCall.ask();
+    rollCall.others().forEach(other -> health.get(other.position).sent(number, now));
+    long gapNanos = ROUND_NANOS / 2 + loop.random().nextLong(ROUND_NANOS / 2);
+    loop.schedule(gapNanos, () -> round(now + gapNanos));
+  }
+}

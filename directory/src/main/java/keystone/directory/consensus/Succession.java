@@ -1,0 +1,192 @@
+package keystone.directory.consensus;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.BitSet;
+import java.util.Map;
+import java.util.TreeMap;
+import keystone.runtime.Loop;
+import keystone.wire.health.HealthMonitor;
+import keystone.wire.health.PeerHealth;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replaces a leader that is late or dead, without waiting out the election timeout (T5).
+ *
+ * <p>It costs nothing until a proxy says that a tick is late. A follower then probes all the other
+ * members, and <em>accuses</em> the leader if that is late beside them. Once a quorum accuses, the
+ * first of them after the leader stands, so that the vote is not split. An election is always safe,
+ * so a wrong guess costs only its few milliseconds, and lengthens the {@link ElectionTimeout}.
+ */
+public final class Succession implements RollCall.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
+
+  /** 15 ms on a sound cluster, which is about what an election and its first entry take. */
+  private static final int MARGINS_PER_TIMEOUT = 10;
+
+  private static final int PROBES_PER_MARGIN = 3;
+
+  /** By then the election timeout has taken over. */
+  private static final int MAX_PROBES = MARGINS_PER_TIMEOUT * PROBES_PER_MARGIN;
+
+  private final Loop loop;
+  private final RollCall rollCall;
+  private final ReplicatedLog log;
+  private final ElectionTimeout timeout;
+  private int leader = ReplicatedLog.NOBODY;
+  private @Nullable Watch watch;
+  private long leaderSinceNanos;
+  private long accusedTerm;
+  private long stoodInTerm;
+  private long takeovers;
+
+  /** One spell of probing. What earlier ones found is stale, so each has its own measure. */
+  private final class Watch {
+    final long term = log.term();
+    final long marginNanos = MILLISECONDS.toNanos(timeout.millis()) / MARGINS_PER_TIMEOUT;
+    final HealthMonitor monitor = new HealthMonitor(loop, marginNanos, Succession.this::judge);
+    final Map<Integer, PeerHealth> health = new TreeMap<>();
+    final BitSet accusers = new BitSet();
+
+    Watch() {
+      rollCall.others().forEach(other -> health.put(other.position, monitor.add("")));
+    }
+
+    PeerHealth of(int position) {
+      return requireNonNull(health.get(position));
+    }
+  }
+
+  public Succession(Loop loop, RollCall rollCall, ReplicatedLog log, ElectionTimeout timeout) {
+    this.loop = loop;
+    this.rollCall = rollCall;
+    this.log = log;
+    this.timeout = timeout;
+    rollCall.listen(this);
+  }
+
+  public void leaderChanged(int next) {
+    leader = next;
+    leaderSinceNanos = loop.nowNanos();
+    endWatch();
+  }
+
+  /** Whether this member finds the leader of its term late. */
+  public boolean accuses() {
+    return watch != null && watch.term == log.term() && watch.accusers.get(rollCall.self());
+  }
+
+  /** How often this member has stood against a late leader. */
+  public long takeovers() {
+    return takeovers;
+  }
+
+  /**
+   * Has the leader looked at, unless that is being done. A new one is spared for one election
+   * timeout, since it begins with a backlog and with code that it has never run.
+   */
+  public void doubtLeader() {
+    boolean settled = loop.nowNanos() - leaderSinceNanos >= MILLISECONDS.toNanos(timeout.millis());
+    if (watch == null && settled && leader != ReplicatedLog.NOBODY && leader != rollCall.self()) {
+      watch = new Watch();
+      probe(watch, 0);
+    }
+  }
+
+  /**
+   * The accuser that stood has a shorter log than this member, which therefore stands in its place.
+   * The late leader has the longest log of all, but never accused.
+   */
+  public void refusedCandidate() {
+    if (accusedTerm != 0 && log.term() == accusedTerm + 1) {
+      log.standForElection();
+    }
+  }
+
+  @Override
+  public void answered(RollCall.Member member) {
+    if (watch != null) {
+      watch.of(member.position).answered(member.answeredNumber, loop.nowNanos());
+      note(member, member.answer);
+    }
+  }
+
+  @Override
+  public void askedBy(RollCall.Member member, RollCall.Report report) {
+    if (report.accuses() && report.term() == log.term()) {
+      doubtLeader();
+    }
+    note(member, report);
+  }
+
+  /** It may have been an idle connection that broke, so only a probe's failure counts. */
+  @Override
+  public void disconnected(RollCall.Member member) {
+    if (watch != null) {
+      watch.of(member.position).broke();
+      judge();
+    } else if (member.position == leader) {
+      doubtLeader();
+    }
+  }
+
+  private void note(RollCall.Member member, RollCall.Report report) {
+    if (watch != null) {
+      watch.accusers.set(member.position, report.accuses() && report.term() == watch.term);
+      judge();
+    }
+  }
+
+  private void probe(Watch current, int count) {
+    if (!current.equals(watch)) {
+      return;
+    }
+    PeerHealth health = current.of(leader);
+    if (count == MAX_PROBES || (count > 0 && !health.isLate() && !health.owesAnswer())) {
+      endWatch();
+      return;
+    }
+    long number = rollCall.ask();
+    current.health.values().forEach(other -> other.sent(number, loop.nowNanos()));
+    loop.schedule(current.marginNanos / PROBES_PER_MARGIN, () -> probe(current, count + 1));
+  }
+
+  private void judge() {
+    if (watch == null || watch.term != log.term()) {
+      return;
+    }
+    int self = rollCall.self();
+    PeerHealth health = watch.of(leader);
+    boolean news = health.isLate() && !watch.accusers.get(self);
+    watch.accusers.set(self, health.isLate());
+    if (news) {
+      accusedTerm = watch.term;
+      rollCall.ask();
+    }
+    int first = watch.accusers.nextSetBit(leader);
+    if (watch.accusers.cardinality() >= rollCall.quorum()
+        && self == (first < 0 ? watch.accusers.nextSetBit(0) : first)
+        && stoodInTerm != watch.term) {
+      stoodInTerm = watch.term;
+      takeovers++;
+      log.standForElection();
+      LOG.warn(
+          "Standing for election: member {} leads, but {}",
+          leader,
+          health.isBroken()
+              ? "cannot be reached"
+              : "takes over " + NANOSECONDS.toMillis(health.delayNanos()) + " ms to answer");
+    }
+  }
+
+  private void endWatch() {
+    if (watch != null) {
+      watch.health.values().forEach(watch.monitor::remove);
+      watch = null;
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package keystone.runtime;
+
+import org.jspecify.annotations.Nullable;
+
+/** One task on a loop, which runs once at the earliest time that it has been set for. */
+public final class Alarm {
+  private static final Loop.Timer END_OF_TURN = () -> {};
+
+  private final Loop loop;
+  private final Runnable task;
+  private final Runnable ring = this::ring;
+  private Loop.@Nullable Timer timer;
+  private long dueNanos;
+
+  public Alarm(Loop loop, Runnable task) {
+    this.loop = loop;
+    this.task = task;
+  }
+
+  /** A time that has passed means the end of this turn. */
+  public void setNoLaterThan(long atNanos) {
+    if (timer != null) {
+      if (END_OF_TURN.equals(timer) || dueNanos - atNanos <= 0) {
+        return;
+      }
+      timer.cancel();
+    }
+    dueNanos = atNanos;
+    long waitNanos = atNanos - loop.nowNanos();
+    if (waitNanos > 0) {
+      timer = loop.schedule(waitNanos, ring);
+    } else {
+      timer = END_OF_TURN;
+      loop.atEndOfTurn(ring);
+    }
+  }
+
+  private void ring() {
+    timer = null;
+    task.run();
+  }
+}
