@@ -72,6 +72,13 @@ final class ProxyMetrics {
     out.counter("proxy_hops", "Hops of queries.", reads.hops())
         .counter("proxy_read_requests", "Read requests to storage nodes.", reads.requests())
         .counter("proxy_reads_reasked", "Answers that lacked a committed write.", reads.reasked())
+        .counter("proxy_reads_early", "Requests sent before their version came.", reads.early())
+        .counter(
+            "proxy_reads_early_repeated", "Those whose answer was dropped.", reads.earlyRepeated())
+        .counter(
+            "proxy_reads_early_rechecked",
+            "Those whose answer was checked.",
+            reads.earlyRechecked())
         .counter("proxy_reads_refused", "Answers that refused some target.", reads.refused())
         .counter("proxy_reads_hedged", "Requests also sent to another replica.", reads.hedged())
         .counter("proxy_cold_reads", "Ranges that nodes fetched to answer.", reads.coldReads())

@@ -198,6 +198,14 @@ public final class Run {
       proxy.process.execute(() -> Fiber.start(proxy.process, () -> work(proxy.client)));
     }
     proxy.process.execute(() -> Fiber.start(proxy.process, () -> changeIndexes(proxy.client)));
+    proxy.process.execute(() -> Fiber.start(proxy.process, () -> keepAsking(proxy.client)));
+  }
+
+  private void keepAsking(Client client) {
+    while (storming) {
+      var _ = client.askOne();
+      Fiber.sleep(client.random().nextLong(MAX_THINK_NANOS));
+    }
   }
 
   private void changeIndexes(Client client) {

@@ -260,6 +260,6 @@ public final class ReadService implements Receiver {
     }
     Rows none = new Rows(read.spec().projection(), 0);
     return new ReadReply(
-        read.requestId(), none, List.of(), refused, null, reader.holdsEverything(), 0);
+        read.requestId(), none, 0, List.of(), refused, null, reader.holdsEverything(), 0);
   }
 }

@@ -67,7 +67,7 @@ public final class DirectoryAccess {
 
   /**
    * The newest version that the process has heard of, or null if it has no session there. It may
-   * lack acknowledged writes, and nothing keeps it readable, so it suits only a short write (W11).
+   * lack acknowledged writes, and nothing keeps it readable, so it must be confirmed (T7, W11).
    */
   public @Nullable Snapshot newestKnown() {
     return hub.newestKnown();
@@ -81,6 +81,10 @@ public final class DirectoryAccess {
     private Request(Waiters waiters, Lifeline lifeline) {
       this.waiters = waiters;
       this.lifeline = lifeline;
+    }
+
+    public boolean hasArrived() {
+      return waiters.getAsBoolean();
     }
 
     /** Gives the same snapshot each time. */

@@ -38,6 +38,11 @@ public final class Snapshot {
     return version.image().partitionCount();
   }
 
+  /** The version of the latest change to a partition's placement. */
+  public long placementChangedAt(int partition) {
+    return version.image().placement(partition).changedAt();
+  }
+
   /** A pending transaction's commit version, if this snapshot must see it, and otherwise 0. */
   public long commitVersion(TransactionId pending) {
     return version.commitVersion(pending);

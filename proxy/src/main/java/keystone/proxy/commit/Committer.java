@@ -20,6 +20,7 @@ import keystone.model.value.RowLimit;
 import keystone.proxy.cluster.DirectoryAccess;
 import keystone.proxy.cluster.Snapshot;
 import keystone.proxy.cluster.StaleSnapshot;
+import keystone.proxy.cluster.Unconfirmed;
 import keystone.proxy.commit.Commit.Phase;
 import keystone.proxy.waiting.Lifeline;
 import keystone.proxy.waiting.Sweeper;

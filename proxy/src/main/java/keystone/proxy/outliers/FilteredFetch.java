@@ -9,6 +9,7 @@ import keystone.model.read.Filter;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
+import keystone.proxy.read.ReadView;
 import keystone.query.graph.Read;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +27,18 @@ public final class FilteredFetch implements Read {
    *
    * @param allExist whether the fetched vertices are known to exist at this version
    */
-  public record View(OutlierFilters filters, Catalog catalog, long version, boolean allExist) {
+  public record View(OutlierFilters filters, ReadView reads, boolean allExist) {
+    private Catalog catalog() {
+      return reads.snapshot().catalog();
+    }
+
+    /** A filter must hold at both ends of an early read (T7), so it waits for the version. */
     private @Nullable OutlierFilter filter(VertexColumn vertices, int property) {
-      return filters.find(vertices, property, catalog, version);
+      OutlierFilter filter = filters.find(vertices, property, catalog(), reads.oldestVersion());
+      if (filter != null) {
+        reads.awaitVersion();
+      }
+      return filter != null && filter.isValid() ? filter : null;
     }
   }
 
@@ -42,7 +52,7 @@ public final class FilteredFetch implements Read {
   public static Read open(
       ReadSpec.Fetch spec, ReadInput input, View view, Function<ReadInput, Read> storage) {
     VertexColumn vertices = input.vertices();
-    if (view.catalog.indexes().isEmpty() || !haveOneLabel(vertices)) {
+    if (view.catalog().indexes().isEmpty() || !haveOneLabel(vertices)) {
       return storage.apply(input);
     }
     List<OutlierFilter> needed = new ArrayList<>();
@@ -59,7 +69,7 @@ public final class FilteredFetch implements Read {
     }
     int[] properties = spec.projection().properties();
     @Nullable Object[] row = new Object[properties.length];
-    int key = view.catalog.keyProperty(vertices.label(0));
+    int key = view.catalog().keyProperty(vertices.label(0));
     for (int i = 0; i < properties.length && canMakeRows; i++) {
       // A key is not stored as a property, so a node would give null too.
       if (properties[i] != key) {

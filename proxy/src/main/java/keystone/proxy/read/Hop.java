@@ -40,6 +40,11 @@ record Hop(
     return isRenumbered(targets) ? input.gather(targets, targets.length) : input;
   }
 
+  /** The same read, of some of its input. */
+  Hop narrowedTo(int[] targets) {
+    return new Hop(spec, inputOf(targets), ownChanges, partitionCount, isScan);
+  }
+
   int[] partitionsOf(int[] targets) {
     return isScan() ? targets : NO_PARTITIONS;
   }

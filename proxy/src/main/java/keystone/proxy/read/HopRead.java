@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One read in flight. Until it ends or fails, each unanswered target is in a part that is in
- * flight, or in one that waits for the executor to take the chunk before it.
+ * flight, in one that waits for the executor to take the chunk before it, or in an early one that
+ * waits for the version to be asked again.
  */
 final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
   /** Above the time of a cold read, so that only lost or stuck requests are repeated. */
@@ -38,7 +39,9 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
   private final Hop hop;
   private final List<Part> inFlight = new ArrayList<>(3);
   private final ArrayDeque<Chunk> arrived = new ArrayDeque<>(3);
+  private final List<Part> toRepeat = new ArrayList<>(0);
   private Map<TransactionId, Long> verdicts;
+  private long unchangedSince;
   private @Nullable KeystoneException failure;
   private int requests;
   private int coldReads;
@@ -68,6 +71,11 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
       if (failure != null) {
         throw failure;
       }
+      if (!toRepeat.isEmpty()) {
+        view.awaitVersion();
+        repeatEarlyParts();
+        continue;
+      }
       Chunk chunk = arrived.poll();
       if (chunk == null) {
         return null;
@@ -83,16 +91,17 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
     }
   }
 
-  /** Whether {@link #next} has something to return. */
+  /** Whether {@link #next} has something to do. */
   @Override
   public boolean getAsBoolean() {
-    return !arrived.isEmpty() || (inFlight.isEmpty() && postponed == 0);
+    return !arrived.isEmpty() || !toRepeat.isEmpty() || (inFlight.isEmpty() && postponed == 0);
   }
 
   @Override
   public void close() {
     closed = true;
     postponed = 0;
+    toRepeat.clear();
     while (!inFlight.isEmpty()) {
       cancel(inFlight.getLast());
     }
@@ -121,14 +130,25 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
       // A refusal must not beat a request that may yet be answered.
       cancelHedges(part.parent);
       part.parent.forgetHedges(router.nowNanos());
+    } else if (part.early && !view.keepEarly(hop.narrowedTo(part.share.targets), reply)) {
+      cancelOverlapping(part);
+      router.counts().earlyRepeated++;
+      toRepeat.add(part);
     } else if (stands(part, reply.pending())) {
       cancelOverlapping(part);
+      unchangedSince = Math.max(unchangedSince, reply.unchangedSince());
+      view.noteAnswer(reply);
       accept(part, reply);
       if (reply.refused().isEmpty()) {
         view.lifeline.noteProgress();
       }
     }
     wakeIfReady();
+  }
+
+  /** As {@link ReadReply#unchangedSince}, for all of its answers so far. */
+  long unchangedSince() {
+    return unchangedSince;
   }
 
   void noteCold() {
@@ -171,6 +191,13 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
     if (shares != null) {
       long patienceNanos = overdue ? 2 * part.patienceNanos : part.patienceNanos;
       sendAll(shares, targets[0], part.within, part.failedNodes, part, patienceNanos);
+    }
+  }
+
+  /** The replicas are chosen anew, since those asked before may not be in sync at the version. */
+  private void repeatEarlyParts() {
+    while (!toRepeat.isEmpty()) {
+      ask(toRepeat.removeLast().share.targets, Part.FROM_THE_START, NO_NODES, Reason.WRONG_COPY);
     }
   }
 
@@ -272,7 +299,9 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
       long patienceNanos) {
     for (Share share : shares) {
       byte[] start = share.targets[0] == firstTarget ? within : Part.FROM_THE_START;
-      send(new Part(this, share, start, failedNodes, parent, patienceNanos));
+      Part part = new Part(this, share, start, failedNodes, parent, patienceNanos);
+      part.early = parent == null ? !view.hasVersion() : parent.early;
+      send(part);
     }
   }
 
@@ -300,10 +329,10 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
         part,
         new Read(
             router.newRequestId(),
-            view.snapshot.version(),
+            part.early ? Read.LATEST : view.snapshot().version(),
             view.lifeline.meter().badge(),
             view.lifeline.usefulMillis(nowNanos),
-            view.snapshot.isLasting(),
+            view.snapshot().isLasting(),
             hop.spec(),
             input,
             hop.partitionsOf(targets),

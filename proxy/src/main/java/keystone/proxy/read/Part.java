@@ -26,6 +26,9 @@ final class Part {
 
   final @Nullable Part parent;
 
+  /** Its replica was chosen before the statement's version had come, so it may not read at that. */
+  boolean early;
+
   /** 0 unless the part is in flight. */
   long requestId;
 

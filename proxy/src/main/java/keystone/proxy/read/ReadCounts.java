@@ -8,6 +8,9 @@ public final class ReadCounts {
   long hops;
   long requests;
   long reasked;
+  long early;
+  long earlyRepeated;
+  long earlyRechecked;
   long refused;
   long hedged;
   long coldReads;
@@ -24,6 +27,21 @@ public final class ReadCounts {
   /** Answers that had left out a committed write, and were asked for again. */
   public long reasked() {
     return reasked;
+  }
+
+  /** Requests that left before their statement's version had come. */
+  public long early() {
+    return early;
+  }
+
+  /** Those of them whose answers were dropped, and asked for again at that version. */
+  public long earlyRepeated() {
+    return earlyRepeated;
+  }
+
+  /** Those of them whose answers were used, and then had to be checked at that version. */
+  public long earlyRechecked() {
+    return earlyRechecked;
   }
 
   /** Answers in which a node refused some target. */

@@ -55,9 +55,8 @@ public final class ReadRouter {
       ReadView view, ReadSpec spec, ReadInput input, List<Change> ownChanges) {
     counts.hops++;
     Hop hop = new Hop(spec, input, ownChanges, routing.get().partitionCount(), spec.isScan());
-    HopRead read = new HopRead(this, view, hop);
-    read.start();
-    return read;
+    view.admit(hop);
+    return start(view, hop);
   }
 
   public ReadCounts counts() {
@@ -69,12 +68,18 @@ public final class ReadRouter {
     return links.slowNodes();
   }
 
+  HopRead start(ReadView view, Hop hop) {
+    HopRead read = new HopRead(this, view, hop);
+    read.start();
+    return read;
+  }
+
   long nowNanos() {
     return loop.nowNanos();
   }
 
-  void schedule(long delayNanos, Runnable task) {
-    loop.schedule(delayNanos, task);
+  Loop.Timer schedule(long delayNanos, Runnable task) {
+    return loop.schedule(delayNanos, task);
   }
 
   long newRequestId() {
@@ -88,6 +93,7 @@ public final class ReadRouter {
 
   void send(Part part, Read request, long nowNanos) {
     counts.requests++;
+    counts.early += part.early ? 1 : 0;
     hedgeBudget.countRequest();
     part.requestId = request.requestId();
     part.sentAtNanos = nowNanos;

@@ -31,7 +31,7 @@ import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.admission.Tab;
 import keystone.proxy.cluster.Snapshot;
 import keystone.proxy.cluster.StaleSnapshot;
-import keystone.proxy.commit.Unconfirmed;
+import keystone.proxy.cluster.Unconfirmed;
 import keystone.proxy.outliers.FilteredFetch;
 import keystone.proxy.read.ReadView;
 import keystone.proxy.records.IdempotencyKey;
@@ -64,7 +64,6 @@ final class Attempt implements Graph {
   private static final long CATALOG_POLL_NANOS = Duration.ofMillis(100).toNanos();
 
   private final Lane lane;
-  private final Snapshot snapshot;
   private final Lifeline lifeline;
   private final Inputs inputs;
   private final Identity identity;
@@ -83,8 +82,6 @@ final class Attempt implements Graph {
 
   private long statementMillis;
   private long chargedWriteBytes;
-  private boolean released;
-  private boolean onlyReads;
 
   /** Null where a vertex may not be deleted in stages. */
   private @Nullable Set<VertexId> stagedDeletes;
@@ -102,7 +99,6 @@ final class Attempt implements Graph {
       Runnable onColdRead) {
     this.identity = identity;
     this.lane = lane;
-    this.snapshot = snapshot;
     this.lifeline = lifeline;
     this.inputs = inputs;
     this.view = new ReadView(snapshot, lifeline, onColdRead);
@@ -114,7 +110,11 @@ final class Attempt implements Graph {
   }
 
   Snapshot snapshot() {
-    return snapshot;
+    return view.snapshot();
+  }
+
+  ReadView view() {
+    return view;
   }
 
   Summary run(
@@ -150,14 +150,6 @@ final class Attempt implements Graph {
       key.markUsed(this);
     }
     return writes.sizeBytes() == sizeBytes ? changes : writes.changes();
-  }
-
-  /** Says that it will write nothing, so that if it runs long a pin is all that it needs. */
-  void willOnlyRead() {
-    if (!onlyReads && !released) {
-      onlyReads = true;
-      snapshot.countReaders(1);
-    }
   }
 
   /**
@@ -204,11 +196,7 @@ final class Attempt implements Graph {
 
   /** Lets go of the snapshot and the memory. It may be called again, to free later charges. */
   void release() {
-    if (!released) {
-      released = true;
-      snapshot.countReaders(onlyReads ? -1 : 0);
-      snapshot.release();
-    }
+    view.close();
     memory.shrinkTo(0);
   }
 
@@ -244,11 +232,7 @@ final class Attempt implements Graph {
         ? FilteredFetch.open(
             fetch,
             input,
-            new FilteredFetch.View(
-                lane.shared.outliers(),
-                snapshot.catalog(),
-                snapshot.version(),
-                guess == Guess.KNOWN),
+            new FilteredFetch.View(lane.shared.outliers(), view, guess == Guess.KNOWN),
             asked -> lane.reads.open(view, spec, asked, own))
         : lane.reads.open(view, spec, input, own);
   }
@@ -278,7 +262,7 @@ final class Attempt implements Graph {
     CatalogLimits.check(names, lane.latestCatalog());
     lane.directory.call(names, lifeline).orThrow();
     catalog = lane.directory.routing().image().catalog();
-    if (catalog.fenceVersion() != snapshot.catalog().fenceVersion()) {
+    if (catalog.fenceVersion() != snapshot().catalog().fenceVersion()) {
       throw new StaleSnapshot(ErrorCode.CONFLICT, "The schema changed during the transaction");
     }
   }
@@ -367,6 +351,7 @@ final class Attempt implements Graph {
   @Override
   public void checkpoint() {
     lifeline.checkpoint();
+    view.catchUp();
     reviewRights();
     chargeWrites();
   }
@@ -413,13 +398,12 @@ final class Attempt implements Graph {
     return lane.administer();
   }
 
-  /**
-   * A short write's rights are not yet confirmed, so it may do nothing that an abort cannot undo.
-   */
-  private void requireUpToDate() {
+  /** Comes before anything that an abort cannot undo, which needs rights that are confirmed. */
+  void requireUpToDate() {
     if (isShort()) {
       throw new Unconfirmed();
     }
+    view.settle();
   }
 
   /** A statement can run for minutes, and its user be dropped meanwhile. */

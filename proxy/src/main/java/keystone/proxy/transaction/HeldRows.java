@@ -1,51 +1,50 @@
 package keystone.proxy.transaction;
 
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.List;
-import keystone.proxy.commit.Unconfirmed;
 import keystone.query.graph.Footprint;
 import keystone.query.result.RowSink;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds back the rows of one run of a statement that writes, in an explicit transaction, so that it
- * can be run again unseen. Rows that are too many for a replay go straight on.
+ * Holds back the rows of one run of a statement, so that it can be run again unseen. Rows that are
+ * too many for a replay go straight on, once the attempt is known to be up to date.
  */
 final class HeldRows implements RowSink {
-
   private final RowSink client;
-  private final List<@Nullable Object[]> rows = new ArrayList<>();
-  private boolean mayGoOn;
+  private final Attempt attempt;
+  private final boolean writes;
+  private final ArrayDeque<@Nullable Object[]> rows = new ArrayDeque<>();
   private long bytes;
+  private boolean streaming;
 
-  HeldRows(RowSink client) {
+  HeldRows(RowSink client, Attempt attempt, boolean writes) {
     this.client = client;
-  }
-
-  /** Starts a run. No row of a short write may leave before it is confirmed. */
-  void start(Attempt attempt) {
-    rows.clear();
-    bytes = 0;
-    mayGoOn = !attempt.isShort();
+    this.attempt = attempt;
+    this.writes = writes;
   }
 
   @Override
   public void row(@Nullable Object[] row) {
-    rows.add(row);
-    if (bytes <= History.MAX_ROW_BYTES) {
-      bytes += Footprint.of(Arrays.asList(row));
+    if (streaming) {
+      client.row(row);
+      return;
     }
-    if (bytes > History.MAX_ROW_BYTES) {
-      if (!mayGoOn) {
-        throw new Unconfirmed();
-      }
+    rows.add(row);
+    bytes += Footprint.of(Arrays.asList(row));
+    if (bytes > History.MAX_ROW_BYTES || !(writes || attempt.view().mayAvoidRecheck())) {
+      attempt.requireUpToDate();
       deliver();
     }
   }
 
+  /** Sends what is held. It does nothing if called again, even after the client has failed. */
   void deliver() {
-    rows.forEach(client::row);
-    rows.clear();
+    if (!streaming) {
+      streaming = true;
+      while (!rows.isEmpty()) {
+        client.row(rows.remove());
+      }
+    }
   }
 }

@@ -50,7 +50,7 @@ public final class Lane implements Database {
   final Roster.Page transactions;
   final SlowLog slowLog;
   final Outcomes outcomes = new Outcomes();
-  final WriteHabits habits = new WriteHabits();
+  final StatementHabits habits = new StatementHabits();
 
   /** What all the lanes of a process have in common. */
   record Shared(

@@ -8,7 +8,7 @@ import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
-import keystone.proxy.commit.Unconfirmed;
+import keystone.proxy.cluster.Unconfirmed;
 import keystone.query.graph.Guess;
 import keystone.query.graph.Read;
 import keystone.wire.storage.Prepare;

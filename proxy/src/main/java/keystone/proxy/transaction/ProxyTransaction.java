@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -22,9 +23,10 @@ import keystone.proxy.admission.Tab;
 import keystone.proxy.cluster.DirectoryAccess;
 import keystone.proxy.cluster.Snapshot;
 import keystone.proxy.cluster.StaleSnapshot;
+import keystone.proxy.cluster.Unconfirmed;
 import keystone.proxy.commit.Conflict;
 import keystone.proxy.commit.Contention;
-import keystone.proxy.commit.Unconfirmed;
+import keystone.proxy.read.EarlyReads;
 import keystone.proxy.records.IdempotencyKey;
 import keystone.proxy.waiting.Lifeline;
 import keystone.query.PreparedStatement;
@@ -40,9 +42,10 @@ import org.jspecify.annotations.Nullable;
  * lost a conflict or the cluster changed under it, the next replays the {@link History} at a new
  * one, and the client notices only the delay.
  *
- * <p>A first statement that writes is tried as a short write (W11), which does not wait for a
- * version. A statement of an explicit transaction may be prepared before its client is answered
- * (W12), so that a conflict costs a wait, and not an error at the commit.
+ * <p>A first statement that is expected to be the only one does not wait for its version: it is an
+ * early read (T7), or a short write (W11). A statement of an explicit transaction may be prepared
+ * before its client is answered (W12), so that a conflict costs a wait, and not an error at the
+ * commit.
  */
 final class ProxyTransaction implements Transaction {
 
@@ -62,10 +65,10 @@ final class ProxyTransaction implements Transaction {
   private @Nullable Attempt attempt;
   private DirectoryAccess.@Nullable Request nextSnapshot;
   private Contention.@Nullable Turn turn;
-  // The first statement's entry among the lane's habits, if it writes.
+  // The first statement's entry among the lane's habits.
   private int habit = NO_HABIT;
   private int statementCount;
-  private boolean tryShort;
+  private boolean startsEarly;
   private boolean wroteData;
   private boolean changedSchema;
   private boolean closed;
@@ -110,10 +113,12 @@ final class ProxyTransaction implements Transaction {
         };
     Summary summary;
     if (writes(statement)) {
-      HeldRows rows = new HeldRows(recording);
+      List<HeldRows> runs = new ArrayList<>(1);
       Function<Attempt, Summary> body =
           current -> {
-            rows.start(current);
+            HeldRows rows = new HeldRows(recording, current, true);
+            runs.clear();
+            runs.add(rows);
             long locksBefore = current.writes().lockCount();
             Summary result = execute(current, statement, parameters, startMillis, rows);
             if ((alone || current.writes().lockCount() > locksBefore)
@@ -126,14 +131,21 @@ final class ProxyTransaction implements Transaction {
           };
       summary = untilItHolds(() -> write(body));
       pending.startExpiry();
-      rows.deliver();
+      runs.getFirst().deliver();
     } else {
       try {
         summary =
-            untilItHolds(() -> execute(current(), statement, parameters, startMillis, recording));
+            untilItHolds(() ->
+                read(
+                    (current, rows) -> execute(current, statement, parameters, startMillis, rows),
+                    recording));
       } catch (NoMoreRowsWanted e) {
         history.lose();
         return Summary.EMPTY;
+      } finally {
+        if (attempt != null) {
+          attempt.view().keepReadyToSettle();
+        }
       }
     }
     if (statement.kind() == Kind.SCHEMA) {
@@ -149,6 +161,7 @@ final class ProxyTransaction implements Transaction {
   public Summary runAndCommit(
       PreparedStatement statement, Map<String, @Nullable Object> parameters, RowSink sink) {
     allow(statement.kind());
+    beginStatement(statement, true);
     long startMillis = inputs.startMillis();
     if (!writes(statement)) {
       RowSink unrecorded =
@@ -157,16 +170,16 @@ final class ProxyTransaction implements Transaction {
             sink.row(row);
           };
       try {
-        return untilItHolds(() -> {
-          Attempt current = current();
-          current.willOnlyRead();
-          return execute(current, statement, parameters, startMillis, unrecorded);
-        });
+        BiFunction<Attempt, RowSink, Summary> body =
+            (current, rows) -> {
+              current.view().willOnlyRead();
+              return execute(current, statement, parameters, startMillis, rows);
+            };
+        return untilItHolds(() -> read(body, unrecorded));
       } catch (NoMoreRowsWanted e) {
         return Summary.EMPTY;
       }
     }
-    beginStatement(statement, true);
     List<@Nullable Object[]> rows = new ArrayList<>();
     Function<Attempt, Summary> body =
         current -> {
@@ -285,7 +298,7 @@ final class ProxyTransaction implements Transaction {
     return statement.kind() == Kind.WRITE || statement.kind() == Kind.READ_WRITE;
   }
 
-  /** Returns whether the statement writes, and is expected to be the transaction's only one. */
+  /** Returns whether the statement is expected to be the transaction's only one. */
   private boolean beginStatement(PreparedStatement statement, boolean autoCommit) {
     pending.outdate();
     if (attempt != null && attempt.isShort()) {
@@ -293,15 +306,16 @@ final class ProxyTransaction implements Transaction {
       attempt.release();
       attempt = null;
     }
-    if (++statementCount > 1 || !writes(statement)) {
+    if (++statementCount > 1 || statement.kind() == Kind.SCHEMA) {
       if (habit != NO_HABIT) {
         lane.habits.noteAlone(habit, false);
       }
       return false;
     }
-    habit = WriteHabits.entryOf(text);
+    habit = StatementHabits.entryOf(text);
     boolean alone = autoCommit || lane.habits.comesAlone(habit);
-    tryShort = alone && lane.habits.takeShortWay(habit);
+    startsEarly =
+        alone && (writes(statement) ? lane.habits.takeShortWay(habit) : idempotencyKey == null);
     return alone;
   }
 
@@ -337,19 +351,60 @@ final class ProxyTransaction implements Transaction {
     }
   }
 
-  /** Runs a statement that writes. If it is short, it is then prepared, and confirmed. */
-  private Summary write(Function<Attempt, Summary> body) {
-    if (!tryShort) {
-      return body.apply(current());
+  /**
+   * Asks for the version, and returns the newest known one if the statement should start without
+   * waiting for it. That is tried once.
+   */
+  private @Nullable Snapshot startEarly() {
+    if (!startsEarly) {
+      return null;
     }
-    tryShort = false;
-    DirectoryAccess.Request confirmation = requestSnapshot();
+    startsEarly = false;
+    requestSnapshot();
     tab.start();
     Snapshot known = lane.directory.newestKnown();
     if (known == null) {
       tab.stop();
+    }
+    return known;
+  }
+
+  /** Runs a statement that writes no data. If it starts early, its rows wait to be confirmed. */
+  private Summary read(BiFunction<Attempt, RowSink, Summary> body, RowSink sink) {
+    Snapshot known = startEarly();
+    if (known == null || requestSnapshot().hasArrived()) {
+      return body.apply(current(), sink);
+    }
+    Attempt early = begin(known, false);
+    early.view().startEarly(new EarlyReads(lane.reads, known, requestSnapshot(), tab));
+    nextSnapshot = null;
+    HeldRows rows = new HeldRows(sink, early, false);
+    try {
+      Summary summary = body.apply(early, rows);
+      confirm(early, rows);
+      return summary;
+    } catch (RuntimeException e) {
+      // It may only come of data or rights that are out of date.
+      if (!(e instanceof KeystoneException failure && failure.code().isTransient())) {
+        confirm(early, rows);
+      }
+      throw e;
+    }
+  }
+
+  private void confirm(Attempt early, HeldRows rows) {
+    early.view().confirm();
+    version = early.view().oldestVersion();
+    rows.deliver();
+  }
+
+  /** Runs a statement that writes. If it is short, it is then prepared, and confirmed. */
+  private Summary write(Function<Attempt, Summary> body) {
+    Snapshot known = startEarly();
+    if (known == null) {
       return body.apply(current());
     }
+    DirectoryAccess.Request confirmation = requestSnapshot();
     boolean confirmed = false;
     try {
       Attempt early = begin(known, true);
@@ -372,6 +427,11 @@ final class ProxyTransaction implements Transaction {
 
   private Attempt current() {
     if (attempt != null) {
+      if (attempt.view().isEarly()) {
+        // Another statement has followed after all.
+        attempt.view().settle();
+        version = attempt.snapshot().version();
+      }
       return attempt;
     }
     Snapshot snapshot = requestSnapshot().await();
@@ -394,7 +454,7 @@ final class ProxyTransaction implements Transaction {
       fresh.makeShort();
     }
     if (options.readOnly()) {
-      fresh.willOnlyRead();
+      fresh.view().willOnlyRead();
     }
     Administration.requireFormed(snapshot);
     tab.start();

@@ -90,6 +90,6 @@ final class ScriptedReplica implements Receiver {
         next = new ReadCursor(target, to == 0 ? new byte[0] : new byte[] {(byte) to});
       }
     }
-    return new ReadReply(read.requestId(), rows, pending, refused, next, resident, 0);
+    return new ReadReply(read.requestId(), rows, 0, pending, refused, next, resident, 0);
   }
 }

@@ -17,6 +17,7 @@ import keystone.proxy.transaction.Database;
 import keystone.proxy.transaction.Lane;
 import keystone.proxy.transaction.Transaction;
 import keystone.proxy.transaction.TransactionOptions;
+import keystone.query.PreparedStatement;
 import keystone.query.result.Counter;
 import keystone.query.result.RowSink;
 import keystone.runtime.Fiber;
@@ -81,6 +82,11 @@ public record Client(Database database, History history, RandomGenerator random)
   public boolean askAnything() {
     Question[] all = Question.values();
     return ask(random.ints(random.nextInt(1, 4), 0, all.length).mapToObj(i -> all[i]).toList());
+  }
+
+  /** Asks one question, which need not wait for a version (T7). */
+  public boolean askOne() {
+    return ask(List.of(Question.values()[random.nextInt(Question.values().length)]));
   }
 
   public boolean askEverything() {
@@ -152,21 +158,31 @@ public record Client(Database database, History history, RandomGenerator random)
     long floor = history.newestVersionSeen();
     try (Transaction transaction = database.begin(TransactionOptions.DEFAULT)) {
       List<List<String>> results = new ArrayList<>();
+      boolean autoCommit = questions.size() == 1 && random.nextBoolean();
       for (Question question : questions) {
         List<String> rows = new ArrayList<>();
-        transaction.run(
-            transaction.prepare(question.cypher),
-            new HashMap<>(Question.PARAMETERS),
-            row -> rows.add(Arrays.toString(row)));
+        PreparedStatement statement = transaction.prepare(question.cypher);
+        RowSink sink = row -> rows.add(Arrays.toString(row));
+        if (autoCommit) {
+          transaction.runAndCommit(statement, new HashMap<>(Question.PARAMETERS), sink);
+        } else {
+          transaction.run(statement, new HashMap<>(Question.PARAMETERS), sink);
+          pause();
+        }
         results.add(rows.stream().sorted().toList());
-        pause();
       }
-      transaction.commit();
-      saw(transaction.version(), floor, questions);
+      if (!autoCommit) {
+        transaction.commit();
+      }
+      long version = transaction.version();
+      if (questions.size() == 1 && version < floor) {
+        // An older snapshot will do, if the answer was still the same when the question began.
+        history.answers().add(new History.Answer(questions.getFirst(), floor, results.getFirst()));
+      } else {
+        saw(version, floor, questions);
+      }
       for (int i = 0; i < questions.size(); i++) {
-        history
-            .answers()
-            .add(new History.Answer(questions.get(i), transaction.version(), results.get(i)));
+        history.answers().add(new History.Answer(questions.get(i), version, results.get(i)));
       }
       return true;
     } catch (KeystoneException e) {

@@ -21,6 +21,10 @@ public enum Question {
       "MATCH (:Account {id: 0})-[e:PAID]->(:Account)-[f:PAID]->(c:Account) WHERE e.op < f.op RETURN count(*), count(DISTINCT c)"),
   RINGS(
       "MATCH (a:Account {id: 1})-[:PAID]->(:Account)-[:PAID]->(:Account)-[:PAID]->(a) RETURN count(*)"),
+  // Each of these reads, hop by hop, what one transfer changes together.
+  PAYEES("MATCH (:Account {id: 2})-[e:PAID]->(b:Account) RETURN e.op, b.id, b.balance"),
+  PAYERS(
+      "MATCH (b:Account {id: 3})<-[e:PAID]-(a:Account) RETURN e.op, b.balance, a.balance, COUNT { (a)-[:PAID]->() }"),
   // Each count must be that of the commit order, or an update was lost.
   TICKETS("MATCH (t:Ticket) RETURN t.id, t.saw UNION ALL MATCH (t:Stub) RETURN t.id, t.saw"),
   // These go through a filter of outliers while the index of flags has a common value.
@@ -69,6 +73,17 @@ public enum Question {
               payees(graph)
                   .filter(id -> Boolean.TRUE.equals(graph.flag(id)))
                   .map(id -> List.of(id, graph.account(id).balance()));
+          case PAYEES ->
+              payments(graph, 2L).stream()
+                  .map(e -> List.of(e.operation(), e.to(), graph.account((Long) e.to()).balance()));
+          case PAYERS ->
+              graph.edges(edge -> edge.to().equals(3L)).stream()
+                  .map(e ->
+                      List.of(
+                          e.operation(),
+                          graph.account(3).balance(),
+                          graph.account(e.from()).balance(),
+                          payments(graph, e.from()).size()));
           case RINGS -> Stream.of(List.of(rings(graph)));
           case IN_CREDIT ->
               graph.accounts.entrySet().stream()

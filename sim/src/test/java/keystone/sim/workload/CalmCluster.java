@@ -49,6 +49,10 @@ final class CalmCluster {
   /** While set, a commit stays pending at its primaries until they ask the directory. */
   boolean losesOutcomes;
 
+  /** While set, proxy 1 and the directory do not hear each other. */
+  boolean losesTicks;
+
+  private final SimCluster cluster;
   private final List<SimProcess> processes = new ArrayList<>();
   private final List<Database> databases = new ArrayList<>();
   private final List<Address> members;
@@ -57,7 +61,7 @@ final class CalmCluster {
   CalmCluster(int partitions) {
     Observer observer = new Observer();
     Scenario scenario = new Scenario(3, 0, partitions, 2, false, List.of());
-    SimCluster cluster =
+    cluster =
         new SimCluster(simulation, scenario, NodeSettings.tiny(), observer, this::proxyStarted);
     simulation
         .network()
@@ -69,7 +73,9 @@ final class CalmCluster {
               && !(message instanceof ReadReply)) {
             messages.add(message);
           }
-          return !(deaf && to.equals(processes.get(1).name()))
+          boolean tick = (from + to).contains("proxy-1") && (from + to).contains("directory");
+          return !(losesTicks && tick)
+              && !(deaf && to.equals(processes.get(1).name()))
               && !(losesOutcomes && message instanceof Outcome);
         });
     members = cluster.directoryAddresses();
@@ -91,6 +97,17 @@ final class CalmCluster {
             return work.apply(transaction);
           }
         });
+  }
+
+  /** Cuts a storage node off from everything but proxy 1. */
+  void strand(int node) {
+    String name = cluster.storage().get(node).name();
+    for (Machine other : cluster.machines()) {
+      if (!other.name().equals("proxy-1")) {
+        simulation.network().cut(name, other.name());
+        simulation.network().cut(other.name(), name);
+      }
+    }
   }
 
   <T> T await(CompletableFuture<T> result) {

@@ -19,6 +19,7 @@ public final class Visibility {
   private final long version;
   private final Map<TransactionId, Long> verdicts;
   private @Nullable Set<TransactionId> undecided;
+  private long newestSeen;
 
   /** Sees what committed at or before a version, given the commit versions of some pending ones. */
   public Visibility(long version, Map<TransactionId, Long> verdicts) {
@@ -34,22 +35,36 @@ public final class Visibility {
   public long of(Entry entry) {
     byte state = entry.state();
     if (state == Entry.COMMITTED) {
-      return entry.version() <= version ? entry.version() : HIDDEN;
+      return ofCommitted(entry.version());
     }
     return state == Entry.PENDING ? ofPending(entry.transaction()) : HIDDEN;
+  }
+
+  /** As {@link #of}, for anything that is known to have committed at a version. */
+  public long ofCommitted(long committedAt) {
+    if (committedAt > version) {
+      return HIDDEN;
+    }
+    newestSeen = Math.max(newestSeen, committedAt);
+    return committedAt;
   }
 
   /** As {@link #of}, for a transaction that this replica holds as pending. */
   public long ofPending(TransactionId id) {
     Long committedAt = verdicts.get(id);
     if (committedAt != null) {
-      return committedAt <= version ? committedAt : HIDDEN;
+      return ofCommitted(committedAt);
     }
     if (undecided == null) {
       undecided = new LinkedHashSet<>();
     }
     undecided.add(id);
     return HIDDEN;
+  }
+
+  /** The highest commit version of all that was seen, or 0. */
+  public long newestSeen() {
+    return newestSeen;
   }
 
   /** The pending transactions that were met, and had no verdict. */

@@ -61,6 +61,8 @@ public final class PartitionView {
 
   /** This view, with the imports that a read sees among its segments. */
   public PartitionView seenBy(Visibility visibility) {
+    // The segments do not say when, up to this version, each of their rows was written.
+    visibility.ofCommitted(snapshotVersion);
     if (!hasImports) {
       return this;
     }
@@ -68,9 +70,9 @@ public final class PartitionView {
     for (Layer layer : imports) {
       long version =
           layer.pendingIn() == null
-              ? layer.ref().version()
+              ? visibility.ofCommitted(layer.ref().version())
               : visibility.ofPending(layer.pendingIn());
-      if (version != Visibility.HIDDEN && version <= visibility.version()) {
+      if (version != Visibility.HIDDEN) {
         seen.add(layer.committedAt(version));
       }
     }

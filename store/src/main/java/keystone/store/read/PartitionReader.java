@@ -221,6 +221,8 @@ public final class PartitionReader {
           : new ReadReply(
               request.requestId(),
               rows,
+              // A scan's indexes and bounds pass over changes without meeting them.
+              request.spec().isScan() ? request.version() : context.visibility.newestSeen(),
               context.visibility.undecided(),
               refused,
               next,

@@ -161,15 +161,17 @@ final class Exchange {
 
   private void read(Session session, Operation.Read read) {
     bindKeys(read.groups());
-    if (!read.explicit()) {
+    if (read.form() == Operation.Read.Form.AUTO_COMMIT) {
       results.put(Step.VIEW, autoCommit(session, Statements.VIEW));
       return;
     }
+    List<String> parts =
+        read.form() == Operation.Read.Form.ALONE ? List.of(Statements.VIEW) : Statements.VIEW_PARTS;
     explicit(
         session,
         tx -> {
           List<List<Long>> view = new ArrayList<>();
-          Statements.VIEW_PARTS.forEach(part -> view.addAll(rows(tx, part)));
+          parts.forEach(part -> view.addAll(rows(tx, part)));
           results.put(Step.VIEW, view);
         });
   }

@@ -81,7 +81,7 @@ final class Generator {
     Group group = active.get(place);
     if (group.writes == Layout.WRITES_PER_GROUP) {
       active.set(place, new Group(groups++));
-      return new Operation.Read(List.of(group.id), false);
+      return new Operation.Read(List.of(group.id), Operation.Read.Form.AUTO_COMMIT);
     }
     if (group.writes == 0) {
       return new Write(group.id, group.writes++, Kind.FOUND, Mode.AUTO_COMMIT, 0, 0, 0);
@@ -90,7 +90,7 @@ final class Generator {
     if (draw < 2) {
       return wideRead();
     }
-    return draw < 40 ? new Operation.Read(List.of(group.id), draw < 10) : write(group);
+    return draw < 40 ? new Operation.Read(List.of(group.id), formOfRead(draw)) : write(group);
   }
 
   /** Stops using a group that may not exist. It is still read back. */
@@ -121,7 +121,15 @@ final class Generator {
     while (chosen.size() < WIDE_READ_GROUPS) {
       chosen.add(random.nextBoolean() ? active.get(place()).id : random.nextInt(groups));
     }
-    return new Operation.Read(List.copyOf(chosen), random.nextInt(4) == 0);
+    return new Operation.Read(List.copyOf(chosen), formOfRead(10 * random.nextInt(4)));
+  }
+
+  /** Takes a draw below 40. */
+  private static Operation.Read.Form formOfRead(int draw) {
+    if (draw < 10) {
+      return Operation.Read.Form.IN_PARTS;
+    }
+    return draw < 20 ? Operation.Read.Form.ALONE : Operation.Read.Form.AUTO_COMMIT;
   }
 
   private Write write(Group group) {

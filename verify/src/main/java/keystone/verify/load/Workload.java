@@ -165,7 +165,9 @@ public final class Workload {
         int from;
         while ((from = next.getAndAdd(READ_BACK_GROUPS)) < groups) {
           var batch = IntStream.range(from, Math.min(groups, from + READ_BACK_GROUPS));
-          if (!insist(new Operation.Read(batch.boxed().toList(), false), patience)) {
+          if (!insist(
+              new Operation.Read(batch.boxed().toList(), Operation.Read.Form.AUTO_COMMIT),
+              patience)) {
             return;
           }
         }

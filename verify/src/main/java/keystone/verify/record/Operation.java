@@ -38,8 +38,17 @@ public sealed interface Operation
   /** Sends a keyed write again, after it was acknowledged or its outcome was unknown. */
   record Repeat(Write write) implements Operation {}
 
-  /** Reads all of some groups, in one statement or in several of an explicit transaction. */
-  record Read(List<Integer> groups, boolean explicit) implements Operation {}
+  /** Reads all of some groups. */
+  record Read(List<Integer> groups, Form form) implements Operation {
+    /** How it is sent. */
+    public enum Form {
+      AUTO_COMMIT,
+      /** As the only statement of an explicit transaction, which is what executeQuery sends. */
+      ALONE,
+      /** As several statements of an explicit transaction. */
+      IN_PARTS
+    }
+  }
 
   /** Turns a bank of {@link Gauges} by one. */
   record Turn(int bank) implements Operation {}

@@ -20,7 +20,8 @@ import org.junit.jupiter.api.Test;
 
 /** Histories in which each answer looks right alone, but cannot stand beside the others. */
 class DoctoredHistoryTest {
-  private static final Operation READ = new Operation.Read(List.of(0), false);
+  private static final Operation READ =
+      new Operation.Read(List.of(0), Operation.Read.Form.AUTO_COMMIT);
 
   private final Script script = new Script();
 

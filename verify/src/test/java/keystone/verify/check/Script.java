@@ -65,7 +65,11 @@ final class Script {
   }
 
   void read(List<List<Long>> rows) {
-    exchange(new Operation.Read(List.of(0), false), Outcome.DONE, "", Map.of(Step.VIEW, rows));
+    exchange(
+        new Operation.Read(List.of(0), Operation.Read.Form.AUTO_COMMIT),
+        Outcome.DONE,
+        "",
+        Map.of(Step.VIEW, rows));
   }
 
   void exchange(

@@ -19,7 +19,7 @@ import keystone.wire.Message;
  * <p>A <em>target</em> is a row of the input or, for a scan, a position in {@code partitions}.
  *
  * @param requestId echoed in the reply; unique on the connection
- * @param version the version to read at
+ * @param version the version to read at, or {@link #LATEST}
  * @param timeoutMillis how long from now an answer is still of use
  * @param background yields to other reads when the blob store is contended
  * @param partitions for a scan, the partitions to read; otherwise empty
@@ -44,6 +44,9 @@ public record Read(
     List<Change> ownChanges,
     ReadCursor cursor)
     implements Message {
+  /** In place of a version: whatever the replica knows to have committed (T7). */
+  public static final long LATEST = Long.MAX_VALUE;
+
   public static Read read(ByteReader in) {
     return new Read(
         in.readVarLong(),

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * {@code next}, and each of those is either answered or refused.
  *
  * @param rows groups name rows of the request's input
+ * @param unchangedSince the rows would be the same at any version from this one to the request's
  * @param pending undecided transactions that touch what was read, and that had no verdict. The
  *     chunk stands only if none of them committed at or before the version
  * @param refused targets that have no rows in this chunk because this node cannot answer for them
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public record ReadReply(
     long requestId,
     Rows rows,
+    long unchangedSince,
     List<TransactionId> pending,
     List<Refusal> refused,
     @Nullable ReadCursor next,
@@ -36,22 +38,23 @@ public record ReadReply(
   public ReadReply(
       long requestId,
       Rows rows,
+      long unchangedSince,
       List<TransactionId> pending,
       List<Refusal> refused,
       @Nullable ReadCursor next,
       boolean resident,
       int coldReads) {
-    this(requestId, rows, pending, refused, next, resident, coldReads, 0);
+    this(requestId, rows, unchangedSince, pending, refused, next, resident, coldReads, 0);
   }
 
-  /** The reply of a node that keeps all its data in memory. */
+  /** The reply of a node that keeps all its data in memory, about data that has never changed. */
   public ReadReply(
       long requestId,
       Rows rows,
       List<TransactionId> pending,
       List<Refusal> refused,
       @Nullable ReadCursor next) {
-    this(requestId, rows, pending, refused, next, true, 0);
+    this(requestId, rows, 0, pending, refused, next, true, 0);
   }
 
   /** Why a target was not answered. */
@@ -94,6 +97,7 @@ public record ReadReply(
     return new ReadReply(
         requestId,
         Rows.read(in),
+        in.readVarLong(),
         in.readList(TransactionId::read),
         in.readList(Refusal::read),
         in.readOptional(ReadCursor::read),
@@ -104,7 +108,8 @@ public record ReadReply(
 
   public ReadReply withWork(long nanos) {
     int micros = Math.clamp(nanos / 1000, 0, Integer.MAX_VALUE);
-    return new ReadReply(requestId, rows, pending, refused, next, resident, coldReads, micros);
+    return new ReadReply(
+        requestId, rows, unchangedSince, pending, refused, next, resident, coldReads, micros);
   }
 
   @Override
@@ -116,6 +121,7 @@ public record ReadReply(
   public void write(ByteWriter out) {
     out.writeVarLong(requestId);
     rows.write(out);
+    out.writeVarLong(unchangedSince);
     out.writeList(pending, TransactionId::write);
     out.writeList(refused, Refusal::write);
     out.writeOptional(next, ReadCursor::write);

@@ -1,9 +1,8 @@
-package keystone.proxy.commit;
+package keystone.proxy.cluster;
 
 import keystone.model.ErrorCode;
-import keystone.proxy.cluster.StaleSnapshot;
 
-/** A write cannot be short (W11), and must run again at a version that is up to date. */
+/** A statement that did not wait for its version (T7, W11) must run again at one that is new. */
 public final class Unconfirmed extends StaleSnapshot {
   private static final long serialVersionUID = 1L;
 

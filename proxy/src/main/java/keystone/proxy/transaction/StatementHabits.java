@@ -1,10 +1,10 @@
 package keystone.proxy.transaction;
 
 /**
- * What one loop has learned of each statement that writes, so that it seldom starts work that is
- * thrown away. Only speed depends on it, so statements whose texts hash alike share an entry.
+ * What one loop has learned of each statement, so that it seldom starts work that is thrown away.
+ * Only speed depends on it, so statements whose texts hash alike share an entry.
  */
-final class WriteHabits {
+final class StatementHabits {
   private static final int ENTRIES = 1 << 12;
 
   /** A short write that fails wastes about as much as this many that succeed save. */
