@@ -59,7 +59,29 @@ async function check(driver) {
   await session.close();
 }
 
+/** Ids must survive being plain numbers, whatever the key. */
+async function checkIds() {
+  const plain = neo4j.driver(process.argv[2], undefined, { disableLosslessIntegers: true });
+  const { records } = await plain.executeQuery(`
+    UNWIND range(1, 50) AS i
+    CREATE (a:Js {id: 100 + i})-[:PAID]->(b:Js {id: 'k' + i}), (c:Js {id: -i}), (d:Keyless)
+    WITH [a, b, c, d] AS all UNWIND all AS n RETURN n`);
+  assert.equal(records.length, 200);
+  for (const node of records.map((record) => record.get("n"))) {
+    assert.ok(Number.isSafeInteger(node.identity));
+    const found = await plain.executeQuery("MATCH (n) WHERE id(n) = $id RETURN elementId(n)", {
+      id: node.identity,
+    });
+    assert.deepEqual(
+      found.records.map((record) => record.get(0)),
+      [node.elementId],
+    );
+  }
+  await plain.close();
+}
+
 const driver = neo4j.driver(process.argv[2]);
 check(driver)
+  .then(checkIds)
   .then(() => console.log("ok"))
   .finally(() => driver.close());

@@ -18,8 +18,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.neo4j.driver.Record;
 import org.neo4j.driver.Session;
 import org.neo4j.driver.Transaction;
+import org.neo4j.driver.TransactionCallback;
 import org.neo4j.driver.exceptions.TransientException;
 
 /** Transactions that read, and then write a common element, never both commit from one version. */
@@ -97,6 +100,50 @@ class IsolationTest {
             + " CREATE (s)-[:SPENT]->(:Booking {id: $id})";
     race(48, id -> cluster.query(spend, Map.of("id", id)));
     assertThat(number("MATCH (b:Booking) RETURN count(b)")).isEqualTo(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SET s._lock = null", "REMOVE s._lock", "SET s += {}"})
+  void managedTransactionsThatLockAndThenReadKeepToALimit(String lock) throws Exception {
+    race(
+        32,
+        id ->
+            managed(transaction -> {
+              transaction.run(SEAT + lock).consume();
+              String spent = SEAT + "RETURN COUNT { (s)-[:SPENT]->() }";
+              if (transaction.run(spent).single().get(0).asLong() < 10) {
+                transaction.run(
+                    SEAT + "CREATE (s)-[:SPENT]->(:Booking {id: $id})", Map.of("id", id));
+              }
+              return id;
+            }));
+    assertThat(number("MATCH (b:Booking) RETURN count(b)")).isEqualTo(10);
+  }
+
+  @Test
+  void managedTransactionsThatRaceToMergeAgreeOnWhoWon() throws Exception {
+    String merge = "MERGE (s:Seat {id: 2}) ON CREATE SET s.owner = $me RETURN s.owner";
+    List<Long> owners =
+        race(32, me -> managed(tx -> tx.run(merge, Map.of("me", me)).single().get(0).asLong()));
+    assertThat(owners).containsOnly(number("MATCH (s:Seat {id: 2}) RETURN s.owner"));
+  }
+
+  @Test
+  void executeQuerySeesEachWriteThatWasAcknowledgedThroughEitherProxy() {
+    String read = EDGE.replace("()", "(t)") + "RETURN [s.n, t.n]";
+    for (long n = 0; n < 200; n++) {
+      cluster.query(EDGE.replace("()", "(t)") + "SET s.n = $n, t.n = $n", Map.of("n", n));
+      for (int proxy = 0; proxy < 2; proxy++) {
+        Record row = cluster.driver().executableQuery(read).execute().records().getFirst();
+        assertThat(row.get(0).asList()).containsExactly(n, n);
+      }
+    }
+  }
+
+  private static <T> T managed(TransactionCallback<T> work) {
+    try (Session session = cluster.driver().session()) {
+      return session.executeWrite(work);
+    }
   }
 
   private static long number(String query) {
