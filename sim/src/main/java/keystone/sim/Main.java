@@ -81,7 +81,7 @@ public final class Main implements Callable<Integer> {
     }
     PrintWriter out = spec.commandLine().getOut();
     out.println(
-        "Milliseconds     quiet p99       p99  worst second  the same, after  failed  benched");
+        "Milliseconds     quiet p99       p99  worst second  the same, after  failed  benchings  whole after, s");
     for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
       Trial.Plan plan = new Trial.Plan(seed, latencyNodes, 4 * latencyNodes, 1000, 30);
       Stream.of(Trouble.values())
@@ -93,7 +93,7 @@ public final class Main implements Callable<Integer> {
   }
 
   private static String row(Trouble trouble, Trial.Result result) {
-    return "%-16s %9.1f %9.1f %13.1f %16.1f %7d %8d"
+    return "%-16s %9.1f %9.1f %13.1f %16.1f %7d %10d %15.1f"
         .formatted(
             trouble,
             result.quiet().p99Millis(),
@@ -101,7 +101,7 @@ public final class Main implements Callable<Integer> {
             result.troubled().worstSecondMillis(),
             result.after().worstSecondMillis(),
             result.troubled().failures() + result.after().failures(),
-            result.mostBenched());
+            result.benchings(), result.secondsToWhole());
   }
 
   private Run.Tally run(long seed) {

@@ -1,5 +1,6 @@
 package keystone.sim.latency;
 
+import keystone.wire.directory.ClusterImage;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -48,7 +49,10 @@ public final class Trial {
   private final List<Proxy> proxies = new ArrayList<>();
   private int running;
   private long acknowledged;
-  private int mostBenched;
+  private List<String> benched = List.of();
+private int mostBenched;
+private int benchings;
+private long lastShortNanos;
 
   /** What to run. The trouble lasts for {@code seconds}, and half as many are timed after it. */
   public record Plan(long seed, int nodes, int partitions, int writesASecond, int seconds) {}
@@ -57,14 +61,15 @@ public final class Trial {
    * What a trial found.
    *
    * @param mostBenched the most nodes that were benched at once
-   * @param benchedAtEnd the names of those that were as the trouble ended
+   * @param benchings how often one was
+ * @param secondsToWhole from the end of the trouble until every partition had its copies again
+ * @param benchedAtEnd the names of those that were as the trouble ended
    */
   public record Result(
       Latencies quiet,
       Latencies troubled,
       Latencies after,
-      int mostBenched,
-      List<String> benchedAtEnd) {}
+      int mostBenched, int benchings, double secondsToWhole, List<String> benchedAtEnd) {}
 
   private record Proxy(SimProcess process, Database database) {}
 
@@ -102,8 +107,9 @@ public final class Trial {
             .orElseThrow();
     Runnable end = trouble.begin(simulation, cluster, node);
     Latencies troubled = write(plan.seconds);
-    List<String> benchedAtEnd = benched();
-    end.run();
+    List<String> benchedAtEnd = benched;
+long endedNanos = simulation.nowNanos();
+end.run();
     Latencies after = write(plan.seconds / 2);
 
     simulation.runUntil(() -> running == 0 && cluster.isFullyReplicated(), LIMIT);
@@ -111,7 +117,8 @@ public final class Trial {
     if (!edges.equals(acknowledged)) {
       throw new AssertionError(acknowledged + " writes were acknowledged, but found " + edges);
     }
-    return new Result(quiet, troubled, after, mostBenched, benchedAtEnd);
+    double secondsToWhole = (double) Math.max(0, lastShortNanos - endedNanos) / 1e9;
+return new Result(quiet, troubled, after, mostBenched, benchings, secondsToWhole, benchedAtEnd);
   }
 
   /** Starts writes at their times, however many are still waiting. */
@@ -122,7 +129,7 @@ public final class Trial {
       running++;
       proxy.process.execute(() -> Fiber.start(proxy.process, () -> pay(proxy, latencies)));
       simulation.runFor(Duration.ofNanos(SECONDS.toNanos(1) / plan.writesASecond));
-      mostBenched = Math.max(mostBenched, benched().size());
+      watchNodes();
     }
     return latencies;
   }
@@ -146,11 +153,15 @@ public final class Trial {
     return simulation.random().nextLong(ACCOUNTS);
   }
 
-  private List<String> benched() {
-    return observer.image().nodes().stream()
-        .filter(NodeInfo::isBenched)
-        .map(NodeInfo::name)
-        .toList();
+  private void watchNodes() {
+    ClusterImage image = observer.image();
+    List<String> before = benched;
+    benched = image.nodes().stream().filter(NodeInfo::isBenched).map(NodeInfo::name).toList();
+    benchings += (int) benched.stream().filter(name -> !before.contains(name)).count();
+    mostBenched = Math.max(mostBenched, benched.size());
+    if (image.placements().stream().anyMatch(placement -> image.liveCopies(placement) < 3)) {
+      lastShortNanos = simulation.nowNanos();
+    }
   }
 
   private List<Object> await(String statement) {
