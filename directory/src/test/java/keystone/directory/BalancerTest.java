@@ -46,6 +46,27 @@ final class BalancerTest {
   }
 
   @Test
+  void aZoneOfSeveralNodesThatIsCutOffIsAwaitedForFiveMinutes() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 60, "a", "a", "b", "b", "c", "c");
+    cluster.process("n4").pause();
+    cluster.process("n5").pause();
+    cluster.runMillis(60_000);
+    cluster.process("n4").resume();
+    cluster.runMillis(2_000);
+    cluster.process("n5").resume();
+
+    assertThat(cluster.await(ClusterStatus::balanced).copiesOn(cluster.id("n5"))).isEqualTo(30);
+    assertThat(cluster.status().movesCompleted()).isZero();
+
+    cluster.process("n4").kill();
+    cluster.process("n5").kill();
+    cluster.runMillis(290_000);
+    assertThat(cluster.status().underReplicated()).isEqualTo(60);
+    cluster.runMillis(30_000);
+    assertThat(cluster.status().underReplicated()).isZero();
+  }
+
+  @Test
   void aDrainOutlivesTheLeaderAndItsFirstDestination() {
     SimulatedCluster cluster = SimulatedCluster.ofNodes(200, 5);
     cluster.nodes().forEach(node -> node.joins = false);

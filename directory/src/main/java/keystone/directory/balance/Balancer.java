@@ -1,5 +1,7 @@
 package keystone.directory.balance;
 
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -26,8 +28,12 @@ public final class Balancer {
   /** A node that is down for less keeps its partitions, so that a restart moves nothing. */
   private static final long REPAIR_AFTER_NANOS = SECONDS.toNanos(8);
 
-  /** A benched node still takes every write, only late, so replacing it is less urgent. */
-  private static final long REPLACE_SLOW_AFTER_NANOS = SECONDS.toNanos(300);
+  /**
+   * The same for a benched node, which still takes every write, and for a whole zone, which is more
+   * likely cut off than lost. Its copies would load the other zones when they are busiest, and would
+   * all have to move back.
+   */
+  private static final long REPAIR_RELUCTANTLY_AFTER_NANOS = SECONDS.toNanos(300);
 
   /** A node takes back its primaries only after it has had time to warm up. */
   private static final long LEAD_AFTER_NANOS = SECONDS.toNanos(5);
@@ -49,8 +55,8 @@ public final class Balancer {
   private static final int MIN_CHANGES_PER_SWEEP = 256;
   private static final long BURST_NANOS = MILLISECONDS.toNanos(300);
 
-  /** A node's latest process, whether it is alive and benched, and since when. */
-  private record Spell(int incarnation, boolean alive, boolean benched, long sinceNanos) {}
+  /** A node's latest process, whether it is alive, whether it is benched or its zone is down, and since when. */
+  private record Spell(int incarnation, boolean alive, boolean reluctant, long sinceNanos) {}
 
   private final Loop loop;
   private final DirectoryState state;
@@ -79,7 +85,7 @@ public final class Balancer {
     spells.computeIfPresent(
         node,
         (_, spell) ->
-            spell.alive && !spell.benched
+            spell.alive && !spell.reluctant
                 ? new Spell(spell.incarnation, true, false, loop.nowNanos() + DISTRUST_NANOS)
                 : spell);
   }
@@ -122,8 +128,9 @@ public final class Balancer {
     allowance = allowance % 1 + perNano * Math.min(now - plannedAtNanos, BURST_NANOS);
     plannedAtNanos = now;
     List<Command> endings = moves.look(state, now);
-    List<Planner.Standing> standings =
-        image.nodes().stream().map(node -> standing(node, now)).toList();
+    Set<String> zonesDown = zonesDown(image);
+List<Planner.Standing> standings =
+        image.nodes().stream().map(node -> standing(node, zonesDown, now)).toList();
     weights.weigh(image.partitionCount());
     Planner planner = new Planner(state, standings, weights, loop.random(), (int) allowance);
     // Endings go first, so that a new target for the same partition overrides one.
@@ -148,26 +155,41 @@ public final class Balancer {
     return whole && weights.isBusy(image.nodes().size()) ? BUSY_SWEEP_NANOS : SWEEP_NANOS;
   }
 
-  private Planner.Standing standing(NodeInfo node, long now) {
-    Spell spell = spells.get(node.id());
+  /** The zones of several nodes in which none is alive. */
+  private static Set<String> zonesDown(ClusterImage image) {
+    Set<String> withDead = new HashSet<>();
+    Set<String> down = new HashSet<>();
+    for (NodeInfo node : image.nodes()) {
+      String zone = node.profile().zone();
+      if (!node.alive() && !zone.isEmpty() && !withDead.add(zone)) {
+        down.add(zone);
+      }
+    }
+    image.nodes().stream().filter(NodeInfo::alive).forEach(node -> down.remove(node.profile().zone()));
+    return down;
+  }
+
+  private Planner.Standing standing(NodeInfo node, Set<String> zonesDown, long now) {
+    boolean reluctant = node.isBenched() || zonesDown.contains(node.profile().zone());
+Spell spell = spells.get(node.id());
     if (spell == null
         || spell.incarnation != node.incarnation()
         || spell.alive != node.alive()
-        || spell.benched != node.isBenched()) {
-      spell = new Spell(node.incarnation(), node.alive(), node.isBenched(), now);
+        || spell.reluctant != reluctant) {
+      spell = new Spell(node.incarnation(), node.alive(), reluctant, now);
       spells.put(node.id(), spell);
     }
     long ageNanos = now - spell.sinceNanos;
-    if (node.draining() || (!node.alive() && ageNanos >= REPAIR_AFTER_NANOS)) {
+    
+    boolean overdue = ageNanos >= (reluctant ? REPAIR_RELUCTANTLY_AFTER_NANOS : REPAIR_AFTER_NANOS);
+    if (node.draining() || (overdue && (!node.alive() || node.isBenched()))) {
       return Planner.Standing.LEAVING;
     }
     if (!node.alive()) {
       return Planner.Standing.DOWN;
     }
     if (node.isBenched()) {
-      return ageNanos >= REPLACE_SLOW_AFTER_NANOS
-          ? Planner.Standing.LEAVING
-          : Planner.Standing.SLOW;
+      return Planner.Standing.SLOW;
     }
     return ageNanos >= LEAD_AFTER_NANOS ? Planner.Standing.STEADY : Planner.Standing.FRESH;
   }
