@@ -1,5 +1,11 @@
 package keystone.directory;
 
+import java.util.stream.IntStream;
+import java.util.HashSet;
+import java.util.HashMap;
+import java.util.Set;
+import java.util.Map;
+import java.util.IntSummaryStatistics;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -64,6 +70,40 @@ final class BalancerTest {
     assertThat(cluster.status().underReplicated()).isEqualTo(60);
     cluster.runMillis(30_000);
     assertThat(cluster.status().underReplicated()).isZero();
+  }
+
+  @Test
+  void nodesKeepFewPeersThroughChurnLossAndGrowth() {
+    List<String> zones = List.of("a", "b", "c");
+    SimulatedCluster cluster =
+        new SimulatedCluster(
+            1, 768, IntStream.range(0, 48).mapToObj(i -> zones.get(i % 3)).toArray(String[]::new));
+    assertThat(peerCounts(cluster.await(ClusterStatus::balanced).image()).getMax()).isEqualTo(4);
+    cluster.process("n0").kill();
+    cluster.runMillis(10_000);
+    cluster.await(status -> status.balanced() && status.underReplicated() == 0);
+assertThat(peerCounts(cluster.image()).getMax()).isLessThanOrEqualTo(8);
+    zones.forEach(zone -> cluster.startNode("new-" + zone, zone));
+    cluster.runMillis(1_000);
+    assertThat(cluster.await(ClusterStatus::balanced).copiesOn(cluster.id("new-a"))).isGreaterThan(42);
+    cluster.call(new AdminCommand.Churn(2));
+    cluster.runMillis(120_000);
+    cluster.call(new AdminCommand.Churn(0));
+    ClusterStatus status = cluster.await(ClusterStatus::balanced);
+
+    assertThat(status.movesCompleted()).isGreaterThan(1_000);
+    assertThat(peerCounts(status.image()).getAverage()).isLessThan(10);
+    assertZonesApart(status.image());
+  }
+
+  private static IntSummaryStatistics peerCounts(ClusterImage image) {
+    Map<Integer, Set<Integer>> sharing = new HashMap<>();
+    for (Placement placement : image.placements()) {
+      for (int node : placement.targets()) {
+        sharing.computeIfAbsent(node, _ -> new HashSet<>()).addAll(placement.targets());
+      }
+    }
+    return sharing.values().stream().mapToInt(nodes -> nodes.size() - 1).summaryStatistics();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package keystone.directory.balance;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -32,7 +33,10 @@ public final class Planner {
   /** Differences under this share of a node's load are not worth a move. */
   private static final double TOLERANCE = 0.02;
 
-  private static final double BUSY_MOVING_SHARE = 0.02;
+  /** A repair takes a node this much fuller than the lightest, if that adds no peer too many. */
+private static final double REPAIR_SLACK = 0.25;
+
+private static final double BUSY_MOVING_SHARE = 0.02;
   private static final int LEAST_BUSY_MOVING = 16;
 
   /** What a node is fit for. */
@@ -63,6 +67,9 @@ public final class Planner {
   private final int allowance;
 
   private int moving;
+
+/** Made when first needed, which most looks never do. */
+private @Nullable PeerGraph peers;
 
   Planner(
       DirectoryState state,
@@ -127,7 +134,11 @@ public final class Planner {
         repair(placement);
       }
     }
-    evenOutLoad();
+    int planned = plan.size();
+    evenOutLoad(true);
+    if (plan.size() == planned) {
+      evenOutLoad(false);
+    }
     churn();
     evenOutPrimaries();
     return plan;
@@ -178,11 +189,19 @@ public final class Planner {
         return loads.of(copy.node());
       }
     }
-    return bestInPlaceOf(node, placement);
+    NodeLoads.Tally best = bestInPlaceOf(node, placement);
+    NodeLoads.Tally near =
+        nearInPlaceOf(best, node, placement, to -> to.load <= requireNonNull(best).load * (1 + REPAIR_SLACK));
+    return near == null ? best : near;
   }
 
-  /** Sheds one partition from each overloaded node in turn, until none can shed any. */
-  private void evenOutLoad() {
+  /**
+   * Sheds one partition from each overloaded node in turn, until none can shed any.
+   *
+   * @param near only to nodes that leave everyone with few peers. Otherwise to the lightest, but only
+   *     if it is taking in nothing: that makes new peers, and later moves can be near again
+   */
+  private void evenOutLoad(boolean near) {
     List<NodeLoads.Tally> sources = new ArrayList<>(loads.heaviestFirst());
     if (sources.isEmpty() || standings.contains(Standing.DOWN)) {
       return;
@@ -215,21 +234,24 @@ public final class Planner {
             : Double.POSITIVE_INFINITY;
     while (!heaviest.isEmpty() && moving < mostMoving) {
       NodeLoads.Tally source = heaviest.remove();
-      if (shedOne(source, requireNonNull(candidates.get(source.node)))) {
+      if (shedOne(source, requireNonNull(candidates.get(source.node)), near)) {
         heaviest.add(source);
       }
     }
   }
 
-  private boolean shedOne(NodeLoads.Tally source, ArrayDeque<Placement> candidates) {
+  private boolean shedOne(NodeLoads.Tally source, ArrayDeque<Placement> candidates, boolean near) {
     while (!candidates.isEmpty()) {
       Placement placement = candidates.remove();
       NodeLoads.Tally best =
           isMovable(placement.partition()) ? bestInPlaceOf(source.node, placement) : null;
-      if (best != null
-          && zoneGain(placement, source.node, best) >= 0
-          && isWorthMoving(weights.weight(placement.partition()), source.load, best.load)) {
-        return relocate(placement, source.node, best);
+      Predicate<NodeLoads.Tally> fits =
+          to -> isWorthMoving(weights.weight(placement.partition()), source.load, to.load);
+      if (best != null && zoneGain(placement, source.node, best) >= 0 && fits.test(best)) {
+        NodeLoads.Tally to = near ? nearInPlaceOf(best, source.node, placement, fits) : best;
+        if (to != null) {
+          return (near || to.arriving == 0) && relocate(placement, source.node, to);
+        }
       }
     }
     return false;
@@ -258,13 +280,13 @@ public final class Planner {
    */
   private NodeLoads.@Nullable Tally churnDestination(Placement placement, NodeLoads.Tally from) {
     boolean leads = placement.targets().getFirst() == from.node;
-    return loads.bestBeside(
-        without(from.node, placement),
-        from.node,
+    Predicate<NodeLoads.Tally> fits =
         to ->
             to.hasRoom()
                 && !isWorthMoving(0, to.load, from.load)
-                && !(leads && to.primaries > from.primaries));
+                && !(leads && to.primaries > from.primaries);
+    NodeLoads.Tally best = loads.bestBeside(without(from.node, placement), from.node, fits);
+    return nearInPlaceOf(best, from.node, placement, fits);
   }
 
   private void evenOutPrimaries() {
@@ -306,7 +328,8 @@ public final class Planner {
       targets.set(targets.indexOf(from), to.node);
       loads.add(from, -weights.weight(partition));
     }
-    loads.of(placement.targets().getFirst()).primaries--;
+    peers().replace(placement.targets(), targets);
+loads.of(placement.targets().getFirst()).primaries--;
     loads.of(targets.getFirst()).primaries++;
     loads.add(to.node, weights.weight(partition));
     to.arriving++;
@@ -319,6 +342,33 @@ public final class Planner {
 
   private NodeLoads.@Nullable Tally bestInPlaceOf(int node, Placement placement) {
     return loads.bestBeside(without(node, placement), node);
+  }
+
+  /**
+   * The best node, if that leaves everyone with few peers. Otherwise the lightest that does, among
+   * the other targets' peers that fit and are in as good a zone.
+   */
+  private NodeLoads.@Nullable Tally nearInPlaceOf(
+      NodeLoads.@Nullable Tally best, int node, Placement placement, Predicate<NodeLoads.Tally> fits) {
+    List<Integer> others = without(node, placement);
+    if (best == null || peers().admits(best.node, others)) {
+      return best;
+    }
+    return others.stream()
+        .flatMap(other -> peers().peersOf(other).stream())
+        .filter(peer -> !placement.targets().contains(peer) && peers().admits(peer, others))
+        .filter(peer -> loads.zoneClashes(peer, others) <= loads.zoneClashes(best.node, others))
+        .map(loads::of)
+        .filter(to -> to.usable && fits.test(to))
+        .min(Comparator.comparingDouble(to -> to.load))
+        .orElse(null);
+  }
+
+  private PeerGraph peers() {
+    if (peers == null) {
+      peers = new PeerGraph(image);
+    }
+    return peers;
   }
 
   private int zoneGain(Placement placement, int from, NodeLoads.Tally to) {

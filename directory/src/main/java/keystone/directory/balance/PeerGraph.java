@@ -1,0 +1,58 @@
+package keystone.directory.balance;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import keystone.wire.directory.ClusterImage;
+
+/**
+ * Which nodes would share a partition once all targets are met. A node sends each such peer its own
+ * packets, so moves keep their number low (P15).
+ */
+final class PeerGraph {
+  /** Twice what a new cluster's nodes have, which leaves moves somewhere to go. */
+  private static final int MOST_PEERS = 8;
+
+  /** For each node, how many partitions it shares with each peer. */
+  private final List<Map<Integer, Integer>> shared = new ArrayList<>();
+
+  PeerGraph(ClusterImage image) {
+    image.nodes().forEach(_ -> shared.add(new TreeMap<>()));
+    image.placements().forEach(placement -> count(placement.targets(), 1));
+  }
+
+  Set<Integer> peersOf(int node) {
+    return shared.get(node).keySet();
+  }
+
+  /** Whether the node can join these others without giving any of them too many peers. */
+  boolean admits(int node, List<Integer> others) {
+    int strangers = 0;
+    for (int other : others) {
+      if (!peersOf(node).contains(other)) {
+        strangers++;
+        if (peersOf(other).size() >= MOST_PEERS || peersOf(node).size() + strangers > MOST_PEERS) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  void replace(List<Integer> before, List<Integer> after) {
+    count(before, -1);
+    count(after, 1);
+  }
+
+  private void count(List<Integer> targets, int change) {
+    for (int node : targets) {
+      for (int peer : targets) {
+        if (peer != node) {
+          shared.get(node).merge(peer, change, (old, more) -> old + more == 0 ? null : old + more);
+        }
+      }
+    }
+  }
+}
