@@ -1,15 +1,15 @@
 package keystone.directory;
 
-import java.util.stream.IntStream;
-import java.util.HashSet;
-import java.util.HashMap;
-import java.util.Set;
-import java.util.Map;
-import java.util.IntSummaryStatistics;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 import keystone.wire.directory.AdminCommand;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.ClusterStatus;
@@ -82,10 +82,11 @@ final class BalancerTest {
     cluster.process("n0").kill();
     cluster.runMillis(10_000);
     cluster.await(status -> status.balanced() && status.underReplicated() == 0);
-assertThat(peerCounts(cluster.image()).getMax()).isLessThanOrEqualTo(8);
+    assertThat(peerCounts(cluster.image()).getMax()).isLessThanOrEqualTo(8);
     zones.forEach(zone -> cluster.startNode("new-" + zone, zone));
     cluster.runMillis(1_000);
-    assertThat(cluster.await(ClusterStatus::balanced).copiesOn(cluster.id("new-a"))).isGreaterThan(42);
+    assertThat(cluster.await(ClusterStatus::balanced).copiesOn(cluster.id("new-a")))
+        .isGreaterThan(42);
     cluster.call(new AdminCommand.Churn(2));
     cluster.runMillis(120_000);
     cluster.call(new AdminCommand.Churn(0));

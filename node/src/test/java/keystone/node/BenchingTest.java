@@ -140,6 +140,21 @@ final class BenchingTest {
   }
 
   @Test
+  void earlierFaultsOfOtherNodesDoNotDelayTheNextBenching() {
+    ledger.keepWriting(4);
+    for (Machine slow : cluster.machines) {
+      cluster.runFor(2_000);
+      setLate(slow, true);
+      cluster.runFor(250);
+      for (int i = 0; i < 50; i++) {
+        assertThat(benched()).containsExactly(slow.name);
+        cluster.runFor(100);
+      }
+      setLate(slow, false);
+    }
+  }
+
+  @Test
   void nodesThatAllStallInTurnAreSoonLeftAlone() {
     ledger.keepWriting(2);
     int turnsWithOneOut = 0;

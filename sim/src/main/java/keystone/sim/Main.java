@@ -101,7 +101,8 @@ public final class Main implements Callable<Integer> {
             result.troubled().worstSecondMillis(),
             result.after().worstSecondMillis(),
             result.troubled().failures() + result.after().failures(),
-            result.benchings(), result.secondsToWhole());
+            result.benchings(),
+            result.secondsToWhole());
   }
 
   private Run.Tally run(long seed) {

@@ -1,7 +1,5 @@
 package keystone.directory.balance;
 
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -9,8 +7,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
@@ -30,8 +30,8 @@ public final class Balancer {
 
   /**
    * The same for a benched node, which still takes every write, and for a whole zone, which is more
-   * likely cut off than lost. Its copies would load the other zones when they are busiest, and would
-   * all have to move back.
+   * likely cut off than lost. Its copies would load the other zones when they are busiest, and
+   * would all have to move back.
    */
   private static final long REPAIR_RELUCTANTLY_AFTER_NANOS = SECONDS.toNanos(300);
 
@@ -55,7 +55,10 @@ public final class Balancer {
   private static final int MIN_CHANGES_PER_SWEEP = 256;
   private static final long BURST_NANOS = MILLISECONDS.toNanos(300);
 
-  /** A node's latest process, whether it is alive, whether it is benched or its zone is down, and since when. */
+  /**
+   * A node's latest process, whether it is alive, whether it is benched or its zone is down, and
+   * since when.
+   */
   private record Spell(int incarnation, boolean alive, boolean reluctant, long sinceNanos) {}
 
   private final Loop loop;
@@ -129,7 +132,7 @@ public final class Balancer {
     plannedAtNanos = now;
     List<Command> endings = moves.look(state, now);
     Set<String> zonesDown = zonesDown(image);
-List<Planner.Standing> standings =
+    List<Planner.Standing> standings =
         image.nodes().stream().map(node -> standing(node, zonesDown, now)).toList();
     weights.weigh(image.partitionCount());
     Planner planner = new Planner(state, standings, weights, loop.random(), (int) allowance);
@@ -165,13 +168,15 @@ List<Planner.Standing> standings =
         down.add(zone);
       }
     }
-    image.nodes().stream().filter(NodeInfo::alive).forEach(node -> down.remove(node.profile().zone()));
+    image.nodes().stream()
+        .filter(NodeInfo::alive)
+        .forEach(node -> down.remove(node.profile().zone()));
     return down;
   }
 
   private Planner.Standing standing(NodeInfo node, Set<String> zonesDown, long now) {
     boolean reluctant = node.isBenched() || zonesDown.contains(node.profile().zone());
-Spell spell = spells.get(node.id());
+    Spell spell = spells.get(node.id());
     if (spell == null
         || spell.incarnation != node.incarnation()
         || spell.alive != node.alive()
@@ -180,7 +185,7 @@ Spell spell = spells.get(node.id());
       spells.put(node.id(), spell);
     }
     long ageNanos = now - spell.sinceNanos;
-    
+
     boolean overdue = ageNanos >= (reluctant ? REPAIR_RELUCTANTLY_AFTER_NANOS : REPAIR_AFTER_NANOS);
     if (node.draining() || (overdue && (!node.alive() || node.isBenched()))) {
       return Planner.Standing.LEAVING;

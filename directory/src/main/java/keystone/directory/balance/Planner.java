@@ -1,6 +1,5 @@
 package keystone.directory.balance;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
@@ -34,9 +34,9 @@ public final class Planner {
   private static final double TOLERANCE = 0.02;
 
   /** A repair takes a node this much fuller than the lightest, if that adds no peer too many. */
-private static final double REPAIR_SLACK = 0.25;
+  private static final double REPAIR_SLACK = 0.25;
 
-private static final double BUSY_MOVING_SHARE = 0.02;
+  private static final double BUSY_MOVING_SHARE = 0.02;
   private static final int LEAST_BUSY_MOVING = 16;
 
   /** What a node is fit for. */
@@ -68,8 +68,8 @@ private static final double BUSY_MOVING_SHARE = 0.02;
 
   private int moving;
 
-/** Made when first needed, which most looks never do. */
-private @Nullable PeerGraph peers;
+  /** Made when first needed, which most looks never do. */
+  private @Nullable PeerGraph peers;
 
   Planner(
       DirectoryState state,
@@ -191,15 +191,16 @@ private @Nullable PeerGraph peers;
     }
     NodeLoads.Tally best = bestInPlaceOf(node, placement);
     NodeLoads.Tally near =
-        nearInPlaceOf(best, node, placement, to -> to.load <= requireNonNull(best).load * (1 + REPAIR_SLACK));
+        nearInPlaceOf(
+            best, node, placement, to -> to.load <= requireNonNull(best).load * (1 + REPAIR_SLACK));
     return near == null ? best : near;
   }
 
   /**
    * Sheds one partition from each overloaded node in turn, until none can shed any.
    *
-   * @param near only to nodes that leave everyone with few peers. Otherwise to the lightest, but only
-   *     if it is taking in nothing: that makes new peers, and later moves can be near again
+   * @param near only to nodes that leave everyone with few peers. Otherwise to the lightest, but
+   *     only if it is taking in nothing: that makes new peers, and later moves can be near again
    */
   private void evenOutLoad(boolean near) {
     List<NodeLoads.Tally> sources = new ArrayList<>(loads.heaviestFirst());
@@ -329,7 +330,7 @@ private @Nullable PeerGraph peers;
       loads.add(from, -weights.weight(partition));
     }
     peers().replace(placement.targets(), targets);
-loads.of(placement.targets().getFirst()).primaries--;
+    loads.of(placement.targets().getFirst()).primaries--;
     loads.of(targets.getFirst()).primaries++;
     loads.add(to.node, weights.weight(partition));
     to.arriving++;
@@ -349,7 +350,10 @@ loads.of(placement.targets().getFirst()).primaries--;
    * the other targets' peers that fit and are in as good a zone.
    */
   private NodeLoads.@Nullable Tally nearInPlaceOf(
-      NodeLoads.@Nullable Tally best, int node, Placement placement, Predicate<NodeLoads.Tally> fits) {
+      NodeLoads.@Nullable Tally best,
+      int node,
+      Placement placement,
+      Predicate<NodeLoads.Tally> fits) {
     List<Integer> others = without(node, placement);
     if (best == null || peers().admits(best.node, others)) {
       return best;

@@ -196,11 +196,16 @@ public final class NodeAgent {
     beatSoon();
   }
 
-  /** Reports a slow process: at once, unless it is benched already. */
+  /** Reports a slow process, with the next heartbeat. */
   public void complain(NodeInfo about, Slowness slowness) {
     complaints.add(new Complaint(about.id(), about.incarnation(), slowness));
-    if (!about.isBenched()) {
-      beatSoon();
+  }
+
+  /** Sends a heartbeat at the end of the turn. */
+  public void beatSoon() {
+    if (!heartbeatDue) {
+      heartbeatDue = true;
+      loop.atEndOfTurn(this::sendHeartbeat);
     }
   }
 
@@ -224,13 +229,6 @@ public final class NodeAgent {
       markFile.save(image.clusterId(), mark);
     }
     loop.schedule(HEARTBEAT_NANOS, this::beat);
-  }
-
-  private void beatSoon() {
-    if (!heartbeatDue) {
-      heartbeatDue = true;
-      loop.atEndOfTurn(this::sendHeartbeat);
-    }
   }
 
   private void sendHeartbeat() {

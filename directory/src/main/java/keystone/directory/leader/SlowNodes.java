@@ -29,10 +29,8 @@ final class SlowNodes {
   /** Complaints this close together are taken to have one cause. */
   private static final long RECENT_NANOS = SECONDS.toNanos(1);
 
-  /** A node repeats a complaint ten times a second, so this many mean that it has lasted. */
-  private static final int LASTING_COMPLAINTS = 4;
-
-  private static final long REPEAT_GAP_NANOS = MILLISECONDS.toNanos(250);
+  /** One node's word is taken once it has complained for this long, with no longer gap. */
+  private static final long LASTING_NANOS = MILLISECONDS.toNanos(300);
 
   /** A complaint loses two thirds of its weight in this time. */
   private static final double MEMORY_NANOS = (double) SECONDS.toNanos(10);
@@ -47,9 +45,13 @@ final class SlowNodes {
     final int incarnation;
     final Hold hold;
     int lastWitness = -1;
-    int repeats;
+    long firstNanos;
     long lastNanos;
     double weight;
+
+    /** The part of it from while it was not benched: a known fault says nothing of the cluster. */
+    double noise;
+
     Slowness admitted = Slowness.NONE;
     long admittedAtNanos;
 
@@ -66,19 +68,20 @@ final class SlowNodes {
       }
     }
 
-    double weightAt(long nowNanos) {
-      return weight * StrictMath.exp((double) (lastNanos - nowNanos) / MEMORY_NANOS);
+    double fading(long nowNanos) {
+      return StrictMath.exp((double) (lastNanos - nowNanos) / MEMORY_NANOS);
     }
 
     /** Counts a complaint, and returns whether an earlier one bears it out. */
     boolean add(int witness, long nowNanos) {
       long gapNanos = nowNanos - lastNanos;
       boolean seconded = lastWitness >= 0 && witness != lastWitness && gapNanos < RECENT_NANOS;
-      repeats = gapNanos < REPEAT_GAP_NANOS ? repeats + 1 : 1;
-      weight = weightAt(nowNanos) + 1;
+      firstNanos = lastWitness >= 0 && gapNanos < LASTING_NANOS ? firstNanos : nowNanos;
+      weight = weight * fading(nowNanos) + 1;
+      noise = noise * fading(nowNanos) + (isBenched() ? 0 : 1);
       lastWitness = witness;
       lastNanos = nowNanos;
-      return seconded || repeats >= LASTING_COMPLAINTS;
+      return seconded || nowNanos - firstNanos >= LASTING_NANOS;
     }
 
     Slowness cause(long nowNanos) {
@@ -98,7 +101,7 @@ final class SlowNodes {
   private final Map<Integer, Case> cases = new HashMap<>();
   private int proposals;
 
-  /** The weight of the complaints against the median node, as of the last check. */
+  /** The median node's noise, as of the last check. */
   private double usualWeight;
 
   SlowNodes(Loop loop, DirectoryState state, Rounds rounds) {
@@ -127,7 +130,7 @@ final class SlowNodes {
     // A stall is reported when it is over, so it only explains what others have seen.
     boolean proven =
         complaint.slowness() != Slowness.STALLS && (known.add(witness.id(), now) || own);
-    boolean standsOut = known.weightAt(now) > STANDING_OUT * usualWeight;
+    boolean standsOut = known.weight * known.fading(now) > STANDING_OUT * usualWeight;
     if (standsOut && (known.isBenched() || (proven && hasRoomFor(node)))) {
       known.hold.extend(now);
       propose(node, known, known.cause(now));
@@ -147,7 +150,8 @@ final class SlowNodes {
     double[] weights =
         state.image().nodes().stream()
             .filter(NodeInfo::alive)
-            .mapToDouble(node -> caseOf(node).weightAt(now))
+            .map(this::caseOf)
+            .mapToDouble(known -> known.noise * known.fading(now))
             .sorted()
             .toArray();
     usualWeight = weights.length == 0 ? 0 : weights[(weights.length - 1) / 2];

@@ -2,9 +2,6 @@ package keystone.node.primary;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.HashMap;
-import java.util.Map;
-import keystone.directory.client.NodeAgent;
 import keystone.node.replica.NodeParts;
 import keystone.runtime.Loop;
 import keystone.wire.directory.NodeInfo;
@@ -24,12 +21,13 @@ final class Complaints {
   private final Loop loop;
   private final HealthMonitor monitor;
   private final PeerHealth disk;
-  private final Map<Integer, Long> sentAtNanos = new HashMap<>();
+  private long hurriedAtNanos;
 
   Complaints(Primaries node, NodeParts parts) {
     this.node = node;
     this.loop = parts.loop();
     this.monitor = new HealthMonitor(loop, MARGIN_NANOS, this::review);
+    this.hurriedAtNanos = loop.nowNanos() - MARGIN_NANOS;
     this.disk = monitor.add("");
     parts.wal().reportTo(disk);
   }
@@ -67,11 +65,13 @@ final class Complaints {
     }
   }
 
+  /** Each review adds one, so that their number says for how long it was late. */
   private void complain(int id, Slowness slowness) {
-    Long last = sentAtNanos.get(id);
-    if (last == null || loop.nowNanos() - last >= NodeAgent.HEARTBEAT_NANOS) {
-      sentAtNanos.put(id, loop.nowNanos());
-      node.agent().complain(node.image().node(id), slowness);
+    NodeInfo about = node.image().node(id);
+    node.agent().complain(about, slowness);
+    if (!about.isBenched() && loop.nowNanos() - hurriedAtNanos >= MARGIN_NANOS) {
+      hurriedAtNanos = loop.nowNanos();
+      node.agent().beatSoon();
     }
   }
 }

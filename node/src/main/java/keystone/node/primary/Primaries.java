@@ -48,7 +48,7 @@ public final class Primaries {
   private @Nullable Primary[] byPartition = new Primary[0];
   private List<Primary> queued = new ArrayList<>();
   private List<Primary> inRound = new ArrayList<>();
-  private int lastHeardPartition = -1;
+
   private ByteWriter body = new ByteWriter();
   private ByteWriter record = new ByteWriter();
 
@@ -106,15 +106,23 @@ public final class Primaries {
     }
   }
 
-  /** Notes that another node's primary of this partition is taking writes. */
+  /**
+   * Notes that another node's primary is taking writes. It is probed unless it is sent some in
+   * turn, since only its backups can tell that it is slow.
+   */
   public void heardFromPrimaryOf(int partition) {
-    lastHeardPartition = partition;
+    if (partition >= 0 && partition < byPartition.length) {
+      int node = image().placement(partition).primary().node();
+      if (node != agent.node()) {
+        peers.ofNode(node).probe();
+      }
+    }
   }
 
   /** Resends, starts joins and probes peers. The timer that calls it was this late. */
   public void tick(long lateNanos) {
     complaints.tick(lateNanos);
-    probeLastPrimary();
+
     joins.beginTick();
     forEach(primary -> {
       primary.tick();
@@ -127,17 +135,6 @@ public final class Primaries {
       }
     }
     resumeDeferred();
-  }
-
-  /** If one partition takes all the writes, only its backups can tell that its primary is slow. */
-  private void probeLastPrimary() {
-    if (lastHeardPartition >= 0 && lastHeardPartition < byPartition.length) {
-      int node = image().placement(lastHeardPartition).primary().node();
-      if (node != agent.node()) {
-        peers.ofNode(node).probe();
-      }
-    }
-    lastHeardPartition = -1;
   }
 
   void queue(Primary primary) {

@@ -1,6 +1,5 @@
 package keystone.sim.latency;
 
-import keystone.wire.directory.ClusterImage;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -23,6 +22,7 @@ import keystone.sim.cluster.SimCluster;
 import keystone.simkit.SimNetwork.Weather;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
+import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.NodeInfo;
 import org.jspecify.annotations.Nullable;
 
@@ -50,9 +50,9 @@ public final class Trial {
   private int running;
   private long acknowledged;
   private List<String> benched = List.of();
-private int mostBenched;
-private int benchings;
-private long lastShortNanos;
+  private int mostBenched;
+  private int benchings;
+  private long lastShortNanos;
 
   /** What to run. The trouble lasts for {@code seconds}, and half as many are timed after it. */
   public record Plan(long seed, int nodes, int partitions, int writesASecond, int seconds) {}
@@ -62,14 +62,17 @@ private long lastShortNanos;
    *
    * @param mostBenched the most nodes that were benched at once
    * @param benchings how often one was
- * @param secondsToWhole from the end of the trouble until every partition had its copies again
- * @param benchedAtEnd the names of those that were as the trouble ended
+   * @param secondsToWhole from the end of the trouble until every partition had its copies again
+   * @param benchedAtEnd the names of those that were as the trouble ended
    */
   public record Result(
       Latencies quiet,
       Latencies troubled,
       Latencies after,
-      int mostBenched, int benchings, double secondsToWhole, List<String> benchedAtEnd) {}
+      int mostBenched,
+      int benchings,
+      double secondsToWhole,
+      List<String> benchedAtEnd) {}
 
   private record Proxy(SimProcess process, Database database) {}
 
@@ -108,8 +111,8 @@ private long lastShortNanos;
     Runnable end = trouble.begin(simulation, cluster, node);
     Latencies troubled = write(plan.seconds);
     List<String> benchedAtEnd = benched;
-long endedNanos = simulation.nowNanos();
-end.run();
+    long endedNanos = simulation.nowNanos();
+    end.run();
     Latencies after = write(plan.seconds / 2);
 
     simulation.runUntil(() -> running == 0 && cluster.isFullyReplicated(), LIMIT);
@@ -118,7 +121,7 @@ end.run();
       throw new AssertionError(acknowledged + " writes were acknowledged, but found " + edges);
     }
     double secondsToWhole = (double) Math.max(0, lastShortNanos - endedNanos) / 1e9;
-return new Result(quiet, troubled, after, mostBenched, benchings, secondsToWhole, benchedAtEnd);
+    return new Result(quiet, troubled, after, mostBenched, benchings, secondsToWhole, benchedAtEnd);
   }
 
   /** Starts writes at their times, however many are still waiting. */
