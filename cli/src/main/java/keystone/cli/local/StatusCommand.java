@@ -101,6 +101,9 @@ public final class StatusCommand implements Callable<Integer> {
       for (ClusterStatus.SlowMember slow : cluster.slowMembers()) {
         out.printf("The directory member at %s is slow: %s.%n", slow.address(), slow.reason());
       }
+      cluster.nodes().stream()
+          .filter(node -> node.slow() != null)
+          .forEach(node -> out.printf("%s is slow, and benched: %s.%n", node.name(), node.slow()));
       out.printf(
           "Version %d. %s stored in %d partitions: %d take writes, %d are under-replicated, %d are moving.%n",
           cluster.version(),
@@ -113,12 +116,11 @@ public final class StatusCommand implements Callable<Integer> {
           "%n%-14s %-10s %-10s %8s %10s  %s%n",
           "NODE", "ZONE", "STATE", "COPIES", "PRIMARIES", "BUILD");
       for (StatusReport.Node node : cluster.nodes()) {
-        String state = !node.alive() ? "dead" : node.draining() ? "draining" : "alive";
         out.printf(
             "%-14s %-10s %-10s %8d %10d  %s%n",
             node.name(),
             node.zone(),
-            state,
+            node.state(),
             node.copies(),
             node.primaries(),
             node.detail() == null ? "?" : node.detail().build());

@@ -51,13 +51,20 @@ record StatusReport(
       long storedBytes,
       List<Node> nodes) {}
 
-  /** A storage node, whose {@code detail} is null unless it answered. */
+  /**
+   * A storage node.
+   *
+   * @param slow why it is benched, or null if it is not
+   * @param detail null unless it answered
+   */
   record Node(
       String name,
       String zone,
       String address,
       boolean alive,
       boolean draining,
+      String state,
+      @Nullable String slow,
       int copies,
       int primaries,
       @Nullable NodeStatus detail) {}
@@ -144,6 +151,8 @@ record StatusReport(
         node.coreAddress().toString(),
         node.alive(),
         node.draining(),
+        node.state(),
+        node.isBenched() ? node.slowness().reason() : null,
         status.copiesOn(node.id()),
         status.primariesOn(node.id()),
         detail);

@@ -49,7 +49,7 @@ final class SlowNodes {
     long lastNanos;
     double weight;
 
-    /** The part of it from while it was not benched: a known fault says nothing of the cluster. */
+    /** The part of it that no lasting fault of this node explains. */
     double noise;
 
     Slowness admitted = Slowness.NONE;
@@ -133,6 +133,7 @@ final class SlowNodes {
     boolean standsOut = known.weight * known.fading(now) > STANDING_OUT * usualWeight;
     if (standsOut && (known.isBenched() || (proven && hasRoomFor(node)))) {
       known.hold.extend(now);
+      known.noise = now - known.firstNanos < RECENT_NANOS ? known.noise : 0;
       propose(node, known, known.cause(now));
     }
   }

@@ -44,6 +44,10 @@ public final class Backups {
         replies.add(follow(replica, entry));
       }
     }
+    if (append.urgent() && append.entries().isEmpty()) {
+      // A probe is timed beside real appends, so it must take as long.
+      node.wal().addProbe();
+    }
     long process = append.process();
     long number = append.number();
     node.wal()

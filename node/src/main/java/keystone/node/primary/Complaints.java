@@ -40,14 +40,11 @@ final class Complaints {
     return disk;
   }
 
-  /** A benched node tries its disk, and says if it has stood still, which explains the others. */
+  /** A benched node says if it has stood still, which explains what the others have seen. */
   void tick(long lateNanos) {
     NodeInfo self = node.image().node(node.agent().node());
-    if (self.isBenched()) {
-      node.wal().probe();
-      if (lateNanos > MARGIN_NANOS) {
-        node.agent().complain(self, Slowness.STALLS);
-      }
+    if (self.isBenched() && lateNanos > MARGIN_NANOS) {
+      node.agent().complain(self, Slowness.STALLS);
     }
   }
 
@@ -68,6 +65,7 @@ final class Complaints {
   /** Each review adds one, so that their number says for how long it was late. */
   private void complain(int id, Slowness slowness) {
     NodeInfo about = node.image().node(id);
+    if (Boolean.getBoolean("dbg")) System.out.println("DBG " + (loop.epochMillis()%100000) + " " + node.agent().node() + " of " + id + " " + about.isBenched() + " disk=" + disk.delayNanos()/1000000 + " " + java.util.stream.IntStream.range(0, node.peers().all().size()).filter(i -> node.peers().ofNode(i).health().delayNanos() >= 0).mapToObj(i -> i + ":" + node.peers().ofNode(i).health().delayNanos()/1000000).toList());
     node.agent().complain(about, slowness);
     if (!about.isBenched() && loop.nowNanos() - hurriedAtNanos >= MARGIN_NANOS) {
       hurriedAtNanos = loop.nowNanos();

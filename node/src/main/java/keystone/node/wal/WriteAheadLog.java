@@ -95,18 +95,20 @@ public final class WriteAheadLog {
     if (stopped || !open.hasEntries()) {
       return;
     }
+    if (health != null && !syncAgain) {
+      // The wait for a running sync counts, as it does in a peer's answer.
+      health.sent(syncCount + (syncing ? 1 : 0), loop.nowNanos());
+    }
     if (syncing) {
       syncAgain = true;
-      return;
-    }
-    startSync();
-  }
-
-  /** Syncs even if there is nothing to save, to see how the disk is. */
-  public void probe() {
-    if (!stopped && !syncing) {
+    } else {
       startSync();
     }
+  }
+
+  /** Counts as an entry, but writes nothing: the next sync then shows how the disk is. */
+  public void addProbe() {
+    open.probed = true;
   }
 
   private void startSync() {
@@ -115,9 +117,6 @@ public final class WriteAheadLog {
     writing = batch;
     syncing = true;
     syncAgain = false;
-    if (health != null) {
-      health.sent(syncCount, loop.nowNanos());
-    }
     int frameBytes = batch.frame.size();
     WalFile finished = rollIfFull(frameBytes);
     WalFile target = file;
@@ -200,7 +199,7 @@ public final class WriteAheadLog {
     writing.reset();
     syncing = false;
     if (syncAgain) {
-      sync();
+      startSync();
     }
   }
 
@@ -265,17 +264,19 @@ public final class WriteAheadLog {
   private static final class Batch {
     private final List<Runnable> tasks = new ArrayList<>();
     private ByteWriter frame = new ByteWriter(BUFFER_BYTES);
+    private boolean probed;
 
     Batch() {
       reset();
     }
 
     boolean hasEntries() {
-      return frame.size() > FRAME_PREFIX.length;
+      return probed || frame.size() > FRAME_PREFIX.length;
     }
 
     void reset() {
       tasks.clear();
+      probed = false;
       if (frame.array().length > MAX_KEPT_BUFFER_BYTES) {
         frame = new ByteWriter(BUFFER_BYTES);
       }
