@@ -51,7 +51,7 @@ final class Membership {
     } else {
       image.placements().forEach(placement -> checkOrphaned(image, placement));
     }
-    node.pacer().syncLater();
+    node.wal().syncLater();
   }
 
   void tick() {

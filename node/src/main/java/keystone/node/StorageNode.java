@@ -37,7 +37,6 @@ import keystone.node.upkeep.LoadReports;
 import keystone.node.upkeep.Pins;
 import keystone.node.upkeep.WalCutter;
 import keystone.node.wal.CorruptLogException;
-import keystone.node.wal.Pacer;
 import keystone.node.wal.WalRecovery;
 import keystone.node.wal.WriteAheadLog;
 import keystone.runtime.Disk;
@@ -247,7 +246,6 @@ public final class StorageNode {
         host.loop,
         settings,
         wal,
-        new Pacer(host.loop, wal, settings.maxRoundGap().toNanos()),
         host.store,
         replicas,
         new MemoryPressure(replicas, settings.unflushedBytes()));

@@ -171,6 +171,24 @@ final class BenchingTest {
   }
 
   @Test
+  void aCutBetweenTwoNodesHoldsWritesUpOnlyBriefly() {
+    Machine primary = cluster.primaryOf(0);
+    Machine backup = cluster.backupOf(0, 0);
+    ledger.keepWriting(8);
+    cluster.runFor(500);
+
+    cluster.simulation.network().cut(primary.name, backup.name);
+    cluster.runFor(120);
+
+    Placement placement = cluster.image().placement(0);
+    assertThat(placement.inSync()).hasSize(2);
+    assertThat(placement.inSync().stream().map(cluster::machineOf)).containsAnyOf(primary, backup);
+    cluster.simulation.network().healCuts();
+    ledger.stopWriting();
+    ledger.checkAll();
+  }
+
+  @Test
   void aMoveThatIsWarmingOutlivesTheBenchingOfAMember() {
     cluster = new SimCluster(5, 4, 1);
     ledger = new Ledger(cluster);

@@ -3,14 +3,20 @@ package keystone.directory.leader;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
 import keystone.runtime.Loop;
 import keystone.wire.directory.Complaint;
+import keystone.wire.directory.CopyId;
 import keystone.wire.directory.NodeInfo;
+import keystone.wire.directory.PartitionRequest;
+import keystone.wire.directory.Placement;
 import keystone.wire.directory.Slowness;
 import keystone.wire.health.Hold;
 import org.slf4j.Logger;
@@ -32,6 +38,9 @@ final class SlowNodes {
   /** One node's word is taken once it has complained for this long, with no longer gap. */
   private static final long LASTING_NANOS = MILLISECONDS.toNanos(300);
 
+  /** Under load, a node that is slow draws a second node's complaint within this of the first. */
+  private static final long SECONDING_NANOS = MILLISECONDS.toNanos(20);
+
   /** A complaint loses two thirds of its weight in this time. */
   private static final double MEMORY_NANOS = (double) SECONDS.toNanos(10);
 
@@ -44,7 +53,7 @@ final class SlowNodes {
   private static final class Case {
     final int incarnation;
     final Hold hold;
-    int lastWitness = -1;
+    String lastWitness = "";
     long firstNanos;
     long lastNanos;
     double weight;
@@ -73,12 +82,13 @@ final class SlowNodes {
     }
 
     /** Counts a complaint, and returns whether an earlier one bears it out. */
-    boolean add(int witness, long nowNanos) {
+    boolean add(String witness, long nowNanos) {
       long gapNanos = nowNanos - lastNanos;
-      boolean seconded = lastWitness >= 0 && witness != lastWitness && gapNanos < RECENT_NANOS;
-      firstNanos = lastWitness >= 0 && gapNanos < LASTING_NANOS ? firstNanos : nowNanos;
+      boolean any = !lastWitness.isEmpty();
+      boolean seconded = any && !witness.equals(lastWitness) && gapNanos < RECENT_NANOS;
+      firstNanos = any && gapNanos < LASTING_NANOS ? firstNanos : nowNanos;
       weight = weight * fading(nowNanos) + 1;
-      noise = noise * fading(nowNanos) + (isBenched() ? 0 : 1);
+      noise *= fading(nowNanos);
       lastWitness = witness;
       lastNanos = nowNanos;
       return seconded || nowNanos - firstNanos >= LASTING_NANOS;
@@ -99,6 +109,10 @@ final class SlowNodes {
   private final DirectoryState state;
   private final Rounds rounds;
   private final Map<Integer, Case> cases = new HashMap<>();
+
+  /** The links that were blamed since the last check. */
+  private final Set<List<Integer>> blamedLinks = new HashSet<>();
+
   private int proposals;
 
   /** The median node's noise, as of the last check. */
@@ -128,17 +142,65 @@ final class SlowNodes {
       known.admittedAtNanos = now;
     }
     // A stall is reported when it is over, so it only explains what others have seen.
-    boolean proven =
-        complaint.slowness() != Slowness.STALLS && (known.add(witness.id(), now) || own);
-    boolean standsOut = known.weight * known.fading(now) > STANDING_OUT * usualWeight;
-    if (standsOut && (known.isBenched() || (proven && hasRoomFor(node)))) {
+    boolean proven = false;
+    if (complaint.slowness() != Slowness.STALLS) {
+      proven = known.add(witness.name(), now) || own || (!known.isBenched() && isInFailingZone(node));
+      known.noise += known.isBenched() ? 0 : 1;
+    }
+    judge(node, proven);
+    if (!own && !known.isBenched() && standsOut(known) && now - known.firstNanos >= SECONDING_NANOS) {
+      blameLink(witness, node);
+    }
+  }
+
+  /**
+   * Either end of one late link may be at fault. A node that loses what it sends has one after
+   * another, so each counts against it too. A zone may fail as a whole, so its nodes count as one.
+   */
+  private void blameLink(NodeInfo witness, NodeInfo accused) {
+    if (blamedLinks.add(List.of(witness.id(), accused.id()))) {
+      String zone = accused.profile().zone();
+      judge(witness, caseOf(witness).add(zone.isEmpty() ? accused.name() : zone, loop.nowNanos()));
+      if (!caseOf(witness).isBenched()) {
+        separate(witness, accused);
+      }
+    }
+  }
+
+  private void judge(NodeInfo node, boolean proven) {
+    long now = loop.nowNanos();
+    Case known = caseOf(node);
+    if (standsOut(known) && (known.isBenched() || (proven && hasRoomFor(node)))) {
       known.hold.extend(now);
       known.noise = now - known.firstNanos < RECENT_NANOS ? known.noise : 0;
       propose(node, known, known.cause(now));
     }
   }
 
+  /** Whether two nodes of its zone are benched, which bears out a complaint of a third. */
+  private boolean isInFailingZone(NodeInfo node) {
+    String zone = node.profile().zone();
+    return !zone.isEmpty() && Collections.frequency(zonesOfBenched(), zone) >= 2;
+  }
+
+  private boolean standsOut(Case known) {
+    return known.weight * known.fading(loop.nowNanos()) > STANDING_OUT * usualWeight;
+  }
+
+  /** Takes a backup out of one primary's sets, where they can spare it. */
+  private void separate(NodeInfo primary, NodeInfo backup) {
+    for (Placement placement : state.image().placements()) {
+      CopyId copy = placement.primary().node() == primary.id() ? placement.copyOn(backup.id()) : null;
+      if (copy != null && state.image().liveCopies(placement) > 2) {
+        rounds.propose(
+            new Command.Change(
+                new PartitionRequest.RemoveCopy(placement.partition(), placement.epoch(), copy)));
+      }
+    }
+  }
+
   void check() {
+    blamedLinks.clear();
     long now = loop.nowNanos();
     for (NodeInfo node : state.image().nodes()) {
       Case known = caseOf(node);
@@ -159,13 +221,14 @@ final class SlowNodes {
   }
 
   private boolean hasRoomFor(NodeInfo candidate) {
-    List<NodeInfo> nodes = state.image().nodes();
-    List<String> zonesOut =
-        nodes.stream()
-            .filter(node -> caseOf(node).isBenched())
-            .map(node -> node.profile().zone())
-            .toList();
-    return Hold.hasRoom(candidate.profile().zone(), zonesOut, nodes.size());
+    return Hold.hasRoom(candidate.profile().zone(), zonesOfBenched(), state.image().nodes().size());
+  }
+
+  private List<String> zonesOfBenched() {
+    return state.image().nodes().stream()
+        .filter(node -> caseOf(node).isBenched())
+        .map(node -> node.profile().zone())
+        .toList();
   }
 
   private void propose(NodeInfo node, Case known, Slowness slowness) {
@@ -174,6 +237,7 @@ final class SlowNodes {
     }
     if (slowness == Slowness.NONE) {
       LOG.info("Node {} keeps up again, and returns", node.name());
+      known.weight = known.noise;
     } else {
       LOG.warn("Benching node {}: {}", node.name(), slowness.reason());
     }

@@ -59,11 +59,10 @@ public final class Backups {
                     node.pressure().flushAboveBytes(),
                     node.pressure().isFull(),
                     replies)));
-    node.pacer().countRecords(replies.size());
     if (append.urgent()) {
-      node.pacer().requestRound(true);
+      node.wal().syncSoon();
     } else {
-      node.pacer().syncLater();
+      node.wal().syncLater();
     }
   }
 

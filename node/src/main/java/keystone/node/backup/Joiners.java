@@ -151,7 +151,7 @@ public final class Joiners {
     leaveOffice.accept(offer.partition());
     replica.promise(offer.epoch());
     replica.takeNewSerial();
-    node.pacer().syncLater();
+    node.wal().syncLater();
     Copy old = replica.copy();
     Attempt attempt =
         new Attempt(
@@ -184,7 +184,7 @@ public final class Joiners {
       return false;
     }
     replica.adopt(log);
-    node.pacer().syncLater();
+    node.wal().syncLater();
     return true;
   }
 }

@@ -58,6 +58,8 @@ final class Complaints {
     for (int id = 0; id < node.peers().all().size(); id++) {
       if (node.peers().ofNode(id).health().isOverdue()) {
         complain(id, Slowness.LATE);
+        node.peers().ofNode(id).probeNow();
+        node.requestRound();
       }
     }
   }
@@ -65,7 +67,6 @@ final class Complaints {
   /** Each review adds one, so that their number says for how long it was late. */
   private void complain(int id, Slowness slowness) {
     NodeInfo about = node.image().node(id);
-    if (Boolean.getBoolean("dbg")) System.out.println("DBG " + (loop.epochMillis()%100000) + " " + node.agent().node() + " of " + id + " " + about.isBenched() + " disk=" + disk.delayNanos()/1000000 + " " + java.util.stream.IntStream.range(0, node.peers().all().size()).filter(i -> node.peers().ofNode(i).health().delayNanos() >= 0).mapToObj(i -> i + ":" + node.peers().ofNode(i).health().delayNanos()/1000000).toList());
     node.agent().complain(about, slowness);
     if (!about.isBenched() && loop.nowNanos() - hurriedAtNanos >= MARGIN_NANOS) {
       hurriedAtNanos = loop.nowNanos();

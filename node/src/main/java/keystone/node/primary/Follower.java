@@ -20,6 +20,9 @@ final class Follower {
   private boolean cold;
   private int stalledTicks;
 
+  /** Whether it is in line for its node's next batch. */
+  boolean linedUp;
+
   /** Starts by guessing that the replica has the log through an index. */
   Follower(CopyId id, long guessedIndex) {
     this.id = id;

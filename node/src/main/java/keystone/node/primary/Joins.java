@@ -7,8 +7,8 @@ import keystone.wire.directory.Placement;
 
 /**
  * Starts a join wherever a target node lacks a live copy, within bounds on how many run at once and
- * on the log bytes that they move. Partitions whose writes are waiting go first. While clients keep
- * the node busy, the others are spread over a few seconds.
+ * on the log bytes that they move. Partitions whose writes are waiting go first. While clients
+ * write, the others are spread over a few seconds.
  */
 final class Joins {
   private static final int MAX_JOINS = 2048;
@@ -23,6 +23,7 @@ final class Joins {
   private int running;
   private int startsLeft = MAX_JOINS;
   private long runningBytes;
+  private boolean clientsWrite;
 
   Joins(Primaries node) {
     this.node = node;
@@ -32,10 +33,15 @@ final class Joins {
     return running;
   }
 
+  void noteClientWrite() {
+    clientsWrite = true;
+  }
+
   /** Forgets who is waiting for room, before every primary is considered again. */
   void beginTick() {
     int paced = Math.max(LEAST_STARTS_A_TICK, node.image().partitionCount() / TICKS_A_REPAIR);
-    startsLeft = node.pacer().isBusy() ? paced : Integer.MAX_VALUE;
+    startsLeft = clientsWrite ? paced : Integer.MAX_VALUE;
+    clientsWrite = false;
     blocked.clear();
     others.clear();
   }
@@ -43,7 +49,7 @@ final class Joins {
   void consider(Primary primary) {
     if (joiner(primary) >= 0) {
       (isBlocked(primary) ? blocked : others).add(primary);
-      node.pacer().requestRound(false);
+      node.requestRound();
     }
   }
 
@@ -71,7 +77,7 @@ final class Joins {
     running--;
     runningBytes -= join.reservedBytes();
     if (!blocked.isEmpty() || !others.isEmpty()) {
-      node.pacer().requestRound(false);
+      node.requestRound();
     }
   }
 

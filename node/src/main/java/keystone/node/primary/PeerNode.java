@@ -1,17 +1,22 @@
 package keystone.node.primary;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import keystone.runtime.Loop;
 import keystone.wire.Message;
 import keystone.wire.Network;
+import keystone.wire.flow.Window;
 import keystone.wire.health.PeerHealth;
 import keystone.wire.storage.Append;
 import keystone.wire.storage.AppendReply;
 
 /**
- * Another storage process, as this node's primaries see it: the batch that is gathering for it, its
- * health, and what it last said about its memory.
+ * Another storage process, as this node's primaries see it: the partitions that wait to send to it,
+ * its health, and what it last said about its memory.
+ *
+ * <p>One batch at a time is in flight to it. So a quiet node holds nothing back, and the batches of
+ * a busy one grow with the time that the peer's network, loop and disk take.
  */
 final class PeerNode {
   private static final int MAX_BATCH_BYTES = 4 << 20;
@@ -22,8 +27,13 @@ final class PeerNode {
   private final PeerHealth health;
   private final int incarnation;
   private final long process;
+  private final Window.Account credit;
+  private final ArrayDeque<Turn> line = new ArrayDeque<>();
   private final List<Append.Entry> batch = new ArrayList<>();
-  private long batchBytes;
+
+  /** Whether to send a batch even if it is empty. */
+  private boolean wanted;
+
   private boolean urgent;
   private long lastNumber;
   private boolean inTouch;
@@ -32,12 +42,15 @@ final class PeerNode {
   private int flushAboveBytes = AppendReply.NO_PRESSURE;
   private boolean full;
 
-  PeerNode(Loop loop, Network.Link link, PeerHealth health, int incarnation, long process) {
+  private record Turn(Primary primary, Follower follower) {}
+
+  PeerNode(Loop loop, Network.Link link, PeerHealth health, Window.Account credit, int incarnation, long process) {
     this.loop = loop;
     this.link = link;
     this.incarnation = incarnation;
     this.process = process;
     this.health = health;
+    this.credit = credit;
   }
 
   int incarnation() {
@@ -74,22 +87,35 @@ final class PeerNode {
     link.send(message);
   }
 
-  void add(Append.Entry entry, boolean isUrgent) {
-    batch.add(entry);
-    batchBytes += entry.length();
+  void lineUp(Primary primary, Follower follower, boolean isUrgent) {
     urgent |= isUrgent;
-    if (batchBytes >= MAX_BATCH_BYTES) {
-      sendBatch();
+    if (!follower.linedUp) {
+      follower.linedUp = true;
+      line.add(new Turn(primary, follower));
     }
   }
 
-  /** Returns whether there was one. */
-  boolean sendBatchIfAny() {
-    boolean any = !batch.isEmpty();
-    if (any) {
-      sendBatch();
+  boolean hasWaiting() {
+    return wanted || !line.isEmpty();
+  }
+
+  /** Sends all that waits, unless a batch is in flight. Returns whether a client waits for it. */
+  boolean sendIfRoom() {
+    if (!hasWaiting() || !credit.hasRoom(loop.nowNanos()) || isCongested()) {
+      return false;
     }
-    return any;
+    boolean wasUrgent = urgent;
+    do {
+      sendBatch();
+    } while (!line.isEmpty() && !isCongested());
+    urgent &= hasWaiting();
+    return wasUrgent;
+  }
+
+  /** TCP repairs a loss quickly only if another packet follows, in either direction. */
+  void probeNow() {
+    wanted |= health.isDueProbe(loop.nowNanos());
+    urgent |= wanted;
   }
 
   /** Has the next poll ask for an answer, unless writes do by then. */
@@ -99,19 +125,19 @@ final class PeerNode {
 
   /** Asks for an answer if one is owed or wanted, or if the last may be keeping writes out. */
   void poll() {
-    urgent = probeWanted && !timedSincePoll;
+    boolean timed = probeWanted && !timedSincePoll;
     boolean pressed = flushAboveBytes != AppendReply.NO_PRESSURE || full;
-    if ((urgent || pressed || health.owesAnswer()) && !isCongested()) {
-      sendBatch();
-    }
-    urgent = false;
+    urgent |= timed;
+    wanted |= timed || pressed || health.owesAnswer();
     probeWanted = false;
     timedSincePoll = false;
   }
 
   void heard(AppendReply reply) {
     inTouch = true;
-    health.answered(reply.number(), loop.nowNanos());
+    long nowNanos = loop.nowNanos();
+    health.answered(reply.number(), nowNanos);
+    credit.taken(reply.number(), nowNanos);
     flushAboveBytes = reply.flushAboveBytes();
     full = reply.full();
   }
@@ -121,15 +147,24 @@ final class PeerNode {
   }
 
   private void sendBatch() {
+    for (long bytes = 0; bytes < MAX_BATCH_BYTES && !line.isEmpty(); ) {
+      Turn turn = line.remove();
+      turn.follower.linedUp = false;
+      Append.Entry entry = turn.primary.nextEntry(turn.follower);
+      if (entry != null) {
+        batch.add(entry);
+        bytes += entry.length();
+      }
+    }
     link.send(new Append(process, ++lastNumber, urgent, batch));
     // Any other batch waits for a sync that something else starts. And a first one may wait for a
     // connection, or be ignored by a process that has yet to hear of its partitions.
     if (urgent && inTouch) {
       health.sent(lastNumber, loop.nowNanos());
+      credit.sent(lastNumber, loop.nowNanos());
       timedSincePoll = true;
     }
     batch.clear();
-    batchBytes = 0;
-    urgent = false;
+    wanted = false;
   }
 }

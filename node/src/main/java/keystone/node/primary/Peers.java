@@ -8,6 +8,7 @@ import keystone.wire.Receiver;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.NodeInfo;
+import keystone.wire.flow.Window;
 import keystone.wire.health.HealthMonitor;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ final class Peers {
   private final Network network;
   private final HealthMonitor monitor;
   private final Receiver replies;
+  private final Window window = new Window(0, 1);
   private final List<PeerNode> byNode = new ArrayList<>();
 
   Peers(Loop loop, Network network, HealthMonitor monitor, Receiver replies) {
@@ -71,6 +73,7 @@ final class Peers {
         loop,
         network.connect(node.coreAddress(), replies),
         monitor.add(node.profile().zone()),
+        window.new Account(),
         node.incarnation(),
         node.process());
   }

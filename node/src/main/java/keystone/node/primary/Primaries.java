@@ -1,9 +1,7 @@
 package keystone.node.primary;
 
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import keystone.directory.client.NodeAgent;
@@ -15,7 +13,6 @@ import keystone.node.log.Records;
 import keystone.node.replica.MemoryPressure;
 import keystone.node.replica.NodeParts;
 import keystone.node.replica.Replica;
-import keystone.node.wal.Pacer;
 import keystone.node.wal.WriteAheadLog;
 import keystone.wire.Network;
 import keystone.wire.Peer;
@@ -30,8 +27,8 @@ import keystone.wire.storage.StorageTags;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The partitions of which this node is the primary, and the rounds in which all their new records
- * go out, as one message to each peer. Call it on the node's loop only.
+ * The partitions of which this node is the primary, and the rounds in which their new records go
+ * out, as one message to each peer that has answered its last. Call it on the node's loop only.
  */
 public final class Primaries {
   private static final int MAX_KEPT_BUFFER_BYTES = 1 << 20;
@@ -42,13 +39,14 @@ public final class Primaries {
   private final Joins joins = new Joins(this);
   private final Complaints complaints;
   private final Removals removals = new Removals(this);
-  private final Set<Primary> deferred = new LinkedHashSet<>();
+  private final Runnable round = this::round;
   // A pass that only loads each partition's state lets the cache misses of a batch overlap.
   private final long[] touched = new long[1];
   private @Nullable Primary[] byPartition = new Primary[0];
   private List<Primary> queued = new ArrayList<>();
   private List<Primary> inRound = new ArrayList<>();
 
+  private boolean roundDue;
   private ByteWriter body = new ByteWriter();
   private ByteWriter record = new ByteWriter();
 
@@ -57,7 +55,6 @@ public final class Primaries {
     this.agent = agent;
     this.complaints = new Complaints(this, parts);
     this.peers = new Peers(parts.loop(), network, complaints.monitor(), this::receive);
-    parts.pacer().onRound(this::round);
   }
 
   /** The primary for a partition, if this node is it. Any number may be asked for. */
@@ -134,16 +131,19 @@ public final class Primaries {
         peers.ofNode(node).poll();
       }
     }
-    resumeDeferred();
+    requestRound();
   }
 
   void queue(Primary primary) {
     queued.add(primary);
+    requestRound();
   }
 
-  /** Leaves a primary out until a congested peer answers, or the next tick. */
-  void defer(Primary primary) {
-    deferred.add(primary);
+  void requestRound() {
+    if (!roundDue) {
+      roundDue = true;
+      parts.loop().atEndOfTurn(round);
+    }
   }
 
   /** An empty buffer for a record's body, valid until the next call. */
@@ -183,10 +183,6 @@ public final class Primaries {
     return agent.image();
   }
 
-  Pacer pacer() {
-    return parts.pacer();
-  }
-
   WriteAheadLog wal() {
     return parts.wal();
   }
@@ -204,6 +200,7 @@ public final class Primaries {
   }
 
   private void round() {
+    roundDue = false;
     List<Primary> due = queued;
     queued = inRound;
     inRound = due;
@@ -212,11 +209,15 @@ public final class Primaries {
     }
     due.forEach(Primary::round);
     due.clear();
-    int sent = 0;
+    boolean urgent = false;
     for (PeerNode peer : peers.all()) {
-      sent += peer.sendBatchIfAny() ? 1 : 0;
+      urgent |= peer.sendIfRoom();
     }
-    parts.pacer().countPeers(sent);
+    if (urgent) {
+      wal().sync();
+    } else {
+      wal().syncLater();
+    }
     joins.startQueued();
   }
 
@@ -252,7 +253,9 @@ public final class Primaries {
         primary.heard(new CopyId(node, peer.incarnation(), entry.serial()), entry);
       }
     }
-    resumeDeferred();
+    if (peer.hasWaiting()) {
+      requestRound();
+    }
   }
 
   private void withJoin(int partition, Consumer<Join> action) {
@@ -260,13 +263,6 @@ public final class Primaries {
     Join join = primary == null ? null : primary.join();
     if (join != null) {
       action.accept(join);
-    }
-  }
-
-  private void resumeDeferred() {
-    if (!deferred.isEmpty()) {
-      deferred.forEach(primary -> primary.queue(true));
-      deferred.clear();
     }
   }
 

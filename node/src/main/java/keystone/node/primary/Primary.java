@@ -13,6 +13,7 @@ import keystone.node.replica.Replica;
 import keystone.store.manifest.Manifest;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.Placement;
+import keystone.wire.storage.Append;
 import keystone.wire.storage.AppendReply;
 import org.jspecify.annotations.Nullable;
 
@@ -164,7 +165,7 @@ public final class Primary {
   /** Logs a prepare whose record body is already encoded. */
   void logPrepare(TransactionId id, long snapshot, List<Change> changes, ByteWriter body) {
     replica.appendPrepare(node.record(term, RecordKind.PREPARE, body), id, snapshot, changes);
-    appended(true);
+    queue(true);
   }
 
   /** Logs the outcome of a pending transaction. */
@@ -235,7 +236,6 @@ public final class Primary {
   /** Puts this partition in the next round. */
   void queue(boolean isUrgent) {
     urgent |= isUrgent;
-    node.pacer().requestRound(isUrgent);
     if (!queued) {
       queued = true;
       node.queue(this);
@@ -252,18 +252,22 @@ public final class Primary {
     return first == null ? sum : sum + first.index;
   }
 
-  /** Adds what is unsent to each peer's batch. */
+  /** Lines up what is unsent for each peer's next batch, with which the log is synced here too. */
   void round() {
     queued = false;
     if (!mayAct()) {
       return;
     }
+    boolean offered = false;
     for (int i = 0; i < backups.size(); i++) {
-      send(backups.get(i));
+      offered |= offer(backups.get(i));
     }
     Follower joiner = joiner();
     if (joiner != null && join != null && join.takesMore()) {
-      send(joiner);
+      offer(joiner);
+    }
+    if (urgent && !offered) {
+      node.wal().syncSoon();
     }
     urgent = false;
     long lastIndex = copy.log().lastIndex();
@@ -324,7 +328,7 @@ public final class Primary {
     }
     long epoch = placement.epoch();
     replica.promise(epoch);
-    node.pacer().requestRound(true);
+    node.wal().syncSoon();
     node.wal()
         .whenDurable(() -> {
           durableEpoch = epoch;
@@ -337,24 +341,23 @@ public final class Primary {
   private void append(RecordKind kind, ByteWriter body, boolean isUrgent) {
     ByteWriter record = node.record(term, kind, body);
     replica.append(record.array(), 0, record.size());
-    appended(isUrgent);
-  }
-
-  private void appended(boolean isUrgent) {
-    node.pacer().countRecords(1);
     queue(isUrgent);
   }
 
-  private void send(Follower follower) {
+  private boolean offer(Follower follower) {
     PeerNode peer = node.peers().holding(follower.id());
     if (peer == null || !follower.hasUnsent(copy.log())) {
-      return;
+      return false;
     }
-    if (peer.isCongested()) {
-      node.defer(this);
-    } else {
-      peer.add(follower.nextEntry(partition(), epoch(), copy, node.transferBytes()), urgent);
-    }
+    peer.lineUp(this, follower, urgent);
+    return true;
+  }
+
+  /** What a follower that was lined up is to be sent by now, if anything. */
+  Append.@Nullable Entry nextEntry(Follower follower) {
+    return mayAct() && follower.equals(follower(follower.id())) && follower.hasUnsent(copy.log())
+        ? follower.nextEntry(partition(), epoch(), copy, node.transferBytes())
+        : null;
   }
 
   private void madeDurable(long index) {

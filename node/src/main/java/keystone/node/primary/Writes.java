@@ -83,7 +83,7 @@ public final class Writes {
     ByteReader record = new ByteReader(message.array(), message.position(), message.remaining());
     Prepare prepare = Prepare.read(message);
     Prepare.skipToRecord(record);
-    primaries.pacer().countPrepare(prepare.id());
+    primaries.joins().noteClientWrite();
     Primary primary = primaries.get(prepare.partition());
     Request first = cold.isEmpty() ? null : cold.get(new Key(prepare.partition(), prepare.id()));
     if (primary == null) {

@@ -1,6 +1,5 @@
 package keystone.node.replica;
 
-import keystone.node.wal.Pacer;
 import keystone.node.wal.WriteAheadLog;
 import keystone.runtime.Loop;
 import keystone.store.Store;
@@ -10,7 +9,6 @@ public record NodeParts(
     Loop loop,
     NodeSettings settings,
     WriteAheadLog wal,
-    Pacer pacer,
     Store store,
     Replicas replicas,
     MemoryPressure pressure) {}

@@ -12,7 +12,6 @@ import keystone.wire.storage.Prepare;
  *     four times this it refuses writes
  * @param walFileBytes the size of each file of the write-ahead log
  * @param transferBytes the most of one partition's log that goes in one message
- * @param maxRoundGap the most that a busy node waits between group commits
  * @param inquireAfter the directory is asked about a transaction that is pending for this long
  * @param abortAfter an open transaction that is pending for this long is aborted
  * @param deletionGrace how long an object outlives the last manifest that named it
@@ -22,7 +21,6 @@ public record NodeSettings(
     int partitionLogBytes,
     int walFileBytes,
     int transferBytes,
-    Duration maxRoundGap,
     Duration inquireAfter,
     Duration abortAfter,
     Duration deletionGrace) {
@@ -39,7 +37,6 @@ public record NodeSettings(
         32 << 20,
         16 << 20,
         1 << 20,
-        Duration.ofMillis(3),
         Duration.ofMillis(500),
         Duration.ofSeconds(30),
         Duration.ofSeconds(30));
@@ -60,7 +57,6 @@ public record NodeSettings(
         1 << 10,
         4 << 10,
         256,
-        Duration.ofMillis(3),
         Duration.ofMillis(500),
         Duration.ofSeconds(3),
         Duration.ofSeconds(2));

@@ -89,7 +89,7 @@ public final class Installer {
     warming.remove(replica.partition());
     Set<String> dropped = primary == null ? Set.of() : Garbage.namedBy(started.copy);
     replica.install(started.manifest);
-    node.pacer().syncLater();
+    node.wal().syncLater();
     if (primary != null) {
       primary.installed(started.manifest.manifest());
       dropped.removeAll(Garbage.namedBy(started.copy));

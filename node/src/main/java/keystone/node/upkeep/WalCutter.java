@@ -31,7 +31,7 @@ public final class WalCutter {
     for (Replica replica : node.replicas().all()) {
       if (replica.copy() != null && replica.imageFile() <= oldest) {
         if (roomBytes <= 0) {
-          node.pacer().syncLater();
+          node.wal().syncLater();
           return;
         }
         replica.saveImage();
@@ -44,6 +44,6 @@ public final class WalCutter {
     }
     long firstKept = neededFile;
     wal.whenDurable(() -> wal.retireBefore(firstKept));
-    node.pacer().syncLater();
+    node.wal().syncLater();
   }
 }

@@ -1,5 +1,7 @@
 package keystone.node.wal;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Call it on the node's loop only.
  */
 public final class WriteAheadLog {
+  private static final long LAZY_SYNC_NANOS = MILLISECONDS.toNanos(20);
   private static final int BUFFER_BYTES = 64 << 10;
   private static final int MAX_KEPT_BUFFER_BYTES = 4 << 20;
   private static final byte[] FRAME_PREFIX = new byte[WalFile.FRAME_PREFIX_BYTES];
@@ -42,6 +45,8 @@ public final class WriteAheadLog {
   private Batch writing = new Batch();
   private boolean syncing;
   private boolean syncAgain;
+  private boolean syncAtEndOfTurn;
+  private boolean lazySyncDue;
   private @Nullable PeerHealth health;
   private long syncCount;
   private long writtenBytes;
@@ -86,8 +91,33 @@ public final class WriteAheadLog {
     }
   }
 
-  public boolean hasUnsyncedEntries() {
-    return open.hasEntries();
+  /** Syncs at the end of the loop's turn, for work that a client waits for. */
+  public void syncSoon() {
+    if (!syncAtEndOfTurn) {
+      syncAtEndOfTurn = true;
+      loop.atEndOfTurn(() -> {
+        syncAtEndOfTurn = false;
+        sync();
+      });
+    }
+  }
+
+  /** Syncs before long, unless other work has done so by then. */
+  public void syncLater() {
+    if (!lazySyncDue && open.hasEntries()) {
+      lazySyncDue = true;
+      long frame = syncCount + (syncing ? 1 : 0);
+      loop.schedule(LAZY_SYNC_NANOS, () -> syncLazily(frame));
+    }
+  }
+
+  private void syncLazily(long frame) {
+    lazySyncDue = false;
+    if (frame == syncCount + (syncing ? 1 : 0)) {
+      sync();
+    } else {
+      syncLater();
+    }
   }
 
   /** Starts making everything written so far durable, or does so when the running sync ends. */

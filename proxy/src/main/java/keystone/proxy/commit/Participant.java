@@ -15,6 +15,9 @@ final class Participant {
   /** Whether it has gone through another node since it was last sent. */
   boolean relayed;
 
+  /** Whether that was its only way. The other node may have failed, unnoticed so far. */
+  boolean onlyRelayed;
+
   long sentAtNanos;
   long resendAfterNanos;
 

@@ -66,7 +66,8 @@ final class Primaries {
       directory.refresh();
     }
     if (routing.term(participant.partition) != participant.term
-        || (broke && ageNanos > AFTER_BREAK_NANOS)) {
+        || (broke && ageNanos > AFTER_BREAK_NANOS)
+        || (participant.onlyRelayed && !link.health.isLate())) {
       transmit(participant, routing, link, nowNanos);
     } else if (ageNanos > participant.resendAfterNanos
         && link.peer.backlogBytes() < BACKLOG_BYTES) {
@@ -88,9 +89,11 @@ final class Primaries {
     participant.relayed = false;
     hedges.countRequest();
     try {
-      if (link.health.isLate()
-          && relay(participant, routing, link)
-          && !link.health.isDueProbe(nowNanos)) {
+      participant.onlyRelayed =
+          link.health.isLate()
+              && relay(participant, routing, link)
+              && !link.health.isDueProbe(nowNanos);
+      if (participant.onlyRelayed) {
         return;
       }
       if (link.peer.backlogBytes() >= MAX_BACKLOG_BYTES) {

@@ -14,18 +14,24 @@ import java.util.ArrayDeque;
  * <p>A batch is in flight until a reply shows that it was taken up, or for twice the usual round
  * trip. It may have been lost, and TCP repairs a loss quickly only if another packet follows.
  */
-final class Window {
-  private static final int SHARED_BATCHES = Integer.getInteger("flow.shared", 32);
-  private static final int MAX_BATCHES_PER_PEER = Integer.getInteger("flow.peer", 4);
+public final class Window {
   private static final long LEAST_TRIP_NANOS = MILLISECONDS.toNanos(1) / 2;
   private static final long LONGEST_TRIP_NANOS = MILLISECONDS.toNanos(10);
   private static final int TRIP_STEP_DIVISOR = 128;
 
   private final ArrayDeque<Flight> flights = new ArrayDeque<>();
+  private final int sharedBatches;
+  private final int batchesPerPeer;
   private int inFlight;
 
   /** The lower quartile, since the reply to a write waits for its replicas too. */
   private long usualTripNanos = LEAST_TRIP_NANOS;
+
+  /** A peer may have {@code batchesPerPeer} while fewer than {@code sharedBatches} are in flight. */
+  public Window(int sharedBatches, int batchesPerPeer) {
+    this.sharedBatches = sharedBatches;
+    this.batchesPerPeer = batchesPerPeer;
+  }
 
   private static final class Flight {
     final Account account;
@@ -41,17 +47,17 @@ final class Window {
   }
 
   /** One peer's batches. */
-  final class Account {
-    private final ArrayDeque<Flight> untaken = new ArrayDeque<>(MAX_BATCHES_PER_PEER);
+  public final class Account {
+    private final ArrayDeque<Flight> untaken = new ArrayDeque<>(batchesPerPeer);
     private int own;
 
-    boolean hasRoom(long nowNanos) {
-      return hasSharedRoom(nowNanos) ? own < MAX_BATCHES_PER_PEER : own == 0;
+    public boolean hasRoom(long nowNanos) {
+      return hasSharedRoom(nowNanos) ? own < batchesPerPeer : own == 0;
     }
 
-    void sent(long batch, long nowNanos) {
+    public void sent(long batch, long nowNanos) {
       Flight flight = new Flight(this, batch, nowNanos);
-      if (untaken.size() > 2 * MAX_BATCHES_PER_PEER) {
+      if (untaken.size() > 2 * batchesPerPeer) {
         release(untaken.remove());
       }
       untaken.add(flight);
@@ -64,7 +70,7 @@ final class Window {
       return !untaken.isEmpty() && untaken.getFirst().batch <= takenBatch;
     }
 
-    void taken(long takenBatch, long nowNanos) {
+    public void taken(long takenBatch, long nowNanos) {
       while (isNews(takenBatch)) {
         Flight flight = untaken.remove();
         release(flight);
@@ -81,7 +87,7 @@ final class Window {
             || nowNanos - flights.getFirst().sentAtNanos >= 2 * usualTripNanos)) {
       release(flights.remove());
     }
-    return inFlight < SHARED_BATCHES;
+    return inFlight < sharedBatches;
   }
 
   private void release(Flight flight) {

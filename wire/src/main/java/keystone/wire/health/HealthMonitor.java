@@ -68,7 +68,7 @@ public final class HealthMonitor {
       long[] delays =
           peers.stream()
               .filter(peer -> !peer.isBroken())
-              .mapToLong(PeerHealth::delayNanos)
+              .mapToLong(PeerHealth::usualDelayNanos)
               .filter(delay -> delay >= 0)
               .sorted()
               .toArray();

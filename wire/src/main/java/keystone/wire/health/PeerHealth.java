@@ -20,6 +20,8 @@ public final class PeerHealth {
   /** Short enough that a peer which stands still for 60 ms at a time is caught in most of them. */
   private static final long PROBE_GAP_NANOS = MILLISECONDS.toNanos(20);
 
+  private static final int TRIPS_IN_MEAN = 4;
+
   final String zone;
 
   /** Whether the monitor is reviewing it. */
@@ -29,6 +31,7 @@ public final class PeerHealth {
   private final Unanswered unanswered = new Unanswered();
   private final Hold hold;
   private long roundTripNanos = -1;
+  private long meanTripNanos;
   private boolean late;
   private boolean broken;
 
@@ -62,6 +65,7 @@ public final class PeerHealth {
     long attentiveNanos = monitor.attentiveNanos(nowNanos);
     while (unanswered.isOldestSettledBy(number)) {
       roundTripNanos = attentiveNanos - unanswered.removeOldest();
+      meanTripNanos += (roundTripNanos - meanTripNanos) / TRIPS_IN_MEAN;
     }
     late = late && monitor.isTooLong(delayNanos());
     if (!late) {
@@ -120,6 +124,11 @@ public final class PeerHealth {
   /** Its latest round trip or the age of its oldest request, whichever is longer; -1 if neither. */
   public long delayNanos() {
     return Math.max(roundTripNanos, owesAnswer() ? owedNanos() : -1);
+  }
+
+  /** Its delay as a yardstick for others, which one lucky answer does not shorten; -1 if none. */
+  long usualDelayNanos() {
+    return delayNanos() < 0 ? -1 : Math.max(delayNanos(), meanTripNanos);
   }
 
   long owedNanos() {
