@@ -179,13 +179,17 @@ final class RaceTest {
         .simulation
         .network()
         .setTap((from, to, sent) ->
-            !(sent instanceof Append)
+            // A complaint would have the lagging copy taken out of the set.
+            sent instanceof Heartbeat heartbeat
+                ? !from.equals(primary.name) || heartbeat.complaints().isEmpty()
+                : !(sent instanceof Append)
                 || !to.equals(lagging.name)
                 || (from.equals(heir.name) && copyOn(lagging).log().lastIndex() == settledIndex));
     for (int i = 0; i < 20; i++) {
       var _ = ledger.startWrite();
     }
     cluster.runFor(100);
+    assertThat(cluster.image().placement(0).inSync()).as("the lagging copy is a member").hasSize(3);
     primary.losePower();
     cluster.simulation.runUntil(
         () -> copyOn(lagging).log().lastIndex() > settledIndex, SimCluster.PATIENCE);
