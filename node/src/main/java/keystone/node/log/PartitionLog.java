@@ -32,6 +32,9 @@ public final class PartitionLog {
   private int sizeBytes;
   private long lastTerm;
 
+  /** Every record from here on has the last term. Earlier ones may too. */
+  private long lastTermFromIndex;
+
   /** The log of a new partition. */
   public PartitionLog() {
     this(0, 0, new byte[MIN_CAPACITY_BYTES], 0, 0);
@@ -41,6 +44,7 @@ public final class PartitionLog {
     this.baseIndex = baseIndex;
     this.baseTerm = baseTerm;
     this.lastTerm = baseTerm;
+    this.lastTermFromIndex = baseIndex;
     this.bytes = bytes;
     starts[0] = sealedBytes;
     sizeBytes = sealedBytes;
@@ -82,7 +86,7 @@ public final class PartitionLog {
 
   /** The term of a record from the base to the last. */
   public long termAt(long index) {
-    if (index == lastIndex()) {
+    if (index >= lastTermFromIndex) {
       return lastTerm;
     }
     return index == baseIndex ? baseTerm : readTerm(index);
@@ -148,6 +152,7 @@ public final class PartitionLog {
   /** Drops the records after an index, which is at least the base. */
   public void truncateAfter(long index) {
     lastTerm = termAt(index);
+    lastTermFromIndex = index;
     count = (int) (index - baseIndex);
     sizeBytes = starts[count];
   }
@@ -191,6 +196,7 @@ public final class PartitionLog {
         starts = Arrays.copyOf(starts, starts.length + starts.length / 2);
       }
       starts[++count] = records.end();
+      lastTermFromIndex = records.term() == lastTerm ? lastTermFromIndex : lastIndex();
       lastTerm = records.term();
     }
     sizeBytes += length;

@@ -156,7 +156,12 @@ final class PeerNode {
         bytes += entry.length();
       }
     }
-    link.send(new Append(process, ++lastNumber, urgent, batch));
+    Append append = new Append(process, ++lastNumber, urgent, batch);
+    if (urgent || wanted) {
+      link.send(append);
+    } else {
+      link.sendLazily(append);
+    }
     // Any other batch waits for a sync that something else starts. And a first one may wait for a
     // connection, or be ignored by a process that has yet to hear of its partitions.
     if (urgent && inTouch) {

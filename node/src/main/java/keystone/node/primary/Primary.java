@@ -283,8 +283,9 @@ public final class Primary {
       return;
     }
     follower.heard(reply);
-    if (follower.hasUnsent(copy.log())) {
-      queue(reply.status() == AppendReply.Status.MISSING || !waiters.isEmpty());
+    boolean behind = !queued && !follower.linedUp && follower.hasUnsent(copy.log());
+    if (behind || reply.status() == AppendReply.Status.MISSING) {
+      queue(true);
     }
     if (join != null && follower.equals(join.follower())) {
       join.progress(reply);
