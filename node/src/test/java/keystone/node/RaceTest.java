@@ -183,8 +183,9 @@ final class RaceTest {
             sent instanceof Heartbeat heartbeat
                 ? !from.equals(primary.name) || heartbeat.complaints().isEmpty()
                 : !(sent instanceof Append)
-                || !to.equals(lagging.name)
-                || (from.equals(heir.name) && copyOn(lagging).log().lastIndex() == settledIndex));
+                    || !to.equals(lagging.name)
+                    || (from.equals(heir.name)
+                        && copyOn(lagging).log().lastIndex() == settledIndex));
     for (int i = 0; i < 20; i++) {
       var _ = ledger.startWrite();
     }

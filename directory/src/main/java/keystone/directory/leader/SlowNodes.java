@@ -144,11 +144,15 @@ final class SlowNodes {
     // A stall is reported when it is over, so it only explains what others have seen.
     boolean proven = false;
     if (complaint.slowness() != Slowness.STALLS) {
-      proven = known.add(witness.name(), now) || own || (!known.isBenched() && isInFailingZone(node));
+      proven =
+          known.add(witness.name(), now) || own || (!known.isBenched() && isInFailingZone(node));
       known.noise += known.isBenched() ? 0 : 1;
     }
     judge(node, proven);
-    if (!own && !known.isBenched() && standsOut(known) && now - known.firstNanos >= SECONDING_NANOS) {
+    if (!own
+        && !known.isBenched()
+        && standsOut(known)
+        && now - known.firstNanos >= SECONDING_NANOS) {
       blameLink(witness, node);
     }
   }
@@ -190,7 +194,8 @@ final class SlowNodes {
   /** Takes a backup out of one primary's sets, where they can spare it. */
   private void separate(NodeInfo primary, NodeInfo backup) {
     for (Placement placement : state.image().placements()) {
-      CopyId copy = placement.primary().node() == primary.id() ? placement.copyOn(backup.id()) : null;
+      CopyId copy =
+          placement.primary().node() == primary.id() ? placement.copyOn(backup.id()) : null;
       if (copy != null && state.image().liveCopies(placement) > 2) {
         rounds.propose(
             new Command.Change(

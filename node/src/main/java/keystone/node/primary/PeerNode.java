@@ -44,7 +44,13 @@ final class PeerNode {
 
   private record Turn(Primary primary, Follower follower) {}
 
-  PeerNode(Loop loop, Network.Link link, PeerHealth health, Window.Account credit, int incarnation, long process) {
+  PeerNode(
+      Loop loop,
+      Network.Link link,
+      PeerHealth health,
+      Window.Account credit,
+      int incarnation,
+      long process) {
     this.loop = loop;
     this.link = link;
     this.incarnation = incarnation;

@@ -27,7 +27,9 @@ public final class Window {
   /** The lower quartile, since the reply to a write waits for its replicas too. */
   private long usualTripNanos = LEAST_TRIP_NANOS;
 
-  /** A peer may have {@code batchesPerPeer} while fewer than {@code sharedBatches} are in flight. */
+  /**
+   * A peer may have {@code batchesPerPeer} while fewer than {@code sharedBatches} are in flight.
+   */
   public Window(int sharedBatches, int batchesPerPeer) {
     this.sharedBatches = sharedBatches;
     this.batchesPerPeer = batchesPerPeer;
