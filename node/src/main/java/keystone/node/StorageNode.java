@@ -26,6 +26,7 @@ import keystone.node.replica.MemoryPressure;
 import keystone.node.replica.NodeParts;
 import keystone.node.replica.NodeSettings;
 import keystone.node.replica.Replicas;
+import keystone.node.upkeep.Erasure;
 import keystone.node.upkeep.FlushHorizon;
 import keystone.node.upkeep.Garbage;
 import keystone.node.upkeep.HeatFile;
@@ -52,6 +53,7 @@ import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.NodeProfile;
 import keystone.wire.directory.Verdict;
 import keystone.wire.storage.Append;
+import keystone.wire.storage.ErasureReport;
 import keystone.wire.storage.ImageChunk;
 import keystone.wire.storage.JoinOffer;
 import keystone.wire.storage.NodeStatus;
@@ -89,6 +91,7 @@ public final class StorageNode {
   private final Jobs jobs;
   private final Installer installer;
   private final WalCutter walCutter;
+  private final Erasure erasure;
   private final LoadReports loadReports;
   private final IndexReports indexReports;
   private final HeatFile heatFile;
@@ -148,6 +151,7 @@ public final class StorageNode {
     jobs = new Jobs(parts, agent, primaries, garbage, flushHorizon, pins);
     installer = new Installer(parts, primaries, garbage);
     walCutter = new WalCutter(parts);
+    erasure = new Erasure(parts, agent, primaries, jobs, walCutter);
     loadReports = new LoadReports(parts.replicas(), primaries, agent);
     indexReports = new IndexReports(host.store, primaries, agent);
     warmUp = new WarmUp(parts);
@@ -264,6 +268,7 @@ public final class StorageNode {
       case StorageTags.IMAGE_CHUNK -> joiners.chunk(from, ImageChunk.read(body));
       case StorageTags.PINNED_MANIFESTS ->
           from.send(pins.answer(PinnedManifests.Request.read(body)));
+      case StorageTags.ERASE -> from.send(erasure.answer(ErasureReport.Request.read(body)));
       case StorageTags.NODE_STATUS -> from.send(status.read());
       case StorageTags.COPY_STATES -> from.send(status.copies());
       default -> throw new FormatException("the core address takes no message of the tag " + tag);
@@ -294,6 +299,7 @@ public final class StorageNode {
       bucket.tick();
       jobs.tick(bucket.permitsWrites());
       audit.tick();
+      erasure.tick(flushHorizon.version());
       walCutter.tick();
       importSweeps.tick(agent.image());
       garbage.tick();

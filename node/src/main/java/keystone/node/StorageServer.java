@@ -51,7 +51,8 @@ public final class StorageServer implements Server, Monitored {
         new Store(
             blobs,
             StoreSettings.withMemory(settings.memoryBytes() - settings.unflushedBytes())
-                .withWorkingBytes(settings.workingBytes()),
+                .withWorkingBytes(settings.workingBytes())
+                .withEraseWithin(settings.eraseWithin()),
             own(new NettyLoop("store")));
     NettyLoop core = own(new NettyLoop("core"));
     ExecutorService diskThreads =

@@ -1,5 +1,6 @@
 package keystone.store;
 
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -25,11 +26,13 @@ import keystone.store.job.JobContext;
 import keystone.store.job.JobMemory;
 import keystone.store.job.MergeJob;
 import keystone.store.job.MergePlan;
+import keystone.store.job.PurgeSchedule;
 import keystone.store.job.RowSizes;
 import keystone.store.manifest.Manifest;
 import keystone.store.manifest.ManifestEdit;
 import keystone.store.memory.Conflicts;
 import keystone.store.memory.EntryEncoder;
+import keystone.store.partition.DeadRows;
 import keystone.store.partition.Layer;
 import keystone.store.partition.Partition;
 import keystone.store.partition.PartitionView;
@@ -59,6 +62,7 @@ public final class Store {
   private final JobMemory flushMemory;
   private final JobMemory mergeMemory;
   private final HeapReserve reserve;
+  private final PurgeSchedule purges;
   private final RowSizes rowSizes = new RowSizes(this::measure);
 
   public Store(BlobStore blobs, StoreSettings settings, Loop worker) {
@@ -73,6 +77,7 @@ public final class Store {
     mergeMemory = new JobMemory(settings.memoryBytes(), settings.workingBytes());
     reserve =
         new HeapReserve(settings.workingBytes() == StoreSettings.UNCHECKED ? 0 : RESERVE_BYTES);
+    purges = new PurgeSchedule(settings.eraseWithin());
     tools = new Partition.Tools(tiers, new EntryEncoder(shapes), new Conflicts(shapes));
   }
 
@@ -127,7 +132,9 @@ public final class Store {
                 context,
                 view,
                 absorbedBytes,
-                () -> FlushJob.run(context, view, version, passed, absorbable)));
+                () ->
+                    FlushJob.run(
+                        context, view, version, worker.epochMillis(), passed, absorbable)));
   }
 
   /**
@@ -140,7 +147,7 @@ public final class Store {
 
   /**
    * Whether segments should be merged, or lack index files or have spare ones. Only a new manifest
-   * or catalog, or {@link Partition#hasCostlyDeadRows}, changes the answer.
+   * or catalog, {@link Partition#hasCostlyDeadRows}, or the time for a purge changes the answer.
    */
   public boolean wantsMerge(Partition partition, Catalog catalog) {
     return planFor(partition, catalog) != null
@@ -163,10 +170,26 @@ public final class Store {
             mergeMemory.merge(
                 context,
                 layers,
+                plan == null ? 0 : plan.keptSlices(),
                 () ->
                     plan != null
                         ? new MergeJob(context, plan).run()
                         : IndexJob.run(context, layers, backfillPace)));
+  }
+
+  /** The time within which what is deleted must have left the bucket and the node's disk. */
+  public Duration eraseWithin() {
+    return settings.eraseWithin();
+  }
+
+  /** Makes a merge due wherever segments hide data that was deleted at or before a version. */
+  public void hurryPurges(long version) {
+    purges.hurry(version);
+  }
+
+  /** Completes once the disk cache has no byte of any object that is out of use by now. */
+  public CompletableFuture<Void> scrubCaches() {
+    return Fiber.submit(worker, tiers::scrub).thenCompose(done -> done);
   }
 
   /** The slowest place that any of a partition's objects has to be read from. */
@@ -217,8 +240,12 @@ public final class Store {
   }
 
   private @Nullable MergePlan planFor(Partition partition, Catalog catalog) {
-    return MergePlan.choose(
-        partition.mergeableLayers(), catalog, settings.mergePolicy(), partition.hiddenRowsRead());
+    List<Layer> layers = partition.mergeableLayers();
+    boolean purge =
+        DeadRows.of(layers).isWorthMerging(0, partition.hiddenRowsRead())
+            || purges.isDue(partition, worker.epochMillis());
+    MergePlan plan = MergePlan.choose(layers, catalog, settings.mergePolicy(), purge);
+    return plan == null || mergeMemory.affords(plan) ? plan : plan.joiningSlices();
   }
 
   private JobContext newJob(

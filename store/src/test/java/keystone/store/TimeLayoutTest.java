@@ -157,6 +157,39 @@ class TimeLayoutTest {
     assertThat(DeadRows.of(test.partition.view().layers()).rows()).isEqualTo(90_000);
   }
 
+  @Test
+  void aPurgeRewritesEachOldSliceInPlace() {
+    declare(WINDOW);
+    for (int flush = 0; flush < 100; flush++) {
+      test.commit(Stream.generate(() -> edge(HUB, START + ids)).limit(200).toList());
+      test.flush();
+      test.mergeWhileDue();
+    }
+    List<Long> before = rowsOfSlices();
+    test.commit(List.of(delete(1)));
+    test.flush();
+    test.mergeWhileDue();
+    assertThat(test.partition.manifest().isPurgedThrough(test.version)).isFalse();
+
+    test.store.hurryPurges(test.version);
+    test.install(test.startMerge());
+
+    assertThat(test.partition.manifest().isPurgedThrough(test.version)).isTrue();
+    assertThat(before).hasSizeGreaterThan(1);
+    assertThat(rowsOfSlices().getFirst()).isEqualTo(before.getFirst() - 1);
+    assertThat(rowsOfSlices().subList(1, before.size()))
+        .isEqualTo(before.subList(1, before.size()));
+    assertThat(Reads.count(test.read(Reads.expand(Reads.IDS, Limit.NONE), Reads.of(HUB))))
+        .isEqualTo(ids - 1);
+  }
+
+  private List<Long> rowsOfSlices() {
+    return test.partition.view().layers().stream()
+        .filter(layer -> layer.segment().isOld())
+        .map(layer -> layer.ref().contents().rows())
+        .toList();
+  }
+
   private void loadHub() {
     declare(0);
     test.commit(Stream.generate(() -> edge(HUB, START + ids)).limit(100_000).toList());

@@ -27,6 +27,9 @@ public interface CachingBlobStore extends BlobStore {
   /** Forgets the copies from before a restart that are neither among these nor kept since. */
   void retainOnly(Set<String> names);
 
+  /** Completes once no byte of a copy that has been dropped so far is left in the disk's files. */
+  CompletableFuture<Void> scrub();
+
   /** How much of an object has a local copy. */
   long cachedBytes(String name);
 

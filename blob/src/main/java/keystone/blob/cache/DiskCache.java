@@ -20,6 +20,7 @@ import keystone.blob.Priority;
 import keystone.blob.Urgency;
 import keystone.blob.cache.Region.Copy;
 import keystone.runtime.Disk;
+import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -223,6 +224,13 @@ public final class DiskCache extends ForwardingBlobStore implements CachingBlobS
                     .sorted()
                     .toList()),
         loop);
+  }
+
+  @Override
+  public CompletableFuture<Void> scrub() {
+    return recovered
+        .thenComposeAsync(_ -> Fiber.submit(loop, regions::scrub), loop)
+        .thenCompose(deleted -> deleted);
   }
 
   @Override

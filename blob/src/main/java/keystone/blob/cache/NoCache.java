@@ -26,6 +26,11 @@ final class NoCache extends ForwardingBlobStore implements CachingBlobStore {
   public void retainOnly(Set<String> names) {}
 
   @Override
+  public CompletableFuture<Void> scrub() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
   public long cachedBytes(String name) {
     return 0;
   }

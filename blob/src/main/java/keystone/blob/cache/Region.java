@@ -1,6 +1,7 @@
 package keystone.blob.cache;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -12,6 +13,10 @@ final class Region {
   final long id;
   final CompletableFuture<RegionFile> file;
   final List<Copy> copies = new ArrayList<>();
+
+  /** The pages that are known to have been overwritten since they were last in use. */
+  final BitSet blank = new BitSet();
+
   int usedPages;
   int livePages;
   int writesInFlight;
@@ -22,5 +27,18 @@ final class Region {
   Region(long id, CompletableFuture<RegionFile> file) {
     this.id = id;
     this.file = file;
+  }
+
+  /** The pages that may still hold a copy that is out of use. */
+  BitSet stalePages() {
+    BitSet stale = new BitSet();
+    stale.set(0, usedPages);
+    stale.andNot(blank);
+    for (Copy copy : copies) {
+      if (copy.equals(copy.object.copy(copy.entry.block()))) {
+        stale.clear(copy.entry.firstPage(), copy.entry.firstPage() + copy.entry.pages());
+      }
+    }
+    return stale;
   }
 }

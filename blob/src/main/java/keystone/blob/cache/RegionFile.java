@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.zip.CRC32C;
 import keystone.runtime.Disk;
@@ -18,6 +19,7 @@ import keystone.runtime.Disk;
  * page       4,092 bytes of an entry, then the CRC32C of (id, page number, those bytes)
  * entry      int64 the object's size, int32 block number, int32 length, int16 name length, the
  *            name in UTF-8, the block's bytes; padded to whole pages. Numbers are big-endian
+ * gap        a page with the gap's length in pages (int32) and its CRC inverted, then pages of zeros
  * </pre>
  *
  * <p>Every access is whole, aligned pages, as direct I/O demands, and a small read checks only the
@@ -27,6 +29,7 @@ record RegionFile(long id, Disk.File file) {
   static final int PAGE_BYTES = 4096;
   private static final String PREFIX = "v1-";
   private static final int CONTENT_BYTES = PAGE_BYTES - Integer.BYTES;
+  private static final int MAX_GAP_PAGES = 256;
   private static final int FIXED_HEADER_BYTES = 18;
 
   /** Where a block is, and what it is. */
@@ -82,6 +85,18 @@ record RegionFile(long id, Disk.File file) {
     file.write((long) entry.firstPage * PAGE_BYTES, pages.flip());
   }
 
+  /** Turns some pages into gaps, durably. A read that races with it finds them damaged. */
+  boolean blank(BitSet pages) throws IOException {
+    for (int from = pages.nextSetBit(0), to; from >= 0; from = pages.nextSetBit(to)) {
+      to = Math.min(pages.nextClearBit(from), from + MAX_GAP_PAGES);
+      ByteBuffer gap = ByteBuffer.allocate((to - from) * PAGE_BYTES).putInt(0, to - from);
+      gap.putInt(CONTENT_BYTES, ~checksum(from, gap.array(), 0));
+      file.write((long) from * PAGE_BYTES, gap);
+    }
+    file.force();
+    return true;
+  }
+
   /** Copies part of an entry's block into the target. */
   void read(Span span, byte[] target, int targetOffset) throws IOException {
     extract(span, readPages(span.firstPage, span.pages()), target, targetOffset);
@@ -104,14 +119,19 @@ record RegionFile(long id, Disk.File file) {
     List<Entry> entries = new ArrayList<>();
     long pageCount = file.size() / PAGE_BYTES;
     try {
-      for (int page = 0; page < pageCount; page += entries.getLast().pages()) {
+      for (int page = 0; page < pageCount; ) {
         ByteBuffer header = ByteBuffer.wrap(readPages(page, 1));
+        if (header.getInt(CONTENT_BYTES) == ~checksum(page, header.array(), 0)) {
+          page += Math.max(1, header.getInt(0));
+          continue;
+        }
         check(page, header.array(), 0);
         long objectBytes = header.getLong();
         int block = header.getInt();
         int length = header.getInt();
         String name = new String(header.array(), FIXED_HEADER_BYTES, header.getShort(), UTF_8);
         entries.add(new Entry(name, objectBytes, block, length, page));
+        page += entries.getLast().pages();
       }
       return entries;
     } catch (DamagedPage endOfWhatSurvived) {

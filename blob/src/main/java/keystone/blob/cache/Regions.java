@@ -3,14 +3,17 @@ package keystone.blob.cache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import keystone.blob.cache.Region.Copy;
 import keystone.runtime.Disk;
+import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,6 +41,7 @@ final class Regions {
   private final List<Region> regions = new ArrayList<>();
   private @Nullable Region filling;
   private volatile long usedPages;
+  private CompletableFuture<Void> deletions = CompletableFuture.completedFuture(null);
 
   Regions(
       Disk disk,
@@ -120,6 +124,33 @@ final class Regions {
     makeRoom(0, true);
   }
 
+  /**
+   * Overwrites the copies that are out of use, a file at a time, and returns what completes once
+   * the freed files are gone too. Call it on a fiber of the loop.
+   */
+  CompletableFuture<Void> scrub() {
+    filling = null;
+    for (Region region : List.copyOf(regions)) {
+      while (!isIdle(region)) {
+        Fiber.sleep(TimeUnit.MILLISECONDS.toNanos(10));
+      }
+      BitSet stale = region.stalePages();
+      if (!stale.isEmpty() && region.livePages > 0 && regions.contains(region)) {
+        region.writesInFlight++;
+        try {
+          RegionFile file = Fiber.await(region.file);
+          Fiber.await(onDisk(() -> file.blank(stale)));
+          region.blank.or(stale);
+        } finally {
+          region.writesInFlight--;
+        }
+      } else if (region.livePages == 0 && regions.contains(region)) {
+        free(region);
+      }
+    }
+    return deletions;
+  }
+
   /** Halves every file's count of hits, so that old use is forgotten. */
   void age() {
     regions.forEach(region -> region.hits /= 2);
@@ -156,13 +187,13 @@ final class Regions {
         onEvicted.accept(copy.object());
       }
     }
-    region
-        .file
-        .thenCompose(file -> onDisk(() -> delete(file)))
-        .exceptionally(failure -> {
-          LOG.warn("Cannot delete a file of the disk cache: {}", failure.toString());
-          return false;
-        });
+    CompletableFuture<Boolean> deleted =
+        region.file.thenCompose(file -> onDisk(() -> delete(file)));
+    deletions = CompletableFuture.allOf(deletions, deleted);
+    deleted.exceptionally(failure -> {
+      LOG.warn("Cannot delete a file of the disk cache: {}", failure.toString());
+      return false;
+    });
   }
 
   private boolean delete(RegionFile file) throws IOException {

@@ -1,5 +1,6 @@
 package keystone.blob.cache;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static keystone.blob.BlobStoreContract.randomBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -57,6 +58,27 @@ class DiskCacheTest {
     assertThat(link.gets).isBetween(1L, 1000L);
     checkRead("a", 0, 10);
     assertThat(cache.hits()).isOne();
+  }
+
+  @Test
+  void aScrubLeavesNoByteOfWhatWasDroppedAndKeepsItsNeighboursThroughARestart() throws IOException {
+    contents.put("gone", "a secret".repeat(5000).getBytes(ISO_8859_1));
+    await(keep("before", 30_000));
+    await(keep("gone", 40_000));
+    await(keep("after", 30_000));
+    cache.forget("gone");
+    assertThat(diskText()).contains("a secret");
+
+    await(cache.scrub());
+    process.kill();
+    disk.losePower();
+    restart(8 * MIB);
+
+    assertThat(diskText()).doesNotContain("a secret");
+    checkRead("before", 0, 30_000);
+    checkRead("after", 0, 30_000);
+    assertThat(link.gets).isZero();
+    checkRead("gone", 0, 40_000);
   }
 
   @Test
@@ -154,6 +176,17 @@ class DiskCacheTest {
       restart(capacity);
       assertThat(cache.usedBytes()).isLessThanOrEqualTo(capacity);
     }
+  }
+
+  private String diskText() throws IOException {
+    StringBuilder text = new StringBuilder();
+    for (String name : disk.list()) {
+      Disk.File file = disk.open(name);
+      byte[] bytes = new byte[(int) file.size()];
+      file.read(0, ByteBuffer.wrap(bytes));
+      text.append(new String(bytes, ISO_8859_1));
+    }
+    return text.toString();
   }
 
   private void restart(long capacityBytes) {

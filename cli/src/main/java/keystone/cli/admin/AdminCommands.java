@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
  */
 @Command(
     name = "admin",
-    description = "Move or pin partitions, or hand the bucket over.",
+    description = "Move or pin partitions, erase deleted data, or hand the bucket over.",
     subcommands = {
       AdminCommands.Move.class,
       AdminCommands.Drain.class,
@@ -30,6 +30,7 @@ import picocli.CommandLine.Parameters;
       AdminCommands.Churn.class,
       AdminCommands.Pin.class,
       AdminCommands.Unpin.class,
+      EraseCommand.class,
       TakeBucketCommand.class
     })
 public final class AdminCommands {

@@ -31,6 +31,7 @@ record RoleArguments(Layout layout, Member member, Path dataFolder) {
         add(words, "--blob-endpoint", String.join(",", layout.blobEndpoints()));
         add(words, "--memory", dataMemoryBytes());
         pass(words, Tuning.DISK_CACHE, "--disk-cache");
+        pass(words, Tuning.ERASE_WITHIN, "--erase-within");
         add(words, "--threads", threads(Tuning.STORAGE_THREADS, 4));
       }
       case PROXY -> {

@@ -13,6 +13,7 @@ import picocli.CommandLine.Option;
 final class Tuning {
   static final String MEMORY = "--memory";
   static final String DISK_CACHE = "--disk-cache";
+  static final String ERASE_WITHIN = "--erase-within";
   static final String BLOB_LATENCY = "--blob-latency";
   static final String BLOB_BANDWIDTH = "--blob-bandwidth";
   static final String BLOB_ERROR_RATE = "--blob-error-rate";
@@ -33,6 +34,13 @@ final class Tuning {
       converter = Units.Bytes.class,
       description = "Each storage node's disk cache; 0 turns it off.")
   private @Nullable Long diskCacheBytes;
+
+  @Option(
+      names = ERASE_WITHIN,
+      paramLabel = "TIME",
+      converter = Units.Time.class,
+      description = "How long deleted data may stay in the bucket and on disk.")
+  private @Nullable Duration eraseWithin;
 
   @Option(
       names = BLOB_LATENCY,
@@ -74,6 +82,10 @@ final class Tuning {
     put(values, BLOB_ERROR_RATE, blobErrorRate, 0, 1);
     put(values, STORAGE_THREADS, storageThreads, 1, 256);
     put(values, PROXY_THREADS, proxyThreads, 1, 256);
+    if (eraseWithin != null) {
+      StorageSettings.checkEraseWithin(eraseWithin);
+      values.put(ERASE_WITHIN, eraseWithin.toSeconds() + "s");
+    }
     if (blobLatency != null) {
       if (blobLatency.size() != 2 || blobLatency.getFirst().compareTo(blobLatency.getLast()) > 0) {
         throw new IllegalArgumentException(

@@ -1,6 +1,7 @@
 package keystone.cli.role;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import keystone.blob.BlobStore;
@@ -10,6 +11,7 @@ import keystone.node.StorageServer;
 import keystone.node.StorageSettings;
 import keystone.runtime.Loop;
 import keystone.store.Store;
+import keystone.store.StoreSettings;
 import keystone.wire.Address;
 import keystone.wire.directory.NodeProfile;
 import org.jspecify.annotations.Nullable;
@@ -109,6 +111,15 @@ public final class StorageCommand implements Callable<Integer> {
       description = "A cap on this node's blob traffic, in bytes a second. Default: a fair share.")
   private long blobBytesPerSecond;
 
+  @Option(
+      names = "--erase-within",
+      paramLabel = "TIME",
+      defaultValue = StoreSettings.DEFAULT_ERASE_DAYS + "d",
+      converter = Units.Time.class,
+      description =
+          "How long deleted data may stay in the bucket and on disk. Default: ${DEFAULT-VALUE}.")
+  private Duration eraseWithin;
+
   @Mixin private BlobOptions blobs;
 
   @Mixin private MonitorOptions monitor;
@@ -130,7 +141,8 @@ public final class StorageCommand implements Callable<Integer> {
             threads,
             memoryBytes,
             diskCacheBytes,
-            blobBytesPerSecond);
+            blobBytesPerSecond,
+            eraseWithin);
     Preloading.modulesOf(
         VertexId.class,
         Loop.class,

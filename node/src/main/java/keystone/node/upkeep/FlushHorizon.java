@@ -19,6 +19,11 @@ public final class FlushHorizon {
     version = newVersion;
   }
 
+  /** The latest version that the directory has told of. */
+  public long version() {
+    return version;
+  }
+
   public void tick() {
     recentVersions[oldest] = version;
     oldest = (oldest + 1) % GRACE_TICKS;

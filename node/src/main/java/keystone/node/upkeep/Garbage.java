@@ -10,10 +10,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import keystone.blob.BlobInfo;
 import keystone.blob.BlobStore;
-import keystone.node.primary.Primary;
 import keystone.node.replica.Copy;
 import keystone.runtime.Loop;
-import keystone.store.manifest.BucketLayout;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * Deletes objects that no manifest can name again, after a grace time for reads under way (F3).
  *
  * <p>The queue is only in memory. What a crash forgets, and what a deposed primary uploaded in
- * vain, a later primary finds by {@link #sweep}. Call it on the node's loop only.
+ * vain, {@link Sweeps} finds later. Call it on the node's loop only.
  */
 public final class Garbage {
   private static final Logger LOG = LoggerFactory.getLogger(Garbage.class);
@@ -109,30 +107,6 @@ public final class Garbage {
   /** Clears up after a job that failed, and so logged nothing. */
   void addAllUnder(String prefix) {
     list(prefix, this::add);
-  }
-
-  /**
-   * Finds what earlier terms left behind (F4). The term must be established. Every later manifest
-   * then descends from this copy's, and can add only objects of this term or a later one, so this
-   * is safe even for a primary that has been deposed and does not know.
-   */
-  void sweep(Primary primary, String folder) {
-    list(
-        folder,
-        found -> {
-          if (primary.isInOffice()) {
-            Set<String> needed = namedBy(primary.copy());
-            add(
-                found.stream()
-                    .filter(name -> isBefore(name, primary.term()) && !needed.contains(name))
-                    .toList());
-          }
-        });
-  }
-
-  private static boolean isBefore(String name, long term) {
-    long madeIn = BucketLayout.leadingNumber(name);
-    return madeIn >= 0 && madeIn < term;
   }
 
   private void list(String prefix, Consumer<List<String>> then) {

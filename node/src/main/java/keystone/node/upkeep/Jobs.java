@@ -1,6 +1,5 @@
 package keystone.node.upkeep;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -14,7 +13,6 @@ import keystone.node.primary.Primaries;
 import keystone.node.primary.Primary;
 import keystone.node.replica.Copy;
 import keystone.node.replica.NodeParts;
-import keystone.store.manifest.BucketLayout;
 import keystone.store.manifest.Manifest;
 import keystone.store.manifest.ManifestEdit;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +30,9 @@ public final class Jobs {
   private static final Logger LOG = LoggerFactory.getLogger(Jobs.class);
   private static final int MAX_FLUSHES = 256;
 
-  /** A backup has every partition flushed. All at once, that would starve the queries. */
+  /**
+   * A backup or an erasure has every partition flushed. All at once, that would starve the queries.
+   */
   private static final int BACKUP_FLUSH_TICKS = 60;
 
   private static final int MAX_EARLY_FLUSHES = 32;
@@ -55,7 +55,9 @@ public final class Jobs {
   private final FlushHorizon horizon;
   private final Pins pins;
   private final FlushHand hand;
-  private final ArrayDeque<Term> unswept = new ArrayDeque<>();
+  private final RunningJobs running = new RunningJobs();
+  private final Sweeps sweeps;
+  private long flushThrough;
   private int merges;
   private long mergingBytes;
   private long flushCount;
@@ -65,8 +67,7 @@ public final class Jobs {
   /** The jobs of one primary. */
   private static final class Term {
     final Primary primary;
-    final long startNanos;
-    long jobs;
+    boolean hasRunJobs;
     boolean flushing;
     boolean merging;
     // The log's size when its flush began, until that flush is installed.
@@ -80,7 +81,6 @@ public final class Jobs {
 
     Term(Primary primary, long nowNanos) {
       this.primary = primary;
-      this.startNanos = nowNanos;
       this.flushedAtNanos = nowNanos;
       flushFailures = new JobFailures("the flush of partition " + primary.partition(), nowNanos);
       mergeFailures =
@@ -101,6 +101,7 @@ public final class Jobs {
     this.agent = agent;
     this.primaries = primaries;
     this.garbage = garbage;
+    this.sweeps = new Sweeps(node, agent, garbage, running);
     this.hand = new FlushHand(primaries, node.pressure());
     this.lastWarningNanos = node.loop().nowNanos() - WARNING_GAP_NANOS;
   }
@@ -111,6 +112,20 @@ public final class Jobs {
 
   public long mergeCount() {
     return mergeCount;
+  }
+
+  /** Has every partition flushed through a version, and looks again for merges that are due. */
+  void flushThrough(long version) {
+    flushThrough = Math.max(flushThrough, version);
+    Stream.of(terms).flatMap(Stream::ofNullable).forEach(term -> term.settledManifest = null);
+  }
+
+  RunningJobs running() {
+    return running;
+  }
+
+  Sweeps sweeps() {
+    return sweeps;
   }
 
   /** The jobs that are set aside, each with its cause. */
@@ -154,7 +169,7 @@ public final class Jobs {
         boolean mayFlush = !term.flushing && term.flushFailures.mayStart(now);
         if (mayFlush && needsFlush(term, now)) {
           toFlush.add(term);
-        } else if (mayFlush && pins.isAwaitedAfter(term.primary.copy().data().manifest())) {
+        } else if (mayFlush && isAwaited(term.primary.copy().data().manifest())) {
           awaited.add(term);
         }
         if (!term.merging && term.mergeFailures.mayStart(now) && !isSettled(term)) {
@@ -168,7 +183,7 @@ public final class Jobs {
     if (bucketProven && toFlush.isEmpty() && flushes < MAX_EARLY_FLUSHES) {
       hand.tick(terms.length, led, primary -> flushEarly(termOf(primary.partition(), now), now));
     }
-    sweepOne(now);
+    sweeps.tick();
     // Those with the most segments are taken first, from the end.
     mergeQueue.sort(
         Comparator.comparingInt(term -> term.primary.copy().data().manifest().segments().size()));
@@ -196,22 +211,8 @@ public final class Jobs {
         && flush(term, false);
   }
 
-  /** Listings are dear and never urgent, so they keep clear of the failover that calls for them. */
-  private void sweepOne(long now) {
-    while (!unswept.isEmpty() && !unswept.peek().primary.isInOffice()) {
-      unswept.remove();
-    }
-    Term next = unswept.peek();
-    if (next != null && now - next.startNanos > node.settings().deletionGrace().toNanos()) {
-      unswept.remove();
-      layout()
-          .partitionFolders(next.primary.partition())
-          .forEach(folder -> garbage.sweep(next.primary, folder));
-    }
-  }
-
-  private BucketLayout layout() {
-    return new BucketLayout(agent.image().clusterId(), agent.image().claim().tenure());
+  private boolean isAwaited(Manifest manifest) {
+    return manifest.version() < flushThrough || pins.isAwaitedAfter(manifest);
   }
 
   private boolean needsFlush(Term term, long now) {
@@ -224,9 +225,9 @@ public final class Jobs {
         || copy.importVersion() > copy.data().manifest().version();
   }
 
-  private void startFlushes(List<Term> wanted, int running, long runningBytes) {
+  private void startFlushes(List<Term> wanted, int runningFlushes, long runningBytes) {
     wanted.sort(Comparator.comparingInt(term -> -term.primary.copy().flushableBytes()));
-    int flushes = running;
+    int flushes = runningFlushes;
     long bytes = runningBytes;
     for (Term term : wanted) {
       boolean hurry = node.pressure().isHigh() || term.primary.isFull();
@@ -254,7 +255,8 @@ public final class Jobs {
     boolean worthIt =
         primary.isWorthFlushingAt(version)
             || (hurry && primary.hasCommitsThrough(version))
-            || pins.isAwaitedBetween(copy.data().manifest(), version);
+            || pins.isAwaitedBetween(copy.data().manifest(), version)
+            || (copy.data().manifest().version() < flushThrough && flushThrough <= version);
     if (version <= copy.data().manifest().version() || !worthIt) {
       return false;
     }
@@ -323,10 +325,12 @@ public final class Jobs {
       Function<String, CompletableFuture<ManifestEdit>> job,
       Runnable ended) {
     Primary primary = term.primary;
-    if (term.jobs == 0 && primary.term() > 1) {
-      unswept.add(term);
+    if (!term.hasRunJobs && primary.term() > 1) {
+      sweeps.later(primary);
     }
-    String prefix = layout().jobPrefix(primary.partition(), primary.term(), ++term.jobs);
+    term.hasRunJobs = true;
+    long number = running.start();
+    String prefix = sweeps.layout().jobPrefix(primary.partition(), primary.term(), number);
     job.apply(prefix)
         .whenComplete((edit, failure) ->
             node.loop()
@@ -338,6 +342,7 @@ public final class Jobs {
                     failures.failed(failure, node.loop().nowNanos());
                     failed(term, prefix, failure);
                   }
+                  running.end(number);
                   ended.run();
                 }));
   }
@@ -353,7 +358,6 @@ public final class Jobs {
 
   private void failed(Term term, String prefix, Throwable failure) {
     long now = node.loop().nowNanos();
-
     garbage.addAllUnder(prefix);
     if (term.primary.isInOffice() && now - lastWarningNanos >= WARNING_GAP_NANOS) {
       lastWarningNanos = now;

@@ -80,6 +80,11 @@ final class WalFile {
     disk.rename(name(number), SPARE);
   }
 
+  /** Gives up the recycled blocks, which still hold old frames. */
+  static void deleteSpare(Disk disk) throws IOException {
+    disk.delete(SPARE);
+  }
+
   /** Reads a whole file. */
   static Contents read(Disk disk, long number) throws IOException, CorruptLogException {
     byte[] bytes;

@@ -66,15 +66,19 @@ public final class WalRecovery {
    * shows each partition as it last was, or not at all.
    */
   public static void setAside(Disk disk, Consumer<String> onRenamed) throws IOException {
-    for (String name : disk.list()) {
-      if (name.startsWith(DAMAGED_PREFIX)) {
-        disk.delete(name);
-      }
-    }
+    deleteDamaged(disk);
     for (long number : fileNumbers(disk)) {
       String name = WalFile.name(number);
       disk.rename(name, DAMAGED_PREFIX + name);
       onRenamed.accept(DAMAGED_PREFIX + name);
+    }
+  }
+
+  static void deleteDamaged(Disk disk) throws IOException {
+    for (String name : disk.list()) {
+      if (name.startsWith(DAMAGED_PREFIX)) {
+        disk.delete(name);
+      }
     }
   }
 

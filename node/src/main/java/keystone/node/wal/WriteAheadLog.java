@@ -38,6 +38,7 @@ public final class WriteAheadLog {
   private long positionBytes = WalFile.HEADER_BYTES;
   private long previousEndBytes;
   private long firstFile;
+  private long firstCleanFile;
   private @Nullable WalFile nextFile;
   private boolean maintaining;
 
@@ -199,12 +200,51 @@ public final class WriteAheadLog {
     }
     maintaining = true;
     firstFile = number;
+    long firstRecycled = firstCleanFile;
     offLoop(() -> {
       for (long retired = from; retired < number; retired++) {
-        WalFile.recycle(disk, retired);
+        if (retired < firstRecycled) {
+          disk.delete(WalFile.name(retired));
+        } else {
+          WalFile.recycle(disk, retired);
+        }
       }
       return () -> maintaining = false;
     });
+  }
+
+  /**
+   * Has the log move on to a file that has never held anything. The files before it will be deleted
+   * rather than recycled, and those outside the log are deleted now. Returns false, having done
+   * nothing, if the disk is busy with other upkeep.
+   */
+  public boolean prepareCleanFile() {
+    if (maintaining) {
+      return false;
+    }
+    WalFile recycled = nextFile;
+    nextFile = null;
+    long number = file.number() + 1;
+    firstCleanFile = number;
+    createNextFile(() -> {
+      if (recycled != null) {
+        recycled.close();
+        WalFile.recycle(disk, number);
+      }
+      WalFile.deleteSpare(disk);
+      WalRecovery.deleteDamaged(disk);
+    });
+    return true;
+  }
+
+  /** The file that {@link #prepareCleanFile} last made, or 0. */
+  public long firstCleanFile() {
+    return firstCleanFile;
+  }
+
+  /** Whether every file before that one is gone. */
+  public boolean isClean() {
+    return firstFile >= firstCleanFile && !maintaining;
   }
 
   /** Closes the files. Entries that are not yet durable may be lost. */
@@ -235,7 +275,7 @@ public final class WriteAheadLog {
 
   /** Returns the file that was left. Until the next one is ready, the current one just grows. */
   private @Nullable WalFile rollIfFull(int frameBytes) {
-    boolean fits = positionBytes + frameBytes <= fileBytes;
+    boolean fits = positionBytes + frameBytes <= fileBytes && file.number() >= firstCleanFile;
     if (fits || nextFile == null || positionBytes == WalFile.HEADER_BYTES) {
       return null;
     }
@@ -248,13 +288,17 @@ public final class WriteAheadLog {
   }
 
   private void prepareNextFile() {
-    if (nextFile != null || maintaining || positionBytes < fileBytes / 2) {
-      return;
+    if (nextFile == null && !maintaining && positionBytes >= fileBytes / 2) {
+      createNextFile(() -> {});
     }
+  }
+
+  private void createNextFile(DiskStep first) {
     maintaining = true;
     long number = file.number() + 1;
     long salt = loop.random().nextLong();
     offLoop(() -> {
+      first.run();
       WalFile created = WalFile.create(disk, number, salt, fileBytes);
       return () -> {
         nextFile = created;
@@ -283,6 +327,10 @@ public final class WriteAheadLog {
         onFailure.accept(new IOException("the write-ahead log failed: " + e.getMessage(), e));
       };
     }
+  }
+
+  private interface DiskStep {
+    void run() throws IOException;
   }
 
   /** Blocking work, which returns what the loop does next. */

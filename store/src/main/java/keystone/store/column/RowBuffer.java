@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * whatever the rows are like. It is reused from list to list, by one thread.
  */
 public final class RowBuffer {
+  public static final long NO_TIME = Long.MIN_VALUE;
+
   /** What {@link #find} gives for a token that a row lacks. */
   static final int NO_CELL = -1;
 
@@ -159,14 +161,19 @@ public final class RowBuffer {
     }
   }
 
-  /** A row's integer under a token, or its datetime there in seconds, or else a given number. */
-  public long time(int row, int token, long otherwise) {
+  /** A row's integer under a token, or its datetime there in seconds, or else {@link #NO_TIME}. */
+  public long time(int row, int token) {
     int cell = find(row, token);
     return switch (cell == NO_CELL ? Shape.BOOLEAN : kinds[cell]) {
       case Shape.LONG -> bits[cell];
-      case Shape.VALUE -> ValueCodec.epochSecond(reader(cell)).orElse(otherwise);
-      default -> otherwise;
+      case Shape.VALUE -> ValueCodec.epochSecond(reader(cell)).orElse(NO_TIME);
+      default -> NO_TIME;
     };
+  }
+
+  public boolean isInteger(int row, int token) {
+    int cell = find(row, token);
+    return cell != NO_CELL && kinds[cell] == Shape.LONG;
   }
 
   /** A row's cell for a token, or {@link #NO_CELL}. */

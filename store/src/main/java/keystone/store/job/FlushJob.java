@@ -12,6 +12,7 @@ import keystone.model.VertexId;
 import keystone.model.column.VertexSet;
 import keystone.store.column.Chunk;
 import keystone.store.column.RowBuffer;
+import keystone.store.manifest.Hiding;
 import keystone.store.manifest.ManifestEdit;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.memory.Entry;
@@ -44,13 +45,17 @@ public final class FlushJob {
   private final VertexKey vertex = new VertexKey();
   private final Entry entry = new Entry();
   private final Chunk chunk = new Chunk();
+  private final long epochMillis;
+  private long hidesSince = Long.MAX_VALUE;
 
   private FlushJob(
       JobContext context,
       PartitionView view,
       long afterVersion,
       long version,
+      long epochMillis,
       @Nullable Layer absorbable) {
+    this.epochMillis = epochMillis;
     this.afterVersion = afterVersion;
     this.absorbable = absorbable;
     this.context = context;
@@ -71,20 +76,21 @@ public final class FlushJob {
       JobContext context,
       PartitionView view,
       long version,
+      long epochMillis,
       List<Long> pins,
       @Nullable Layer absorbable) {
     long reached = view.snapshotVersion();
     if (pins.isEmpty()) {
-      return new FlushJob(context, view, reached, version, absorbable).run();
+      return new FlushJob(context, view, reached, version, epochMillis, absorbable).run();
     }
     List<SegmentRef> added = new ArrayList<>();
     List<ManifestEdit.Cut> cuts = new ArrayList<>();
     for (long pin : pins) {
-      added.addAll(new FlushJob(context, view, reached, pin, null).run().added());
+      added.addAll(new FlushJob(context, view, reached, pin, epochMillis, null).run().added());
       cuts.add(new ManifestEdit.Cut(pin, added.size()));
       reached = pin;
     }
-    added.addAll(new FlushJob(context, view, reached, version, null).run().added());
+    added.addAll(new FlushJob(context, view, reached, version, epochMillis, null).run().added());
     return new ManifestEdit.Append(
         view.snapshotVersion(), version, List.of(), added, cuts, context.writtenNames());
   }
@@ -100,12 +106,12 @@ public final class FlushJob {
       SegmentWriter writer =
           new SegmentWriter(sink, context.catalog, context.limits, SegmentRef.Age.FRESH);
       writeAll(writer, vertices);
-      SegmentRef ref = writer.finish().at(version);
+      SegmentRef ref = writer.finish().at(version, hiding());
       Layer changes =
           new Layer(ref, context.tiers.scratchSegment(ref, sink.slabs()), List.of(), null);
       MergePlan plan =
           new MergePlan(
-              List.of(absorbable, changes), layersBefore == 1, false, SegmentRef.Age.FRESH);
+              List.of(absorbable, changes), layersBefore == 1, false, 0, SegmentRef.Age.FRESH);
       List<SegmentRef> added = new MergeJob(context, plan).run().added();
       return new ManifestEdit.Append(
           afterVersion,
@@ -119,7 +125,7 @@ public final class FlushJob {
     writeAll(output.writer(), vertices);
     List<SegmentRef> added = new ArrayList<>();
     layers.subList(layersBefore, layers.size()).forEach(imported -> added.add(imported.ref()));
-    added.addAll(context.finish(output, version));
+    added.addAll(context.finish(output, version, hiding()));
     return new ManifestEdit.Append(
         afterVersion, version, List.of(), added, List.of(), context.writtenNames());
   }
@@ -167,12 +173,25 @@ public final class FlushJob {
         .forEach(each -> {
           if ((each.isRow() || each.isEdge()) && isVisible(each)) {
             changed.add(each.label(), each.key(), each.text());
+            if (each.kind() != Entry.ADD_EDGE) {
+              hidesSince = Math.min(hidesSince, visibility.of(each));
+            }
           }
         });
     return IntStream.range(0, changed.size())
         .mapToObj(changed.vertices()::get)
         .sorted(VertexKey.ORDER)
         .toList();
+  }
+
+  private boolean hasSegmentsBelow() {
+    return !view.layers().isEmpty() || afterVersion > view.snapshotVersion();
+  }
+
+  private Hiding hiding() {
+    return hidesSince != Long.MAX_VALUE && hasSegmentsBelow()
+        ? new Hiding(hidesSince, epochMillis)
+        : Hiding.NOTHING;
   }
 
   private boolean hasRowChange(VertexKey key) {
@@ -189,7 +208,7 @@ public final class FlushJob {
       buffer.addRow();
       buffer.putAll(row);
       context.worked(1, buffer.memoryBytes());
-    } else if (!view.layers().isEmpty() || afterVersion > view.snapshotVersion()) {
+    } else if (hasSegmentsBelow()) {
       writer.rowTombstone();
     }
   }
@@ -233,7 +252,7 @@ public final class FlushJob {
         if (entry.moveTo((int) edges.getLong(i)).kind() == Entry.DELETE_EDGE) {
           list.addTombstone(entry.deletedEdgeId());
         } else {
-          list.addRows(entry.edge(context.shapes, chunk));
+          list.addRows(entry.edge(context.shapes, chunk), 0);
           if (entry.kind() == Entry.REPLACE_EDGE) {
             list.addTombstone(chunk.bits(Chunk.ID_COLUMN, 0));
           }
@@ -242,7 +261,7 @@ public final class FlushJob {
     }
 
     @Override
-    public void write(int tag, RowBuffer rows, int row) {
+    public void write(int tag, RowBuffer rows, int row, int layer) {
       writer.nextRowOf(tag).addFrom(rows, row);
     }
   }

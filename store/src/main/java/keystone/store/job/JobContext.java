@@ -8,6 +8,7 @@ import keystone.model.catalog.Catalog;
 import keystone.runtime.Fiber;
 import keystone.store.column.Shapes;
 import keystone.store.index.IndexObject;
+import keystone.store.manifest.Hiding;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.page.BlobSink;
 import keystone.store.segment.SegmentLimits;
@@ -84,11 +85,11 @@ public final class JobContext {
   }
 
   /** Uploads, warms and indexes a segment. Returns it, or nothing if it would be empty. */
-  List<SegmentRef> finish(Output output, long version) {
+  List<SegmentRef> finish(Output output, long version, Hiding hiding) {
     if (output.writer.isEmpty()) {
       return List.of();
     }
-    SegmentRef ref = output.writer.finish().at(version);
+    SegmentRef ref = output.writer.finish().at(version, hiding);
     written.add(ref.name());
     Segment segment = tiers.segment(partition, ref);
     Fiber.await(tiers.warm(segment, output.sink.keptSlabs()));

@@ -52,12 +52,29 @@ public final class JobMemory {
     return small.usedBytes > 0 || large.usedBytes > 0;
   }
 
-  /** Runs a job that reads some segments from end to end. */
-  public <T> T merge(JobContext context, List<Layer> inputs, Supplier<T> job) {
+  /** Whether a merge can have an output for each slice that it would keep. */
+  public boolean affords(MergePlan plan) {
+    return slicesBytes(plan.inputs(), plan.keptSlices()) <= mostBytes / 3;
+  }
+
+  private static long slicesBytes(List<Layer> inputs, int keptSlices) {
+    return inputs.stream()
+        .limit(keptSlices)
+        .mapToLong(slice -> Math.min(MOST_BUFFER_BYTES / 2, slice.ref().sizeBytes() * UNPACKING))
+        .sum();
+  }
+
+  /** Runs a job that reads some segments from end to end, and rewrites the first few in place. */
+  public <T> T merge(JobContext context, List<Layer> inputs, int keptSlices, Supplier<T> job) {
     LongSummaryStatistics pages =
         inputs.stream().mapToLong(layer -> largestPage(context, layer)).summaryStatistics();
     long inputBytes = inputs.stream().mapToLong(layer -> layer.ref().sizeBytes()).sum();
-    return run(inputBytes, pages.getSum() + COPIES_OF_A_ROW * Math.max(0, pages.getMax()), job);
+    return run(
+        inputBytes,
+        pages.getSum()
+            + COPIES_OF_A_ROW * Math.max(0, pages.getMax())
+            + slicesBytes(inputs, keptSlices),
+        job);
   }
 
   /**

@@ -1,5 +1,6 @@
 package keystone.store.job;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import keystone.store.column.Chunk;
@@ -22,6 +23,7 @@ final class ListMerge {
   private final RowOrder sorter = new RowOrder();
   private final int[] selection = new int[Chunk.MAX_ROWS];
   private RowBuffer rows = new RowBuffer();
+  private IntArrayList layers = new IntArrayList();
   private LongOpenHashSet tombstones = new LongOpenHashSet(0);
   private long from;
   private long to;
@@ -31,8 +33,11 @@ final class ListMerge {
     /** Adds the layers from the newest, and each layer's rows before its tombstones. */
     void addLayers(int tag);
 
-    /** Takes a surviving row. They come in ascending order of id. */
-    void write(int tag, RowBuffer rows, int row);
+    /**
+     * Takes a surviving row, with the number that it was added under. They come in ascending order
+     * of id.
+     */
+    void write(int tag, RowBuffer rows, int row, int layer);
   }
 
   ListMerge(JobContext context) {
@@ -51,7 +56,7 @@ final class ListMerge {
       fold(tag, ends, ranges++ == 0);
       int[] order = sorter.sortedBy(rows, Shape.EDGE_ID, 0, rows.rows());
       for (int i = 0; i < rows.rows(); i++) {
-        ends.write(tag, rows, order[i]);
+        ends.write(tag, rows, order[i], layers.getInt(order[i]));
       }
       tombstonesSurvive |= !tombstones.isEmpty();
     } while (to != Long.MAX_VALUE);
@@ -88,7 +93,7 @@ final class ListMerge {
     to = Math.min(to, id);
   }
 
-  void addRows(Chunk chunk) {
+  void addRows(Chunk chunk, int layer) {
     int count = chunk.selectAll(selection);
     if (from != Long.MIN_VALUE || to != Long.MAX_VALUE) {
       count = chunk.keepBetween(Chunk.ID_COLUMN, from, to, selection, count);
@@ -97,6 +102,7 @@ final class ListMerge {
       long id = chunk.bits(Chunk.ID_COLUMN, selection[i]);
       if (id <= to && (tombstones.isEmpty() || !tombstones.remove(id))) {
         rows.addFrom(chunk, selection[i]);
+        layers.add(layer);
         if (rows.memoryBytes() > context.limits.bufferBytes() && rows.rows() > 1) {
           halveRange();
         }
@@ -120,6 +126,7 @@ final class ListMerge {
     from = first ? Long.MIN_VALUE : to + 1;
     to = Long.MAX_VALUE;
     rows.clear();
+    layers.clear();
     if (!tombstones.isEmpty()) {
       tombstones = new LongOpenHashSet(0);
     }
@@ -132,10 +139,13 @@ final class ListMerge {
     int[] order = sorter.sortedBy(rows, Shape.EDGE_ID, 0, rows.rows());
     to = rows.edgeId(order[kept]) - 1;
     RowBuffer lower = new RowBuffer();
+    IntArrayList lowerLayers = new IntArrayList(kept);
     for (int i = 0; i < kept; i++) {
       lower.addFrom(rows, order[i]);
+      lowerLayers.add(layers.getInt(order[i]));
     }
     rows = lower;
+    layers = lowerLayers;
     tombstones.removeIf((long id) -> id > to);
   }
 }

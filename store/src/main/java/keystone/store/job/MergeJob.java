@@ -2,9 +2,11 @@ package keystone.store.job;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import keystone.store.column.Chunk;
 import keystone.store.column.RowBuffer;
+import keystone.store.manifest.Hiding;
 import keystone.store.manifest.ManifestEdit;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.partition.Layer;
@@ -18,8 +20,9 @@ import keystone.store.segment.VertexRecord;
  * Merges adjacent segments. It streams: a long list is taken a range of ids at a time, which covers
  * at most one group of each input.
  *
- * <p>It may write two segments, with the recent edges in the upper one. Tombstones go in the lower,
- * which lies above all that they hide.
+ * <p>It may write several segments: one in place of each slice that the plan keeps, one for the
+ * edges that have left the window, and the rest on top. Tombstones go in the lowest, which lies
+ * above all that they hide.
  */
 public final class MergeJob implements ListMerge.Ends {
 
@@ -28,73 +31,104 @@ public final class MergeJob implements ListMerge.Ends {
   private final ListMerge list;
   private final Chunk chunk = new Chunk();
   private final IntArrayList tags = new IntArrayList();
-  private final JobContext.Output lower;
-  private final JobContext.Output upper;
   private RecentWindow window = RecentWindow.NONE;
 
-  /** The inputs that have the vertex in hand, newest first. */
-  private final List<SegmentCursor> holders = new ArrayList<>();
+  /** Lowest first. */
+  private final List<JobContext.Output> outputs = new ArrayList<>();
+
+  /** Which outputs have begun the vertex in hand. */
+  private final BitSet begun = new BitSet();
+
+  /** The inputs that have that vertex, newest first. */
+  private final List<Input> holders = new ArrayList<>();
+
+  /** An input, and the output that takes whatever of it is not recent. */
+  private record Input(SegmentCursor cursor, int output) {
+    VertexRecord record() {
+      return cursor.record;
+    }
+  }
 
   public MergeJob(JobContext context, MergePlan plan) {
     this.context = context;
     this.plan = plan;
     list = new ListMerge(context);
-    upper = context.newSegment(plan.age());
-    lower = plan.splits() ? context.newSegment(SegmentRef.Age.OLD) : upper;
+    for (int old = plan.splits() ? plan.keptSlices() + 1 : 0; old > 0; old--) {
+      outputs.add(context.newSegment(SegmentRef.Age.OLD));
+    }
+    outputs.add(context.newSegment(plan.age()));
   }
 
   public ManifestEdit.Replace run() {
-    List<SegmentCursor> cursors = new ArrayList<>();
-    for (Layer input : plan.inputs().reversed()) {
-      cursors.add(new SegmentCursor(input.segment(), context.tiers));
+    List<Input> inputs = new ArrayList<>();
+    for (int i = plan.inputs().size() - 1; i >= 0; i--) {
+      SegmentCursor cursor = new SegmentCursor(plan.inputs().get(i).segment(), context.tiers);
+      inputs.add(new Input(cursor, Math.min(i, plan.keptSlices())));
     }
     if (plan.splits()) {
       window = RecentWindow.of(context, plan.inputs());
     }
-    cursors.removeIf(cursor -> !cursor.next());
-    while (!cursors.isEmpty()) {
-      findHolders(cursors);
+    inputs.removeIf(input -> !input.cursor.next());
+    while (!inputs.isEmpty()) {
+      findHolders(inputs);
       mergeVertex();
-      for (SegmentCursor holder : holders) {
-        if (!holder.next()) {
-          cursors.remove(holder);
+      for (Input holder : holders) {
+        if (!holder.cursor.next()) {
+          inputs.remove(holder);
         }
       }
     }
-    long version = plan.inputs().getLast().ref().version();
-    List<SegmentRef> added = new ArrayList<>();
-    if (plan.splits()) {
-      added.addAll(context.finish(lower, version));
-    }
-    added.addAll(context.finish(upper, version));
     List<SegmentRef> removed = plan.inputs().stream().map(Layer::ref).toList();
+    Hiding hiding =
+        plan.includesOldest()
+            ? Hiding.NOTHING
+            : removed.stream()
+                .map(ref -> ref.contents().hiding())
+                .reduce(Hiding.NOTHING, Hiding::and);
+    List<SegmentRef> added = new ArrayList<>();
+    for (JobContext.Output output : outputs) {
+      added.addAll(context.finish(output, removed.getLast().version(), hiding));
+    }
     return new ManifestEdit.Replace(removed, added, context.writtenNames());
   }
 
-  private void findHolders(List<SegmentCursor> cursors) {
+  private void findHolders(List<Input> inputs) {
     holders.clear();
-    for (SegmentCursor cursor : cursors) {
-      int order = holders.isEmpty() ? 0 : cursor.vertex.compareTo(holders.getFirst().vertex);
+    for (Input input : inputs) {
+      int order = holders.isEmpty() ? 0 : input.cursor.vertex.compareTo(vertex());
       if (order < 0) {
         holders.clear();
       }
       if (order <= 0) {
-        holders.add(cursor);
+        holders.add(input);
       }
     }
   }
 
-  private void mergeVertex() {
-    VertexKey vertex = holders.getFirst().vertex;
-    upper.writer().vertex(vertex.label(), vertex.key(), vertex.text());
-    if (plan.splits()) {
-      lower.writer().vertex(vertex.label(), vertex.key(), vertex.text());
+  private VertexKey vertex() {
+    return holders.getFirst().cursor.vertex;
+  }
+
+  private SegmentWriter writer(int output) {
+    SegmentWriter writer = outputs.get(output).writer();
+    if (!begun.get(output)) {
+      begun.set(output);
+      writer.vertex(vertex().label(), vertex().key(), vertex().text());
     }
+    return writer;
+  }
+
+  private int top() {
+    return outputs.size() - 1;
+  }
+
+  private void mergeVertex() {
+    begun.clear();
     mergeRow();
     tags.clear();
-    for (SegmentCursor holder : holders) {
-      for (holder.record.rewind(); holder.record.next(); ) {
-        int tag = ListTag.listOf(holder.record.tag());
+    for (Input holder : holders) {
+      for (holder.record().rewind(); holder.record().next(); ) {
+        int tag = ListTag.listOf(holder.record().tag());
         if (ListTag.isEdges(tag) && !tags.contains(tag)) {
           tags.add(tag);
         }
@@ -103,9 +137,9 @@ public final class MergeJob implements ListMerge.Ends {
     // Outgoing lists are read most, so they go first, in the cache lines after the directory.
     tags.unstableSort((a, b) -> Integer.compare(placeOf(a), placeOf(b)));
     for (int i = 0; i < tags.size(); i++) {
-      list.run(tags.getInt(i), this, plan.includesOldest() ? null : lower.writer());
+      list.run(tags.getInt(i), this, plan.includesOldest() ? null : writer(0));
     }
-    context.worked(4, holders.getFirst().record.sizeBytes());
+    context.worked(4, holders.getFirst().record().sizeBytes());
   }
 
   private static int placeOf(int tag) {
@@ -113,11 +147,13 @@ public final class MergeJob implements ListMerge.Ends {
   }
 
   private void mergeRow() {
-    boolean isRecent = !plan.splits() || holders.stream().anyMatch(window::hasRecentEdge);
-    for (SegmentCursor holder : holders) {
-      VertexRecord record = holder.record;
+    for (Input holder : holders) {
+      VertexRecord record = holder.record();
       if (record.seekRow()) {
-        SegmentWriter writer = (isRecent ? upper : lower).writer();
+        boolean isRecent =
+            !plan.splits() || holders.stream().anyMatch(each -> window.hasRecentEdge(each.cursor));
+        SegmentWriter writer = writer(isRecent ? top() : holder.output);
+        record.seekRow();
         if (record.tag() == ListTag.ROW) {
           writer.nextRowOf(ListTag.ROW).addFrom(record.firstChunk(chunk), 0);
         } else if (!plan.includesOldest()) {
@@ -132,27 +168,28 @@ public final class MergeJob implements ListMerge.Ends {
   public void addLayers(int tag) {
     list.endAt(endOfGroup(tag, list.from()));
     list.endAt(endOfGroup(ListTag.tombstonesOf(tag), list.from()));
-    for (SegmentCursor holder : holders) {
-      if (holder.record.seek(tag)) {
-        holder.forEachChunk(list.from(), list.to(), list::addRows);
+    for (Input holder : holders) {
+      if (holder.record().seek(tag)) {
+        holder.cursor.forEachChunk(
+            list.from(), list.to(), rows -> list.addRows(rows, holder.output));
       }
-      if (holder.record.seek(ListTag.tombstonesOf(tag))) {
-        holder.forEachChunk(list.from(), list.to(), list::addTombstones);
+      if (holder.record().seek(ListTag.tombstonesOf(tag))) {
+        holder.cursor.forEachChunk(list.from(), list.to(), list::addTombstones);
       }
     }
   }
 
   @Override
-  public void write(int tag, RowBuffer rows, int row) {
+  public void write(int tag, RowBuffer rows, int row, int output) {
     boolean isRecent = !plan.splits() || window.isRecent(tag, rows, row);
-    (isRecent ? upper : lower).writer().nextRowOf(tag).addFrom(rows, row);
+    writer(isRecent ? top() : output).nextRowOf(tag).addFrom(rows, row);
   }
 
   private long endOfGroup(int tag, long from) {
     long end = Long.MAX_VALUE;
-    for (SegmentCursor holder : holders) {
-      if (holder.record.seek(tag) && holder.record.isLong()) {
-        LongList longList = holder.record.longList();
+    for (Input holder : holders) {
+      if (holder.record().seek(tag) && holder.record().isLong()) {
+        LongList longList = holder.record().longList();
         int group = longList.firstGroupReaching(from);
         if (group < longList.groups().size()) {
           end = Math.min(end, longList.groups().get(group).maxId());

@@ -5,7 +5,6 @@ import keystone.model.catalog.Catalog;
 import keystone.model.value.RowLimit;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.manifest.SegmentRef.Age;
-import keystone.store.partition.DeadRows;
 import keystone.store.partition.Layer;
 import keystone.store.segment.SegmentWriter;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +20,12 @@ import org.jspecify.annotations.Nullable;
  * @param inputs adjacent segments, oldest first
  * @param includesOldest nothing lies below the inputs, so tombstones can be dropped
  * @param splits the old edges go to a segment of their own, below the output
+ * @param keptSlices so many of the first inputs are old slices that are each rewritten in place.
+ *     Only a merge that splits and includes the oldest has any
  * @param age what the output holds
  */
-public record MergePlan(List<Layer> inputs, boolean includesOldest, boolean splits, Age age) {
+public record MergePlan(
+    List<Layer> inputs, boolean includesOldest, boolean splits, int keptSlices, Age age) {
   private static final int MAX_RUN = 16;
 
   /** Memory holds the window and the flushes above it, so up to this much more than the window. */
@@ -35,16 +37,15 @@ public record MergePlan(List<Layer> inputs, boolean includesOldest, boolean spli
   /**
    * The next merge for these layers, oldest first, or null if none is due.
    *
-   * @param hiddenRowsRead how many deleted rows reads have had to pass over
+   * @param purge whether all of them must be merged, to be rid of what they hide
    */
   public static @Nullable MergePlan choose(
-      List<Layer> layers, Catalog catalog, MergePolicy forWindows, long hiddenRowsRead) {
+      List<Layer> layers, Catalog catalog, MergePolicy forWindows, boolean purge) {
     boolean hasWindow = RecentWindow.isDeclared(catalog);
     MergePolicy policy = forWindows.under(catalog);
     int count = layers.size();
-    if (layers.stream().anyMatch(layer -> isStale(layer.ref(), catalog))
-        || DeadRows.of(layers).isWorthMerging(0, hiddenRowsRead)) {
-      return of(layers, 0, count, hasWindow, hasWindow ? Age.RECENT : Age.ANY);
+    if (purge || layers.stream().anyMatch(layer -> isStale(layer.ref(), catalog))) {
+      return of(layers, 0, count, hasWindow, hasWindow ? Age.RECENT : Age.ANY).keepingSlices();
     }
     int young = count;
     while (young > 0 && (!hasWindow || layers.get(young - 1).ref().age() != Age.OLD)) {
@@ -73,6 +74,17 @@ public record MergePlan(List<Layer> inputs, boolean includesOldest, boolean spli
         : null;
   }
 
+  /** The same merge, with one output for all that is old. */
+  public MergePlan joiningSlices() {
+    return new MergePlan(inputs, includesOldest, splits, 0, age);
+  }
+
+  private MergePlan keepingSlices() {
+    long slices =
+        inputs.stream().takeWhile(layer -> splits && layer.ref().age() == Age.OLD).count();
+    return new MergePlan(inputs, includesOldest, splits, (int) slices, age);
+  }
+
   /** Whether a segment is in an earlier format, or is not laid out as the catalog says. */
   private static boolean isStale(SegmentRef ref, Catalog catalog) {
     return !ref.contents().isKnown()
@@ -90,7 +102,7 @@ public record MergePlan(List<Layer> inputs, boolean includesOldest, boolean spli
     long pageBytes =
         inputs.stream().mapToLong(layer -> layer.ref().contents().largestPageBytes()).sum();
     return inputs.size() > 2 && pageBytes > MAX_PAGE_BYTES
-        ? new MergePlan(layers.subList(end - 2, end), false, false, splits ? Age.ANY : age)
-        : new MergePlan(inputs, start == 0, splits, age);
+        ? new MergePlan(layers.subList(end - 2, end), false, false, 0, splits ? Age.ANY : age)
+        : new MergePlan(inputs, start == 0, splits, 0, age);
   }
 }

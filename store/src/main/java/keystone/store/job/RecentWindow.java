@@ -26,8 +26,6 @@ import keystone.store.segment.VertexRecord;
 final class RecentWindow {
   static final RecentWindow NONE = new RecentWindow(Catalog.EMPTY);
 
-  private static final long NO_TIME = Long.MIN_VALUE;
-
   private final Catalog catalog;
   private final Int2LongMap earliestByType = new Int2LongOpenHashMap();
 
@@ -62,7 +60,7 @@ final class RecentWindow {
   boolean isRecent(int tag, RowBuffer rows, int row) {
     int type = ListTag.type(tag);
     return earliestByType.containsKey(type)
-        && rows.time(row, catalog.timeProperty(type), NO_TIME) >= earliestByType.get(type);
+        && rows.time(row, catalog.timeProperty(type)) >= earliestByType.get(type);
   }
 
   /** Whether the cursor's record has a recent edge, in which case its row is wanted with it. */

@@ -40,6 +40,16 @@ public record BucketLayout(long clusterId, int tenure) {
     return List.of("%x/".formatted(partition % 16) + folder, folder);
   }
 
+  static boolean isImported(String name) {
+    return name.contains("/import/");
+  }
+
+  /** The job of a name in a partition's folder, or -1. */
+  public static long jobOf(String name) {
+    String file = name.substring(name.lastIndexOf('/') + 1);
+    return leadingNumber(file.substring(file.indexOf('-') + 1));
+  }
+
   /** The term of a name in a partition's folder, or the partition of an import's. Otherwise -1. */
   public static long leadingNumber(String name) {
     String head = name.substring(name.lastIndexOf('/') + 1).split("-", 2)[0];

@@ -1,6 +1,9 @@
 package keystone.store.manifest;
 
+import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
@@ -15,20 +18,26 @@ import org.jspecify.annotations.Nullable;
  * @param segments oldest first. A later one's rows and tombstones hide an earlier one's rows
  * @param pinned earlier snapshots that some reader has pinned (F5), oldest first. They have no
  *     pinned ones of their own
+ * @param retired imported objects that merges have replaced, and that may not be deleted yet. No
+ *     listing could tell them from those of an import under way. Absent from version 1
  */
-public record Manifest(long version, List<SegmentRef> segments, List<Manifest> pinned) {
+public record Manifest(
+    long version, List<SegmentRef> segments, List<Manifest> pinned, List<String> retired) {
   public static final Manifest EMPTY = new Manifest(0, List.of());
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   public Manifest(long version, List<SegmentRef> segments) {
-    this(version, segments, List.of());
+    this(version, segments, List.of(), List.of());
   }
 
   public static Manifest read(ByteReader in) {
-    in.readFormat("a manifest", FORMAT_VERSION);
+    int format = in.readFormat("a manifest", FORMAT_VERSION);
     return new Manifest(
-        in.readVarLong(), in.readList(SegmentRef::read), in.readList(Manifest::read));
+        in.readVarLong(),
+        in.readList(SegmentRef::read),
+        in.readList(Manifest::read),
+        format == 1 ? List.of() : in.readList(ByteReader::readString));
   }
 
   public void write(ByteWriter out) {
@@ -36,6 +45,7 @@ public record Manifest(long version, List<SegmentRef> segments, List<Manifest> p
     out.writeVarLong(version);
     out.writeList(segments, SegmentRef::write);
     out.writeList(pinned, Manifest::write);
+    out.writeList(retired, (name, to) -> to.writeString(name));
   }
 
   /** The pinned snapshot of exactly this version, if there is one. */
@@ -48,7 +58,33 @@ public record Manifest(long version, List<SegmentRef> segments, List<Manifest> p
     return new Manifest(
         version,
         segments,
-        pinned.stream().filter(earlier -> isStillPinned.test(earlier.version)).toList());
+        pinned.stream().filter(earlier -> isStillPinned.test(earlier.version)).toList(),
+        retired);
+  }
+
+  /** This manifest, without the retired objects that have now been deleted. */
+  public Manifest forgetting(Collection<String> deleted) {
+    return new Manifest(
+        version,
+        segments,
+        pinned,
+        retired.stream().filter(name -> !deleted.contains(name)).toList());
+  }
+
+  /** The next manifest after this one, which retires the imported objects that it leaves out. */
+  Manifest followedBy(long nextVersion, List<SegmentRef> nextSegments, List<Manifest> nextPinned) {
+    Set<String> gone = new LinkedHashSet<>(retired);
+    segments.forEach(segment ->
+        segment.objectNames().stream().filter(BucketLayout::isImported).forEach(gone::add));
+    nextSegments.forEach(segment -> segment.objectNames().forEach(gone::remove));
+    return new Manifest(
+        nextVersion, List.copyOf(nextSegments), List.copyOf(nextPinned), List.copyOf(gone));
+  }
+
+  /** Whether its objects hold nothing that had been deleted or overwritten by a version (X1). */
+  public boolean isPurgedThrough(long erased) {
+    return version >= erased
+        && segments.stream().allMatch(segment -> segment.contents().hiding().version() > erased);
   }
 
   /** Every object that the snapshot and its pinned ones need. */

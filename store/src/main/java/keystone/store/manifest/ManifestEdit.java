@@ -44,7 +44,7 @@ public sealed interface ManifestEdit {
       for (Cut cut : cuts) {
         pinned.add(new Manifest(cut.version, List.copyOf(segments.subList(0, kept + cut.added))));
       }
-      return new Manifest(toVersion, List.copyOf(segments), List.copyOf(pinned));
+      return current.followedBy(toVersion, segments, pinned);
     }
   }
 
@@ -63,7 +63,7 @@ public sealed interface ManifestEdit {
       List<SegmentRef> segments = new ArrayList<>(current.segments());
       segments.subList(first, first + removed.size()).clear();
       segments.addAll(first, added);
-      return new Manifest(current.version(), List.copyOf(segments), current.pinned());
+      return current.followedBy(current.version(), segments, current.pinned());
     }
   }
 }

@@ -49,17 +49,34 @@ public record SegmentRef(
    * @param rows vertices' rows and halves of edges
    * @param tombstones each hides a row of an older segment
    * @param largestRowBytes of any vertex
+   * @param times of each edge type that has a time property
    */
-  public record Contents(long rows, long tombstones, int largestPageBytes, int largestRowBytes) {
+  public record Contents(
+      long rows,
+      long tombstones,
+      int largestPageBytes,
+      int largestRowBytes,
+      List<TimeSpread> times,
+      Hiding hiding) {
     /** Those of a segment that release 0.1.0 wrote. */
-    public static final Contents UNKNOWN = new Contents(0, 0, 0, 0);
+    public static final Contents UNKNOWN = new Contents(0, 0, 0, 0, List.of(), Hiding.EVER);
 
     public boolean isKnown() {
       return largestPageBytes > 0;
     }
 
+    Contents with(Hiding other) {
+      return new Contents(rows, tombstones, largestPageBytes, largestRowBytes, times, other);
+    }
+
     static Contents read(ByteReader in) {
-      return new Contents(in.readVarLong(), in.readVarLong(), in.readVarInt(), in.readVarInt());
+      return new Contents(
+          in.readVarLong(),
+          in.readVarLong(),
+          in.readVarInt(),
+          in.readVarInt(),
+          in.readList(TimeSpread::read),
+          Hiding.read(in));
     }
 
     void write(ByteWriter out) {
@@ -67,6 +84,8 @@ public record SegmentRef(
       out.writeVarLong(tombstones);
       out.writeVarInt(largestPageBytes);
       out.writeVarInt(largestRowBytes);
+      out.writeList(times, TimeSpread::write);
+      hiding.write(out);
     }
   }
 
@@ -168,8 +187,19 @@ public record SegmentRef(
   }
 
   public SegmentRef at(long newVersion) {
+    return at(newVersion, contents.hiding);
+  }
+
+  public SegmentRef at(long newVersion, Hiding hiding) {
     return new SegmentRef(
-        name, sizeBytes, footerBytes, newVersion, age, layout, contents, indexFiles);
+        name,
+        sizeBytes,
+        footerBytes,
+        newVersion,
+        age,
+        layout,
+        contents.with(hiding.atTheLatest(newVersion)),
+        indexFiles);
   }
 
   public SegmentRef withIndexFiles(List<IndexFile> files) {

@@ -1,5 +1,7 @@
 package keystone.store.segment;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import keystone.model.Direction;
@@ -13,6 +15,7 @@ import keystone.store.column.ChunkEncoder;
 import keystone.store.column.RowBuffer;
 import keystone.store.column.RowOrder;
 import keystone.store.column.Shape;
+import keystone.store.manifest.Hiding;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.page.PageSink;
 import keystone.store.page.PageWriter;
@@ -43,6 +46,7 @@ public final class SegmentWriter {
   private final ByteWriter directory = new ByteWriter();
   private final ByteWriter payloads = new ByteWriter();
   private final IntArrayList tagsOfVertex = new IntArrayList();
+  private final Int2ObjectMap<TimeSample> times = new Int2ObjectLinkedOpenHashMap<>();
   private VertexKey vertex = new VertexKey();
   private VertexKey previous = new VertexKey();
   private boolean started;
@@ -180,7 +184,12 @@ public final class SegmentWriter {
         age,
         layoutOf(catalog),
         new SegmentRef.Contents(
-            rowCount, tombstoneCount, pages.largestPageBytes(), largestRowBytes),
+            rowCount,
+            tombstoneCount,
+            pages.largestPageBytes(),
+            largestRowBytes,
+            times.values().stream().map(TimeSample::spread).toList(),
+            Hiding.NOTHING),
         List.of());
   }
 
@@ -206,6 +215,20 @@ public final class SegmentWriter {
   private void endRow() {
     if (timeToken >= 0 && rows.rows() > 0) {
       rows.deriveSeconds(timeToken);
+      noteTime(rows.rows() - 1);
+    }
+  }
+
+  private void noteTime(int row) {
+    long time = rows.time(row, timeToken);
+    if (time != RowBuffer.NO_TIME) {
+      int type = ListTag.type(tag);
+      boolean datetime = !rows.isInteger(row, timeToken);
+      int key = type << 1 | (datetime ? 1 : 0);
+      if (!times.containsKey(key)) {
+        times.put(key, new TimeSample(type, datetime));
+      }
+      times.get(key).add(time);
     }
   }
 

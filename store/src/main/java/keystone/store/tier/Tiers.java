@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import keystone.blob.BlobStore;
 import keystone.blob.Urgency;
 import keystone.blob.cache.CachingBlobStore;
+import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
 import keystone.store.column.Shapes;
 import keystone.store.manifest.SegmentRef;
@@ -197,6 +198,28 @@ public final class Tiers {
       live.stream().filter(each -> each.slabs() == null).forEach(each -> cold.add(each.number));
       cache.retain(cold::contains);
     }
+  }
+
+  /**
+   * Waits until each object that is out of use now has been dropped, or taken up by a manifest, and
+   * then has the disk cache overwrite all that it has dropped. Call it on a fiber of the worker.
+   */
+  public CompletableFuture<Void> scrub() {
+    for (List<StoredObject> unused = stillUnused(allObjects());
+        !unused.isEmpty();
+        unused = stillUnused(unused)) {
+      Fiber.sleep(TimeUnit.MILLISECONDS.toNanos(100));
+    }
+    blobs.retainOnly(allObjects().stream().map(StoredObject::name).collect(Collectors.toSet()));
+    return blobs.scrub();
+  }
+
+  private synchronized List<StoredObject> allObjects() {
+    return List.copyOf(objects.values());
+  }
+
+  private synchronized List<StoredObject> stillUnused(List<StoredObject> some) {
+    return some.stream().filter(object -> object.users == 0 && !object.dropped).toList();
   }
 
   public Tier tierOf(StoredObject object) {

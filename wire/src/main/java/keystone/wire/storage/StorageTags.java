@@ -32,6 +32,8 @@ public final class StorageTags {
 
   public static final int PINNED_MANIFESTS = 104;
   public static final int PINNED_MANIFESTS_REPLY = 105;
+  public static final int ERASE = 106;
+  public static final int ERASE_REPLY = 107;
 
   private StorageTags() {}
 }

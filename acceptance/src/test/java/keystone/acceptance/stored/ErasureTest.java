@@ -1,0 +1,75 @@
+package keystone.acceptance.stored;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import keystone.acceptance.TestCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Erases a person from a real cluster, and searches every file of it and of a new backup. */
+@Timeout(600)
+final class ErasureTest {
+  private static final String SECRET = "Erased-Person";
+  private static final String KEPT = "Kept-Person";
+
+  @Test
+  void whatWasDeletedOrOverwrittenIsInNoFile(@TempDir Path backups) throws IOException {
+    try (TestCluster cluster = TestCluster.start(4, "--memory", "64m")) {
+      Map<String, Object> names = Map.of("secret", SECRET, "kept", KEPT);
+      cluster.query("CREATE CONSTRAINT FOR (p:Person) REQUIRE p.email IS UNIQUE");
+      cluster.query("CREATE INDEX FOR (p:Person) ON (p.name)");
+      cluster.query(
+          "UNWIND range(1, 20000) AS n CREATE (:Person {email: 'e' + n, name: $kept + n})", names);
+      cluster.query(
+          """
+          MATCH (other:Person {email: 'e1'}) SET other.note = $secret
+          CREATE (p:Person {email: $secret + '@example.com', name: $secret})-[:PAID {memo: $secret}]->(other)
+          """,
+          names);
+      cluster.run("backup", "--to", backups.resolve("before")).succeeded();
+      cluster.query("MATCH (p:Person {name: $secret}) DETACH DELETE p", names);
+      cluster.query("MATCH (p:Person {email: 'e1'}) REMOVE p.note");
+      assertThat(filesWith(SECRET, cluster.folder()))
+          .anyMatch(file -> file.startsWith("blob"))
+          .anyMatch(file -> file.contains("/cache/"))
+          .anyMatch(file -> file.contains("/wal-"));
+
+      cluster.run("admin erase").succeeded();
+
+      assertThat(filesWith(SECRET, cluster.folder())).isEmpty();
+      cluster.run("backup", "--to", backups.resolve("after")).succeeded();
+      assertThat(filesWith(SECRET, backups.resolve("after"))).isEmpty();
+      assertThat(filesWith(KEPT, backups.resolve("after"))).isNotEmpty();
+      assertThat(cluster.query("MATCH (p:Person) RETURN count(p)").getFirst().get(0).asInt())
+          .isEqualTo(20_000);
+    }
+  }
+
+  private static List<String> filesWith(String text, Path folder) throws IOException {
+    List<String> found = new ArrayList<>();
+    try (Stream<Path> entries = Files.list(folder)) {
+      for (Path entry : entries.toList()) {
+        try {
+          if (Files.isDirectory(entry)) {
+            filesWith(text, entry).forEach(inner -> found.add(entry.getFileName() + "/" + inner));
+          } else if (new String(Files.readAllBytes(entry), ISO_8859_1).contains(text)) {
+            found.add(entry.getFileName().toString());
+          }
+        } catch (NoSuchFileException _) {
+          // The running cluster has just deleted it.
+        }
+      }
+    }
+    return found;
+  }
+}

@@ -1,0 +1,89 @@
+package keystone.cli.admin;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import keystone.bulk.cluster.ClusterSession;
+import keystone.cli.CommandFailure;
+import keystone.cli.Units;
+import keystone.cli.local.ClusterTarget;
+import keystone.node.upkeep.ErasurePoll;
+import keystone.wire.directory.NodeInfo;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Runs an {@link ErasurePoll} for a version that holds every delete acknowledged so far. */
+@Command(
+    name = "erase",
+    description = {
+      "Take all that has been deleted or overwritten out of the bucket, logs and disk caches now.",
+      "It returns once that is true. Earlier backups and exports are not touched."
+    })
+final class EraseCommand implements Callable<Integer> {
+  private static final Duration REPORT_GAP = Duration.ofSeconds(5);
+
+  @Spec private CommandSpec spec;
+  @Mixin private ClusterTarget target;
+
+  @Option(
+      names = "--skip",
+      paramLabel = "NODE",
+      split = ",",
+      description = "A storage node that is gone for good, and whose disk you answer for.")
+  private Set<String> skipped = new HashSet<>();
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "TIME",
+      defaultValue = "24h",
+      converter = Units.Time.class,
+      description = "How long to wait. Default: ${DEFAULT-VALUE}.")
+  private Duration timeout;
+
+  private long startNanos;
+  private long reportedNanos;
+
+  @Override
+  public Integer call() {
+    startNanos = System.nanoTime();
+    reportedNanos = startNanos;
+    try (ClusterSession session = new ClusterSession(target.directory())) {
+      long version = session.call(cluster -> cluster.readPinned(pinned -> pinned.version()));
+      session.run(cluster -> {
+        // An entry after the version, which an idle cluster needs to pass it.
+        cluster.leaseIds(0);
+        skipped.forEach(name -> requireDown(name, cluster.image().nodeNamed(name)));
+        new ErasurePoll(session.network(), cluster::image, version, skipped).run(this::waiting);
+      });
+      spec.commandLine()
+          .getOut()
+          .printf(
+              "Nothing that was deleted or overwritten by version %d is left in the bucket, the logs or the disk caches%s.%n",
+              version, skipped.isEmpty() ? "" : ", other than on " + String.join(", ", skipped));
+    }
+    return 0;
+  }
+
+  private static void requireDown(String name, @Nullable NodeInfo node) {
+    if (node == null || node.alive()) {
+      throw new CommandFailure(
+          "--skip takes a storage node that is down, and " + name + " is not one");
+    }
+  }
+
+  private void waiting(String remaining) {
+    long now = System.nanoTime();
+    if (now - startNanos > timeout.toNanos()) {
+      throw new CommandFailure("gave up waiting: " + remaining + ". The erasure is not complete");
+    }
+    if (now - reportedNanos > REPORT_GAP.toNanos()) {
+      reportedNanos = now;
+      spec.commandLine().getErr().println(remaining + "...");
+    }
+  }
+}

@@ -1,0 +1,184 @@
+package keystone.node.upkeep;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import keystone.directory.client.NodeAgent;
+import keystone.model.VertexHash;
+import keystone.node.primary.Primaries;
+import keystone.node.primary.Primary;
+import keystone.node.replica.NodeParts;
+import keystone.store.manifest.Manifest;
+import keystone.wire.directory.ClusterImage;
+import keystone.wire.storage.ErasureReport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's part in taking deleted data out of the bucket, its log and its disk cache (X1 to X4).
+ * It does so in rounds, and at once when an {@link ErasurePoll} asks. Call it on the node's loop.
+ */
+public final class Erasure {
+  private static final Logger LOG = LoggerFactory.getLogger(Erasure.class);
+
+  /**
+   * A deletion waits for up to three: to be flushed, for its purge to be noticed, and for a scrub.
+   */
+  private static final int ROUNDS = 16;
+
+  private static final int SWEEPS_A_REQUEST = 64;
+  private static final long NONE = -1;
+
+  private final NodeParts node;
+  private final NodeAgent agent;
+  private final Primaries primaries;
+  private final Jobs jobs;
+  private final WalCutter walCutter;
+  private long round = NONE;
+  private Progress progress = new Progress(0);
+
+  /** What has been done for the highest version that a poll has asked for. */
+  private static final class Progress {
+    final long version;
+    final BitSet sweeping = new BitSet();
+    final BitSet swept = new BitSet();
+    // Jobs before this one may have read what had yet to be purged.
+    long firstCleanJob = NONE;
+    boolean allPurged;
+    boolean scrubbing;
+    boolean scrubbed;
+
+    Progress(long version) {
+      this.version = version;
+    }
+  }
+
+  public Erasure(
+      NodeParts node, NodeAgent agent, Primaries primaries, Jobs jobs, WalCutter walCutter) {
+    this.node = node;
+    this.agent = agent;
+    this.primaries = primaries;
+    this.jobs = jobs;
+    this.walCutter = walCutter;
+  }
+
+  /**
+   * Rounds go by the wall clock, so that restarts do not put them off, and differ between nodes.
+   */
+  public void tick(long version) {
+    long roundMillis = Math.max(1, node.store().eraseWithin().toMillis() / ROUNDS);
+    long offsetMillis = Math.floorMod(VertexHash.mix(agent.node() + 1L), roundMillis);
+    long now = Math.floorDiv(node.loop().epochMillis() + offsetMillis, roundMillis);
+    if (round != now && round != NONE) {
+      if (!isSafeToScrub()) {
+        return;
+      }
+      jobs.flushThrough(version);
+      primaries.forEach(jobs.sweeps()::later);
+      scrub();
+    }
+    round = now;
+  }
+
+  public ErasureReport answer(ErasureReport.Request request) {
+    if (request.clusterId() != agent.image().clusterId() || agent.incarnation() == 0) {
+      return new ErasureReport(request.version(), -1, "is starting", false, new int[0]);
+    }
+    if (request.version() > progress.version) {
+      progress = new Progress(request.version());
+      node.store().hurryPurges(request.version());
+      jobs.flushThrough(request.version());
+    }
+    Progress asked = progress;
+    String obstacle = obstacle(asked);
+    asked.allPurged |= request.allPurged() && request.version() == asked.version;
+    if (asked.allPurged && obstacle.isEmpty()) {
+      startScrub(asked);
+      IntStream.of(request.toSweep())
+          .filter(partition -> !asked.sweeping.get(partition))
+          .limit(SWEEPS_A_REQUEST)
+          .forEach(partition -> startSweep(asked, partition));
+    }
+    return new ErasureReport(
+        asked.version,
+        agent.node(),
+        obstacle,
+        asked.scrubbed,
+        IntStream.of(request.toSweep()).filter(asked.swept::get).toArray());
+  }
+
+  private String obstacle(Progress asked) {
+    List<Manifest> manifests =
+        node.replicas().all().stream()
+            .flatMap(replica -> Stream.ofNullable(replica.copy()))
+            .map(copy -> copy.data().manifest())
+            .toList();
+    long unflushed = manifests.stream().filter(each -> each.version() < asked.version).count();
+    long unpurged = manifests.stream().filter(each -> !each.isPurgedThrough(asked.version)).count();
+    boolean pinned =
+        manifests.stream()
+            .flatMap(each -> each.pinned().stream())
+            .anyMatch(each -> !each.isPurgedThrough(asked.version));
+    if (unpurged > 0 || pinned) {
+      asked.firstCleanJob = NONE;
+      return unflushed > 0
+          ? "has " + unflushed + " partitions to flush"
+          : unpurged > 0
+              ? "has " + unpurged + " partitions to rewrite"
+              : "keeps an earlier version for a backup, an export or a long transaction";
+    }
+    if (asked.firstCleanJob == NONE) {
+      asked.firstCleanJob = jobs.running().next();
+    }
+    return jobs.running().oldest() < asked.firstCleanJob ? "has earlier jobs to finish" : "";
+  }
+
+  /**
+   * A scrub also deletes a damaged log, which may be wanted while one of its partitions has one
+   * copy.
+   */
+  private boolean isSafeToScrub() {
+    ClusterImage image = agent.image();
+    return image.placements().stream()
+        .filter(at -> at.involves(agent.node()))
+        .allMatch(at -> image.liveCopies(at) >= Math.min(2, at.targets().size()));
+  }
+
+  private void startScrub(Progress asked) {
+    if (!asked.scrubbing && isSafeToScrub()) {
+      asked.scrubbing = true;
+      scrub()
+          .whenCompleteAsync(
+              (_, failure) -> {
+                asked.scrubbing = failure == null;
+                asked.scrubbed = failure == null;
+              },
+              node.loop());
+    }
+  }
+
+  private CompletableFuture<Void> scrub() {
+    return CompletableFuture.allOf(walCutter.renew(), node.store().scrubCaches())
+        .whenComplete((_, failure) -> {
+          if (failure != null) {
+            LOG.warn("Could not overwrite the unused parts of the disk cache", failure);
+          }
+        });
+  }
+
+  private void startSweep(Progress asked, int partition) {
+    Primary primary = primaries.get(partition);
+    if (primary != null) {
+      asked.sweeping.set(partition);
+      jobs.sweeps()
+          .now(
+              primary,
+              done -> {
+                asked.sweeping.set(partition, done);
+                asked.swept.set(partition, done);
+              });
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package keystone.store.job;
+
+import java.time.Duration;
+import java.util.List;
+import keystone.model.VertexHash;
+import keystone.store.manifest.Hiding;
+import keystone.store.manifest.SegmentRef;
+import keystone.store.partition.Layer;
+import keystone.store.partition.Partition;
+
+/**
+ * When a partition must be <em>purged</em>: merged whole, so that what its segments hide leaves the
+ * bucket. For the node's loop.
+ */
+public final class PurgeSchedule {
+  /**
+   * A purge falls due between these shares of the time for erasure, by partition, so that they do
+   * not all come together. The rest is for the flush before it, and for the work itself.
+   */
+  private static final double SOONEST = 0.5;
+
+  private static final double LATEST = 0.7;
+
+  private final long withinMillis;
+  private long hurriedVersion;
+
+  public PurgeSchedule(Duration eraseWithin) {
+    withinMillis = eraseWithin.toMillis();
+  }
+
+  /** Has whatever was hidden through a version purged as soon as it is flushed. */
+  public void hurry(long version) {
+    hurriedVersion = Math.max(hurriedVersion, version);
+  }
+
+  /** Whether a merge of all the segments that may be merged now is due, and would be enough. */
+  public boolean isDue(Partition partition, long epochMillis) {
+    List<Layer> all = partition.view().layers();
+    List<Layer> claimed = all.subList(partition.mergeableLayers().size(), all.size());
+    return all.stream().anyMatch(layer -> isDue(partition, layer.ref(), epochMillis))
+        && claimed.stream().noneMatch(layer -> isDue(partition, layer.ref(), epochMillis));
+  }
+
+  private boolean isDue(Partition partition, SegmentRef segment, long epochMillis) {
+    Hiding hiding = segment.contents().hiding();
+    double place = (double) (VertexHash.mix(partition.id()) >>> 11) / (1L << 53);
+    double waitMillis = (double) withinMillis * (SOONEST + (LATEST - SOONEST) * place);
+    // A stamp from a clock that was ahead must not put the purge off for as long.
+    return hiding.isAnything()
+        && (Math.abs((double) epochMillis - (double) hiding.epochMillis()) >= waitMillis
+            || (hiding.version() <= hurriedVersion
+                && partition.manifest().version() >= hurriedVersion));
+  }
+}

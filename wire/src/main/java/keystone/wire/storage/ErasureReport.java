@@ -1,0 +1,62 @@
+package keystone.wire.storage;
+
+import keystone.model.io.ByteReader;
+import keystone.model.io.ByteWriter;
+import keystone.wire.Message;
+
+/**
+ * How far a node has come in erasing what was deleted by a version (X1 to X3).
+ *
+ * @param version the highest that it has been asked for
+ * @param node -1 if it has not registered yet
+ * @param obstacle what keeps its copies from counting as purged, or empty
+ * @param scrubbed whether its log and disk cache hold nothing from before that
+ * @param swept those of the partitions asked for whose folders hold nothing from before that
+ */
+public record ErasureReport(long version, int node, String obstacle, boolean scrubbed, int[] swept)
+    implements Message {
+  /**
+   * Asks a node, at its core address, to hurry and to report. It is repeated until all is done.
+   *
+   * @param allPurged whether every node has reported no obstacle, so that it may scrub and sweep
+   * @param toSweep partitions that the node leads
+   */
+  public record Request(long clusterId, long version, boolean allPurged, int[] toSweep)
+      implements Message {
+    public static Request read(ByteReader in) {
+      return new Request(in.readLong(), in.readVarLong(), in.readBoolean(), in.readIntArray());
+    }
+
+    @Override
+    public int tag() {
+      return StorageTags.ERASE;
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      out.writeLong(clusterId);
+      out.writeVarLong(version);
+      out.writeBoolean(allPurged);
+      out.writeIntArray(toSweep);
+    }
+  }
+
+  public static ErasureReport read(ByteReader in) {
+    return new ErasureReport(
+        in.readVarLong(), in.readVarInt(), in.readString(), in.readBoolean(), in.readIntArray());
+  }
+
+  @Override
+  public int tag() {
+    return StorageTags.ERASE_REPLY;
+  }
+
+  @Override
+  public void write(ByteWriter out) {
+    out.writeVarLong(version);
+    out.writeVarInt(node);
+    out.writeString(obstacle);
+    out.writeBoolean(scrubbed);
+    out.writeIntArray(swept);
+  }
+}
