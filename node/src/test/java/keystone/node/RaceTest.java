@@ -180,8 +180,8 @@ final class RaceTest {
         .network()
         .setTap((from, to, sent) ->
             // A complaint would have the lagging copy taken out of the set.
-            sent instanceof Heartbeat heartbeat
-                ? !from.equals(primary.name) || heartbeat.complaints().isEmpty()
+            SimCluster.complains(sent)
+                ? !from.equals(primary.name)
                 : !(sent instanceof Append)
                     || !to.equals(lagging.name)
                     || (from.equals(heir.name)

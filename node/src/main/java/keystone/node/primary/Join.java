@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
  * The primary's side of bringing one process into a partition's in-sync set (P5). It lasts for one
  * term at most.
  *
- * <p>Writes wait for the joiner only from when it has nearly caught up and, on a move, warmed its
- * caches (P8). Once the directory has been asked, only a change of epoch ends the wait, since the
- * request may still be granted.
+ * <p>Writes wait for the joiner only from when it has nearly caught up, answers in time and, on a
+ * move, has warmed its caches (P8). Once the directory has been asked, only a change of epoch ends
+ * the wait, since the request may still be granted.
  *
  * <p>A benched node joins in the same way, but gets no further than catching up until it has been
  * let back (P12). So it stays current and warm, and the appends show whether it is still slow.
@@ -170,7 +170,8 @@ final class Join {
       release();
       return;
     }
-    if (phase == Phase.CATCHING_UP && !follower.isCold()) {
+    boolean wouldDelayWrites = peer.health().isLate() && !node.joins().isBlocked(primary);
+    if (phase == Phase.CATCHING_UP && !follower.isCold() && !wouldDelayWrites) {
       phase = Phase.AWAITED;
       goalIndex = primary.log().lastIndex();
     }

@@ -120,8 +120,8 @@ final class PeerNode {
 
   /** TCP repairs a loss quickly only if another packet follows, in either direction. */
   void probeNow() {
-    wanted |= health.isDueProbe(loop.nowNanos());
-    urgent |= wanted;
+    wanted = true;
+    urgent = true;
   }
 
   /** Has the next poll ask for an answer, unless writes do by then. */
