@@ -199,7 +199,9 @@ public final class Servers implements AutoCloseable {
             counted.nodesCreated(),
             counted.nodesDeleted(),
             counted.relationshipsCreated(),
-            counted.relationshipsDeleted()),
+            counted.relationshipsDeleted(),
+            counted.labelsAdded(),
+            counted.labelsRemoved()),
         ordered ? rows : Answers.sorted(rows));
   }
 

@@ -103,7 +103,6 @@ class FileFormsTest extends ImportFixture {
     assertRefusalOf("1,x\n2,y\n").contains("looks like data");
     assertRefusalOf("id,a,a\n").contains("two columns hold the property a");
     assertRefusalOf("id:ID,at:point\n").contains("'at:point' is not supported");
-    assertRefusalOf("id:ID,:LABEL\n1,A;B\n").contains("one label");
     assertRefusalOf("Accounts in May\nid,a\n1,x\n").contains("--skip-lines");
     renames.put("nmae", "n");
     assertRefusalOf(CLEAN).contains("no file has: nmae");

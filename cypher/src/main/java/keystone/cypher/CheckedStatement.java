@@ -9,6 +9,7 @@ import keystone.cypher.ast.Statement;
  *
  * @param parameters the names of the parameters that it uses
  * @param writes whether it can change the graph or the catalog
+ * @param batches whether it has a {@code CALL { } IN TRANSACTIONS}
  * @param positions for errors that the planner finds
  */
 public record CheckedStatement(
@@ -17,4 +18,5 @@ public record CheckedStatement(
     Statement statement,
     Set<String> parameters,
     boolean writes,
+    boolean batches,
     Positions positions) {}

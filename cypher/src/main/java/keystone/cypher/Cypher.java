@@ -19,10 +19,12 @@ public final class Cypher {
     Parsed parsed = StatementParser.parse(text);
     Statement statement = parsed.statement();
     boolean writes = true;
+    boolean batches = false;
     if (statement instanceof Query query) {
       Checker checker = new Checker(parsed.positions(), parsed.barePatterns());
       statement = checker.check(query);
       writes = checker.writes();
+      batches = checker.batches();
     }
     return new CheckedStatement(
         parsed.mode(),
@@ -30,6 +32,7 @@ public final class Cypher {
         statement,
         parsed.parameters(),
         writes,
+        batches,
         parsed.positions());
   }
 }

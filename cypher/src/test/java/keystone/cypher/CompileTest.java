@@ -37,8 +37,7 @@ class CompileTest {
           MATCH (a) CALL { RETURN a.x AS y } RETURN y     @ SYNTAX @ `a` not defined
           RETURN 9223372036854775808                      @ SYNTAX @ too large
           CALL db.nothing()                               @ PROCEDURE_NOT_FOUND @ db.nothing
-          CREATE (:A:B)                                   @ UNSUPPORTED @ more than one label
-          MATCH (a) SET a:B                               @ UNSUPPORTED @ label is not supported yet (line 1, column 15
+          CREATE (n) SET n:$('A')                         @ UNSUPPORTED @ label is not supported yet (line 1, column 17
           LOAD CSV FROM 'x' AS r RETURN r                 @ UNSUPPORTED @ keystone import
           INSERT (:A)                                     @ UNSUPPORTED @ insert clause
           CREATE DATABASE d                               @ UNSUPPORTED @ create database

@@ -92,8 +92,8 @@ public final class Evaluation implements Environment {
   }
 
   @Override
-  public String labelName(int token) {
-    return "Label" + token;
+  public List<String> labels(VertexId vertex) {
+    return List.of("L" + vertex.label());
   }
 
   @Override

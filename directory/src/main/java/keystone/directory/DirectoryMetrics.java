@@ -34,7 +34,7 @@ record DirectoryMetrics(long version, long takeovers, @Nullable ClusterStatus st
       status
           .image()
           .catalog()
-          .indexes()
+          .declaredIndexes()
           .forEach(index -> built.add(index.name(), index.populationPercent() / 100.0));
     }
     return out;

@@ -22,6 +22,8 @@ public enum ErrorCode {
   PROCEDURE_TIMED_OUT("Neo.ClientError.Procedure.ProcedureTimedOut"),
   DATABASE_NOT_FOUND("Neo.ClientError.Database.DatabaseNotFound"),
   MIXED_TRANSACTION("Neo.ClientError.Transaction.ForbiddenDueToTransactionType"),
+  NOT_AUTO_COMMIT("Neo.DatabaseError.Transaction.TransactionStartFailed"),
+  PARTLY_APPLIED("Neo.DatabaseError.Statement.ExecutionFailed"),
   ALREADY_APPLIED("Neo.ClientError.Transaction.AlreadyApplied"),
   UNAUTHORIZED("Neo.ClientError.Security.Unauthorized"),
   SIGN_IN_EXPIRED("Neo.ClientError.Security.AuthorizationExpired"),

@@ -22,6 +22,11 @@ public interface PreparedStatement {
 
   List<String> columns();
 
+  /** Whether it writes through {@link Graph#batches()}, and only reads the graph it is given. */
+  default boolean writesInBatches() {
+    return false;
+  }
+
   /** The memory that it takes while it is kept. */
   default int sizeBytes() {
     return 0;

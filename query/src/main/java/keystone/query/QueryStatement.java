@@ -47,6 +47,11 @@ final class QueryStatement implements PreparedStatement {
   }
 
   @Override
+  public boolean writesInBatches() {
+    return statement.batches() && kind() != Kind.READ;
+  }
+
+  @Override
   public int sizeBytes() {
     return sizeBytes;
   }
@@ -61,7 +66,8 @@ final class QueryStatement implements PreparedStatement {
       Graph graph, Map<String, ? extends @Nullable Object> parameters, RowSink sink) {
     Plan plan = planFor(graph.catalog());
     if (statement.mode() == Mode.EXPLAIN) {
-      return new Summary(Map.of(), Explanation.of(plan, columns, null), null);
+      return new Summary(
+          Map.of(), Explanation.of(plan, columns, null), null, plan.warnings(graph.catalog()));
     }
     checkGiven(plan.parameters(), parameters);
     NewNames names = plan.newNames();
@@ -79,7 +85,8 @@ final class QueryStatement implements PreparedStatement {
       return new Summary(
           execution.complete(),
           null,
-          profile == null ? null : Explanation.of(plan, columns, profile));
+          profile == null ? null : Explanation.of(plan, columns, profile),
+          plan.warnings(execution.newestCatalog()));
     } catch (ArithmeticException overflow) {
       throw new KeystoneException(
           ErrorCode.ARITHMETIC, "The result does not fit in an integer", overflow);

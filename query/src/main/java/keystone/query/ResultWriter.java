@@ -131,12 +131,12 @@ final class ResultWriter implements Sink {
   private ResultNode node(VertexId vertex) {
     Entities entities = execution.entities();
     boolean deleted = entities.isDeleted(vertex);
-    String label = execution.labelName(vertex.label());
+
     VertexId named = entities.identified(vertex);
     return new ResultNode(
         ElementIds.id(named),
         ElementIds.of(named),
-        label == null || deleted ? List.of() : List.of(label),
+        deleted ? List.of() : entities.labels(vertex),
         held(deleted ? Map.of() : entities.properties(vertex)));
   }
 

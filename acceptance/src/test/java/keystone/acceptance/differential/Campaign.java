@@ -24,10 +24,16 @@ final class Campaign {
 
   private static final int CORNERS_PER_UPDATE = 6;
   private static final int SEQUENCES_PER_UPDATE = 6;
+  private static final int LABEL_QUERIES_PER_UPDATE = 4;
 
   /** How many generated statements one seed compares. */
   static final int STATEMENTS_PER_SEED =
-      UPDATES * (1 + QUERIES_PER_UPDATE + CORNERS_PER_UPDATE + SEQUENCES_PER_UPDATE);
+      UPDATES
+          * (3
+              + QUERIES_PER_UPDATE
+              + CORNERS_PER_UPDATE
+              + SEQUENCES_PER_UPDATE
+              + LABEL_QUERIES_PER_UPDATE);
 
   private static final Probe WHOLE_GRAPH =
       new Probe(
@@ -90,10 +96,16 @@ final class Campaign {
       Stream.generate(() -> RandomSequence.generate(more.fork()))
           .limit(SEQUENCES_PER_UPDATE)
           .forEach(writes -> compareUndone(seed, writes));
-      Probe update = updates.generate();
-      compare("seed " + seed, update);
-      if (!compare("seed " + seed + ", after " + update.text(), WHOLE_GRAPH)) {
-        return;
+      RandomLabels labels = new RandomLabels(more.fork());
+      Stream.generate(labels::query)
+          .limit(LABEL_QUERIES_PER_UPDATE)
+          .forEach(query -> compareRead(seed, query));
+      compareUndone(seed, labels.creation());
+      for (Probe update : List.of(updates.generate(), labels.update())) {
+        compare("seed " + seed, update);
+        if (!compare("seed " + seed + ", after " + update.text(), WHOLE_GRAPH)) {
+          return;
+        }
       }
     }
   }

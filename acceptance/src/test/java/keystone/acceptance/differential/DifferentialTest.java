@@ -24,6 +24,7 @@ class DifferentialTest {
     try (Servers servers = Servers.start()) {
       servers.onBoth("CREATE CONSTRAINT FOR (v:A) REQUIRE v.id IS UNIQUE");
       servers.onBoth("CREATE CONSTRAINT FOR (v:B) REQUIRE v.id IS UNIQUE");
+      servers.onBoth("CREATE INDEX FOR (v:N) ON (v.n)");
       Restatements restatements = new Restatements();
       Campaign campaign = new Campaign(servers, restatements);
       for (long seed = first; seed < first + seeds; seed++) {

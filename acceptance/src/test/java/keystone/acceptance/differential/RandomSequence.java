@@ -53,6 +53,8 @@ final class RandomSequence {
             "SET #[['c', 'n'][i % 2]] = ?",
             "SET (CASE WHEN ~ > 0 THEN a ELSE b END).c = i",
             "REMOVE #.c",
+            "SET #:M",
+            "REMOVE #:M",
             "CREATE (:W {k: ?})",
             "CREATE (#)-[:T {c: ~}]->(#)",
             "CREATE (#)-[:R]->(:W {k: ?})",
@@ -124,6 +126,7 @@ final class RandomSequence {
         : fill(
             dice.of(
                 "COUNT { (:W) }",
+                "COUNT { (:M) }",
                 "COUNT { (:W {k: i}) }",
                 "COUNT { (#)-[:T]-() }",
                 "COUNT { (#)-->(:W) }",
@@ -142,6 +145,7 @@ final class RandomSequence {
             "#['c']",
             "properties(#).n",
             "size(keys(#))",
+            "size(labels(#))",
             "[z IN [#] | z.c][0]"));
   }
 }

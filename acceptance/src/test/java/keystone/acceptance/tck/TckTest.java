@@ -12,7 +12,7 @@ class TckTest {
   private static final int SCENARIOS = 3_897;
 
   /** Raise this as support grows, so that nothing that passes can slip into being refused. */
-  private static final int AT_LEAST_PASSING = 3_796;
+  private static final int AT_LEAST_PASSING = 3_847;
 
   @Test
   void noScenarioGetsAWrongAnswer() throws Exception {

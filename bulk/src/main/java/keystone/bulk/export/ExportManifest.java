@@ -93,7 +93,8 @@ public record ExportManifest(List<VertexFiles> vertices, List<EdgeFiles> edges) 
       edges.add(new EdgeFiles(name, null, null, List.of(file)));
     } else {
       vertices.add(
-          new VertexFiles(name.isEmpty() ? null : new LabelColumn(name, null), List.of(file)));
+          new VertexFiles(
+              name.isEmpty() ? null : new LabelColumn(name, null), List.of(), List.of(file)));
     }
   }
 }

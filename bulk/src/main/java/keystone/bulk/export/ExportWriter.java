@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.Map;
 import keystone.bulk.BulkException;
 import keystone.bulk.cell.BadCell;
+import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.LabelMarks;
 import keystone.model.column.VertexColumn;
 import keystone.model.read.Rows;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +28,18 @@ final class ExportWriter {
   }
 
   /** Rows that can share files. Vertices have no second space. */
-  private record Kind(int token, Space first, @Nullable Space second, boolean filler) {}
+  private record Kind(int token, Space first, @Nullable Space second, Extra extra) {}
+
+  /** The column that follows the ids. */
+  private enum Extra {
+    NONE,
+    FILLER,
+    LABELS;
+
+    static Extra after(String id) {
+      return looksBlank(id) ? FILLER : NONE;
+    }
+  }
 
   private final ExportFolder folder;
   private final Catalog catalog;
@@ -50,8 +63,16 @@ final class ExportWriter {
     for (int row = 0; row < rows.size(); row++) {
       VertexId vertex = rows.vertices().get(row);
       String id = vertex.keyValue().toString();
-      filesOf(new Kind(vertex.label(), Space.of(vertex), null, looksBlank(id)))
-          .write(rows.wholeRows().get(row), id, FILLER);
+      PropertyMap stored = rows.wholeRows().get(row);
+      List<String> labels = LabelMarks.labelsOf(vertex.label(), stored, catalog);
+      int label =
+          labels.remove(catalog.labels().name(vertex.label()))
+              ? vertex.label()
+              : Catalog.UNLABELLED;
+      filesOf(
+              new Kind(
+                  label, Space.of(vertex), null, labels.isEmpty() ? Extra.after(id) : Extra.LABELS))
+          .write(stored, id, labels.isEmpty() ? FILLER : labelCell(labels));
     }
   }
 
@@ -61,7 +82,7 @@ final class ExportWriter {
       String startId = start.keyValue().toString();
       for (int row = rows.start(group); row < rows.end(group); row++) {
         VertexId end = rows.vertices().get(row);
-        filesOf(new Kind(rows.type(group), Space.of(start), Space.of(end), looksBlank(startId)))
+        filesOf(new Kind(rows.type(group), Space.of(start), Space.of(end), Extra.after(startId)))
             .write(rows.wholeRows().get(row), startId, end.keyValue().toString(), FILLER);
       }
     }
@@ -69,7 +90,7 @@ final class ExportWriter {
 
   /** Writes a file with only a header, which carries the key of a label that has no vertices. */
   void writeEmpty(int label) throws IOException {
-    filesOf(new Kind(label, new Space(label, false), null, false)).open();
+    filesOf(new Kind(label, new Space(label, false), null, Extra.NONE)).open();
   }
 
   void finish() throws IOException {
@@ -102,8 +123,8 @@ final class ExportWriter {
       ids.add(":START_ID(" + nameOf(kind.first) + ")");
       ids.add(":END_ID(" + nameOf(kind.second) + ")");
     }
-    if (kind.filler) {
-      ids.add(":IGNORE");
+    if (kind.extra != Extra.NONE) {
+      ids.add(kind.extra == Extra.LABELS ? ":LABEL" : ":IGNORE");
     }
     boolean edges = kind.second != null;
     String name = (edges ? catalog.types() : catalog.labels()).name(kind.token);
@@ -117,6 +138,16 @@ final class ExportWriter {
     return plain
         + (plain.equals(label) && !label.isEmpty() ? "" : "-" + space.label)
         + (space.text ? "-text" : "");
+  }
+
+  private static String labelCell(List<String> labels) {
+    for (String label : labels) {
+      if (label.contains(";") || !label.equals(label.strip())) {
+        throw new BulkException(
+            "the label " + BadCell.quote(label) + " cannot be listed in a CSV cell. Rename it.");
+      }
+    }
+    return String.join(";", labels);
   }
 
   private static boolean looksBlank(String id) {

@@ -19,6 +19,7 @@ import java.util.Objects;
 import keystone.bulk.cell.CellParser;
 import keystone.model.PropertyMap;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.LabelMarks;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,12 +49,15 @@ final class PartFiles {
     this.header = new ArrayList<>(ids);
   }
 
-  /** Writes a row. The ids beyond the header's are ignored. */
+  /** Writes a row, without its marks. The ids beyond the header's are ignored. */
   void write(PropertyMap properties, String... ids) throws IOException {
     int columnsBefore = header.size();
     @Nullable String[] row = new String[columnsBefore + properties.size()];
     System.arraycopy(ids, 0, row, 0, idColumns);
     for (int i = 0; i < properties.size(); i++) {
+      if (LabelMarks.isMark(catalog.properties().name(properties.keyAt(i)))) {
+        continue;
+      }
       TypedText cell = TypedText.of(Objects.requireNonNull(properties.valueAt(i)));
       Column column = new Column(properties.keyAt(i), cell.type());
       row[positions.computeIfAbsent(column, this::addColumn)] = cell.text();

@@ -10,6 +10,7 @@ import keystone.bulk.mapping.Labels;
 import keystone.bulk.mapping.Layout;
 import keystone.bulk.mapping.Mapping;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.LabelMarks;
 import keystone.model.io.ByteReader;
 
 /** The tokens of an import's names. Those that only rows give are made as they are met. */
@@ -17,6 +18,7 @@ final class Names {
   private final ImportTarget target;
   private final Map<String, Integer> types = new ConcurrentHashMap<>();
   private final Map<String, Integer> labels = new ConcurrentHashMap<>();
+  private final Map<String, Integer> marks = new ConcurrentHashMap<>();
   private final Catalog catalog;
 
   Names(ImportTarget target, Mapping mapping, Labels usedLabels) {
@@ -27,16 +29,29 @@ final class Names {
         Stream.<Layout>concat(mapping.vertices().stream(), mapping.edges().stream())
             .flatMap(file -> file.cells().properties().stream())
             .map(Layout.Property::name);
+    List<String> named = Stream.concat(keys, properties).distinct().toList();
+    named.forEach(LabelMarks::requireOrdinary);
     catalog =
         target.defineNames(
             usedLabels.names(),
             mapping.edges().stream().map(Layout.Edges::type).filter(t -> !t.isEmpty()).toList(),
-            Stream.concat(keys, properties).distinct().toList());
+            named);
   }
 
   int label(String name) {
     return labels.computeIfAbsent(
         name, _ -> target.defineNames(List.of(name), List.of(), List.of()).labels().token(name));
+  }
+
+  /** Which of a row's labels identifies it, as the catalog stood before any row was read. */
+  String identifying(List<String> labels) {
+    return LabelMarks.identifying(labels, catalog);
+  }
+
+  int mark(String carrier, String label) {
+    return marks.computeIfAbsent(
+        LabelMarks.name(carrier, label),
+        name -> target.defineNames(List.of(), List.of(), List.of(name)).properties().token(name));
   }
 
   int type(String name) {

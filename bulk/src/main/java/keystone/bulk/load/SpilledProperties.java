@@ -49,6 +49,10 @@ final class SpilledProperties {
     }
   }
 
+  static void writeTrue(ByteWriter out, int token) {
+    out.writeVarInt(token << FORM_BITS | TRUE);
+  }
+
   /** Gives the properties to the row or edge that the segment has just begun. */
   static void copy(byte[] bytes, int from, int to, SegmentWriter segment) {
     for (ByteReader in = new ByteReader(bytes, from, to - from); in.remaining() > 0; ) {

@@ -1,10 +1,12 @@
 package keystone.bulk.load;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import keystone.bulk.ImportTarget;
-import keystone.bulk.cell.BadCell;
 import keystone.bulk.mapping.Labels;
 import keystone.bulk.mapping.Layout;
 import keystone.bulk.spill.Spill;
@@ -12,13 +14,14 @@ import keystone.bulk.table.Batch;
 import keystone.bulk.table.Problems;
 import keystone.model.VertexId;
 import keystone.model.io.ByteWriter;
-import org.jspecify.annotations.Nullable;
 
 /** Gives each row of a vertex file its identity, and spills it to that vertex's bucket. */
 record VertexSink(
     ImportTarget target, List<Layout.Vertices> files, Labels labels, Names names, Buckets buckets)
     implements FileScan.Sink<Layout.Vertices> {
   private static final VertexId NO_END = VertexId.of(0, 0);
+
+  private record RowLabels(String identifying, int token, int[] marks) {}
 
   @Override
   public void accept(int worker, Layout.Vertices layout, Batch batch, Problems problems)
@@ -27,27 +30,24 @@ record VertexSink(
     Layout.IdColumn ids = layout.id();
     boolean keyed = layout.keyProperty() != null;
     long firstGenerated = keyed || batch.size() == 0 ? 0 : target.leaseIds(batch.size());
-    String lastLabel = null;
-    int token = 0;
+    Map<String, RowLabels> byCell = new HashMap<>();
     for (int row = 0; row < batch.size(); row++) {
-      String label = labelOf(layout, rows, row);
-      if (label == null) {
-        continue;
-      }
-      if (!label.equals(lastLabel)) {
-        labels.check(label, layout.keyProperty(), layout.cells().file().name());
-        token = names.label(label);
-        lastLabel = label;
-      }
+      RowLabels own =
+          byCell.computeIfAbsent(
+              rows.text(layout.labelColumn(), row), cell -> labelsOf(layout, cell));
       VertexId vertex =
           keyed && ids != null
-              ? rows.vertex(token, ids.column(), row)
-              : VertexId.of(token, firstGenerated + row);
-      if (vertex == null || (ids != null && !define(ids, rows, row, label, vertex))) {
+              ? rows.vertex(own.token, ids.column(), row)
+              : VertexId.of(own.token, firstGenerated + row);
+      if (vertex == null || (ids != null && !define(ids, rows, row, own.identifying, vertex))) {
         continue;
       }
       ByteWriter out = buckets.vertices.add(worker, buckets.of(vertex));
-      rows.end(out, RecordFormat.begin(out, 0, vertex, NO_END, rows.origin(row)), row);
+      int start = RecordFormat.begin(out, 0, vertex, NO_END, rows.origin(row));
+      for (int mark : own.marks) {
+        SpilledProperties.writeTrue(out, mark);
+      }
+      rows.end(out, start, row);
     }
   }
 
@@ -79,14 +79,26 @@ record VertexSink(
     return id != null;
   }
 
-  private static @Nullable String labelOf(Layout.Vertices layout, RowContext rows, int row) {
-    String own = rows.text(layout.labelColumn(), row);
-    if (own.contains(";")
-        || !(own.isEmpty() || layout.label().isEmpty() || own.equals(layout.label()))) {
-      String all = layout.label().isEmpty() ? own : layout.label() + ";" + own;
-      rows.reject(row, layout.labelColumn(), "a vertex has one label, not " + BadCell.quote(all));
-      return null;
-    }
-    return own.isEmpty() ? layout.label() : own;
+  private RowLabels labelsOf(Layout.Vertices layout, String cell) {
+    List<String> all =
+        Stream.concat(layout.moreLabels().stream(), Stream.of(cell.split(";", -1)))
+            .map(String::strip)
+            .filter(label -> !label.isEmpty())
+            .distinct()
+            .toList();
+    String space = layout.id() == null ? "" : layout.id().space().name();
+    String identifying =
+        !layout.label().isEmpty() || all.isEmpty()
+            ? layout.label()
+            : all.contains(space) ? space : names.identifying(all);
+    String file = layout.cells().file().name();
+    labels.check(identifying, layout.keyProperty(), file);
+    int token = names.label(identifying);
+    List<String> seconds = all.stream().filter(label -> !label.equals(identifying)).toList();
+    seconds.forEach(label -> labels.checkSecond(label, file));
+    return new RowLabels(
+        identifying,
+        token,
+        seconds.stream().mapToInt(label -> names.mark(identifying, label)).toArray());
   }
 }

@@ -18,7 +18,9 @@ public final class Fingerprint {
     plan.append(List.of(request.reading(), request.columns(), request.skipDanglingEdges()));
     mapping.spaces().forEach(space -> plan.append(List.of(space, space.idType())));
     for (Layout.Vertices file : mapping.vertices()) {
-      plan.append(Arrays.asList(file.label(), file.id(), file.keyProperty(), describe(file)));
+      plan.append(
+          Arrays.asList(
+              file.label(), file.moreLabels(), file.id(), file.keyProperty(), describe(file)));
     }
     for (Layout.Edges file : mapping.edges()) {
       plan.append(List.of(file.type(), file.from(), file.to(), describe(file)));

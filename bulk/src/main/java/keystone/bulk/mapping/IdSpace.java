@@ -43,17 +43,21 @@ public final class IdSpace {
     this.tableBytesLeft = tableBytesLeft;
   }
 
+  public String name() {
+    return name;
+  }
+
   ColumnType idType() {
     return idType;
   }
 
   /** Notes a file of this space's vertices, before any is read. */
-  void addFile(String label, boolean hasLabelColumn, boolean keyed) {
-    if (!hasLabelColumn) {
+  void addFile(String label, boolean labelsFromRows, boolean keyed) {
+    if (!labelsFromRows) {
       fixedLabels.add(label);
       labelsSeen.add(label);
     }
-    labelsVary |= hasLabelColumn || fixedLabels.size() > 1;
+    labelsVary |= labelsFromRows || fixedLabels.size() > 1;
     keysGenerated |= !keyed;
   }
 

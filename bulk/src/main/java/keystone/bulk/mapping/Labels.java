@@ -12,6 +12,7 @@ import keystone.bulk.cell.ScalarType;
 import keystone.bulk.crew.Crew;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.LabelMarks;
 import keystone.model.io.ByteReader;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ public final class Labels {
 
   private final ImportTarget target;
   private final Map<String, Use> used = new TreeMap<>();
+  private final Map<String, String> secondLabelFiles = new TreeMap<>();
   private final Map<String, Optional<VertexId>> samples = new HashMap<>();
   private Catalog catalog;
 
@@ -43,6 +45,18 @@ public final class Labels {
       throw new BulkException(
           "%s gives %s %s, but %s gives it %s. --rename can make them agree."
               .formatted(file, label, describe(key), earlier.file, describe(earlier.key)));
+    }
+  }
+
+  /** Notes that a file gives the label to vertices that another identifies. */
+  public synchronized void checkSecond(String label, String file) {
+    secondLabelFiles.putIfAbsent(label, file);
+    Use use = used.get(label);
+    if (declaredKey(label) != null || (use != null && use.key != null)) {
+      throw new BulkException(
+          ("%s gives vertices %s as a second label, but it has a key. A vertex can have one such"
+                  + " label: name it first, as in --nodes %s=%s")
+              .formatted(file, label, label, file));
     }
   }
 
@@ -68,6 +82,7 @@ public final class Labels {
   public synchronized void recheck(Catalog fenced) {
     catalog = fenced;
     samples.clear();
+    secondLabelFiles.forEach(this::checkSecond);
     used.forEach((label, use) -> checkAgainstCluster(label, use.key, use.file));
   }
 
@@ -112,6 +127,14 @@ public final class Labels {
                   .formatted(file, label, describe(key), declared)
               + " --rename COLUMN="
               + declared);
+    }
+    if (declared == null
+        && key != null
+        && !LabelMarks.giving(label, catalog.labels(), catalog.properties()).isEmpty()) {
+      throw new BulkException(
+          ("%s gives %s %s, but it has been used as a second label. If no vertex has it now,"
+                  + " declare its key first, with CREATE CONSTRAINT.")
+              .formatted(file, label, describe(key)));
     }
     if (declared == null && key != null && isPopulated(label)) {
       throw new BulkException(

@@ -39,13 +39,15 @@ public sealed interface Layout {
   /**
    * A file of vertices.
    *
-   * @param label that of rows with none in the label column; empty for no label
+   * @param label the identifying label; empty if each row takes one from the label column, or none
+   * @param moreLabels further labels of every row
    * @param id null if edges cannot refer to these vertices
    * @param keyProperty the key that the id column holds, or null if keys are generated
    */
   record Vertices(
       Cells cells,
       String label,
+      List<String> moreLabels,
       int labelColumn,
       @Nullable IdColumn id,
       @Nullable String keyProperty)

@@ -42,7 +42,7 @@ public final class Mapping {
     for (VertexFiles list : request.vertices()) {
       List<InputFile> files = InputFile.of(list.files(), request.reading());
       for (InputFile file : files) {
-        vertices.add(layOutVertices(list.key(), Header.of(file), Header.of(files.getFirst())));
+        vertices.add(layOutVertices(list, Header.of(file), Header.of(files.getFirst())));
       }
     }
     for (EdgeFiles list : request.edges()) {
@@ -95,7 +95,8 @@ public final class Mapping {
     return columns.inferred();
   }
 
-  private Layout.Vertices layOutVertices(@Nullable LabelColumn flag, Header header, Header first) {
+  private Layout.Vertices layOutVertices(VertexFiles list, Header header, Header first) {
+    LabelColumn flag = list.key();
     if (flag == null && !header.isAnnotated()) {
       throw header.failure(
           "name the vertices' label, as in --nodes Account=" + header.file().name());
@@ -111,7 +112,7 @@ public final class Mapping {
     IdColumn idColumn = null;
     if (id != null) {
       idColumn = new IdColumn(id.index(), spaceOf(header, id, label), declaredIdType(id) != null);
-      idColumn.space().addFile(label, labelField != null, key != null);
+      idColumn.space().addFile(label, labelField != null && label.isEmpty(), key != null);
       special.put(id.index(), idColumn.space().idType());
     }
     if (id != null && flag != null && flag.column() == null && !header.isAnnotated()) {
@@ -121,7 +122,7 @@ public final class Mapping {
       labels.check(label, key, header.file().name());
     }
     Layout.Cells cells = columns.layOut(header, false, label, special, key == null ? "" : key);
-    return new Layout.Vertices(cells, label, indexOf(labelField), idColumn, key);
+    return new Layout.Vertices(cells, label, list.moreLabels(), indexOf(labelField), idColumn, key);
   }
 
   /** The column named like the label's key, or for a label without one "id", wherever it is. */

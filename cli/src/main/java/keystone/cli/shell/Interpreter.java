@@ -12,6 +12,7 @@ import keystone.cli.CommandFailure;
 import org.neo4j.driver.Result;
 import org.neo4j.driver.Value;
 import org.neo4j.driver.Values;
+import org.neo4j.driver.summary.GqlNotification;
 import org.neo4j.driver.summary.Plan;
 import org.neo4j.driver.summary.ResultSummary;
 import org.neo4j.driver.summary.SummaryCounters;
@@ -141,12 +142,17 @@ final class Interpreter implements AutoCloseable {
     if (summary.hasPlan() || summary.hasProfile()) {
       printPlan(summary.hasProfile() ? summary.profile() : summary.plan(), "");
     }
+    summary.gqlStatusObjects().stream()
+        .filter(GqlNotification.class::isInstance)
+        .forEach(warning -> err.println(warning.statusDescription()));
     SummaryCounters counters = summary.counters();
     note(notes, "nodes created", counters.nodesCreated());
     note(notes, "nodes deleted", counters.nodesDeleted());
     note(notes, "relationships created", counters.relationshipsCreated());
     note(notes, "relationships deleted", counters.relationshipsDeleted());
     note(notes, "properties set", counters.propertiesSet());
+    note(notes, "labels added", counters.labelsAdded());
+    note(notes, "labels removed", counters.labelsRemoved());
     note(notes, "constraints added", counters.constraintsAdded());
     note(notes, "constraints removed", counters.constraintsRemoved());
     note(notes, "indexes added", counters.indexesAdded());

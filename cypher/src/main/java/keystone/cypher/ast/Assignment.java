@@ -1,5 +1,7 @@
 package keystone.cypher.ast;
 
+import java.util.List;
+
 /** One item of a SET or a REMOVE. A null target is skipped. */
 public sealed interface Assignment {
 
@@ -21,4 +23,12 @@ public sealed interface Assignment {
    */
   record SetProperties(Expression target, Expression value, boolean replace)
       implements Assignment {}
+
+  /** {@code SET target:A:B} if {@code present} is set, and otherwise {@code REMOVE target:A:B}. */
+  record SetLabels(Expression target, List<String> labels, boolean present) implements Assignment {
+    @Override
+    public Expression value() {
+      return new Expression.Literal(present);
+    }
+  }
 }

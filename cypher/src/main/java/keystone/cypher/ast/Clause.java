@@ -23,11 +23,13 @@ public sealed interface Clause {
   record Return(Projection projection) implements Clause {}
 
   /**
-   * {@code CREATE}. Each label and type is a single name, and each relationship has a direction.
+   * {@code CREATE}. Labels are a plain list, and each relationship has one type and a direction.
    */
   record Create(List<PathPattern> patterns) implements Clause {}
 
-  /** {@code MERGE}. Each label and type is a single name. EITHER is created as RIGHT. */
+  /**
+   * {@code MERGE}. Labels are a plain list, and each type is one name. EITHER is created as RIGHT.
+   */
   record Merge(PathPattern pattern, List<Assignment> onCreate, List<Assignment> onMatch)
       implements Clause {}
 
@@ -46,9 +48,32 @@ public sealed interface Clause {
    *
    * @param imports the outer variables that the query sees
    * @param importing how they were named
+   * @param batching null unless it runs {@code IN TRANSACTIONS}
    */
-  record CallSubquery(boolean optional, Importing importing, List<String> imports, Query query)
+  record CallSubquery(
+      boolean optional,
+      Importing importing,
+      List<String> imports,
+      Query query,
+      @Nullable Batching batching)
       implements Clause {}
+
+  /**
+   * {@code IN TRANSACTIONS OF rows ROWS ON ERROR ... REPORT STATUS AS status}.
+   *
+   * @param rows has no variables
+   */
+  record Batching(Expression rows, OnError onError, @Nullable String status) {}
+
+  /** What follows a batch that fails. */
+  enum OnError {
+    /** The statement fails. */
+    FAIL,
+    /** The later batches run. */
+    CONTINUE,
+    /** The later batches are left out, and the statement goes on. */
+    BREAK
+  }
 
   /** How a {@link CallSubquery} names the outer variables that it sees. */
   enum Importing {

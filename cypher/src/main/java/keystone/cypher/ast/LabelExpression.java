@@ -1,9 +1,8 @@
 package keystone.cypher.ast;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** A test of a vertex's one label, or of an edge's type. */
+/** A test of a vertex's labels, or of an edge's type. */
 public sealed interface LabelExpression {
 
   /** {@code :Account}. */
@@ -21,14 +20,40 @@ public sealed interface LabelExpression {
   /** {@code :%}: any label at all. */
   record Wildcard() implements LabelExpression {}
 
-  /** Whether this label or type passes. Null stands for an unlabelled vertex. */
-  default boolean matches(@Nullable String label) {
+  /** Made only by the planner: the token of the label in a vertex's id is this one. */
+  record IdentifiedBy(int label) implements LabelExpression {}
+
+  /** Whether a vertex with these labels passes, or an edge with this one type. */
+  default boolean matches(List<String> labels) {
     return switch (this) {
-      case Name(String name) -> name.equals(label);
-      case AllOf(var parts) -> parts.stream().allMatch(part -> part.matches(label));
-      case AnyOf(var parts) -> parts.stream().anyMatch(part -> part.matches(label));
-      case Not(var operand) -> !operand.matches(label);
-      case Wildcard() -> label != null;
+      case Name(String name) -> labels.contains(name);
+      case AllOf(var parts) -> parts.stream().allMatch(part -> part.matches(labels));
+      case AnyOf(var parts) -> parts.stream().anyMatch(part -> part.matches(labels));
+      case Not(var operand) -> !operand.matches(labels);
+      case Wildcard() -> !labels.isEmpty();
+      case IdentifiedBy _ -> false;
     };
+  }
+
+  /** The names in it, in order and each once. */
+  default List<String> names() {
+    return switch (this) {
+      case Name(String name) -> List.of(name);
+      case AllOf(var parts) -> namesOf(parts);
+      case AnyOf(var parts) -> namesOf(parts);
+      case Not(var operand) -> operand.names();
+      case Wildcard _, IdentifiedBy _ -> List.of();
+    };
+  }
+
+  /** Whether it only lists labels that a vertex must have. */
+  default boolean isPlainList() {
+    return this instanceof Name
+        || (this instanceof AllOf(var parts)
+            && parts.stream().allMatch(LabelExpression::isPlainList));
+  }
+
+  private static List<String> namesOf(List<LabelExpression> parts) {
+    return parts.stream().flatMap(part -> part.names().stream()).distinct().toList();
   }
 }

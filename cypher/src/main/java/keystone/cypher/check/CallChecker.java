@@ -7,6 +7,7 @@ import java.util.TreeSet;
 import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expression.Variable;
+import keystone.cypher.ast.Expressions;
 import keystone.cypher.ast.Positions;
 import keystone.cypher.ast.Procedure;
 import keystone.cypher.ast.Projection;
@@ -69,8 +70,7 @@ final class CallChecker {
       imported.put(name, type);
     }
     QueryChecker.Result result =
-        new QueryChecker(checker, QueryChecker.Place.CALL)
-            .check(query, leadingWith ? imported : imported.nested());
+        checker.checkInCall(call, query, leadingWith ? imported : imported.nested());
     for (String column : result.query().columns()) {
       checker.declare(scope, call, column, result.typeOf(column));
     }
@@ -78,7 +78,19 @@ final class CallChecker {
         call.optional(),
         leadingWith ? Clause.Importing.LEADING_WITH : Clause.Importing.LISTED,
         List.copyOf(imports),
-        result.query());
+        result.query(),
+        call.batching() == null ? null : batching(call, call.batching()));
+  }
+
+  private Clause.Batching batching(Clause call, Clause.Batching written) {
+    if (written.status() != null) {
+      checker.declare(scope, call, written.status(), StaticType.MAP);
+    }
+    if (Expressions.contains(written.rows(), Expression.Subquery.class::isInstance)) {
+      throw positions.invalid(written.rows(), "The size of a batch cannot depend on the graph");
+    }
+    Typed rows = checker.expressions(new Scope()).expect(written.rows(), StaticType.INTEGER);
+    return new Clause.Batching(rows.expression(), written.onError(), written.status());
   }
 
   /** The outer variables that a part's leading WITH names. */

@@ -9,6 +9,7 @@ import keystone.cypher.ast.Query;
 import keystone.cypher.type.StaticType;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import org.jspecify.annotations.Nullable;
 
 /** Checks one statement, and holds what the checkers of its parts share. */
 public final class Checker {
@@ -22,6 +23,10 @@ public final class Checker {
   private final Set<Expression> barePatterns;
   private boolean writes;
   private int openExpressions;
+  private int openCalls;
+  private boolean writesOutsideBatches;
+  private boolean inBatch;
+  private @Nullable Clause firstBatched;
   private long steps;
 
   public Checker(Positions positions, Set<Expression> barePatterns) {
@@ -31,7 +36,21 @@ public final class Checker {
 
   /** The query in its checked form. */
   public Query check(Query query) {
-    return new QueryChecker(this, QueryChecker.Place.STATEMENT).check(query, new Scope()).query();
+    Query checked =
+        new QueryChecker(this, QueryChecker.Place.STATEMENT).check(query, new Scope()).query();
+    if (firstBatched != null && query instanceof Query.Union) {
+      throw positions.invalid(firstBatched, "CALL { } IN TRANSACTIONS cannot be in a UNION");
+    }
+    if (firstBatched != null && writesOutsideBatches) {
+      throw positions.unsupported(
+          firstBatched, "A write outside CALL { } IN TRANSACTIONS, in the same statement,");
+    }
+    return checked;
+  }
+
+  /** Whether the query that was checked has a {@code CALL { } IN TRANSACTIONS}. */
+  public boolean batches() {
+    return firstBatched != null;
   }
 
   /** Whether the query that was checked can change anything. */
@@ -44,6 +63,24 @@ public final class Checker {
       throw positions.invalid(clause, "A subquery in an expression cannot contain any updates");
     }
     writes = true;
+    writesOutsideBatches |= !inBatch;
+  }
+
+  /** Checks the query of a CALL. */
+  QueryChecker.Result checkInCall(Clause.CallSubquery call, Query query, Scope imported) {
+    if (call.batching() != null) {
+      if (openCalls + openExpressions > 0) {
+        throw positions.invalid(call, "CALL { } IN TRANSACTIONS cannot be inside a subquery");
+      }
+      firstBatched = firstBatched == null ? call : firstBatched;
+      writes = true;
+      inBatch = true;
+    }
+    openCalls++;
+    QueryChecker.Result result =
+        new QueryChecker(this, QueryChecker.Place.CALL).check(query, imported);
+    inBatch &= --openCalls > 0;
+    return result;
   }
 
   /** Checks the query of an EXISTS, a COUNT or a COLLECT, which cannot write at any depth. */

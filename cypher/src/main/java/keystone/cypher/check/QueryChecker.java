@@ -135,7 +135,9 @@ final class QueryChecker {
     boolean dangling =
         switch (last) {
           case Clause.Match _, Clause.Unwind _, Clause.With _ -> true;
-          case Clause.CallSubquery call -> !call.query().columns().isEmpty();
+          case Clause.CallSubquery call ->
+              !call.query().columns().isEmpty()
+                  || (call.batching() != null && call.batching().status() != null);
           case Clause.CallProcedure call -> !call.yields().isEmpty();
           default -> false;
         };

@@ -77,6 +77,9 @@ final class WriteChecker {
               target,
               expressions.expect(key, StaticType.STRING).expression(),
               expressions.check(value).expression());
+      case Assignment.SetLabels(var written, var labels, var present) ->
+          new Assignment.SetLabels(
+              expressions.expect(written, StaticType.NODE).expression(), labels, present);
       case Assignment.SetProperties(_, var value, var replace) ->
           new Assignment.SetProperties(
               target,
@@ -103,13 +106,8 @@ final class WriteChecker {
       throw checker.alreadyDeclared(node, name);
     }
     Expression properties = properties(node.properties(), merging);
-    switch (node.labels()) {
-      case null -> {}
-      case LabelExpression.Name _ -> {}
-      case LabelExpression.AllOf _ ->
-          throw positions.unsupported(node, "A vertex with more than one label");
-      default ->
-          throw positions.invalid(node, "A label expression cannot be used to create a node");
+    if (node.labels() != null && !node.labels().isPlainList()) {
+      throw positions.invalid(node, "A label expression cannot be used to create a node");
     }
     PatternChecker.bind(checker, scope, node, name, StaticType.NODE);
     return positions.like(node, new Node(name, node.labels(), properties));

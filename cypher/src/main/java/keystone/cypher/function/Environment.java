@@ -1,9 +1,9 @@
 package keystone.cypher.function;
 
 import java.time.Instant;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import keystone.model.VertexId;
-import org.jspecify.annotations.Nullable;
 
 /** What functions take from outside their arguments. The executor has one for each statement. */
 public interface Environment {
@@ -22,8 +22,8 @@ public interface Environment {
   /** Called within long work. It may let other statements run, and throws if this one must end. */
   void checkpoint();
 
-  /** The name of a label, or null for the token that unlabelled vertices have. */
-  @Nullable String labelName(int token);
+  /** The labels that a vertex has now. */
+  List<String> labels(VertexId vertex);
 
   String typeName(int token);
 

@@ -83,8 +83,7 @@ public final class Functions {
 
   private static Object onGraphValue(ScalarFunction function, Object value, Environment names) {
     return switch (value) {
-      case VertexId vertex when function == ScalarFunction.LABELS ->
-          Operators.asList(names.labelName(vertex.label()));
+      case VertexId vertex when function == ScalarFunction.LABELS -> names.labels(vertex);
       case VertexId vertex ->
           function == ScalarFunction.ID ? (Object) names.idOf(vertex) : ElementIds.of(vertex);
       case EdgeValue edge ->

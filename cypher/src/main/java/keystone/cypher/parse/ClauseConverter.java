@@ -143,10 +143,6 @@ final class ClauseConverter {
   }
 
   private Clause subquery(SubqueryClauseContext context) {
-    if (context.subqueryInTransactionsParameters() != null) {
-      throw conversion.unsupported(
-          context.subqueryInTransactionsParameters(), "CALL { } IN TRANSACTIONS");
-    }
     SubqueryScopeContext scope = context.subqueryScope();
     Clause.Importing importing =
         scope == null
@@ -156,7 +152,11 @@ final class ClauseConverter {
         context.OPTIONAL() != null,
         importing,
         scope == null ? List.of() : scope.variable().stream().map(conversion::name).toList(),
-        query(context.queryWithLocalDefinitions()));
+        query(context.queryWithLocalDefinitions()),
+        context.subqueryInTransactionsParameters() == null
+            ? null
+            : new BatchingConverter(conversion)
+                .convert(context.subqueryInTransactionsParameters()));
   }
 
   private Projection projection(ReturnBodyContext context) {

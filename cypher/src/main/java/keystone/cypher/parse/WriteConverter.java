@@ -15,27 +15,33 @@ import keystone.cypher.ast.Expression.Property;
 import keystone.cypher.ast.Expression.Subquery;
 import keystone.cypher.ast.Expressions;
 import keystone.cypher.ast.PathPattern;
+import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.AddPropContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.CreateClauseContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.DeleteClauseContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.Expression2Context;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ExpressionContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.LabelTypeContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.LoadCSVClauseContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.MergeActionContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.MergeClauseContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.RemoveClauseContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.RemoveItemContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.RemoveLabelsContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.RemoveLabelsIsContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.RemovePropContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.SetClauseContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.SetItemContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.SetLabelsContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.SetLabelsIsContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.SetPropContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.SetPropsContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.SymbolicNameStringContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.VariableContext;
 
 /** Converts the clauses that write. */
 final class WriteConverter {
-  private static final String LABEL_CHANGE = "Changing a vertex's label";
 
   private final Conversion conversion;
 
@@ -122,15 +128,34 @@ final class WriteConverter {
           property(set.expression2(), conversion.expression(set.expression()));
       case SetPropsContext set -> properties(set.variable(), set.expression(), true);
       case AddPropContext add -> properties(add.variable(), add.expression(), false);
-      default -> throw conversion.unsupported(context, LABEL_CHANGE);
+      case SetLabelsContext set -> labels(set.variable(), set.nodeLabels(), true);
+      case SetLabelsIsContext set -> labels(set.variable(), set.nodeLabelsIs(), true);
+      default -> throw conversion.unsupported(context);
     };
   }
 
   private Assignment removal(RemoveItemContext context) {
-    if (context instanceof RemovePropContext remove) {
-      return property(remove.expression2(), new Literal(null));
+    return switch (context) {
+      case RemovePropContext remove -> property(remove.expression2(), new Literal(null));
+      case RemoveLabelsContext remove -> labels(remove.variable(), remove.nodeLabels(), false);
+      case RemoveLabelsIsContext remove -> labels(remove.variable(), remove.nodeLabelsIs(), false);
+      default -> throw conversion.unsupported(context);
+    };
+  }
+
+  private Assignment labels(VariableContext target, ParserRuleContext list, boolean present) {
+    List<String> names = new ArrayList<>();
+    for (ParserRuleContext item : list.getRuleContexts(ParserRuleContext.class)) {
+      names.add(
+          conversion.tokenName(
+              switch (item) {
+                case LabelTypeContext label -> label.symbolicNameString();
+                case SymbolicNameStringContext name -> name;
+                default -> throw conversion.unsupported(item, "A dynamic label");
+              }));
     }
-    throw conversion.unsupported(context, LABEL_CHANGE);
+    return new Assignment.SetLabels(
+        new AtomConverter(conversion).convert(target), List.copyOf(names), present);
   }
 
   private Assignment properties(VariableContext target, ExpressionContext value, boolean replace) {

@@ -6,10 +6,13 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CommonValue;
+import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.Team;
 import keystone.model.catalog.Tokens;
 import keystone.model.catalog.User;
@@ -142,6 +145,9 @@ final class CatalogEditor {
                 + "'");
       }
     }
+    // The proxy has also found that no vertex has it as a second label.
+    LabelMarks.giving(labels.name(key.label()), labels, properties)
+        .forEach(mark -> requireFence(fenceSession, mark.carrier()));
     requireFreeName(key.name());
     keys.add(key);
   }
@@ -177,6 +183,31 @@ final class CatalogEditor {
     indexes.add(
         new Catalog.Index(
             id, index.name(), index.onEdges(), index.labelOrType(), index.properties(), 0));
+  }
+
+  /**
+   * Gives each index on a label a part for every carrier of that label, as far as there is room. A
+   * part leads with the mark, so it holds only the vertices that have the label.
+   */
+  void extendIndexes(IntSupplier newIds) {
+    for (LabelMarks.Mark mark : LabelMarks.all(labels, properties)) {
+      int label = labels.token(mark.label());
+      for (Catalog.Index whole : List.copyOf(indexes)) {
+        if (whole.onEdges()
+            || whole.labelOrType() != label
+            || label == mark.carrier()
+            || LabelMarks.isMark(properties.name(whole.properties().getFirst()))) {
+          continue;
+        }
+        List<Integer> led =
+            Stream.concat(Stream.of(mark.property()), whole.properties().stream()).toList();
+        if (indexes.size() < MAX_INDEXES
+            && indexes.stream().noneMatch(other -> other.properties().equals(led))) {
+          indexes.add(
+              new Catalog.Index(newIds.getAsInt(), whole.name(), false, mark.carrier(), led, 0));
+        }
+      }
+    }
   }
 
   void dropIndex(String name) {
@@ -296,7 +327,8 @@ final class CatalogEditor {
         .noneMatch(
             fence -> fence.session() == session && overlap(fence.labels(), new int[] {label}))) {
       throw new KeystoneException(
-          ErrorCode.UNAVAILABLE, "The proxy's session expired during the schema change");
+          ErrorCode.UNAVAILABLE,
+          "The proxy's session expired, or the label came into use, during the schema change");
     }
   }
 

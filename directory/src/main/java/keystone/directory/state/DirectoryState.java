@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.LabelMarks;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.wire.Address;
@@ -248,7 +249,12 @@ public final class DirectoryState {
       switch (command) {
         case SessionCommand.LeaseIds(long count) -> value = lease(count);
         case SessionCommand.Withdraw() -> sessions.withdraw(session);
-        case SessionCommand.MakeTokens names -> edit(editor -> editor.makeTokens(names));
+        case SessionCommand.MakeTokens names -> {
+          edit(editor -> editor.makeTokens(names));
+          if (names.properties().stream().anyMatch(LabelMarks::isMark)) {
+            extendIndexes();
+          }
+        }
         case SessionCommand.MakeTokensInFormat1 names -> edit(editor -> editor.makeTokens(names));
         case SessionCommand.CloseFence(int[] labels, int[] types) -> {
           edit(editor -> editor.close(new Catalog.Fence(session, labels, types)));
@@ -271,6 +277,7 @@ public final class DirectoryState {
         case SessionCommand.CreateIndex index -> {
           edit(editor -> editor.createIndex(lastIndexId + 1, index));
           value = ++lastIndexId;
+          extendIndexes();
         }
         case SessionCommand.DropIndex(String name) -> {
           value =
@@ -306,6 +313,10 @@ public final class DirectoryState {
     edit(editor -> editor.adopt(session, backup.catalog()));
     nextId = Math.max(nextId, backup.firstId());
     lastIndexId = catalog.indexes().stream().mapToInt(Catalog.Index::id).max().orElse(0);
+  }
+
+  private void extendIndexes() {
+    edit(editor -> editor.extendIndexes(() -> ++lastIndexId));
   }
 
   private long lease(long count) {

@@ -2,7 +2,9 @@ package keystone.model.catalog;
 
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
@@ -193,6 +195,22 @@ public record Catalog(
         session,
         IntStream.range(0, labels.names().size()).toArray(),
         IntStream.range(0, types.names().size()).toArray());
+  }
+
+  /**
+   * The indexes that users made. One on a second label has a further part, of the same name, for
+   * each carrier, and is as far built as its least built part.
+   */
+  public List<Index> declaredIndexes() {
+    Map<String, Index> byName = new LinkedHashMap<>();
+    for (Index part : indexes) {
+      byName.merge(
+          part.name,
+          part,
+          (first, later) ->
+              first.withProgress(Math.min(first.populationPercent, later.populationPercent)));
+    }
+    return List.copyOf(byName.values());
   }
 
   /** The label's key constraint, or null if its vertices get generated keys. */

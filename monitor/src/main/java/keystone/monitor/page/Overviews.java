@@ -47,7 +47,7 @@ record Overviews(ProxyServer proxy, Surveyor surveyor) {
     boolean admin = Rights.of(identity, catalog).isAdmin();
     return new Overview(
         identity.user(),
-        catalog.indexes().stream().map(index -> index(index, catalog)).toList(),
+        catalog.declaredIndexes().stream().map(index -> index(index, catalog)).toList(),
         latency(lane),
         proxy.teamUsage().stream()
             .filter(usage -> admin || usage.team().equals(identity.team()))

@@ -3,7 +3,9 @@ package keystone.proxy.access;
 import java.util.List;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.PropertyMap;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.User;
 import keystone.model.change.Change;
 import keystone.model.read.ReadInput;
@@ -71,6 +73,12 @@ public record Rights(User.Role role, @Nullable List<String> labels, @Nullable Li
       checkLabel(change.vertex().label(), catalog);
       if (change instanceof Change.EdgeChange edge) {
         checkType(edge.type(), catalog);
+
+      } else if (change instanceof Change.PutVertex put
+          && put.vertex().label() < Catalog.FIRST_INTERNAL_LABEL) {
+        checkMarks(put.properties(), catalog);
+      } else if (change instanceof Change.PatchVertex patch) {
+        checkMarks(patch.patch(), catalog);
       }
     }
   }
@@ -101,6 +109,16 @@ public record Rights(User.Role role, @Nullable List<String> labels, @Nullable Li
     }
     if (!labels.contains(catalog.labels().name(label))) {
       throw forbidden("touch vertices with the label '" + catalog.labels().name(label) + "'");
+    }
+  }
+
+  /** A vertex is reached by its identifying label. Changing another takes the right to that too. */
+  private void checkMarks(PropertyMap written, Catalog catalog) {
+    for (int i = 0; labels != null && i < written.size(); i++) {
+      String name = catalog.properties().name(written.keyAt(i));
+      if (LabelMarks.isMark(name) && !labels.contains(LabelMarks.labelOf(name))) {
+        throw forbidden("add or remove the label '" + LabelMarks.labelOf(name) + "'");
+      }
     }
   }
 

@@ -51,6 +51,8 @@ final class BoltSession implements Runnable {
   private @Nullable Transaction transaction;
   private Identity identity = Identity.ANONYMOUS;
   private String databaseName = Extras.DATABASE;
+  private Warnings connectionWarnings;
+  private Warnings warnings;
   private long statementCount;
 
   /** A failure that came while no request was waiting for a summary. The next one gets it. */
@@ -70,6 +72,8 @@ final class BoltSession implements Runnable {
     this.setAsideMemory = service.budget().open();
     this.connectionId = connectionId;
     this.minorVersion = minorVersion;
+    this.connectionWarnings = Warnings.of(minorVersion);
+    this.warnings = connectionWarnings;
   }
 
   static String bookmark(Transaction transaction) {
@@ -155,6 +159,7 @@ final class BoltSession implements Runnable {
       if (minorVersion == 0) {
         signInWith(hello.extra());
       }
+      connectionWarnings = connectionWarnings.with(hello.extra());
       // Bolt 5.0 has no LOGON. Without the hint, a driver asks for a route before every query.
       state = minorVersion == 0 ? State.READY : State.AWAITING_LOGON;
       client.success(
@@ -221,6 +226,7 @@ final class BoltSession implements Runnable {
   private Transaction begin(Map<String, @Nullable Object> extra) {
     databaseName = Extras.database(extra);
     statementCount = 0;
+    warnings = connectionWarnings.with(extra);
     transaction = database.begin(Extras.options(extra), identity);
     return transaction;
   }
@@ -232,7 +238,8 @@ final class BoltSession implements Runnable {
           "A transaction may have at most " + MAX_OPEN_RESULTS + " unconsumed results");
     }
     ResultStream result =
-        new ResultStream(client, open, open.prepare(run.text()), queryId, loop, setAsideMemory);
+        new ResultStream(
+            client, open, open.prepare(run.text()), queryId, loop, setAsideMemory, warnings);
     if (!result.run(run.parameters(), databaseName)) {
       openResults.put(queryId, result);
     }

@@ -28,6 +28,7 @@ final class ResultStream implements RowSink {
   private final long queryId;
   private final Loop loop;
   private final long startNanos;
+  private final Warnings warnings;
   private final MemoryBudget.Account memory;
   private @Nullable ArrayDeque<@Nullable Object[]> setAside;
   private Summary summary = Summary.EMPTY;
@@ -43,7 +44,9 @@ final class ResultStream implements RowSink {
       PreparedStatement statement,
       long queryId,
       Loop loop,
-      MemoryBudget.Account memory) {
+      MemoryBudget.Account memory,
+      Warnings warnings) {
+    this.warnings = warnings;
     this.client = client;
     this.transaction = transaction;
     this.statement = statement;
@@ -147,6 +150,7 @@ final class ResultStream implements RowSink {
             3
                 + (autoCommit ? 1 : 0)
                 + (counters.isEmpty() ? 0 : 1)
+                + (warnings.reports(summary.warnings()) ? 1 : 0)
                 + (summary.plan() == null ? 0 : 1)
                 + (summary.profile() == null ? 0 : 1));
     out.writeEntry("type", type());
@@ -160,6 +164,9 @@ final class ResultStream implements RowSink {
       out.writeMapHeader(counters.size() + 1);
       counters.forEach((counter, count) -> out.writeEntry(counter.boltName(), count));
       out.writeEntry("contains-updates", true);
+    }
+    if (warnings.reports(summary.warnings())) {
+      warnings.write(summary.warnings(), out);
     }
     if (summary.plan() != null) {
       out.writeEntry("plan", summary.plan());

@@ -38,6 +38,7 @@ import keystone.proxy.records.IdempotencyKey;
 import keystone.proxy.records.StagedDelete;
 import keystone.proxy.waiting.Lifeline;
 import keystone.query.PreparedStatement;
+import keystone.query.graph.Batches;
 import keystone.query.graph.Graph;
 import keystone.query.graph.Guess;
 import keystone.query.graph.OpenTransaction;
@@ -85,6 +86,8 @@ final class Attempt implements Graph {
 
   /** Null where a vertex may not be deleted in stages. */
   private @Nullable Set<VertexId> stagedDeletes;
+
+  private @Nullable Batches batches;
 
   /** Null unless it is a short write. */
   private @Nullable Premises premises;
@@ -167,6 +170,10 @@ final class Attempt implements Graph {
     return premises == null ? List.of() : premises.all();
   }
 
+  void allowBatches(Batches own) {
+    batches = own;
+  }
+
   void allowStagedDeletes() {
     stagedDeletes = Set.of();
   }
@@ -191,7 +198,7 @@ final class Attempt implements Graph {
           "The delete has begun, and the cluster will complete it in the background",
           e);
     }
-    return new Summary(counters, summary.plan(), summary.profile());
+    return new Summary(counters, summary.plan(), summary.profile(), summary.warnings());
   }
 
   /** Lets go of the snapshot and the memory. It may be called again, to free later charges. */
@@ -334,6 +341,11 @@ final class Attempt implements Graph {
       Audit.record(identity, "terminated the transaction " + id);
     }
     return terminated;
+  }
+
+  @Override
+  public Batches batches() {
+    return batches != null ? batches : Graph.super.batches();
   }
 
   @Override

@@ -65,6 +65,7 @@ final class ProxyTransaction implements Transaction {
   private @Nullable Attempt attempt;
   private DirectoryAccess.@Nullable Request nextSnapshot;
   private Contention.@Nullable Turn turn;
+  private @Nullable ProxyBatches batches;
   // The first statement's entry among the lane's habits.
   private int habit = NO_HABIT;
   private int statementCount;
@@ -163,6 +164,9 @@ final class ProxyTransaction implements Transaction {
     allow(statement.kind());
     beginStatement(statement, true);
     long startMillis = inputs.startMillis();
+    if (statement.writesInBatches()) {
+      return runInBatches(statement, parameters, sink);
+    }
     if (!writes(statement)) {
       RowSink unrecorded =
           row -> {
@@ -232,6 +236,9 @@ final class ProxyTransaction implements Transaction {
   @Override
   public void terminate(KeystoneException reason) {
     lifeline.terminate(reason);
+    if (batches != null) {
+      batches.terminate(reason);
+    }
   }
 
   @Override
@@ -265,6 +272,25 @@ final class ProxyTransaction implements Transaction {
         Instant.ofEpochMilli(inputs.startMillis()),
         Duration.ofNanos(lane.loop.nowNanos() - lifeline.startNanos()),
         options.metadata());
+  }
+
+  private Summary runInBatches(
+      PreparedStatement statement, Map<String, @Nullable Object> parameters, RowSink sink) {
+    if (idempotencyKey != null) {
+      throw KeystoneException.unsupported("An idempotency key for CALL { } IN TRANSACTIONS");
+    }
+    ProxyBatches own = new ProxyBatches(new BatchParent(), inputs.startMillis());
+    batches = own;
+    try {
+      return untilItHolds(() -> {
+        Attempt current = current();
+        current.view().willOnlyRead();
+        current.allowBatches(own);
+        return execute(current, statement, parameters, inputs.startMillis(), sink);
+      });
+    } catch (KeystoneException e) {
+      throw own.report(e);
+    }
   }
 
   /** The client may still be given up on, but must not be told that nothing was applied. */
@@ -534,5 +560,37 @@ final class ProxyTransaction implements Transaction {
   private void dropAttempt() {
     releaseAttempt();
     attempt = null;
+  }
+
+  private final class BatchParent implements ProxyBatches.Parent {
+    @Override
+    public ProxyTransaction beginBatch() {
+      lane.shared.departure().screen();
+      ProxyTransaction batch = new ProxyTransaction(lane, options, identity);
+      batch.text = text;
+      return batch;
+    }
+
+    @Override
+    public <T> T standAside(Supplier<T> work) {
+      history.lose();
+      tab.stop();
+      tab.excuseStep();
+      try {
+        return work.get();
+      } finally {
+        tab.start();
+      }
+    }
+
+    @Override
+    public Attempt attemptAtNewVersion() {
+      Snapshot snapshot = lane.directory.awaitSnapshot(lifeline);
+      version = snapshot.version();
+      Attempt latest =
+          new Attempt(lane, snapshot, lifeline, new Inputs(lane), identity, tab::noteColdRead);
+      latest.view().willOnlyRead();
+      return latest;
+    }
   }
 }

@@ -1,10 +1,14 @@
 package keystone.proxy.transaction;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import keystone.cypher.ast.SchemaCommand;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.LabelMarks;
+import keystone.model.read.Comparison;
+import keystone.model.read.Filter;
 import keystone.model.read.Limit;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
@@ -45,12 +49,18 @@ final class SchemaChanges {
     if (existsAlready(create, key, catalog)) {
       return false;
     }
-    Catalog.Fence fence = administration.closeNames(new int[] {key.label()}, new int[0]);
+    List<LabelMarks.Mark> marks =
+        LabelMarks.giving(create.label(), catalog.labels(), catalog.properties());
+    int[] closed =
+        IntStream.concat(
+                IntStream.of(key.label()), marks.stream().mapToInt(LabelMarks.Mark::carrier))
+            .toArray();
+    Catalog.Fence fence = administration.closeNames(closed, new int[0]);
     try {
       if (existsAlready(create, key, administration.catalog())) {
         return false;
       }
-      if (!isEmpty(key.label())) {
+      if (!isEmpty(key.label()) || !marks.stream().allMatch(this::isUnused)) {
         throw new KeystoneException(
             ErrorCode.CONSTRAINT_CREATION_FAILED,
             "The label "
@@ -88,8 +98,17 @@ final class SchemaChanges {
   }
 
   private boolean isEmpty(int label) {
+    return findsNothing(label, List.of());
+  }
+
+  private boolean isUnused(LabelMarks.Mark mark) {
+    return findsNothing(
+        mark.carrier(), List.of(new Filter(mark.property(), Comparison.EQUAL, true)));
+  }
+
+  private boolean findsNothing(int label, List<Filter> filters) {
     Projection keys = new Projection(true, false, new int[0], false, false);
-    ReadSpec scan = new ReadSpec.Scan(label, List.of(), new Limit(1, Limit.ANY_ORDER, false), keys);
+    ReadSpec scan = new ReadSpec.Scan(label, filters, new Limit(1, Limit.ANY_ORDER, false), keys);
     return administration.read(reader -> {
       try (Read read = reader.open(scan, ReadInput.NONE)) {
         return read.next() == null;

@@ -13,6 +13,7 @@ import keystone.model.KeystoneException;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.Tokens;
 import keystone.model.column.Column;
 import keystone.model.column.VertexColumn;
@@ -95,6 +96,14 @@ public final class Entities {
         }
       }
     }
+  }
+
+  /** As {@link #load}, for vertices that may no longer exist. */
+  void loadOrMarkDeleted(List<VertexId> vertices) {
+    // What is known already may be forgotten to make room, and is not missing for that.
+    List<VertexId> missing = vertices.stream().filter(this::isMissing).toList();
+    load(missing);
+    missing.stream().filter(this::isMissing).forEach(this::markDeleted);
   }
 
   private boolean isMissing(VertexId vertex) {
@@ -198,6 +207,11 @@ public final class Entities {
         : row(vertex).get(property);
   }
 
+  /** A vertex's labels. Fetches its row if need be. */
+  public List<String> labels(VertexId vertex) {
+    return LabelMarks.labelsOf(vertex.label(), row(vertex), execution.catalog());
+  }
+
   /** All of a vertex's properties by name, its key among them. */
   public Map<String, Object> properties(VertexId vertex) {
     Map<String, Object> named = new LinkedHashMap<>();
@@ -296,7 +310,10 @@ public final class Entities {
   private Map<String, Object> addNamed(PropertyMap row, Map<String, Object> named) {
     Tokens names = execution.catalog().properties();
     for (int i = 0; i < row.size(); i++) {
-      named.put(names.name(row.keyAt(i)), Objects.requireNonNull(row.valueAt(i)));
+      String name = names.name(row.keyAt(i));
+      if (!LabelMarks.isMark(name)) {
+        named.put(name, Objects.requireNonNull(row.valueAt(i)));
+      }
     }
     return named;
   }

@@ -2,6 +2,7 @@ package keystone.query.execution;
 
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -12,6 +13,7 @@ import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.value.ElementIds;
 import keystone.model.value.Values;
+import keystone.query.graph.Batches;
 import keystone.query.graph.Graph;
 import keystone.query.graph.Guess;
 import keystone.query.graph.Read;
@@ -28,10 +30,13 @@ public final class Execution implements Environment, AutoCloseable {
 
   private static final int MAX_SIDE_BY_SIDE_ROWS = 256;
 
-  private final Graph graph;
+  private final Graph first;
   private final @Nullable Object[] constants;
   private final @Nullable Profile profile;
   private final Memory memory;
+  private Map<Counter, Long> committed = Map.of();
+  private Graph graph;
+  private @Nullable Catalog ofBatches;
   private @Nullable Entities entities;
   private @Nullable Mutations mutations;
   private @Nullable Runnable passTurn;
@@ -40,6 +45,7 @@ public final class Execution implements Environment, AutoCloseable {
 
   /** Makes a run of a plan with this many constants, none of which is known yet. */
   public Execution(Graph graph, int constantCount, @Nullable Profile profile) {
+    this.first = graph;
     this.graph = graph;
     this.constants = new Object[constantCount];
     Arrays.fill(constants, UNSET);
@@ -167,7 +173,48 @@ public final class Execution implements Environment, AutoCloseable {
 
   /** Makes the checks that wait for the statement's end, and returns its update counters. */
   public Map<Counter, Long> complete() {
-    return mutations == null ? Map.of() : mutations.complete();
+    return mutations == null ? committed : mutations.complete();
+  }
+
+  /** Has every name that the statement has made, in any of its transactions. */
+  public Catalog newestCatalog() {
+    return ofBatches == null ? catalog() : ofBatches;
+  }
+
+  public Batches batches() {
+    return first.batches();
+  }
+
+  /** Adds the counters of a batch that has committed to the statement's. */
+  public void count(Map<Counter, Long> counters) {
+    Map<Counter, Long> sums = new EnumMap<>(Counter.class);
+    sums.putAll(committed);
+    counters.forEach((counter, count) -> sums.merge(counter, count, Long::sum));
+    committed = sums;
+  }
+
+  /**
+   * Does some of the run in another transaction, knowing nothing that was read in this one. Returns
+   * that part's update counters.
+   */
+  public Map<Counter, Long> within(Graph other, Runnable part) {
+    Graph ownGraph = graph;
+    Entities ownEntities = entities;
+    Mutations ownMutations = mutations;
+    graph = other;
+    entities = null;
+    mutations = null;
+    long heldBytes = memory.heldBytes();
+    try {
+      part.run();
+      return mutations == null ? Map.of() : mutations.complete();
+    } finally {
+      ofBatches = other.catalog();
+      graph = ownGraph;
+      entities = ownEntities;
+      mutations = ownMutations;
+      memory.writeOffDownTo(heldBytes);
+    }
   }
 
   @Nullable Profile profile() {
@@ -200,8 +247,8 @@ public final class Execution implements Environment, AutoCloseable {
   }
 
   @Override
-  public @Nullable String labelName(int token) {
-    return token == Catalog.UNLABELLED ? null : catalog().labels().name(token);
+  public List<String> labels(VertexId vertex) {
+    return entities().labels(vertex);
   }
 
   @Override

@@ -115,6 +115,15 @@ public final class Memory {
     return computed.add(value);
   }
 
+  long heldBytes() {
+    return heldBytes;
+  }
+
+  /** Gives back what holders that are gone, such as the steps of a failed batch, never released. */
+  void writeOffDownTo(long bytes) {
+    new Reservation().grow(Math.min(0, bytes - heldBytes));
+  }
+
   /** Gives back everything, including what a failed step never released. */
   void close() {
     if (chargedBytes != 0) {

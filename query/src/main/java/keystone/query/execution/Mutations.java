@@ -9,11 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.LabelMarks;
 import keystone.model.value.EdgeValue;
 import keystone.query.graph.WriteSet;
 import keystone.query.result.Counter;
@@ -91,13 +93,17 @@ public final class Mutations {
     }
   }
 
-  /** Creates an announced vertex that is known to be absent. */
+  /** Creates an announced vertex that is known to be absent. Its row includes its marks. */
   public void createVertex(VertexId vertex, PropertyMap row) {
+    int marks = 0;
+    for (int i = 0; i < row.size(); i++) {
+      marks += isMark(row.keyAt(i)) ? 1 : 0;
+    }
     writes.putVertex(vertex, row);
     boolean keyed = execution.catalog().key(vertex.label()) != null && !entities.isKeyless(vertex);
     count(Counter.NODES_CREATED, 1);
-    count(Counter.LABELS_ADDED, vertex.label() == Catalog.UNLABELLED ? 0 : 1);
-    count(Counter.PROPERTIES_SET, row.size() + (keyed ? 1 : 0));
+    count(Counter.LABELS_ADDED, marks + (vertex.label() == Catalog.UNLABELLED ? 0 : 1));
+    count(Counter.PROPERTIES_SET, row.size() - marks + (keyed ? 1 : 0));
   }
 
   public void createEdge(EdgeValue edge) {
@@ -124,7 +130,7 @@ public final class Mutations {
     PropertyMap stored = withoutKey(vertex, patch, replace);
     count(Counter.PROPERTIES_SET, patch.size() - stored.size());
     if (replace || removesAny(stored)) {
-      stored = effective(entities.row(vertex), stored, replace);
+      stored = effective(entities.row(vertex), stored, property -> replace && !isMark(property));
     }
     if (stored.size() == 0) {
       writes.noteLock();
@@ -137,7 +143,7 @@ public final class Mutations {
   /** As for a vertex. */
   public void update(EdgeValue edge, PropertyMap patch, boolean replace) {
     PropertyMap before = entities.row(edge);
-    PropertyMap changes = effective(before, patch, replace);
+    PropertyMap changes = effective(before, patch, _ -> replace);
     if (changes.size() == 0) {
       writes.noteLock();
     }
@@ -145,6 +151,26 @@ public final class Mutations {
     writes.replaceEdge(edge.start(), edge.type(), edge.end(), edge.id(), after);
     entities.changed(edge, after);
     count(Counter.PROPERTIES_SET, changes.size());
+  }
+
+  /** Adds labels or removes them. The vertex is held even if nothing changes. */
+  public void relabel(VertexId vertex, List<String> labels, boolean present) {
+    entities.checkNotDeleted(vertex);
+    String carrier = execution.catalog().labels().name(vertex.label());
+    PropertyMap patch = PropertyMap.EMPTY;
+    for (String label : labels) {
+      if (entities.labels(vertex).contains(label) != present) {
+        LabelMarks.requireNoKey(label, execution.catalog());
+        patch =
+            patch.with(markToken(carrier, label), present == label.equals(carrier) ? null : true);
+      }
+    }
+    if (patch.size() == 0) {
+      writes.noteLock();
+    }
+    writes.patchVertex(vertex, patch);
+    entities.patched(vertex, patch);
+    count(present ? Counter.LABELS_ADDED : Counter.LABELS_REMOVED, patch.size());
   }
 
   /** Deletes an edge, unless this statement already has. */
@@ -208,6 +234,18 @@ public final class Mutations {
     }
   }
 
+  private int markToken(String carrier, String label) {
+    String name = LabelMarks.name(carrier, label);
+    if (execution.catalog().properties().token(name) == Catalog.UNKNOWN) {
+      execution.graph().createTokens(List.of(), List.of(), List.of(name));
+    }
+    return execution.catalog().properties().token(name);
+  }
+
+  private boolean isMark(int property) {
+    return LabelMarks.isMark(execution.catalog().properties().name(property));
+  }
+
   private void count(Counter counter, long amount) {
     counts[counter.ordinal()] += amount;
   }
@@ -241,11 +279,12 @@ public final class Mutations {
   }
 
   /** The patch with a removal of each property that goes, and of none that was absent. */
-  private static PropertyMap effective(PropertyMap row, PropertyMap patch, boolean replace) {
+  private static PropertyMap effective(PropertyMap row, PropertyMap patch, IntPredicate replaced) {
     PropertyMap effective = PropertyMap.EMPTY.patched(patch);
     for (int i = 0; i < row.size(); i++) {
       int property = row.keyAt(i);
-      if (patch.get(property) == null && (replace || patch.indexOf(property) >= 0)) {
+      if (patch.get(property) == null
+          && (replaced.test(property) || patch.indexOf(property) >= 0)) {
         effective = effective.with(property, null);
       }
     }

@@ -1,8 +1,10 @@
 package keystone.query.expression;
 
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
+import keystone.cypher.ast.LabelExpression;
 import keystone.model.VertexId;
-import keystone.model.catalog.Catalog;
 import keystone.model.column.Column;
 import keystone.model.column.ValueColumn;
 import keystone.model.column.VertexColumn;
@@ -15,26 +17,32 @@ import keystone.query.execution.Evaluator;
 import keystone.query.execution.Execution;
 
 /**
- * {@code subject:Label}, with the labels and the edge types that pass worked out by the planner.
+ * {@code subject:Label}. The planner has worked out which identifying labels and edge types pass,
+ * so only vertices whose marks decide are read.
+ *
+ * @param must the identifying labels whose vertices all pass
+ * @param unsure those whose vertices pass or fail by their marks
  */
-public record LabelTest(Evaluator subject, BitSet labels, BitSet types) implements Evaluator {
+public record LabelTest(
+    Evaluator subject, LabelExpression test, BitSet must, BitSet unsure, BitSet types)
+    implements Evaluator {
   @Override
   public Column evaluate(Batch batch, Execution execution) {
     Column subjects = subject.evaluate(batch, execution);
     ValueColumn truths = new ValueColumn(subjects.size());
     Entities entities = execution.entities();
+    boolean byIds = unsure.isEmpty() && !entities.hasDeletedVertices();
+    if (!unsure.isEmpty()) {
+      entities.load(unsureAmong(subjects));
+    }
     for (int row = 0; row < subjects.size(); row++) {
-      if (subjects instanceof VertexColumn vertices
-          && !vertices.isNull(row)
-          && !entities.hasDeletedVertices()) {
-        truths.addBoolean(labels.get(vertices.label(row)));
+      if (byIds && subjects instanceof VertexColumn vertices && !vertices.isNull(row)) {
+        truths.addBoolean(must.get(vertices.label(row)));
         continue;
       }
       switch (subjects.value(row)) {
         case null -> truths.addNull();
-        case VertexId vertex ->
-            truths.addBoolean(
-                labels.get(entities.isDeleted(vertex) ? Catalog.UNLABELLED : vertex.label()));
+        case VertexId vertex -> truths.addBoolean(passes(vertex, entities));
         case EdgeValue edge -> truths.addBoolean(types.get(edge.type()));
         case Object other -> throw Columns.mismatch("a node or a relationship", other);
       }
@@ -45,5 +53,24 @@ public record LabelTest(Evaluator subject, BitSet labels, BitSet types) implemen
   @Override
   public void require(Demand demand) {
     subject.require(demand);
+  }
+
+  private boolean passes(VertexId vertex, Entities entities) {
+    if (entities.isDeleted(vertex)) {
+      return test.matches(List.of());
+    }
+    return unsure.get(vertex.label())
+        ? test.matches(entities.labels(vertex))
+        : must.get(vertex.label());
+  }
+
+  private List<VertexId> unsureAmong(Column subjects) {
+    List<VertexId> vertices = new ArrayList<>();
+    for (int row = 0; row < subjects.size(); row++) {
+      if (subjects.value(row) instanceof VertexId vertex && unsure.get(vertex.label())) {
+        vertices.add(vertex);
+      }
+    }
+    return vertices;
   }
 }

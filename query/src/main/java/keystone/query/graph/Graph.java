@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import keystone.cypher.ast.SchemaCommand;
+import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
@@ -94,6 +95,12 @@ public interface Graph {
    */
   default void deleteInStages(VertexId vertex) {
     throw KeystoneException.unsupported("Deleting a vertex with this many edges");
+  }
+
+  default Batches batches() {
+    throw new KeystoneException(
+        ErrorCode.NOT_AUTO_COMMIT,
+        "A statement with CALL { } IN TRANSACTIONS can only run in an auto-commit transaction");
   }
 
   default Teams teams() {

@@ -8,6 +8,7 @@ import java.util.Set;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Assignment;
 import keystone.cypher.ast.Expression;
+import keystone.model.read.ReadSpec;
 import keystone.query.batch.Columns;
 import keystone.query.execution.Evaluator;
 import keystone.query.expression.Call;
@@ -40,7 +41,8 @@ final class AssignmentPlanner {
       switch (assignment) {
         case Assignment.SetProperty(_, String key, var value) -> {
           Expression map = new Expression.MapLiteral(Map.of(key, value));
-          items.add(new Assignments.Item(target, CreatePlanner.properties(builder, map), false));
+          items.add(
+              new Assignments.OfProperties(target, CreatePlanner.properties(builder, map), false));
         }
         case Assignment.SetComputed(_, var key, var value) -> {
           read.add(key);
@@ -48,11 +50,22 @@ final class AssignmentPlanner {
               Call.pure(
                   List.of(builder.compile(key), builder.compile(value)),
                   (v, _) -> entry(v[0], v[1]));
-          items.add(new Assignments.Item(target, new Properties.FromMap(entry), false));
+          items.add(new Assignments.OfProperties(target, new Properties.FromMap(entry), false));
+        }
+        case Assignment.SetLabels change -> {
+          items.add(new Assignments.OfLabels(target, change.labels(), change.present()));
+          read.add(change.target());
+          builder.context.labels.noteChange(
+              change,
+              change.target() instanceof Expression.Variable(String name)
+                      && builder.scope.get(name) instanceof Binding.Vertex vertex
+                  ? vertex.label()
+                  : ReadSpec.ANY_LABEL);
         }
         case Assignment.SetProperties(_, var value, boolean replace) ->
             items.add(
-                new Assignments.Item(target, CreatePlanner.properties(builder, value), replace));
+                new Assignments.OfProperties(
+                    target, CreatePlanner.properties(builder, value), replace));
       }
     }
     List<Evaluator> vertices = new ArrayList<>();
@@ -83,6 +96,6 @@ final class AssignmentPlanner {
         .anyMatch(assignment ->
             assignment instanceof Assignment.SetProperty one
                 ? properties.contains(one.key())
-                : !properties.isEmpty());
+                : !(assignment instanceof Assignment.SetLabels) && !properties.isEmpty());
   }
 }

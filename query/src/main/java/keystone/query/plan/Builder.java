@@ -66,6 +66,14 @@ final class Builder {
     return new ExpressionCompiler(this, scope).compile(expression);
   }
 
+  /** Compiles an expression without variables, to be worked out once for the whole statement. */
+  Constant constant(Expression expression) {
+    Evaluator value = compile(expression);
+    return value instanceof Constant constant
+        ? constant
+        : new Constant.Computed(context.newConstant(), value, pipeline.slotCount());
+  }
+
   void add(Step step) {
     pipeline.add(step);
     placeSubqueries(step);
@@ -170,7 +178,7 @@ final class Builder {
     return switch (expression) {
       case Expression.Literal _, Expression.Parameter _, Expression.Variable _ -> true;
       case Expression.Property(var subject, _) -> subject instanceof Expression.Variable;
-      case Expression.HasLabel(var subject, _) -> subject instanceof Expression.Variable;
+
       case Expression.Binary(var operator, var left, var right) ->
           switch (operator) {
             case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->

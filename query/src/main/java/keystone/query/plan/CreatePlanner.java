@@ -8,10 +8,9 @@ import java.util.TreeMap;
 import java.util.function.ToIntFunction;
 import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Expression;
-import keystone.cypher.ast.LabelExpression;
 import keystone.cypher.ast.PathPattern;
-import keystone.model.KeystoneException;
-import keystone.model.catalog.Catalog;
+import keystone.model.PropertyMap;
+import keystone.model.catalog.LabelMarks;
 import keystone.query.execution.Evaluator;
 import keystone.query.expression.Slot;
 import keystone.query.write.CreateStep;
@@ -74,7 +73,7 @@ final class CreatePlanner {
       NewElement element =
           new NewElement.NewEdge(
               slots.applyAsInt(name),
-              context.typeToWrite(nameOf(edge.types())),
+              context.typeToWrite(Objects.requireNonNull(edge.types()).names().getFirst()),
               left ? next : previous,
               left ? previous : next,
               properties(builder, edge.properties()));
@@ -91,10 +90,19 @@ final class CreatePlanner {
       return builder.vertex(name).slot();
     }
     PathPattern.Node node = pattern.nodes().get(index);
-    int label =
-        node.labels() == null ? Catalog.UNLABELLED : context.labelToWrite(nameOf(node.labels()));
+    List<String> names = node.labels() == null ? List.of("") : node.labels().names();
+    String identifying = LabelMarks.identifying(names, context.catalog);
+    int label = context.labelToWrite(identifying);
+    PropertyMap marks = PropertyMap.EMPTY;
+    for (String other : names) {
+      if (!other.equals(identifying)) {
+        LabelMarks.requireNoKey(other, context.catalog);
+        marks = marks.with(context.propertyToWrite(LabelMarks.name(identifying, other)), true);
+      }
+    }
     int slot = slots.applyAsInt(name);
-    elements.add(new NewElement.NewVertex(slot, label, properties(builder, node.properties())));
+    elements.add(
+        new NewElement.NewVertex(slot, label, marks, properties(builder, node.properties())));
     builder.scope.bind(name, new Binding.Vertex(slot, label, false));
     builder.markWritten();
     return slot;
@@ -112,12 +120,5 @@ final class CreatePlanner {
     return new Properties.Named(
         byToken.keySet().stream().mapToInt(Integer::intValue).toArray(),
         List.copyOf(byToken.values()));
-  }
-
-  private static String nameOf(@Nullable LabelExpression label) {
-    if (label instanceof LabelExpression.Name(String name)) {
-      return name;
-    }
-    throw KeystoneException.unsupported("Creating an element with several labels or types");
   }
 }

@@ -1,8 +1,8 @@
 package keystone.query.plan;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Assignment;
@@ -15,6 +15,7 @@ import keystone.cypher.ast.Projection;
 import keystone.cypher.ast.Query;
 import keystone.cypher.function.ScalarFunction;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.LabelMarks;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,12 +26,13 @@ final class Effects {
   private enum Kind {
     PROPERTY,
     VERTEX,
-    EDGE
+    EDGE,
+    LABEL
   }
 
   /**
-   * The properties of a name, or the existence of a label's vertices or a type's edges. Null is
-   * any.
+   * The properties of a name, the existence of a label's vertices or a type's edges, or which
+   * vertices have a label. Null is any.
    */
   private record Part(Kind kind, @Nullable String name) {}
 
@@ -39,6 +41,7 @@ final class Effects {
   private final Set<Part> changed = new HashSet<>();
   private final Set<Part> created = new HashSet<>();
   private final Set<String> bound;
+  private final List<Assignment.SetLabels> labelChanges = new ArrayList<>();
   private boolean deletes;
   // Within an expression that declares variables, a name may not be the one that is known as data.
   private boolean inLocalScope;
@@ -73,6 +76,10 @@ final class Effects {
       earlier.deletes |= own.deletes;
     }
     return context.uses(Optimisation.BATCHED_WRITES);
+  }
+
+  List<Assignment.SetLabels> labelChanges() {
+    return labelChanges;
   }
 
   /** Whether what this writes can change what the other reads. */
@@ -151,6 +158,12 @@ final class Effects {
       add(assignment.target()).add(assignment.value());
       switch (assignment) {
         case Assignment.SetProperty one -> changed.add(new Part(Kind.PROPERTY, one.key()));
+        case Assignment.SetLabels change -> {
+          labelChanges.add(change);
+          change.labels().stream()
+              .filter(label -> !LabelMarks.hasKey(label, context.catalog))
+              .forEach(label -> changed.add(new Part(Kind.LABEL, label)));
+        }
         case Assignment.SetComputed one -> {
           add(one.key());
           changed.add(new Part(Kind.PROPERTY, null));
@@ -189,8 +202,7 @@ final class Effects {
     } else if (expression instanceof Expression.HasLabel
         || (expression instanceof Expression.FunctionCall call
             && call.function() == ScalarFunction.LABELS)) {
-      // Only a deletion changes a label, and no property has this name.
-      read.add(new Part(Kind.PROPERTY, ""));
+      read.add(new Part(Kind.LABEL, null));
     }
     Expressions.children(expression).forEach(this::add);
     inLocalScope = !outside;
@@ -235,6 +247,9 @@ final class Effects {
       if (isNew(node) && !needsEdge) {
         read.add(new Part(Kind.VERTEX, label));
       }
+      if (node.labels() != null) {
+        read.add(new Part(Kind.LABEL, label));
+      }
       int token = label == null ? Catalog.UNKNOWN : context.catalog.labels().token(label);
       add(node.properties());
       for (String key : Patterns.entries(node.properties()).keySet()) {
@@ -263,7 +278,8 @@ final class Effects {
     for (PathPattern.Node node : pattern.nodes()) {
       add(node.properties());
       if (isNew(node)) {
-        created.add(new Part(Kind.VERTEX, Objects.requireNonNullElse(nameOf(node.labels()), "")));
+        (node.labels() == null ? List.of("") : node.labels().names())
+            .forEach(label -> created.add(new Part(Kind.VERTEX, label)));
       }
     }
     for (PathPattern.Link link : pattern.links()) {

@@ -53,7 +53,8 @@ public final class Explanation {
     plan.subqueries()
         .getOrDefault(step, List.of())
         .forEach(inner -> children.addAll(describe(inner)));
-    Map<String, Object> arguments = new TreeMap<>(Map.of("Details", description.details()));
+    Map<String, Object> arguments =
+        new TreeMap<>(Map.of("Details", Text.name(description.details())));
     Map<String, Object> node = node(description.operator(), arguments, children);
     if (profile != null) {
       Profile.Counts counts = profile.of(step);

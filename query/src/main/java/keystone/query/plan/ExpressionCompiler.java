@@ -29,10 +29,14 @@ import keystone.cypher.ast.Expression.Subquery;
 import keystone.cypher.ast.Expression.SubqueryKind;
 import keystone.cypher.ast.Expression.Unary;
 import keystone.cypher.ast.Expression.Variable;
+import keystone.cypher.ast.LabelExpression;
 import keystone.cypher.function.Functions;
 import keystone.cypher.function.Operators;
 import keystone.cypher.function.ScalarFunction;
+import keystone.model.PropertyMap;
 import keystone.model.VertexId;
+import keystone.model.catalog.LabelMarks;
+import keystone.model.read.ReadSpec;
 import keystone.query.batch.Columns;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.PropertyName;
@@ -51,6 +55,7 @@ import keystone.query.expression.Reduction;
 import keystone.query.expression.Slot;
 import keystone.query.expression.SubqueryValue;
 import keystone.query.read.VertexRead;
+import keystone.query.result.UnknownName;
 import org.jspecify.annotations.Nullable;
 
 /** Turns expressions into evaluators, tracing each property to a read wherever it can. */
@@ -83,9 +88,7 @@ final class ExpressionCompiler {
       case Binary binary -> binary(binary);
       case Slice(var list, var from, var to) ->
           pure(List.of(list, from, to), (v, _) -> Operators.slice(v[0], v[1], v[2]));
-      case HasLabel(var subject, var labels) ->
-          new LabelTest(
-              compile(subject), context.matchingLabels(labels), context.matchingTypes(labels));
+      case HasLabel(var subject, var labels) -> labelTest(subject, labels);
       case Expression.HasType(var subject, var type) ->
           pure(List.of(subject), (values, _) -> type.includes(values[0]));
       case Case(var branches, var otherwise) ->
@@ -134,6 +137,9 @@ final class ExpressionCompiler {
   private Evaluator property(Expression subject, String key) {
     PropertyName property = context.property(key);
     Binding binding = bindingOf(subject);
+    if (binding instanceof Binding.Vertex || binding instanceof Binding.Edge) {
+      context.noteRead(UnknownName.Kind.PROPERTY_KEY, List.of(key));
+    }
     if (binding instanceof Binding.Vertex(int slot, int label, _)) {
       if (context.isKey(label, key)) {
         return new KeyOf(slot);
@@ -147,6 +153,42 @@ final class ExpressionCompiler {
     }
     Evaluator whole = wholeSubject(subject);
     return folded(new PropertyOf(whole, property), List.of(whole));
+  }
+
+  /** Reads rows only if the vertices may have marks. */
+  private Evaluator labels(Expression subject, Call.RowFunction fromRow) {
+    int label =
+        bindingOf(subject) instanceof Binding.Vertex vertex ? vertex.label() : ReadSpec.ANY_LABEL;
+    if (context.labels.mayHaveMarks(label)) {
+      return new Call(List.of(wholeSubject(subject)), fromRow, true, true, false);
+    }
+    return pure(
+        List.of(subject),
+        (values, execution) -> {
+          execution.entities().checkNotDeleted(values[0]);
+          return values[0] instanceof VertexId vertex
+              ? LabelMarks.labelsOf(vertex.label(), PropertyMap.EMPTY, execution.catalog())
+              : fromRow.apply(values, execution);
+        });
+  }
+
+  private Evaluator labelTest(Expression subject, LabelExpression test) {
+    switch (bindingOf(subject)) {
+      case Binding.Vertex _ -> context.noteRead(UnknownName.Kind.LABEL, test.names());
+      case Binding.Edge _ -> context.noteRead(UnknownName.Kind.RELATIONSHIP_TYPE, test.names());
+      case null, default -> {}
+    }
+    if (bindingOf(subject) instanceof Binding.Vertex(int slot, int label, boolean mayBeNull)
+        && !mayBeNull
+        && context.isFresh(slot)) {
+      Expression onMarks = context.labels.onMarks(subject, label, test);
+      if (onMarks != null) {
+        return compile(onMarks);
+      }
+    }
+    LabelPlanner.Passing passing = context.labels.passing(test);
+    return new LabelTest(
+        compile(subject), test, passing.must(), passing.unsure(), context.matchingTypes(test));
   }
 
   /** Compiles something whose whole row will be read, and has its lookup bring that along. */
@@ -209,15 +251,10 @@ final class ExpressionCompiler {
             return Functions.apply(function, values, execution);
           });
     }
-    if (function == ScalarFunction.LABELS) {
-      return pure(
-          arguments,
-          (values, execution) -> {
-            execution.entities().checkNotDeleted(values[0]);
-            return Functions.apply(function, values, execution);
-          });
-    }
     Call.RowFunction apply = (values, execution) -> Functions.apply(function, values, execution);
+    if (function == ScalarFunction.LABELS) {
+      return labels(arguments.getFirst(), apply);
+    }
     if (function == ScalarFunction.KEYS || function == ScalarFunction.PROPERTIES) {
       return onProperties(arguments, apply);
     }

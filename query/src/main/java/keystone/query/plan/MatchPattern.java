@@ -18,6 +18,7 @@ import keystone.cypher.ast.LabelExpression;
 import keystone.cypher.ast.PathPattern;
 import keystone.cypher.ast.Quantifier;
 import keystone.cypher.ast.Query;
+import keystone.cypher.ast.UnaryOperator;
 import keystone.cypher.function.ScalarFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -188,6 +189,10 @@ final class MatchPattern {
   private void addPredicate(Expression predicate) {
     if (predicate instanceof Expression.HasLabel(var subject, LabelExpression.AllOf(var parts))) {
       parts.forEach(part -> addPredicate(new Expression.HasLabel(subject, part)));
+    } else if (predicate
+            instanceof Expression.Unary(var operator, Expression.HasLabel(var subject, var test))
+        && operator == UnaryOperator.NOT) {
+      predicates.add(new Expression.HasLabel(subject, new LabelExpression.Not(test)));
     } else {
       predicates.add(asMembership(predicate));
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Assignment;
 import keystone.cypher.ast.Clause;
@@ -14,6 +15,7 @@ import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.LabelExpression;
 import keystone.cypher.ast.PathPattern;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.LabelMarks;
 import keystone.query.execution.Evaluator;
 import keystone.query.write.Assignments;
 import keystone.query.write.MergePlan;
@@ -79,8 +81,12 @@ final class MergePlanner {
         pattern.links().size() <= 1
             && (!undirected || unorderedEnds)
             && !disturbs(merge.onCreate(), matchedOn)
-            && !disturbs(merge.onMatch(), matchedOn);
-    boolean byKey = pattern.links().isEmpty() && matchedOn.isEmpty();
+            && !disturbs(merge.onMatch(), matchedOn)
+            && !changesOwnLabels();
+    boolean byKey =
+        pattern.links().isEmpty()
+            && matchedOn.isEmpty()
+            && pattern.nodes().getFirst().labels() instanceof LabelExpression.Name;
     if (pattern.variable() != null) {
       // For the actions, which run within the step.
       Evaluator path =
@@ -112,9 +118,9 @@ final class MergePlanner {
     Set<String> names = new HashSet<>();
     for (PathPattern.Node node : pattern.nodes()) {
       int label =
-          node.labels() instanceof LabelExpression.Name(String name)
-              ? context.catalog.labels().token(name)
-              : Catalog.UNLABELLED;
+          node.labels() == null
+              ? Catalog.UNLABELLED
+              : context.labels.soleLabel(List.of(node.labels()));
       Patterns.entries(node.properties()).keySet().stream()
           .filter(key -> !context.isKey(label, key))
           .forEach(names::add);
@@ -123,6 +129,19 @@ final class MergePlanner {
       names.addAll(Patterns.entries(((PathPattern.Relationship) link).properties()).keySet());
     }
     return names;
+  }
+
+  /** Whether its actions add or remove a label that it matches on, besides one with a key. */
+  private boolean changesOwnLabels() {
+    Set<String> changed = new HashSet<>();
+    new Effects(context, builder.scope)
+        .addAll(List.of(merge))
+        .labelChanges()
+        .forEach(change -> changed.addAll(change.labels()));
+    return merge.pattern().nodes().stream()
+        .flatMap(node -> Stream.ofNullable(node.labels()))
+        .flatMap(test -> test.names().stream())
+        .anyMatch(label -> changed.contains(label) && !LabelMarks.hasKey(label, context.catalog));
   }
 
   /** Whether one row's actions could change what a later row matches, or see what it creates. */

@@ -13,6 +13,7 @@ import keystone.query.read.ScanStep;
 import keystone.query.read.VertexRead;
 import keystone.query.relational.ProjectStep;
 import keystone.query.relational.SliceStep;
+import keystone.query.result.UnknownName;
 
 /**
  * A query, ready to run under one version of the catalog. Immutable once made.
@@ -27,6 +28,7 @@ public record Plan(
     List<String> parameters,
     int constantCount,
     NewNames newNames,
+    List<UnknownName> unknownNames,
     Map<Step, List<Pipeline>> subqueries) {
 
   /** Plans the query of a statement. */
@@ -50,7 +52,15 @@ public record Plan(
         context.parameters,
         context.constantCount(),
         context.newNames,
+        context.unknownNames(),
         context.subqueries);
+  }
+
+  /** The names that it reads and the catalog lacks. A statement may make some as it runs. */
+  public List<UnknownName> warnings(Catalog now) {
+    return now.version() == catalogVersion
+        ? unknownNames
+        : unknownNames.stream().filter(name -> name.isMissingFrom(now)).toList();
   }
 
   /** Saves a returned vertex a round, if it is looked up by key or scanned just before the end. */

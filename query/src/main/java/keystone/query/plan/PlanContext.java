@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,12 +21,16 @@ import keystone.query.execution.Pipeline;
 import keystone.query.execution.PropertyName;
 import keystone.query.execution.Step;
 import keystone.query.read.VertexRead;
+import keystone.query.result.UnknownName;
 import org.jspecify.annotations.Nullable;
 
 /** What all parts of one statement's plan share while it is being made. */
 final class PlanContext {
+  private static final int MAX_WARNINGS = 20;
+
   final Catalog catalog;
   final Positions positions;
+  final LabelPlanner labels;
 
   /** Their names, sorted. */
   final List<String> parameters;
@@ -44,6 +49,7 @@ final class PlanContext {
 
   private final Set<Optimisation> disabled;
   private final Query query;
+  private final Set<UnknownName> namesRead = new LinkedHashSet<>();
   private @Nullable DataVariables dataVariables;
   private int constantCount;
   private int hiddenNames;
@@ -52,6 +58,7 @@ final class PlanContext {
   PlanContext(Catalog catalog, CheckedStatement statement, Query query) {
     this.query = query;
     this.catalog = catalog;
+    this.labels = new LabelPlanner(catalog);
     this.disabled = statement.disabled();
     this.positions = statement.positions();
     this.parameters = statement.parameters().stream().sorted().toList();
@@ -110,6 +117,26 @@ final class PlanContext {
     return slot >= firstFreshSlot && uses(Optimisation.TRACED_PROPERTIES);
   }
 
+  /** Notes names by which the statement reads vertices or edges. */
+  void noteRead(UnknownName.Kind kind, List<String> names) {
+    names.forEach(name -> namesRead.add(new UnknownName(kind, name)));
+  }
+
+  /** The first of those that the catalog lacks, and that the statement will not make. */
+  List<UnknownName> unknownNames() {
+    return namesRead.stream()
+        .filter(read -> read.isMissingFrom(catalog))
+        .filter(read ->
+            !(switch (read.kind()) {
+                  case LABEL -> newNames.labels();
+                  case RELATIONSHIP_TYPE -> newNames.types();
+                  case PROPERTY_KEY -> newNames.properties();
+                })
+                .contains(read.name()))
+        .limit(MAX_WARNINGS)
+        .toList();
+  }
+
   PropertyName property(String name) {
     return PropertyName.of(name, catalog);
   }
@@ -142,12 +169,6 @@ final class PlanContext {
     return toWrite(catalog.properties(), name, newNames.properties());
   }
 
-  BitSet matchingLabels(LabelExpression test) {
-    BitSet labels = matching(catalog.labels(), test);
-    labels.set(Catalog.UNLABELLED, test.matches(null));
-    return labels;
-  }
-
   BitSet matchingTypes(LabelExpression test) {
     return matching(catalog.types(), test);
   }
@@ -157,6 +178,7 @@ final class PlanContext {
     if (test == null) {
       return new int[0];
     }
+    noteRead(UnknownName.Kind.RELATIONSHIP_TYPE, test.names());
     BitSet types = matchingTypes(test);
     return types.isEmpty() ? new int[] {Catalog.UNKNOWN} : types.stream().toArray();
   }
@@ -164,7 +186,7 @@ final class PlanContext {
   private static BitSet matching(Tokens tokens, LabelExpression test) {
     BitSet passing = new BitSet();
     for (int token = 0; token < tokens.names().size(); token++) {
-      passing.set(token, test.matches(tokens.name(token)));
+      passing.set(token, test.matches(List.of(tokens.name(token))));
     }
     return passing;
   }

@@ -13,6 +13,7 @@ import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expressions;
 import keystone.cypher.ast.LabelExpression;
+import keystone.cypher.ast.UnaryOperator;
 import keystone.cypher.function.ScalarFunction;
 import keystone.model.read.Comparison;
 import keystone.model.read.ReadSpec;
@@ -20,6 +21,7 @@ import keystone.query.expression.Constant;
 import keystone.query.read.FetchStep;
 import keystone.query.read.PushedFilter;
 import keystone.query.read.VertexRead;
+import keystone.query.result.UnknownName;
 import org.jspecify.annotations.Nullable;
 
 /** The predicates of a MATCH that no step has taken yet. Each is applied as early as it can be. */
@@ -52,6 +54,33 @@ final class Predicates {
     this.builder = builder;
     this.fresh = pattern.fresh;
     pattern.predicates.forEach(this::add);
+    for (String node : pattern.nodes) {
+      labelTermsOf(node)
+          .forEach(
+              term -> builder.context.noteRead(UnknownName.Kind.LABEL, labelsIn(term).names()));
+    }
+    if (builder.context.uses(Optimisation.PUSHED_FILTERS)) {
+      pattern.nodes.stream().filter(fresh::contains).forEach(this::testMarks);
+    }
+  }
+
+  /** Where a node has one identifying label, its other labels become tests of properties. */
+  private void testMarks(String node) {
+    int label = labelOf(node);
+    Expression vertex = new Expression.Variable(node);
+    for (Term term : labelTermsOf(node)) {
+      Expression onMarks = builder.context.labels.onMarks(vertex, label, labelsIn(term));
+      if (onMarks != null) {
+        remove(term);
+        add(new Expression.HasLabel(vertex, new LabelExpression.IdentifiedBy(label)));
+        // An index serves an equality best.
+        add(
+            onMarks instanceof Expression.Unary(var operator, var mark)
+                    && operator == UnaryOperator.IS_NOT_NULL
+                ? new Expression.Binary(BinaryOperator.EQUAL, mark, new Expression.Literal(true))
+                : onMarks);
+      }
+    }
   }
 
   void add(Expression predicate) {
@@ -82,17 +111,21 @@ final class Predicates {
             name -> !fresh.contains(name) || builder.scope.has(name) || excused.contains(name));
   }
 
-  /** The label that a node must have, or {@link ReadSpec#ANY_LABEL}. */
+  /** The identifying label that a node must have, or {@link ReadSpec#ANY_LABEL}. */
   int labelOf(String node) {
-    for (Term term : mentioning(node)) {
-      if (term.expression
-              instanceof
-              Expression.HasLabel(Expression.Variable(var subject), LabelExpression.Name(var label))
-          && subject.equals(node)) {
-        return builder.context.catalog.labels().token(label);
-      }
-    }
-    return ReadSpec.ANY_LABEL;
+    return builder.context.labels.soleLabel(
+        labelTermsOf(node).stream().map(Predicates::labelsIn).toList());
+  }
+
+  /** The terms that only test a node's labels. */
+  List<Term> labelTermsOf(String node) {
+    return mentioning(node).stream()
+        .filter(term -> term.expression instanceof Expression.HasLabel(Expression.Variable _, _))
+        .toList();
+  }
+
+  static LabelExpression labelsIn(Term labelTerm) {
+    return ((Expression.HasLabel) labelTerm.expression).labels();
   }
 
   /** What a node's id or element id must equal or be in, if that is known by now. */
@@ -158,6 +191,7 @@ final class Predicates {
 
   PushedFilter take(Test test) {
     remove(test.term);
+    builder.context.noteRead(UnknownName.Kind.PROPERTY_KEY, List.of(test.key));
     return new PushedFilter(
         builder.context.property(test.key), test.comparison, builder.compile(test.operand));
   }
@@ -209,16 +243,17 @@ final class Predicates {
 
   private void apply(Term term) {
     remove(term);
-    if (term.expression
-            instanceof
-            Expression.HasLabel(Expression.Variable(var name), LabelExpression.Name(var label))
-        && builder.scope.get(name) instanceof Binding.Vertex vertex) {
-      Binding labelled =
-          new Binding.Vertex(vertex.slot(), builder.context.catalog.labels().token(label), false);
-      if (!labelled.equals(vertex)) {
+    if (term.expression instanceof Expression.HasLabel(Expression.Variable(var name), var test)
+        && builder.scope.get(name)
+            instanceof Binding.Vertex(int slot, int label, boolean mayBeNull)) {
+      LabelPlanner labels = builder.context.labels;
+      if (mayBeNull || label < 0 || !labels.passing(test).must().get(label)) {
         builder.filter(term.expression);
-        builder.scope.bind(name, labelled);
       }
+      builder.scope.bind(
+          name,
+          new Binding.Vertex(
+              slot, label == ReadSpec.ANY_LABEL ? labels.soleLabel(List.of(test)) : label, false));
     } else {
       builder.filter(term.expression);
     }
@@ -227,6 +262,8 @@ final class Predicates {
   private boolean mayRead(Term term) {
     return term.mentions.subquery
         || term.mentions.anyProperty
+        || (term.expression instanceof Expression.HasLabel(_, var test)
+            && !builder.context.labels.passing(test).unsure().isEmpty())
         || Expressions.contains(
             term.expression,
             part ->

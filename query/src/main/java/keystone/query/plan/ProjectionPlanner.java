@@ -105,9 +105,6 @@ final class ProjectionPlanner {
     if (Mentions.of(expression).subquery) {
       throw builder.context.positions.unsupported(expression, "A subquery in SKIP or LIMIT");
     }
-    Evaluator value = builder.compile(expression);
-    return value instanceof Constant constant
-        ? constant
-        : new Constant.Computed(builder.context.newConstant(), value, builder.pipeline.slotCount());
+    return builder.constant(expression);
   }
 }

@@ -10,6 +10,7 @@ import java.util.Map;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Query;
+import keystone.model.read.ReadSpec;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Pipeline;
 import keystone.query.expression.Slot;
@@ -19,6 +20,7 @@ import keystone.query.relational.Correlation;
 import keystone.query.relational.DistinctStep;
 import keystone.query.relational.UnionStep;
 import keystone.query.write.DeleteStep;
+import keystone.query.write.InTransactionsStep;
 import keystone.query.write.UpdateStep;
 import keystone.query.write.WritingApplyStep;
 
@@ -47,6 +49,7 @@ final class QueryPlanner {
   void plan(List<Clause> clauses) {
     Deque<Clause> rest = new ArrayDeque<>(joins() ? CreatePlanner.joinAdjacent(clauses) : clauses);
     while (!rest.isEmpty()) {
+      noteLabelChanges(rest.element());
       switch (rest.remove()) {
         case Clause.Match match -> match(match, rest);
         case Clause.Unwind(var list, String name) -> builder.unwind(builder.compile(list), name);
@@ -61,9 +64,23 @@ final class QueryPlanner {
         }
         case Clause.Delete delete -> delete(delete);
         case Clause.Foreach foreach -> foreach(foreach);
+        case Clause.CallSubquery call when call.batching() != null ->
+            inTransactions(call, call.batching(), !rest.isEmpty());
         case Clause.CallSubquery call -> call(call);
         case Clause.CallProcedure call -> call(call);
       }
+    }
+  }
+
+  /** Within these clauses, a later row may meet a label that an earlier one has changed. */
+  private void noteLabelChanges(Clause clause) {
+    if (clause instanceof Clause.Merge
+        || clause instanceof Clause.Foreach
+        || clause instanceof Clause.CallSubquery) {
+      new Effects(builder.context, builder.scope)
+          .addAll(List.of(clause))
+          .labelChanges()
+          .forEach(change -> builder.context.labels.noteChange(change, ReadSpec.ANY_LABEL));
     }
   }
 
@@ -155,6 +172,32 @@ final class QueryPlanner {
     new QueryPlanner(body).plan(foreach.body());
     elements.add(new WritingApplyStep(body.pipeline, null, batched));
     builder.add(new WritingApplyStep(elements.pipeline, null, listsStay));
+    builder.markWritten();
+  }
+
+  private void inTransactions(
+      Clause.CallSubquery call, Clause.Batching batching, boolean followed) {
+    builder.markWritten();
+    List<Evaluator> imports =
+        call.imports().stream().map(name -> builder.scope.get(name).value()).toList();
+    Builder each = builder.nested(builder.scope.copy());
+    new QueryPlanner(each).call(call);
+    int status = batching.status() == null ? InTransactionsStep.NO_STATUS : builder.newSlot();
+    InTransactionsStep step =
+        new InTransactionsStep(
+            new Correlation(each.pipeline, false),
+            imports,
+            builder.constant(batching.rows()),
+            batching.onError(),
+            status);
+    builder.add(step);
+    builder.adopt(each, batching.onError() != Clause.OnError.FAIL);
+    if (followed) {
+      step.feeds(builder.scope.variables().values().stream().map(Binding::value).toList());
+    }
+    if (batching.status() != null) {
+      builder.scope.bind(batching.status(), new Binding.Value(new Slot(status)));
+    }
     builder.markWritten();
   }
 

@@ -1,5 +1,6 @@
 package keystone.query.plan;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -128,19 +129,15 @@ final class ScanPlanner {
   }
 
   /**
-   * For {@code (n:A|B)} or {@code (n {id: 7})}, finds each label's vertices by themselves, since
-   * only then can keys and indexes be used. Returns false if that would gain nothing.
+   * For {@code (n:A|B)} or {@code (n {id: 7})}, finds each identifying label's vertices apart,
+   * since only then can keys and indexes be used. Returns false if that would gain nothing.
    */
   private boolean scanEachLabel(String node) {
     BitSet labels = new BitSet();
     labels.set(0, context.catalog.labels().names().size());
     int all = labels.cardinality();
-    for (Predicates.Term term : predicates.pending()) {
-      if (term.expression instanceof Expression.HasLabel(Expression.Variable(var name), var test)
-          && name.equals(node)) {
-        labels.and(context.matchingLabels(test));
-      }
-    }
+    List<Predicates.Term> taken = new ArrayList<>(predicates.labelTermsOf(node));
+    taken.forEach(term -> labels.and(context.labels.passing(Predicates.labelsIn(term)).may()));
     List<Predicates.Test> tests = predicates.testsOn(node);
     boolean byKey =
         tests.stream()
@@ -149,8 +146,9 @@ final class ScanPlanner {
     if (labels.cardinality() > MOST_LABELS_APART || (!byKey && labels.cardinality() == all)) {
       return false;
     }
-    List<Expression> terms = tests.stream().map(test -> test.term().expression).toList();
-    tests.forEach(test -> predicates.remove(test.term()));
+    tests.forEach(test -> taken.add(test.term()));
+    taken.forEach(predicates::remove);
+    List<Expression> terms = taken.stream().map(term -> term.expression).toList();
     Builder union = builder.nested(builder.scope.copy());
     int slot = union.newSlot();
     List<Pipeline> parts =
@@ -163,7 +161,7 @@ final class ScanPlanner {
 
   private Pipeline part(Builder union, String node, int label, List<Expression> terms, int slot) {
     Builder part = union.nested(union.scope.copy());
-    LabelExpression name = new LabelExpression.Name(context.catalog.labels().name(label));
+    LabelExpression name = new LabelExpression.IdentifiedBy(label);
     PathPattern pattern =
         new PathPattern(
             null,

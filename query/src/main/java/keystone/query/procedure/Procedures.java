@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.Function;
 import keystone.cypher.ast.Procedure;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.Team;
 import keystone.model.catalog.Tokens;
 import keystone.model.catalog.User;
@@ -28,7 +29,14 @@ final class Procedures {
     return switch (procedure) {
       case PING -> List.of(List.of(true));
       case COMPONENTS -> List.of(List.of("Neo4j Kernel", List.of(COMPATIBLE_VERSION), "keystone"));
-      case LABELS -> names(catalog.labels());
+      case LABELS ->
+          names(
+              catalog
+                  .labels()
+                  .with(
+                      LabelMarks.all(catalog.labels(), catalog.properties()).stream()
+                          .map(LabelMarks.Mark::label)
+                          .toList()));
       case RELATIONSHIP_TYPES -> names(catalog.types());
       case PROPERTY_KEYS -> names(catalog.properties());
       case CONSTRAINTS -> rows(catalog.keys(), key -> constraint(key, catalog));
@@ -70,7 +78,8 @@ final class Procedures {
                 arguments.size() > 2 ? window(arguments.get(2)) : 0);
         yield List.of();
       }
-      case INDEXES -> rows(catalog.indexes(), index -> IndexProcedures.describe(index, catalog));
+      case INDEXES ->
+          rows(catalog.declaredIndexes(), index -> IndexProcedures.describe(index, catalog));
       case AWAIT_INDEXES -> IndexProcedures.await(execution, null, arguments);
       case AWAIT_INDEX ->
           IndexProcedures.await(
@@ -88,9 +97,15 @@ final class Procedures {
         List.of(catalog.properties().name(key.property())));
   }
 
-  /** Every name that was ever written, but not the empty one that stands for "no label". */
+  /**
+   * Every name that was ever written, but no mark, nor the empty one that stands for "no label".
+   */
   private static List<List<?>> names(Tokens tokens) {
-    return rows(tokens.names().stream().filter(name -> !name.isEmpty()).toList(), List::of);
+    return rows(
+        tokens.names().stream()
+            .filter(name -> !name.isEmpty() && !LabelMarks.isMark(name))
+            .toList(),
+        List::of);
   }
 
   private static <T> List<List<?>> rows(List<T> items, Function<T, List<?>> toRow) {

@@ -1,5 +1,6 @@
 package keystone.query.result;
 
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,15 @@ import org.jspecify.annotations.Nullable;
 public record Summary(
     Map<Counter, Long> counters,
     @Nullable Map<String, Object> plan,
-    @Nullable Map<String, Object> profile) {
+    @Nullable Map<String, Object> profile,
+    List<UnknownName> warnings) {
   public static final Summary EMPTY = new Summary(Map.of(), null, null);
+
+  /** One without warnings. */
+  public Summary(
+      Map<Counter, Long> counters,
+      @Nullable Map<String, Object> plan,
+      @Nullable Map<String, Object> profile) {
+    this(counters, plan, profile, List.of());
+  }
 }

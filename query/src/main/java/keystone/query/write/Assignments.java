@@ -24,12 +24,21 @@ import keystone.query.execution.Execution;
  * @param vertices the variables that the items read, which may hold vertices
  */
 public record Assignments(List<Item> items, boolean dependent, List<Evaluator> vertices) {
+  /** One item. */
+  public sealed interface Item {
+    Evaluator target();
+  }
+
   /**
-   * One item.
+   * An item that changes properties.
    *
    * @param replace whether the target loses the properties that are not assigned
    */
-  public record Item(Evaluator target, Properties properties, boolean replace) {}
+  public record OfProperties(Evaluator target, Properties properties, boolean replace)
+      implements Item {}
+
+  /** An item that adds labels, or removes them. */
+  public record OfLabels(Evaluator target, List<String> labels, boolean present) implements Item {}
 
   /** Makes the assignments of one row of the batch that it was prepared for. */
   @FunctionalInterface
@@ -40,7 +49,9 @@ public record Assignments(List<Item> items, boolean dependent, List<Evaluator> v
   void require(Demand demand) {
     for (Item item : items) {
       item.target().require(demand);
-      item.properties().evaluators().forEach(value -> value.require(demand));
+      if (item instanceof OfProperties values) {
+        values.properties().evaluators().forEach(value -> value.require(demand));
+      }
     }
     if (dependent) {
       vertices.forEach(vertex -> vertex.require(demand));
@@ -68,6 +79,26 @@ public record Assignments(List<Item> items, boolean dependent, List<Evaluator> v
 
   private static Prepared prepare(Execution execution, Batch batch, Item item) {
     Column targets = item.target().evaluate(batch, execution);
+    return switch (item) {
+      case OfProperties properties -> prepare(execution, batch, targets, properties);
+      case OfLabels labels -> prepare(execution, targets, labels);
+    };
+  }
+
+  private static Prepared prepare(Execution execution, Column targets, OfLabels item) {
+    execution.entities().load(targets);
+    return row -> {
+      switch (targets.value(row)) {
+        case null -> {}
+        case VertexId vertex ->
+            execution.mutations().relabel(vertex, item.labels(), item.present());
+        case Object other -> throw Columns.mismatch("a node", other);
+      }
+    };
+  }
+
+  private static Prepared prepare(
+      Execution execution, Batch batch, Column targets, OfProperties item) {
     Column[] values = Evaluator.evaluateAll(item.properties().evaluators(), batch, execution);
     if (batch.size() > 1 && (item.replace() || mayRemove(values))) {
       execution.entities().load(targets);

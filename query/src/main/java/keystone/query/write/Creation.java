@@ -104,7 +104,8 @@ final class Creation {
     int key = execution.catalog().keyProperty(label);
     VertexColumn made = new VertexColumn(batch.size());
     for (int row = 0; row < batch.size(); row++) {
-      PropertyMap properties = propertiesOf(element, values, row);
+      PropertyMap properties =
+          element.marks().patched(element.properties().patch(execution, values, row));
       VertexId vertex;
       if (key == Catalog.UNKNOWN) {
         vertex = VertexId.of(label, execution.graph().newId());
@@ -154,7 +155,7 @@ final class Creation {
     }
     vertices.forEach((vertex, properties) -> {
       if (reason != Reason.CREATE && !isKeyed(vertex)) {
-        writes.holdName(MergeNames.of(vertex.label(), properties));
+        writes.holdName(MergeNames.of(vertex.label(), properties, execution.catalog()));
       }
       execution.mutations().createVertex(vertex, properties);
     });

@@ -6,6 +6,8 @@ import java.util.StringJoiner;
 import keystone.model.PropertyMap;
 import keystone.model.VertexHash;
 import keystone.model.VertexId;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.LabelMarks;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,12 +17,20 @@ import org.jspecify.annotations.Nullable;
 final class MergeNames {
   private MergeNames() {}
 
-  static VertexId of(int label, PropertyMap properties) {
+  static VertexId of(int label, PropertyMap row, Catalog catalog) {
     StringJoiner text = new StringJoiner(",");
-    for (int i = 0; i < properties.size(); i++) {
-      text.add(properties.keyAt(i) + "=" + canonical(properties.valueAt(i)));
+    for (int i = 0; i < row.size(); i++) {
+      if (!LabelMarks.isMark(catalog.properties().name(row.keyAt(i)))) {
+        text.add(row.keyAt(i) + "=" + canonical(row.valueAt(i)));
+      }
     }
-    return VertexId.of(label, VertexHash.ofText(text.toString()));
+    List<String> labels = LabelMarks.labelsOf(label, row, catalog);
+    if (labels.size() <= 1) {
+      return VertexId.of(label, VertexHash.ofText(text.toString()));
+    }
+    // Another MERGE may list the same labels in another order, and so be identified by another.
+    labels.stream().sorted().forEach(text::add);
+    return VertexId.of(Catalog.FIRST_INTERNAL_LABEL, VertexHash.ofText(text.toString()));
   }
 
   private static String canonical(@Nullable Object value) {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import keystone.model.PropertyMap;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.LabelMarks;
 import keystone.model.column.Column;
 import keystone.model.value.PropertyValues;
 import keystone.query.batch.Columns;
@@ -65,6 +66,7 @@ public sealed interface Properties {
     private static void createTokens(Execution execution, Map<?, ?> entries) {
       List<String> missing = new ArrayList<>();
       entries.forEach((name, value) -> {
+        LabelMarks.requireOrdinary((String) name);
         if (value != null
             && execution.catalog().properties().token((String) name) == Catalog.UNKNOWN) {
           missing.add((String) name);

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import keystone.cypher.ast.SchemaCommand;
 import keystone.model.ErrorCode;
@@ -15,9 +17,11 @@ import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
+import keystone.query.graph.Batches;
 import keystone.query.graph.Graph;
 import keystone.query.graph.Read;
 import keystone.query.graph.WriteSet;
+import keystone.query.result.Counter;
 
 /** One transaction on a {@link MemoryDatabase}. It counts what its statements ask for. */
 public final class MemoryGraph implements Graph {
@@ -90,6 +94,31 @@ public final class MemoryGraph implements Graph {
   @Override
   public Catalog catalog() {
     return database.schema.catalog();
+  }
+
+  @Override
+  public Batches batches() {
+    return new Batches() {
+      @Override
+      public Map<Counter, Long> commit(Work work) {
+        // The first run stands for one that loses a conflict.
+        work.run(database.begin());
+        MemoryGraph batch = database.begin();
+        Map<Counter, Long> counters = work.run(batch);
+        database.commit(batch);
+        return counters;
+      }
+
+      @Override
+      public String lastTransactionId() {
+        return "batch";
+      }
+
+      @Override
+      public void readLatest(Consumer<Graph> work) {
+        work.accept(database.begin());
+      }
+    };
   }
 
   @Override

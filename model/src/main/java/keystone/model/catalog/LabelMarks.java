@@ -1,0 +1,111 @@
+package keystone.model.catalog;
+
+import java.util.ArrayList;
+import java.util.List;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import keystone.model.PropertyMap;
+
+/**
+ * How a vertex has labels beside the one in its id, which is called its identifying label.
+ *
+ * <p>A <em>mark</em> is a hidden property whose value is true. There is one name for each pair of
+ * an identifying label, its <em>carrier</em>, and a label. A vertex with the mark has that label,
+ * unless it is the carrier itself: then the mark says that the vertex has lost it. Since a name is
+ * made before any vertex uses it, the catalog always tells whose vertices can have a label, and a
+ * label that no mark names is tested by the id alone. No mark is ever set for a label with a key.
+ */
+public final class LabelMarks {
+  private static final String SEPARATOR = "\0:";
+
+  private LabelMarks() {}
+
+  /** A mark that has a token. */
+  public record Mark(int property, int carrier, String label) {}
+
+  /** The name of a mark. The carrier of vertices that were created without a label is empty. */
+  public static String name(String carrier, String label) {
+    return SEPARATOR + carrier + SEPARATOR + label;
+  }
+
+  public static boolean isMark(String property) {
+    return property.startsWith(SEPARATOR);
+  }
+
+  /** The label that a mark's name ends in. */
+  public static String labelOf(String mark) {
+    return mark.substring(mark.lastIndexOf(SEPARATOR) + SEPARATOR.length());
+  }
+
+  /** Refuses a name that a user gives to a property, if it would be taken for a mark. */
+  public static void requireOrdinary(String property) {
+    if (isMark(property)) {
+      throw new KeystoneException(
+          ErrorCode.ARGUMENT, "A property's name cannot start with a null character and a colon");
+    }
+  }
+
+  /** Every mark that has a token, whether or not a vertex has it now. */
+  public static List<Mark> all(Tokens labels, Tokens properties) {
+    List<Mark> marks = new ArrayList<>();
+    for (int property = 0; property < properties.names().size(); property++) {
+      String name = properties.name(property);
+      int split = isMark(name) ? name.lastIndexOf(SEPARATOR) : 0;
+      int carrier =
+          split == 0 ? Catalog.UNKNOWN : labels.token(name.substring(SEPARATOR.length(), split));
+      if (carrier != Catalog.UNKNOWN) {
+        marks.add(new Mark(property, carrier, labelOf(name)));
+      }
+    }
+    return marks;
+  }
+
+  /** The marks by which vertices of other identifying labels can have this one. */
+  public static List<Mark> giving(String label, Tokens labels, Tokens properties) {
+    return all(labels, properties).stream()
+        .filter(mark -> mark.label.equals(label) && mark.carrier != labels.token(label))
+        .toList();
+  }
+
+  /** The labels of a vertex with this identifying label and this row. */
+  public static List<String> labelsOf(int identifying, PropertyMap row, Catalog catalog) {
+    List<String> labels = new ArrayList<>(1);
+    if (identifying != Catalog.UNLABELLED) {
+      labels.add(catalog.labels().name(identifying));
+    }
+    for (int i = 0; i < row.size(); i++) {
+      String name = catalog.properties().name(row.keyAt(i));
+      if (isMark(name) && !labels.remove(labelOf(name))) {
+        labels.add(labelOf(name));
+      }
+    }
+    return labels;
+  }
+
+  /**
+   * Which of a new vertex's labels identifies it: the first with a key, or else the first that has
+   * a token, so that a label which has only ever been a second one stays so, or else the first.
+   */
+  public static String identifying(List<String> labels, Catalog catalog) {
+    return labels.stream()
+        .filter(label -> hasKey(label, catalog))
+        .findFirst()
+        .or(() -> labels.stream().filter(label -> catalog.labels().token(label) >= 0).findFirst())
+        .orElse(labels.getFirst());
+  }
+
+  public static boolean hasKey(String label, Catalog catalog) {
+    return catalog.key(catalog.labels().token(label)) != null;
+  }
+
+  /** Refuses a label that has a key, as one to be added or removed. */
+  public static void requireNoKey(String label, Catalog catalog) {
+    if (hasKey(label, catalog)) {
+      throw new KeystoneException(
+          ErrorCode.CONSTRAINT_VIOLATED,
+          ("The label `%s` has a key, and so identifies its nodes. It cannot be added to a node or"
+                  + " removed from one, and a node can have only one such label")
+              .formatted(label));
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package keystone.query.execution;
+
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import keystone.model.VertexId;
+import keystone.model.column.Column;
+import keystone.model.column.VertexColumn;
+import keystone.model.read.Limit;
+import keystone.model.read.Projection;
+import keystone.model.read.ReadInput;
+import keystone.model.read.ReadSpec;
+import keystone.model.read.Rows;
+import keystone.model.value.EdgeValue;
+import keystone.model.value.PathValue;
+import keystone.query.graph.Footprint;
+import keystone.query.graph.Read;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings vertices and edges that one transaction read up to date in another. Any of them may have
+ * been changed or deleted in between, and a write to a deleted one would leave half an edge.
+ */
+public final class CarriedElements {
+  private final Execution execution;
+  private final Set<VertexId> vertices = new LinkedHashSet<>();
+  private final Map<Long, EdgeValue> edges = new LinkedHashMap<>();
+
+  private CarriedElements(Execution execution) {
+    this.execution = execution;
+  }
+
+  /** Reads every element in the columns again, at any depth, in at most two rounds. */
+  public static void refresh(Execution execution, Column... columns) {
+    CarriedElements found = new CarriedElements(execution);
+    for (Column column : columns) {
+      Object previous = null;
+      for (int row = 0; row < column.size(); row++) {
+        // A join repeats one list over many rows.
+        if (!Footprint.isShared(column.value(row), previous)) {
+          previous = column.value(row);
+          found.add(previous);
+        }
+      }
+    }
+    execution.entities().loadOrMarkDeleted(List.copyOf(found.vertices));
+    if (!found.edges.isEmpty()) {
+      found.readEdges();
+    }
+  }
+
+  private void add(@Nullable Object value) {
+    execution.checkpointIfLarge(value);
+    switch (value) {
+      case VertexId vertex -> vertices.add(vertex);
+      case EdgeValue edge -> {
+        edges.put(edge.id(), edge);
+        vertices.add(edge.start());
+        vertices.add(edge.end());
+      }
+      case PathValue path -> {
+        vertices.addAll(path.vertices());
+        path.edges().forEach(this::add);
+      }
+      case List<?> list -> list.forEach(this::add);
+      case Map<?, ?> map -> map.values().forEach(this::add);
+      case null, default -> {}
+    }
+  }
+
+  private void readEdges() {
+    VertexColumn starts = new VertexColumn(edges.size());
+    VertexColumn ends = new VertexColumn(edges.size());
+    edges.values().stream()
+        .map(edge -> List.of(edge.start(), edge.end()))
+        .distinct()
+        .forEach(pair -> {
+          starts.add(pair.getFirst());
+          ends.add(pair.getLast());
+        });
+    int[] types = edges.values().stream().mapToInt(EdgeValue::type).distinct().sorted().toArray();
+    ReadSpec spec =
+        new ReadSpec.Expand(
+            true,
+            false,
+            types,
+            ReadSpec.ANY_LABEL,
+            List.of(),
+            null,
+            null,
+            Limit.NONE,
+            Projection.EVERYTHING);
+    Entities entities = execution.entities();
+    try (Read read = execution.open(spec, new ReadInput(starts, null, ends))) {
+      for (Rows rows = read.next(); rows != null; rows = read.next()) {
+        for (int row = 0; row < rows.size(); row++) {
+          EdgeValue edge = edges.remove(rows.edgeIds().getLong(row));
+          if (edge != null) {
+            entities.changed(edge, rows.wholeRows().get(row));
+          }
+        }
+      }
+    }
+    edges.values().forEach(entities::markDeleted);
+  }
+}

@@ -1,0 +1,24 @@
+package keystone.query.graph;
+
+import java.util.Map;
+import java.util.function.Consumer;
+import keystone.query.result.Counter;
+
+/** The further transactions of a statement with a {@code CALL { } IN TRANSACTIONS}. */
+public interface Batches {
+  /** A batch's work. It may be run several times, each time from the start. */
+  @FunctionalInterface
+  interface Work {
+    /** Returns its update counters. */
+    Map<Counter, Long> run(Graph graph);
+  }
+
+  /** Runs the work in a new transaction, commits it, and returns the counters. */
+  Map<Counter, Long> commit(Work work);
+
+  /** The id of the transaction that {@link #commit} began last. */
+  String lastTransactionId();
+
+  /** Runs work, once, that reads a version which has every batch so far. */
+  void readLatest(Consumer<Graph> work);
+}
