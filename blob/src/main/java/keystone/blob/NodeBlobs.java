@@ -2,6 +2,7 @@ package keystone.blob;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -19,14 +20,15 @@ public final class NodeBlobs implements AutoCloseable {
   /** For writes and large reads; and for all reads where the system cannot batch them. */
   private static final int DISK_THREADS = 16;
 
-  private final NettyLoop loop = new NettyLoop("blob");
+  private final NettyLoop loop;
   private final ExecutorService diskThreads =
       Executors.newFixedThreadPool(DISK_THREADS, new DefaultThreadFactory("disk-cache", true));
   private final BlobScheduler scheduler;
   private final CachingBlobStore store;
 
-  private NodeBlobs(S3Settings settings, Path cacheFolder, long cacheBytes) throws IOException {
-    scheduler = new BlobScheduler(S3BlobStore.open(settings, loop), loop);
+  private NodeBlobs(BlobStore source, NettyLoop loop, Path cacheFolder, long cacheBytes) throws IOException {
+    this.loop = loop;
+    scheduler = new BlobScheduler(source, loop);
     store = cacheBytes == 0 ? CachingBlobStore.none(scheduler) : openCache(cacheFolder, cacheBytes);
   }
 
@@ -44,7 +46,17 @@ public final class NodeBlobs implements AutoCloseable {
    */
   public static NodeBlobs open(S3Settings settings, Path cacheFolder, long cacheBytes)
       throws IOException {
-    return new NodeBlobs(settings, cacheFolder, cacheBytes);
+    NettyLoop loop = new NettyLoop("blob");
+    return new NodeBlobs(S3BlobStore.open(settings, loop), loop, cacheFolder, cacheBytes);
+  }
+
+  /** The same layers over any store. */
+  public static NodeBlobs over(BlobStore source, Path cacheFolder, long cacheBytes) {
+    try {
+      return new NodeBlobs(source, new NettyLoop("blob"), cacheFolder, cacheBytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public CachingBlobStore store() {

@@ -23,6 +23,7 @@ import picocli.CommandLine.Command;
       OverloadCommand.OfChurn.class,
       TierDesignsCommand.class,
       MergePoliciesCommand.class,
+      MissesCommand.class,
       FormsCommand.class,
       WaitingCommand.class,
       ControlPlaneCommand.class,

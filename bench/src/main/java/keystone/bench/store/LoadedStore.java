@@ -2,6 +2,19 @@ package keystone.bench.store;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Map;
+import keystone.model.column.VertexColumn;
+import keystone.model.read.Limit;
+import keystone.model.read.Projection;
+import keystone.model.read.ReadInput;
+import keystone.model.read.ReadSpec;
+import keystone.runtime.Fiber;
+import keystone.store.read.PartitionReader;
+import keystone.store.read.ReadTask;
+import keystone.wire.storage.Read;
+import keystone.wire.storage.ReadCursor;
+import keystone.wire.storage.ReadReply;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -53,6 +66,17 @@ final class LoadedStore {
   static final int COUNTRY = 2;
   static final int TS = 3;
   static final int AMOUNT = 4;
+  static final ReadSpec TRANSFERS =
+      new ReadSpec.Expand(
+          true,
+          false,
+          new int[] {TRANSFER},
+          ACCOUNT,
+          List.of(),
+          null,
+          null,
+          Limit.NONE,
+          new Projection(true, false, new int[0], false, false));
 
   final FraudGraph graph;
   final Store store;
@@ -101,6 +125,22 @@ final class LoadedStore {
 
   Partition partitionOf(long hash) {
     return partitions[VertexHash.partition(hash, partitions.length)];
+  }
+
+  /** One reply. The caller is a fiber, which waits here for whatever has to be fetched. */
+  ReadReply read(
+      PartitionReader reader, ReadSpec spec, VertexColumn vertices, ReadCursor cursor, int timeoutMillis) {
+    Partition[] targets = new Partition[vertices.size()];
+    Arrays.setAll(targets, row -> partitionOf(vertices.hash(row)));
+    int[] none = {};
+    Read request =
+        new Read(0, version, 0, timeoutMillis, false, spec, ReadInput.of(vertices), none, 0, none, Map.of(), List.of(), cursor);
+    ReadTask task = new ReadTask(request, targets);
+    ReadReply reply = reader.read(task);
+    for (; reply == null; reply = reader.read(task)) {
+      Fiber.await(task.loaded());
+    }
+    return reply;
   }
 
   long storedBytes() {

@@ -45,17 +45,6 @@ public final class TierTrial {
   private static final long LINK_BYTES_PER_SECOND = 100 << 20;
   private static final int TIMEOUT_MILLIS = 20_000;
   private static final int HOPS = 3;
-  private static final ReadSpec TRANSFERS =
-      new ReadSpec.Expand(
-          true,
-          false,
-          new int[] {LoadedStore.TRANSFER},
-          LoadedStore.ACCOUNT,
-          List.of(),
-          null,
-          null,
-          Limit.NONE,
-          new Projection(true, false, new int[0], false, false));
 
   private final Simulation simulation = new Simulation(1);
   private final Loop loop = simulation.newProcess("node");
@@ -144,36 +133,18 @@ public final class TierTrial {
 
   /** Returns the distinct far ends, or null if the store refused. */
   private @Nullable VertexColumn expand(VertexColumn vertices, long startNanos) {
-    Partition[] targets = new Partition[vertices.size()];
     EdgeList edges = new EdgeList();
     long missingEdges = 0;
-    for (int row = 0; row < targets.length; row++) {
-      targets[row] = data.partitionOf(vertices.hash(row));
+    for (int row = 0; row < vertices.size(); row++) {
       data.graph.transfersFrom(data.graph.accountOf(vertices.key(row)), edges);
       missingEdges += edges.size();
     }
-    lookups += targets.length;
+    lookups += vertices.size();
     VertexSet ends = new VertexSet(16);
-    for (ReadCursor cursor = ReadCursor.START; cursor != null && targets.length > 0; ) {
+    for (ReadCursor cursor = ReadCursor.START; cursor != null && vertices.size() > 0; ) {
       int leftMillis =
           (int) Math.max(1, TIMEOUT_MILLIS - (loop.nowNanos() - startNanos) / 1_000_000);
-      int[] none = {};
-      Read request =
-          new Read(
-              0,
-              data.version,
-              0,
-              leftMillis,
-              false,
-              TRANSFERS,
-              ReadInput.of(vertices),
-              none,
-              0,
-              none,
-              Map.of(),
-              List.of(),
-              cursor);
-      ReadReply reply = answer(new ReadTask(request, targets));
+      ReadReply reply = data.read(reader, LoadedStore.TRANSFERS, vertices, cursor, leftMillis);
       if (!reply.refused().isEmpty()) {
         return null;
       }
@@ -186,13 +157,5 @@ public final class TierTrial {
       throw new IllegalStateException("a hop's answer is off by " + missingEdges + " edges");
     }
     return ends.vertices();
-  }
-
-  private ReadReply answer(ReadTask task) {
-    ReadReply reply = reader.read(task);
-    for (; reply == null; reply = reader.read(task)) {
-      Fiber.await(task.loaded());
-    }
-    return reply;
   }
 }
