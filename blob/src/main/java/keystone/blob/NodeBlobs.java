@@ -4,25 +4,36 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import keystone.blob.cache.CachingBlobStore;
 import keystone.blob.cache.DiskCache;
-import keystone.blob.cache.PageQueue;
+import keystone.blob.cache.PageQueues;
 import keystone.blob.s3.S3BlobStore;
 import keystone.blob.s3.S3Settings;
 import keystone.blob.schedule.BlobScheduler;
 import keystone.runtime.FileDisk;
 import keystone.wire.netty.NettyLoop;
+import org.jspecify.annotations.Nullable;
 
 /** A storage node's way to its objects: the disk cache, over the scheduler, over the S3 client. */
 public final class NodeBlobs implements AutoCloseable {
-  /** For writes and large reads; and for all reads where the system cannot batch them. */
-  private static final int DISK_THREADS = 16;
+  /**
+   * A disk serves what it has been given in its own order, so each priority may give it only so
+   * much. These threads make writes and large reads, and all reads where loops cannot batch them.
+   */
+  private static final Map<Priority, Integer> DISK_THREADS =
+      Map.of(Priority.LOOKUP, 8, Priority.QUERY, 8, Priority.DURABILITY, 3, Priority.BACKGROUND, 2);
 
   private final NettyLoop loop;
-  private final ExecutorService diskThreads =
-      Executors.newFixedThreadPool(DISK_THREADS, new DefaultThreadFactory("disk-cache", true));
+  private final Map<Priority, ExecutorService> diskThreads = new EnumMap<>(Priority.class);
+  private @Nullable PageQueues pageQueues;
   private final BlobScheduler scheduler;
   private final CachingBlobStore store;
 
@@ -34,8 +45,15 @@ public final class NodeBlobs implements AutoCloseable {
 
   private DiskCache openCache(Path folder, long capacityBytes) throws IOException {
     FileDisk disk = FileDisk.direct(folder);
-    PageQueue queue = disk.isDirect() ? PageQueue.start(folder, diskThreads) : null;
-    return new DiskCache(scheduler, disk, capacityBytes, loop, diskThreads, queue);
+    ThreadFactory threads = new DefaultThreadFactory("disk-cache", true);
+    DISK_THREADS.forEach((priority, count) ->
+        diskThreads.put(priority, Executors.newFixedThreadPool(count, threads)));
+    pageQueues = disk.isDirect() ? new PageQueues(folder, threadsOf(Priority.BACKGROUND)) : null;
+    return new DiskCache(scheduler, disk, capacityBytes, loop, this::threadsOf, pageQueues);
+  }
+
+  private Executor threadsOf(Priority priority) {
+    return Objects.requireNonNull(diskThreads.get(priority));
   }
 
   /**
@@ -59,6 +77,13 @@ public final class NodeBlobs implements AutoCloseable {
     }
   }
 
+  /** Lets these loops read the disk cache by themselves. They must stop before this is closed. */
+  public void attach(List<NettyLoop> readLoops) {
+    if (pageQueues != null) {
+      pageQueues.attach(readLoops);
+    }
+  }
+
   public CachingBlobStore store() {
     return store;
   }
@@ -71,6 +96,6 @@ public final class NodeBlobs implements AutoCloseable {
   public void close() {
     store.close();
     loop.close();
-    diskThreads.close();
+    diskThreads.values().forEach(ExecutorService::close);
   }
 }

@@ -7,6 +7,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.function.Supplier;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +19,7 @@ import keystone.blob.s3.S3Settings;
 import keystone.blob.service.BlobServer;
 import keystone.blob.service.BlobSettings;
 import keystone.blob.service.Faults;
+import keystone.wire.netty.NettyLoop;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The whole stack, on real threads, sockets and files, over a service that throttles. */
 class NodeBlobsTest extends BlobStoreContract {
+  private final NettyLoop readLoop = new NettyLoop("read");
   private BlobServer server;
   private NodeBlobs blobs;
   private Path cacheFolder;
@@ -33,10 +38,12 @@ class NodeBlobsTest extends BlobStoreContract {
     cacheFolder = folder.resolve("cache");
     server.setFaults(new Faults(1, 5, 0, 0.01));
     blobs = NodeBlobs.open(S3Settings.local(List.of(server.endpoint())), cacheFolder, 64 << 20);
+    blobs.attach(List.of(readLoop));
   }
 
   @AfterEach
   void stop() throws IOException {
+    readLoop.close();
     blobs.close();
     server.close();
   }
@@ -72,6 +79,32 @@ class NodeBlobsTest extends BlobStoreContract {
     checkSmallReads(content, 100);
   }
 
+  /** Its deadline is the latest, so only its priority can save it. */
+  @Test
+  void aLookupIsAnsweredWhileQueriesAreRefused() throws IOException {
+    byte[] content = kept(1_000_001);
+    server.close();
+    List<CompletableFuture<byte[]>> queries = new ArrayList<>();
+    CompletableFuture<byte[]> lookup =
+        onReadLoop(() -> {
+          for (int i = 0; i < 10_000; i++) {
+            queries.add(blobs.store().get("kept", i, 1, Urgency.query(60_000 + i)));
+          }
+          return read(7, 1, Priority.LOOKUP);
+        });
+    assertThat(lookup.join()).containsExactly(content[7]);
+    assertThat(queries.getFirst().join()).containsExactly(content[0]);
+    assertThat(queries.getLast()).failsWithin(Duration.ofMinutes(1));
+  }
+
+  private <T> T onReadLoop(Supplier<T> work) {
+    return CompletableFuture.supplyAsync(work, readLoop).join();
+  }
+
+  private CompletableFuture<byte[]> read(long offset, int length, Priority priority) {
+    return blobs.store().get("kept", offset, length, new Urgency(priority, 600_000));
+  }
+
   private byte[] kept(int sizeBytes) {
     byte[] content = randomBytes(sizeBytes);
     blobs.scheduler().put("kept", ByteBuffer.wrap(content), Priority.BACKGROUND).join();
@@ -82,12 +115,9 @@ class NodeBlobsTest extends BlobStoreContract {
   private void checkSmallReads(byte[] content, int count) {
     int step = (content.length - 5000) / count;
     List<CompletableFuture<byte[]>> reads =
-        IntStream.range(0, count)
-            .mapToObj(i ->
-                blobs
-                    .store()
-                    .get("kept", (long) i * step, 1 + i * 37 % 5000, Urgency.query(60_000)))
-            .toList();
+        onReadLoop(() -> IntStream.range(0, count)
+            .mapToObj(i -> read((long) i * step, 1 + i * 37 % 5000, Priority.QUERY))
+            .toList());
     for (int i = 0; i < count; i++) {
       assertThat(reads.get(i).join())
           .isEqualTo(Arrays.copyOfRange(content, i * step, i * step + 1 + i * 37 % 5000));

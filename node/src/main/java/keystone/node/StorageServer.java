@@ -75,6 +75,7 @@ public final class StorageServer implements Server, Monitored {
         IntStream.range(0, settings.readThreads())
             .mapToObj(index -> own(new NettyLoop("read-" + index)))
             .toList();
+    tiers.attach(readLoops);
     NettyNetwork.listen(
         settings.readListen(), readLoops, readLoops.stream().map(node::newReadService).toList());
     node.start(settings.listen());

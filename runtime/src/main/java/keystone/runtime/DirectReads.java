@@ -4,13 +4,15 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.lang.ref.Reference;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * many. It is {@code io_submit} rather than io_uring, which container runtimes forbid by default.
  *
  * <p>A read has one of a fixed number of slots, with its buffer, from {@link #prepare} until it has
- * been reported. Offsets and lengths are multiples of 4 KiB. For one thread at a time.
+ * been reported. Offsets and lengths are multiples of 4 KiB. No call waits for the disk: a read
+ * that would have to, for a lock or for room in the device's queue, fails. For one thread.
  */
 public final class DirectReads implements AutoCloseable {
   /** What is told how a read ended. */
@@ -38,16 +41,25 @@ public final class DirectReads implements AutoCloseable {
           "Linux amd64", new Abi(206, 207, 208, 209, 257, 3, 0x4000),
           "Linux aarch64", new Abi(0, 1, 4, 2, 56, 57, 0x10000));
 
+  private static final @Nullable Abi OWN_ABI =
+      ABIS.get(System.getProperty("os.name") + " " + System.getProperty("os.arch"));
+
   private static final int WORKING_FOLDER = -100;
   private static final int CLOSE_ON_EXEC = 0x80000;
+  private static final int NO_ACCESS_TIME = 0x40000;
+  private static final int NO_WAIT = 8;
+  private static final int SIGNALS_ITS_END = 1;
   private static final int ALIGNMENT = 4096;
 
   // The kernel's struct iocb, whose first field comes back as the first of its struct io_event.
   private static final long REQUEST_BYTES = 64;
+  private static final long READ_FLAGS_AT = 12;
   private static final long FILE_AT = 20;
   private static final long BUFFER_AT = 24;
   private static final long LENGTH_AT = 32;
   private static final long OFFSET_AT = 40;
+  private static final long FLAGS_AT = 56;
+  private static final long SIGNAL_AT = 60;
   private static final long EVENT_BYTES = 32;
   private static final long RESULT_AT = 16;
 
@@ -55,8 +67,9 @@ public final class DirectReads implements AutoCloseable {
   private final long context;
   private final int slots;
   private final long slotBytes;
-  private final Arena arena = Arena.ofShared();
+  private final Arena arena = Arena.ofAuto();
   private final MemorySegment buffers;
+  private final ByteBuffer[] views;
   private final MemorySegment requests;
   private final MemorySegment prepared;
   private final MemorySegment events;
@@ -68,6 +81,8 @@ public final class DirectReads implements AutoCloseable {
     this.slots = slots;
     this.slotBytes = slotBytes;
     buffers = arena.allocate(slots * this.slotBytes, ALIGNMENT);
+    views = new ByteBuffer[slots];
+    Arrays.setAll(views, slot -> buffers.asSlice(slot * this.slotBytes, slotBytes).asByteBuffer());
     requests = arena.allocate(slots * REQUEST_BYTES, REQUEST_BYTES);
     prepared = arena.allocate(JAVA_LONG, slots);
     events = arena.allocate(slots * EVENT_BYTES, EVENT_BYTES);
@@ -75,7 +90,7 @@ public final class DirectReads implements AutoCloseable {
 
   /** Returns null if this system has no such reads, or does not allow them. */
   public static @Nullable DirectReads open(int slots, int slotBytes) {
-    Abi abi = ABIS.get(System.getProperty("os.name") + " " + System.getProperty("os.arch"));
+    Abi abi = OWN_ABI;
     try (Arena scratch = Arena.ofConfined()) {
       MemorySegment context = scratch.allocate(JAVA_LONG);
       return abi == null || Kernel.call(abi.setup, slots, context.address(), 0, 0, 0) != 0
@@ -84,30 +99,33 @@ public final class DirectReads implements AutoCloseable {
     }
   }
 
-  /** A descriptor to read the file by. */
-  public int openFile(Path path) throws IOException {
+  /** A descriptor to read one of this user's files by, or null. Only after an {@link #open}. */
+  public static @Nullable Integer openFile(Path path) {
+    Abi abi = Objects.requireNonNull(OWN_ABI);
     try (Arena scratch = Arena.ofConfined()) {
       long name = scratch.allocateFrom(path.toString()).address();
-      long file = Kernel.call(abi.openAt, WORKING_FOLDER, name, abi.direct | CLOSE_ON_EXEC, 0, 0);
-      if (file < 0) {
-        throw new IOException("cannot open " + path + " for direct reads");
-      }
-      return (int) file;
+      int flags = abi.direct | CLOSE_ON_EXEC | NO_ACCESS_TIME;
+      long file = Kernel.call(abi.openAt, WORKING_FOLDER, name, flags, 0, 0);
+      return file < 0 ? null : (int) file;
     }
   }
 
   /** Reads of the file that have been submitted still finish. */
-  public void closeFile(int file) {
-    Kernel.call(abi.close, file, 0, 0, 0, 0);
+  public static void closeFile(int file) {
+    Kernel.call(Objects.requireNonNull(OWN_ABI).close, file, 0, 0, 0, 0);
   }
 
-  public void prepare(int slot, int file, long offset, int length) {
+  /** The signal is an eventfd, which the kernel raises when the read has ended. */
+  public void prepare(int slot, int file, long offset, int length, int signal) {
     long at = slot * REQUEST_BYTES;
     requests.set(JAVA_LONG, at, slot);
+    requests.set(JAVA_INT, at + READ_FLAGS_AT, NO_WAIT);
     requests.set(JAVA_INT, at + FILE_AT, file);
     requests.set(JAVA_LONG, at + BUFFER_AT, buffers.address() + slot * slotBytes);
     requests.set(JAVA_LONG, at + LENGTH_AT, Objects.checkIndex(length, slotBytes + 1));
     requests.set(JAVA_LONG, at + OFFSET_AT, offset);
+    requests.set(JAVA_INT, at + FLAGS_AT, SIGNALS_ITS_END);
+    requests.set(JAVA_INT, at + SIGNAL_AT, signal);
     prepared.setAtIndex(JAVA_LONG, preparedCount++, requests.address() + at);
   }
 
@@ -131,24 +149,24 @@ public final class DirectReads implements AutoCloseable {
     preparedCount = 0;
   }
 
-  /** Waits for a submitted read to end, or for a signal, and reports all that have ended. */
-  public void await(Completion completion) {
-    long count = Kernel.call(abi.getEvents, context, 1, slots, events.address(), 0);
+  /** Reports all the reads that have ended. */
+  public void collect(Completion completion) {
+    long count = Kernel.call(abi.getEvents, context, 0, slots, events.address(), 0);
     for (long at = 0; at < count * EVENT_BYTES; at += EVENT_BYTES) {
       completion.ended((int) events.get(JAVA_LONG, at), events.get(JAVA_LONG, at + RESULT_AT));
     }
   }
 
-  /** Copies the start of a slot's buffer. */
-  public void copy(int slot, byte[] target, int length) {
-    MemorySegment.copy(buffers, JAVA_BYTE, slot * slotBytes, target, 0, length);
+  /** A slot's buffer, whole. */
+  public ByteBuffer buffer(int slot) {
+    return views[slot].clear();
   }
 
   /** Waits for the reads that the kernel still has, since they write to the buffers. */
   @Override
   public void close() {
     Kernel.call(abi.destroy, context, 0, 0, 0, 0);
-    arena.close();
+    Reference.reachabilityFence(this);
   }
 
   /** A class of its own, so that it is linked only on a system that has the function. */

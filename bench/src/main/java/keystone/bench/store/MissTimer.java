@@ -64,6 +64,7 @@ public final class MissTimer implements AutoCloseable {
               return tiers.getFirst().store();
             },
             CompletableFuture::join);
+    tiers.getFirst().attach(List.of(loop));
     reader = data.store.newReader();
   }
 
@@ -109,8 +110,8 @@ public final class MissTimer implements AutoCloseable {
 
   @Override
   public void close() {
-    tiers.forEach(NodeBlobs::close);
     loop.close();
+    tiers.forEach(NodeBlobs::close);
     worker.close();
   }
 

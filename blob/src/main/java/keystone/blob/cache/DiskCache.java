@@ -10,9 +10,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import keystone.blob.BlobException;
 import keystone.blob.BlobStore;
 import keystone.blob.ForwardingBlobStore;
@@ -31,15 +31,16 @@ import org.slf4j.LoggerFactory;
  * reused, so a copy cannot go stale. Nothing that happens to the disk fails a read: a miss or a
  * damaged page is read from the store, and only the bytes that were asked for.
  *
- * <p>A read goes from its caller straight to the {@link PageQueue} if it is a query's and small,
- * and otherwise to a disk thread. Both skip it if it was cancelled. All bookkeeping is on the loop.
+ * <p>A query's small read goes to its loop's {@link PageQueue}, if that has one, and any other to
+ * the disk threads of its priority. Both skip it if it was cancelled. All bookkeeping is on the
+ * cache's own loop.
  */
 public final class DiskCache extends ForwardingBlobStore implements CachingBlobStore {
   private static final Logger LOG = LoggerFactory.getLogger(DiskCache.class);
   private static final int MAX_WRITE_THROUGH_BYTES = 16 << 20;
   private static final int MISSES_BETWEEN_AGEINGS = 1 << 16;
 
-  /** Beyond this, reads go to the store, whose scheduler can order and refuse them. */
+  /** Beyond this many of one priority, reads go to the store, whose scheduler can order and refuse them. */
   private static final int MAX_WAITING_READS = 2048;
 
   private record Found(RegionFile file, int pages, List<RegionFile.Entry> entries) {}
@@ -47,34 +48,34 @@ public final class DiskCache extends ForwardingBlobStore implements CachingBlobS
   private final Disk disk;
   private final long capacityBytes;
   private final Loop loop;
-  private final Executor diskThreads;
-  private final @Nullable PageQueue pageQueue;
+  private final Function<Priority, Executor> diskThreads;
+  private final @Nullable PageQueues pageQueues;
   private final Filler filler;
   private final Regions regions;
   private final Map<String, CachedObject> objects = new ConcurrentHashMap<>();
   private final CompletableFuture<Void> recovered;
   private final LongAdder hits = new LongAdder();
-  private final AtomicInteger waitingReads = new AtomicInteger();
+  private final AtomicIntegerArray waitingReads = new AtomicIntegerArray(Priority.values().length);
   private int missesSinceAgeing;
 
   /** Opens the cache. Reads miss until it has found what the disk already holds. */
   public DiskCache(
       BlobStore store, Disk disk, long capacityBytes, Loop loop, Executor diskThreads) {
-    this(store, disk, capacityBytes, loop, diskThreads, null);
+    this(store, disk, capacityBytes, loop, _ -> diskThreads, null);
   }
 
   /**
-   * The queue, if there is one, reads the same folder as the disk, and is closed with the cache.
+   * The queues, if there are any, read the same folder as the disk, and are closed with the cache.
    */
   public DiskCache(
       BlobStore store,
       Disk disk,
       long capacityBytes,
       Loop loop,
-      Executor diskThreads,
-      @Nullable PageQueue pageQueue) {
+      Function<Priority, Executor> diskThreads,
+      @Nullable PageQueues pageQueues) {
     super(store);
-    this.pageQueue = pageQueue;
+    this.pageQueues = pageQueues;
     this.disk = disk;
     this.capacityBytes = capacityBytes;
     this.loop = loop;
@@ -84,9 +85,9 @@ public final class DiskCache extends ForwardingBlobStore implements CachingBlobS
             store,
             disk,
             loop,
-            diskThreads,
+            diskThreads.apply(Priority.BACKGROUND),
             capacityBytes,
-            pageQueue == null ? _ -> {} : pageQueue::deleted);
+            pageQueues == null ? _ -> {} : pageQueues::deleted);
     this.regions = filler.regions;
     this.recovered = regions.onDisk(this::scan).handleAsync(this::recover, loop);
   }
@@ -115,45 +116,55 @@ public final class DiskCache extends ForwardingBlobStore implements CachingBlobS
       }
       copies[i] = copy;
     }
-    Supplier<CompletableFuture<byte[]>> fromStore = () -> super.get(name, offset, length, urgency);
-    if (pageQueue != null && urgency.priority().isAwaited() && copies.length == 1) {
+    PageQueue queue = pageQueues == null ? null : pageQueues.current();
+    if (queue != null && urgency.priority().isAwaited() && copies.length == 1) {
       RegionFile.Span span =
           copies[0].entry().span((int) (offset % CachedObject.BLOCK_BYTES), length);
       if (span.pages() <= PageQueue.MAX_PAGES) {
-        QueuedRead read = new QueuedRead(copies[0], span, urgency, fromStore);
-        pageQueue.add(read);
+        QueuedRead read = new QueuedRead(copies[0], offset, span, urgency, queue.loop.nowNanos());
+        queue.add(read);
         return read.result;
       }
     }
-    if (waitingReads.get() >= MAX_WAITING_READS) {
-      return super.get(name, offset, length, urgency);
-    }
-    CompletableFuture<byte[]> fromDisk = new CompletableFuture<>();
-    waitingReads.incrementAndGet();
-    diskThreads.execute(() -> {
-      waitingReads.decrementAndGet();
-      if (!fromDisk.isDone()) {
-        answer(fromDisk, read(copies, offset, length), fromStore);
-      }
-    });
-    return fromDisk;
+    CompletableFuture<byte[]> result = new CompletableFuture<>();
+    return tryOnDiskThread(copies, offset, length, urgency, result)
+        ? result
+        : super.get(name, offset, length, urgency);
   }
 
-  private static void answer(
-      CompletableFuture<byte[]> result,
-      byte @Nullable [] bytes,
-      Supplier<CompletableFuture<byte[]>> otherwise) {
-    if (bytes != null) {
-      result.complete(bytes);
-    } else {
-      otherwise
-          .get()
-          .thenAccept(result::complete)
-          .exceptionally(failure -> {
-            result.completeExceptionally(BlobException.of(failure));
-            return null;
-          });
+  /** Returns false if too many reads are waiting for one. */
+  private boolean tryOnDiskThread(
+      Copy[] copies, long offset, int length, Urgency urgency, CompletableFuture<byte[]> result) {
+    int priority = urgency.priority().ordinal();
+    if (waitingReads.get(priority) >= MAX_WAITING_READS) {
+      return false;
     }
+    waitingReads.incrementAndGet(priority);
+    diskThreads
+        .apply(urgency.priority())
+        .execute(() -> {
+          waitingReads.decrementAndGet(priority);
+          if (result.isDone()) {
+            return;
+          }
+          byte[] bytes = read(copies, offset, length);
+          if (bytes != null) {
+            result.complete(bytes);
+          } else {
+            answerFromStore(copies[0].object().name, offset, length, urgency, result);
+          }
+        });
+    return true;
+  }
+
+  private void answerFromStore(
+      String name, long offset, int length, Urgency urgency, CompletableFuture<byte[]> result) {
+    super.get(name, offset, length, urgency)
+        .thenAccept(result::complete)
+        .exceptionally(failure -> {
+          result.completeExceptionally(BlobException.of(failure));
+          return null;
+        });
   }
 
   /** What this node writes it will soon read, so the copy is made without a download. */
@@ -255,8 +266,8 @@ public final class DiskCache extends ForwardingBlobStore implements CachingBlobS
       filler.stop();
       regions.close();
     });
-    if (pageQueue != null) {
-      pageQueue.close();
+    if (pageQueues != null) {
+      pageQueues.close();
     }
     super.close();
   }
@@ -282,35 +293,31 @@ public final class DiskCache extends ForwardingBlobStore implements CachingBlobS
     return bytes;
   }
 
-  private final class QueuedRead extends PageQueue.Read {
+  private final class QueuedRead extends PageRead {
     private final Copy copy;
-    private final RegionFile.Span span;
-    private final Supplier<CompletableFuture<byte[]>> fromStore;
+    private final long offset;
 
-    QueuedRead(
-        Copy copy,
-        RegionFile.Span span,
-        Urgency urgency,
-        Supplier<CompletableFuture<byte[]>> fromStore) {
-      super(copy.region().id, span.firstPage(), span.pages(), urgency.timeoutMillis());
+    QueuedRead(Copy copy, long offset, RegionFile.Span span, Urgency urgency, long nowNanos) {
+      super(copy.region().id, span, urgency, nowNanos);
       this.copy = copy;
-      this.span = span;
-      this.fromStore = fromStore;
+      this.offset = offset;
     }
 
     @Override
-    void arrived(byte[] pages) throws IOException {
+    void arrived(ByteBuffer pages) throws IOException {
       byte[] bytes = new byte[span.length()];
-      copy.region().file.join().extract(span, pages, bytes, 0);
+      RegionFile.extract(fileId, span, pages, bytes, 0);
       copy.region().hits++;
       hits.increment();
       result.complete(bytes);
     }
 
+    /** A blocking read tells a busy file from a damaged one. */
     @Override
-    void failed(IOException cause) {
-      loop.execute(() -> damaged(copy, cause));
-      answer(result, null, fromStore);
+    void failed() {
+      if (!tryOnDiskThread(new Copy[] {copy}, offset, span.length(), urgency, result)) {
+        answerFromStore(copy.object().name, offset, span.length(), urgency, result);
+      }
     }
   }
 

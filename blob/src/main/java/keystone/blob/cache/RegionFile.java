@@ -57,6 +57,14 @@ record RegionFile(long id, Disk.File file) {
     int pages() {
       return Math.ceilDiv(skipped + length, CONTENT_BYTES);
     }
+
+    long fileOffset() {
+      return (long) firstPage * PAGE_BYTES;
+    }
+
+    int fileBytes() {
+      return pages() * PAGE_BYTES;
+    }
   }
 
   static String fileName(long id) {
@@ -80,7 +88,7 @@ record RegionFile(long id, Disk.File file) {
     ByteBuffer pages = ByteBuffer.allocate(entry.pages() * PAGE_BYTES);
     for (int page = 0; page < entry.pages(); page++) {
       pages.put(content.array(), page * CONTENT_BYTES, CONTENT_BYTES);
-      pages.putInt(checksum(entry.firstPage + page, pages.array(), page * PAGE_BYTES));
+      pages.putInt(checksum(id, entry.firstPage + page, pages, page * PAGE_BYTES));
     }
     file.write((long) entry.firstPage * PAGE_BYTES, pages.flip());
   }
@@ -90,7 +98,7 @@ record RegionFile(long id, Disk.File file) {
     for (int from = pages.nextSetBit(0), to; from >= 0; from = pages.nextSetBit(to)) {
       to = Math.min(pages.nextClearBit(from), from + MAX_GAP_PAGES);
       ByteBuffer gap = ByteBuffer.allocate((to - from) * PAGE_BYTES).putInt(0, to - from);
-      gap.putInt(CONTENT_BYTES, ~checksum(from, gap.array(), 0));
+      gap.putInt(CONTENT_BYTES, ~checksum(id, from, gap, 0));
       file.write((long) from * PAGE_BYTES, gap);
     }
     file.force();
@@ -99,17 +107,17 @@ record RegionFile(long id, Disk.File file) {
 
   /** Copies part of an entry's block into the target. */
   void read(Span span, byte[] target, int targetOffset) throws IOException {
-    extract(span, readPages(span.firstPage, span.pages()), target, targetOffset);
+    extract(id, span, readPages(span.firstPage, span.pages()), target, targetOffset);
   }
 
   /** Checks a span's pages, which have been read already, and copies its bytes out of them. */
-  void extract(Span span, byte[] pages, byte[] target, int targetOffset) throws IOException {
+  static void extract(long id, Span span, ByteBuffer pages, byte[] target, int targetOffset) throws IOException {
     for (int page = 0, copied = 0, skipped = span.skipped;
         copied < span.length;
         page++, skipped = 0) {
-      check(span.firstPage + page, pages, page * PAGE_BYTES);
+      check(id, span.firstPage + page, pages, page * PAGE_BYTES);
       int bytes = Math.min(CONTENT_BYTES - skipped, span.length - copied);
-      System.arraycopy(pages, page * PAGE_BYTES + skipped, target, targetOffset + copied, bytes);
+      pages.get(page * PAGE_BYTES + skipped, target, targetOffset + copied, bytes);
       copied += bytes;
     }
   }
@@ -120,12 +128,12 @@ record RegionFile(long id, Disk.File file) {
     long pageCount = file.size() / PAGE_BYTES;
     try {
       for (int page = 0; page < pageCount; ) {
-        ByteBuffer header = ByteBuffer.wrap(readPages(page, 1));
-        if (header.getInt(CONTENT_BYTES) == ~checksum(page, header.array(), 0)) {
+        ByteBuffer header = readPages(page, 1);
+        if (header.getInt(CONTENT_BYTES) == ~checksum(id, page, header, 0)) {
           page += Math.max(1, header.getInt(0));
           continue;
         }
-        check(page, header.array(), 0);
+        check(id, page, header, 0);
         long objectBytes = header.getLong();
         int block = header.getInt();
         int length = header.getInt();
@@ -139,22 +147,22 @@ record RegionFile(long id, Disk.File file) {
     }
   }
 
-  private byte[] readPages(int firstPage, int count) throws IOException {
+  private ByteBuffer readPages(int firstPage, int count) throws IOException {
     ByteBuffer pages = ByteBuffer.allocate(count * PAGE_BYTES);
     file.read((long) firstPage * PAGE_BYTES, pages);
-    return pages.array();
+    return pages.clear();
   }
 
-  private void check(int page, byte[] pages, int at) throws DamagedPage {
-    if (ByteBuffer.wrap(pages).getInt(at + CONTENT_BYTES) != checksum(page, pages, at)) {
+  private static void check(long id, int page, ByteBuffer pages, int at) throws DamagedPage {
+    if (pages.getInt(at + CONTENT_BYTES) != checksum(id, page, pages, at)) {
       throw new DamagedPage("page " + page + " of " + fileName(id) + " is damaged");
     }
   }
 
-  private int checksum(int page, byte[] pages, int offset) {
+  private static int checksum(long id, int page, ByteBuffer pages, int offset) {
     CRC32C checksum = new CRC32C();
     checksum.update(ByteBuffer.allocate(12).putLong(id).putInt(page).array());
-    checksum.update(pages, offset, CONTENT_BYTES);
+    checksum.update(pages.slice(offset, CONTENT_BYTES));
     return (int) checksum.getValue();
   }
 

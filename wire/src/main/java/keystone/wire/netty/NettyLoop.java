@@ -96,7 +96,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
   }
 
-  static void runGuarded(Runnable task) {
+  /** Runs a task here and now. What it throws is treated as if the loop had run it. */
+  public static void runGuarded(Runnable task) {
     try {
       task.run();
     } catch (RuntimeException | Error failure) {
