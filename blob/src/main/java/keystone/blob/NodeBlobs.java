@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import keystone.blob.cache.CachingBlobStore;
 import keystone.blob.cache.DiskCache;
 import keystone.blob.cache.PageQueues;
@@ -37,7 +37,8 @@ public final class NodeBlobs implements AutoCloseable {
   private final BlobScheduler scheduler;
   private final CachingBlobStore store;
 
-  private NodeBlobs(BlobStore source, NettyLoop loop, Path cacheFolder, long cacheBytes) throws IOException {
+  private NodeBlobs(BlobStore source, NettyLoop loop, Path cacheFolder, long cacheBytes)
+      throws IOException {
     this.loop = loop;
     scheduler = new BlobScheduler(source, loop);
     store = cacheBytes == 0 ? CachingBlobStore.none(scheduler) : openCache(cacheFolder, cacheBytes);

@@ -9,10 +9,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.function.Supplier;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.blob.s3.S3Settings;
@@ -115,9 +115,10 @@ class NodeBlobsTest extends BlobStoreContract {
   private void checkSmallReads(byte[] content, int count) {
     int step = (content.length - 5000) / count;
     List<CompletableFuture<byte[]>> reads =
-        onReadLoop(() -> IntStream.range(0, count)
-            .mapToObj(i -> read((long) i * step, 1 + i * 37 % 5000, Priority.QUERY))
-            .toList());
+        onReadLoop(() ->
+            IntStream.range(0, count)
+                .mapToObj(i -> read((long) i * step, 1 + i * 37 % 5000, Priority.QUERY))
+                .toList());
     for (int i = 0; i < count; i++) {
       assertThat(reads.get(i).join())
           .isEqualTo(Arrays.copyOfRange(content, i * step, i * step + 1 + i * 37 % 5000));

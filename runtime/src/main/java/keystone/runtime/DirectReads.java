@@ -1,6 +1,5 @@
 package keystone.runtime;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -165,8 +164,11 @@ public final class DirectReads implements AutoCloseable {
   /** Waits for the reads that the kernel still has, since they write to the buffers. */
   @Override
   public void close() {
-    Kernel.call(abi.destroy, context, 0, 0, 0, 0);
-    Reference.reachabilityFence(this);
+    try {
+      Kernel.call(abi.destroy, context, 0, 0, 0, 0);
+    } finally {
+      Reference.reachabilityFence(this);
+    }
   }
 
   /** A class of its own, so that it is linked only on a system that has the function. */

@@ -1,6 +1,7 @@
 package keystone.store;
 
 import static java.util.Objects.requireNonNull;
+import static keystone.blob.cache.CachingBlobStore.PAGE_BYTES;
 import static keystone.store.testing.Reads.IDS;
 import static keystone.store.testing.Reads.count;
 import static keystone.store.testing.Reads.expand;
@@ -85,7 +86,8 @@ class TiersTest {
 
   @Test
   void whatOnlyAPinNeedsGivesUpItsMemory() {
-    TestStore test = loaded(1_500_000);
+    // The share for spare footers has room for the live ones, and not for the pinned one too.
+    TestStore test = loaded(1_100_000);
     test.catalog = TestStore.catalogWith(List.of(new Catalog.TimeProperty(0, TIME, 1)), List.of());
     long pinned = test.version;
     test.pins.add(pinned);
@@ -185,14 +187,30 @@ class TiersTest {
   @Test
   void smallRowsAreCachedWithTheirNeighbours() {
     TestStore test = loaded(600_000);
-    ReadSpec rows = new ReadSpec.Fetch(List.of(), Projection.COUNT);
+    ReadSpec rows =
+        new ReadSpec.Fetch(List.of(), new Projection(false, false, new int[0], true, false));
     assertThat(count(test.read(rows, vertices(0, VERTICES / 2)))).isEqualTo(VERTICES / 2);
     long coldReads = test.store.status().coldReads();
 
     assertThat(count(test.read(rows, vertices(VERTICES / 2, 2 * VERTICES))))
         .isEqualTo(VERTICES / 2);
 
-    assertThat(test.store.status().coldReads() - coldReads).isLessThan(VERTICES / 100);
+    // At most one record in a page is alone in its block, and a page has over a dozen.
+    assertThat(test.store.status().coldReads() - coldReads).isLessThan(VERTICES / 2 / 10);
+  }
+
+  @Test
+  void onlyABlockOfOneRecordCrossesAPageOfTheDiskCache() {
+    TestStore test = loaded(300_000);
+    SegmentFooter footer = requireNonNull(test.partition.view().segments()[0].footer());
+
+    long crossings =
+        LongStream.range(0, VERTICES)
+            .mapToObj(key -> footer.blocks().find(VertexId.of(0, key).hash()))
+            .filter(block -> block.offset() % PAGE_BYTES + block.sizeBytes() > PAGE_BYTES)
+            .count();
+
+    assertThat(crossings).isLessThan(test.partition.manifest().sizeBytes() / PAGE_BYTES);
   }
 
   @Test

@@ -20,13 +20,17 @@ final class MissesCommand implements Callable<Integer> {
 
   @Mixin GraphOptions graph;
 
-  @Option(names = "--traversals", paramLabel = "N", description = "In each pass. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--traversals",
+      paramLabel = "N",
+      description = "In each pass. Default: ${DEFAULT-VALUE}.")
   int traversals = 12_000;
 
   @Option(
       names = "--memory-percent",
       paramLabel = "N",
-      description = "The store's memory, beside the graph. Default: ${DEFAULT-VALUE}, its part of 15.")
+      description =
+          "The store's memory, beside the graph. Default: ${DEFAULT-VALUE}, its part of 15.")
   double memoryPercent = 11.25;
 
   @Override

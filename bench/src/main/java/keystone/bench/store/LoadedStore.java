@@ -3,18 +3,6 @@ package keystone.bench.store;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Map;
-import keystone.model.column.VertexColumn;
-import keystone.model.read.Limit;
-import keystone.model.read.Projection;
-import keystone.model.read.ReadInput;
-import keystone.model.read.ReadSpec;
-import keystone.runtime.Fiber;
-import keystone.store.read.PartitionReader;
-import keystone.store.read.ReadTask;
-import keystone.wire.storage.Read;
-import keystone.wire.storage.ReadCursor;
-import keystone.wire.storage.ReadReply;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,8 +26,11 @@ import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.change.Change;
 import keystone.model.column.VertexColumn;
+import keystone.model.read.Limit;
+import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
+import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
 import keystone.store.Store;
 import keystone.store.StoreSettings;
@@ -129,12 +120,29 @@ final class LoadedStore {
 
   /** One reply. The caller is a fiber, which waits here for whatever has to be fetched. */
   ReadReply read(
-      PartitionReader reader, ReadSpec spec, VertexColumn vertices, ReadCursor cursor, int timeoutMillis) {
+      PartitionReader reader,
+      ReadSpec spec,
+      VertexColumn vertices,
+      ReadCursor cursor,
+      int timeoutMillis) {
     Partition[] targets = new Partition[vertices.size()];
     Arrays.setAll(targets, row -> partitionOf(vertices.hash(row)));
     int[] none = {};
     Read request =
-        new Read(0, version, 0, timeoutMillis, false, spec, ReadInput.of(vertices), none, 0, none, Map.of(), List.of(), cursor);
+        new Read(
+            0,
+            version,
+            0,
+            timeoutMillis,
+            false,
+            spec,
+            ReadInput.of(vertices),
+            none,
+            0,
+            none,
+            Map.of(),
+            List.of(),
+            cursor);
     ReadTask task = new ReadTask(request, targets);
     ReadReply reply = reader.read(task);
     for (; reply == null; reply = reader.read(task)) {

@@ -75,7 +75,8 @@ public final class MissTimer implements AutoCloseable {
    * @param merges how many streams of a merge's large reads compete for the disk
    */
   public String run(int traversals, int atOnce, int merges) throws IOException {
-    List<List<Hop>> all = LongStream.range(drawn, drawn + traversals).parallel().mapToObj(this::draw).toList();
+    List<List<Hop>> all =
+        LongStream.range(drawn, drawn + traversals).parallel().mapToObj(this::draw).toList();
     drawn += traversals;
     data.store.maintain();
     checkMicros.reset();
@@ -97,7 +98,8 @@ public final class MissTimer implements AutoCloseable {
         "%5.0f/s; a traversal: %.1f lookups, %.2f reads, %.1f KB asked for, %.1f KB from the disk,"
             + " %.0f us CPU; p99 of a check %d us, of a hop %d us; footers %.1f MB, stored %.1f MB",
         traversals / seconds,
-        all.stream().flatMap(List::stream).mapToLong(hop -> hop.vertices.size()).sum() / (double) traversals,
+        all.stream().flatMap(List::stream).mapToLong(hop -> hop.vertices.size()).sum()
+            / (double) traversals,
         (after.coldReads() - before.coldReads()) / (double) traversals,
         (after.coldReadBytes() - before.coldReadBytes()) / 1e3 / traversals,
         diskBytes / 1e3 / traversals,
@@ -148,10 +150,12 @@ public final class MissTimer implements AutoCloseable {
     return CompletableFuture.allOf(
         IntStream.range(0, count)
             .mapToObj(_ ->
-                Fiber.submit(loop, () -> {
-                  work.run();
-                  return true;
-                }))
+                Fiber.submit(
+                    loop,
+                    () -> {
+                      work.run();
+                      return true;
+                    }))
             .toArray(CompletableFuture<?>[]::new));
   }
 
@@ -166,8 +170,12 @@ public final class MissTimer implements AutoCloseable {
     long rows = 0;
     for (ReadCursor cursor = ReadCursor.START; cursor != null; ) {
       ReadReply reply = data.read(reader, hop.spec, hop.vertices, cursor, TIMEOUT_MILLIS);
-      rows += reply.rows().size();
-      cursor = reply.next();
+      // The disk's queue sheds some of the largest hops, which are then asked again.
+      if (reply.refused().stream()
+          .noneMatch(each -> each.reason() == ReadReply.Reason.OVERLOADED)) {
+        rows += reply.rows().size();
+        cursor = reply.next();
+      }
     }
     if (rows != hop.rows) {
       throw new IllegalStateException("a hop gave " + rows + " rows, and not " + hop.rows);
@@ -179,7 +187,8 @@ public final class MissTimer implements AutoCloseable {
   private void readAsAMerge(CompletableFuture<Void> until) {
     BlobStore blobs = tiers.getFirst().store();
     while (!until.isDone()) {
-      SegmentRef segment = data.partitions[loop.random().nextInt(PARTITIONS)].manifest().segments().getFirst();
+      SegmentRef segment =
+          data.partitions[loop.random().nextInt(PARTITIONS)].manifest().segments().getFirst();
       int length = (int) Math.min(MERGE_READ_BYTES, segment.sizeBytes());
       long offset = loop.random().nextLong(segment.sizeBytes() - length + 1);
       Fiber.await(blobs.get(segment.name(), offset, length, Urgency.BACKGROUND));
@@ -192,9 +201,10 @@ public final class MissTimer implements AutoCloseable {
 
   /** Only Linux says. */
   private static long diskBytes() throws IOException {
-    return (Files.exists(IO_COUNTS) ? Files.readAllLines(IO_COUNTS) : List.<String>of()).stream()
-        .filter(line -> line.startsWith("read_bytes:"))
-        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
-        .sum();
+    return (Files.exists(IO_COUNTS) ? Files.readAllLines(IO_COUNTS) : List.<String>of())
+        .stream()
+            .filter(line -> line.startsWith("read_bytes:"))
+            .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+            .sum();
   }
 }

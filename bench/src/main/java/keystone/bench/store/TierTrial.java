@@ -1,9 +1,7 @@
 package keystone.bench.store;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import keystone.bench.alternatives.RangeCache;
 import keystone.bench.graph.EdgeList;
@@ -12,17 +10,10 @@ import keystone.blob.BlobStore;
 import keystone.blob.schedule.BlobScheduler;
 import keystone.model.column.VertexColumn;
 import keystone.model.column.VertexSet;
-import keystone.model.read.Limit;
-import keystone.model.read.Projection;
-import keystone.model.read.ReadInput;
-import keystone.model.read.ReadSpec;
 import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
 import keystone.simkit.Simulation;
-import keystone.store.partition.Partition;
 import keystone.store.read.PartitionReader;
-import keystone.store.read.ReadTask;
-import keystone.wire.storage.Read;
 import keystone.wire.storage.ReadCursor;
 import keystone.wire.storage.ReadReply;
 import org.HdrHistogram.Histogram;

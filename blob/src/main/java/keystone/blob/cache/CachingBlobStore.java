@@ -6,6 +6,9 @@ import keystone.blob.BlobStore;
 
 /** A blob store with local copies of the objects that its user cares about. Any thread may call. */
 public interface CachingBlobStore extends BlobStore {
+  /** A copy is read in pieces of this size, which start at its multiples in the object. */
+  int PAGE_BYTES = 4092;
+
   /** A store that keeps no copies. */
   static CachingBlobStore none(BlobStore store) {
     return new NoCache(store);

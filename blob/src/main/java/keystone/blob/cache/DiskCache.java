@@ -40,7 +40,10 @@ public final class DiskCache extends ForwardingBlobStore implements CachingBlobS
   private static final int MAX_WRITE_THROUGH_BYTES = 16 << 20;
   private static final int MISSES_BETWEEN_AGEINGS = 1 << 16;
 
-  /** Beyond this many of one priority, reads go to the store, whose scheduler can order and refuse them. */
+  /**
+   * Beyond this many of one priority, reads go to the store, whose scheduler can order and refuse
+   * them.
+   */
   private static final int MAX_WAITING_READS = 2048;
 
   private record Found(RegionFile file, int pages, List<RegionFile.Entry> entries) {}

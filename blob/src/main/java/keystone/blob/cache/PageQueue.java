@@ -58,7 +58,8 @@ final class PageQueue implements EpollIoHandle {
 
   /** Called on another thread. */
   void register() {
-    IoRegistration registration = ((IoEventLoop) loop.eventLoop()).register(this).syncUninterruptibly().getNow();
+    IoRegistration registration =
+        ((IoEventLoop) loop.eventLoop()).register(this).syncUninterruptibly().getNow();
     loop.execute(() -> registration.submit(EpollIoOps.EPOLLIN.with(EpollIoOps.EPOLLET)));
   }
 
@@ -121,7 +122,8 @@ final class PageQueue implements EpollIoHandle {
       } else {
         int slot = freeSlots.pop();
         bySlot[slot] = read;
-        device.prepare(slot, file, read.span.fileOffset(), read.span.fileBytes(), signal.intValue());
+        device.prepare(
+            slot, file, read.span.fileOffset(), read.span.fileBytes(), signal.intValue());
       }
     }
   }

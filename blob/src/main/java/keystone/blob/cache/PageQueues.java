@@ -25,7 +25,7 @@ public final class PageQueues implements AutoCloseable {
   private final Path folder;
   private final Executor diskThreads;
   private final List<PageQueue> queues = new CopyOnWriteArrayList<>();
-  private final ThreadLocal<@Nullable PageQueue> ofThread = new ThreadLocal<>();
+  private final Map<Thread, PageQueue> ofThread = new ConcurrentHashMap<>();
   private final Map<Long, Integer> descriptors = new ConcurrentHashMap<>();
 
   /** For a folder that allows direct reads. */
@@ -43,14 +43,14 @@ public final class PageQueues implements AutoCloseable {
         PageQueue queue = new PageQueue(loop, device, slots, this::descriptorOf);
         queue.register();
         queues.add(queue);
-        loop.execute(() -> ofThread.set(queue));
+        loop.execute(() -> ofThread.put(Thread.currentThread(), queue));
       }
     }
   }
 
   /** The calling thread's, if it has one. */
   @Nullable PageQueue current() {
-    return ofThread.get();
+    return ofThread.get(Thread.currentThread());
   }
 
   /**
@@ -70,7 +70,7 @@ public final class PageQueues implements AutoCloseable {
   public void close() {
     onAll(queue -> queue.closed)
         .thenRun(() -> {
-          for (long fileId : descriptors.keySet()) {
+          for (long fileId : List.copyOf(descriptors.keySet())) {
             Integer file = descriptors.remove(fileId);
             if (file != null) {
               DirectReads.closeFile(file);

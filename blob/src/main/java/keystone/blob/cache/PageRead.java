@@ -19,7 +19,8 @@ abstract class PageRead {
     this.span = span;
     this.urgency = urgency;
     deadlineNanos =
-        nowNanos + TimeUnit.MILLISECONDS.toNanos(Math.min(urgency.timeoutMillis(), Integer.MAX_VALUE));
+        nowNanos
+            + TimeUnit.MILLISECONDS.toNanos(Math.min(urgency.timeoutMillis(), Integer.MAX_VALUE));
   }
 
   /** The buffer starts with the pages, and is reused after the call. */

@@ -15,10 +15,11 @@ import keystone.runtime.Disk;
  * synced, since whatever fails its checksum is simply fetched again. Calls block; any thread.
  *
  * <pre>
- * file name  "v1-" and a random 64-bit id, in hexadecimal
+ * file name  "v2-" and a random 64-bit id, in hexadecimal
  * page       4,092 bytes of an entry, then the CRC32C of (id, page number, those bytes)
- * entry      int64 the object's size, int32 block number, int32 length, int16 name length, the
- *            name in UTF-8, the block's bytes; padded to whole pages. Numbers are big-endian
+ * entry      int64 the object's size, int32 block number, int32 length, int16 name length and
+ *            the name in UTF-8, on a page of their own; then the block's bytes, padded to whole
+ *            pages. Numbers are big-endian
  * gap        a page with the gap's length in pages (int32) and its CRC inverted, then pages of zeros
  * </pre>
  *
@@ -27,24 +28,19 @@ import keystone.runtime.Disk;
  */
 record RegionFile(long id, Disk.File file) {
   static final int PAGE_BYTES = 4096;
-  private static final String PREFIX = "v1-";
-  private static final int CONTENT_BYTES = PAGE_BYTES - Integer.BYTES;
+  private static final String PREFIX = "v2-";
+  private static final int CONTENT_BYTES = CachingBlobStore.PAGE_BYTES;
   private static final int MAX_GAP_PAGES = 256;
   private static final int FIXED_HEADER_BYTES = 18;
 
   /** Where a block is, and what it is. */
   record Entry(String name, long objectBytes, int block, int length, int firstPage) {
-    int headerBytes() {
-      return FIXED_HEADER_BYTES + name.getBytes(UTF_8).length;
-    }
-
     int pages() {
-      return Math.ceilDiv(headerBytes() + length, CONTENT_BYTES);
+      return 1 + Math.ceilDiv(length, CONTENT_BYTES);
     }
 
     Span span(int from, int count) {
-      int start = headerBytes() + from;
-      return new Span(firstPage + start / CONTENT_BYTES, start % CONTENT_BYTES, count);
+      return new Span(firstPage + 1 + from / CONTENT_BYTES, from % CONTENT_BYTES, count);
     }
 
     Entry at(int page) {
@@ -84,7 +80,7 @@ record RegionFile(long id, Disk.File file) {
     byte[] name = entry.name.getBytes(UTF_8);
     ByteBuffer content = ByteBuffer.allocate(entry.pages() * CONTENT_BYTES);
     content.putLong(entry.objectBytes).putInt(entry.block).putInt(entry.length);
-    content.putShort((short) name.length).put(name).put(block);
+    content.putShort((short) name.length).put(name).position(CONTENT_BYTES).put(block);
     ByteBuffer pages = ByteBuffer.allocate(entry.pages() * PAGE_BYTES);
     for (int page = 0; page < entry.pages(); page++) {
       pages.put(content.array(), page * CONTENT_BYTES, CONTENT_BYTES);
@@ -111,7 +107,8 @@ record RegionFile(long id, Disk.File file) {
   }
 
   /** Checks a span's pages, which have been read already, and copies its bytes out of them. */
-  static void extract(long id, Span span, ByteBuffer pages, byte[] target, int targetOffset) throws IOException {
+  static void extract(long id, Span span, ByteBuffer pages, byte[] target, int targetOffset)
+      throws IOException {
     for (int page = 0, copied = 0, skipped = span.skipped;
         copied < span.length;
         page++, skipped = 0) {
@@ -137,7 +134,7 @@ record RegionFile(long id, Disk.File file) {
         long objectBytes = header.getLong();
         int block = header.getInt();
         int length = header.getInt();
-        String name = new String(header.array(), FIXED_HEADER_BYTES, header.getShort(), UTF_8);
+        String name = UTF_8.decode(header.slice(FIXED_HEADER_BYTES, header.getShort())).toString();
         entries.add(new Entry(name, objectBytes, block, length, page));
         page += entries.getLast().pages();
       }

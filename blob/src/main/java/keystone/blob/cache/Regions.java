@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /** The cache's space: which file a block goes to, and which file goes when there is no room. */
 final class Regions {
   private static final Logger LOG = LoggerFactory.getLogger(Regions.class);
-  private static final long MIN_REGION_BYTES = 2L * CachedObject.BLOCK_BYTES;
+  private static final long MIN_REGION_BYTES = 512 << 10;
   private static final long MAX_REGION_BYTES = 1L << 30;
   private static final int PREFERRED_COUNT = 512;
 

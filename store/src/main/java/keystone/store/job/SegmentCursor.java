@@ -11,6 +11,7 @@ import keystone.runtime.Fiber;
 import keystone.store.column.Chunk;
 import keystone.store.page.Page;
 import keystone.store.page.Pages;
+import keystone.store.segment.BlockIndex;
 import keystone.store.segment.GroupDirectory;
 import keystone.store.segment.LongList;
 import keystone.store.segment.SegmentFooter;
@@ -56,15 +57,16 @@ final class SegmentCursor implements Pages {
   /** Moves to the next record, if there is one. */
   boolean next() {
     if (position == blockEnd) {
-      if (++block == footer.blockCount()) {
+      if (++block == footer.blocks().count()) {
         return false;
       }
       if (block > 0) {
         // A block's long lists lie between it and the block before, so nothing earlier is needed.
-        long passed = footer.blockOffset(block - 1) / Page.SLAB_BYTES;
+        long passed = footer.blocks().get(block - 1).offset() / Page.SLAB_BYTES;
         slabs.keySet().removeIf(slab -> slab < passed);
       }
-      ByteReader page = page(footer.blockOffset(block), footer.blockBytes(block));
+      BlockIndex.Block next = footer.blocks().get(block);
+      ByteReader page = page(next.offset(), next.sizeBytes());
       blockData = page.array();
       position = page.position();
       blockEnd = position + page.remaining();

@@ -28,9 +28,9 @@ public final class PageWriter {
   }
 
   /**
-   * Checks the two ints with which a footer starts. Earlier versions than the given one pass too.
+   * Checks the two ints with which a footer starts, and returns its version, which may be lower.
    */
-  public static void checkFormat(ByteReader footer, int magic, int formatVersion, String what) {
+  public static int checkFormat(ByteReader footer, int magic, int formatVersion, String what) {
     if (footer.readInt() != magic) {
       throw new FormatException("the object is not a Keystone " + what);
     }
@@ -40,6 +40,7 @@ public final class PageWriter {
           "the %s has format version %d, and this program reads only up to %d"
               .formatted(what, found, formatVersion));
     }
+    return found;
   }
 
   /** Seals a payload and appends it. Returns the page's offset; the buffer then has its size. */
@@ -52,6 +53,13 @@ public final class PageWriter {
     long offset = sizeBytes();
     copy(payload);
     return offset;
+  }
+
+  /** Leaves a gap before the next page. */
+  public void pad(int bytes) {
+    ByteWriter zeros = new ByteWriter(bytes);
+    zeros.writeRaw(new byte[bytes], 0, bytes);
+    copy(zeros);
   }
 
   /** A buffer for the caller to complete and pass to {@link #finish}. */

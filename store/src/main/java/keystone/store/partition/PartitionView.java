@@ -178,7 +178,7 @@ public final class PartitionView {
                   most,
                   footer == null
                       ? layer.ref().largestRowBytes()
-                      : footer.blockBytes(footer.blockOf(vertexHash)));
+                      : footer.blocks().find(vertexHash).sizeBytes());
         }
       }
     }

@@ -9,6 +9,7 @@ import keystone.store.column.Chunk;
 import keystone.store.index.IndexProbe;
 import keystone.store.index.IndexRun;
 import keystone.store.page.Pages;
+import keystone.store.segment.BlockIndex;
 import keystone.store.segment.SegmentFooter;
 import keystone.store.segment.VertexRecord;
 
@@ -19,28 +20,34 @@ public sealed interface Source {
 
   /** By reading its blocks. */
   record Blocks(SegmentFooter footer, Pages pages) implements Source {
-    private static final int ROWS_PER_BLOCK = 256;
-    private static final int MAX_BLOCKS = 64;
+    private static final int ROWS_PER_BLOCK = 128;
+    private static final int MAX_BLOCKS = 128;
     private static final int MAX_BYTES = 1 << 20;
 
     @Override
     public long endOfRange(long from, int rows) {
-      int end = footer.blockOf(from);
-      int most =
-          Math.min(footer.blockCount(), end + Math.clamp(rows / ROWS_PER_BLOCK, 1, MAX_BLOCKS));
-      long bytes = footer.blockBytes(end++);
-      while (end < most && bytes + footer.blockBytes(end) <= MAX_BYTES) {
-        bytes += footer.blockBytes(end++);
+      BlockIndex blocks = footer.blocks();
+      BlockIndex.Block first = blocks.find(from);
+      int most = first.number() + Math.clamp(rows / ROWS_PER_BLOCK, 1, MAX_BLOCKS);
+      long bytes = first.sizeBytes();
+      for (int number = first.number() + 1; number < blocks.count(); number++) {
+        BlockIndex.Block next = blocks.get(number);
+        bytes += next.sizeBytes();
+        if (number == most || bytes > MAX_BYTES) {
+          return next.firstHash() - 1;
+        }
       }
-      return end < footer.blockCount() ? footer.firstHash(end) - 1 : HashRange.LAST_HASH;
+      return HashRange.LAST_HASH;
     }
 
     /** Visits the records of the blocks that a range touches, so also some outside it. */
     public void forEachRecord(HashRange range, Consumer<VertexRecord> visitor) {
       VertexRecord record = new VertexRecord();
-      int last = footer.blockOf(range.to());
-      for (int block = footer.blockOf(range.from()); block <= last; block++) {
-        ByteReader page = pages.page(footer.blockOffset(block), footer.blockBytes(block));
+      BlockIndex blocks = footer.blocks();
+      int last = blocks.find(range.to()).number();
+      for (int number = blocks.find(range.from()).number(); number <= last; number++) {
+        BlockIndex.Block block = blocks.get(number);
+        ByteReader page = pages.page(block.offset(), block.sizeBytes());
         if (page != null) {
           int end = page.position() + page.remaining();
           for (int at = page.position(); at < end; at = record.end()) {

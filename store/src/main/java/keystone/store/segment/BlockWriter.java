@@ -11,21 +11,26 @@ import keystone.store.column.Shape;
 import keystone.store.page.Page;
 import keystone.store.page.PageWriter;
 
-/** Gathers {@link VertexRecord}s into blocks, and ends the segment with a {@link SegmentFooter}. */
+/**
+ * Gathers {@link VertexRecord}s into blocks, and ends the segment with a {@link SegmentFooter}.
+ *
+ * <p>A block ends before the record that would take it into the disk cache's next page. A small gap
+ * is left empty. A larger one would waste too much, so that record then fills it, alone in a block.
+ */
 final class BlockWriter {
   private static final int FILTER_BITS_PER_KEY = 10;
-  private static final int USUAL_KEY_BYTES = 12;
+  private static final int GAPS_PER_PAGE = 32;
 
   private final PageWriter pages;
   private final int blockBytes;
   private final ByteWriter block = new ByteWriter();
 
-  private final ByteWriter blockIndex = new ByteWriter();
+  private final ByteWriter record = new ByteWriter();
+  private final BlockIndex.Builder index = new BlockIndex.Builder();
   private final LongArrayList hashes = new LongArrayList();
   private final Int2ObjectLinkedOpenHashMap<Shape> summaries = new Int2ObjectLinkedOpenHashMap<>();
   private final IntLinkedOpenHashSet labels = new IntLinkedOpenHashSet();
-  private int blockCount;
-  private long lastBlockEnd;
+  private long firstHash;
 
   BlockWriter(PageWriter pages, int blockBytes) {
     this.pages = pages;
@@ -51,17 +56,21 @@ final class BlockWriter {
   }
 
   void addRecord(VertexKey vertex, ByteWriter directory, ByteWriter payloads) {
-    int length = directory.size() + payloads.size() + USUAL_KEY_BYTES;
-    if (block.size() > 0
-        && block.size() + length + Page.TRAILER_BYTES > blockBytes
-        && hashes.getLong(hashes.size() - 1) != vertex.hash()) {
+    int start = block.size();
+    VertexRecord.write(vertex, directory, payloads, block);
+    long lastHash = hashes.isEmpty() ? 0 : hashes.getLong(hashes.size() - 1);
+    if (start > 0 && lastHash != vertex.hash() && overflowsPage()) {
+      record.writeRaw(block.array(), start, block.size() - start);
+      block.truncate(start);
       endBlock();
-    }
-    if (block.size() == 0) {
-      blockIndex.writeLong(vertex.hash());
+      block.writeRaw(record.array(), 0, record.size());
+      record.clear();
+      firstHash = BlockIndex.between(lastHash, vertex.hash());
+      if (overflowsPage() && leftInPage() <= blockBytes / GAPS_PER_PAGE) {
+        pages.pad(leftInPage());
+      }
     }
     hashes.add(vertex.hash());
-    VertexRecord.write(vertex, directory, payloads, block);
   }
 
   void finish(List<Shape> dictionary, PairFilters.Writer pairs) {
@@ -73,21 +82,25 @@ final class BlockWriter {
     writeShapes(footer, dictionary);
     writeShapes(footer, summaries.values());
     footer.writeIntArray(labels.toIntArray());
-    footer.writeVarInt(blockCount);
-    footer.writeRaw(blockIndex.array(), 0, blockIndex.size());
+    index.write(footer);
     BloomFilter filter = new BloomFilter(hashes.size(), FILTER_BITS_PER_KEY);
     hashes.forEach(filter::add);
     filter.write(footer);
-    pairs.write(footer, lastBlockEnd);
+    pairs.write(footer, index.end());
     pages.finish(footer);
+  }
+
+  private boolean overflowsPage() {
+    return block.size() + Page.TRAILER_BYTES > leftInPage();
+  }
+
+  private int leftInPage() {
+    return blockBytes - (int) (pages.sizeBytes() % blockBytes);
   }
 
   private void endBlock() {
     long offset = pages.append(block);
-    blockIndex.writeVarLong(offset - lastBlockEnd);
-    blockIndex.writeVarInt(block.size());
-    lastBlockEnd = offset + block.size();
-    blockCount++;
+    index.add(firstHash, offset, block.size());
     block.clear();
   }
 

@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.Arrays;
+import java.util.stream.IntStream;
 import keystone.model.BloomFilter;
 import keystone.model.io.ByteReader;
 import keystone.store.column.Shape;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *          count (tag shape)*                      the shapes that records name by number
  *          count (tag shape)*                      a summary of all rows with each tag
  *          count label*                            the labels that have a row or row tombstone
- *          count (firstHash:long gap size)*        the blocks; gap is from the last one's end
+ *          index                                   {@link BlockIndex}
  *          filter                                  of the records' hashes
  *          (tag filter)*                           {@link PairFilters}, to the end
  * </pre>
@@ -39,16 +39,14 @@ public final class SegmentFooter implements Footer {
   private final Shape[] shapes;
   private final Int2ObjectMap<Shape> summaries = new Int2ObjectOpenHashMap<>(4);
   private final IntSet labels;
-  private final long[] firstHashes;
-  private final long[] offsets;
-  private final int[] sizes;
+  private final BlockIndex blocks;
   private final BloomFilter filter;
   private final PairFilters pairs;
   private final boolean hasTombstones;
 
   /** Decodes a footer page's payload. */
   public SegmentFooter(ByteReader in, Shapes interned) {
-    PageWriter.checkFormat(in, MAGIC, FORMAT_VERSION, "segment");
+    int version = PageWriter.checkFormat(in, MAGIC, FORMAT_VERSION, "segment");
     recordCount = in.readVarInt();
     shapes = new Shape[in.readCount()];
     Shape scratch = new Shape();
@@ -65,17 +63,7 @@ public final class SegmentFooter implements Footer {
     }
     hasTombstones = tombstones;
     labels = new IntOpenHashSet(in.readIntArray());
-    int blocks = in.readCount();
-    firstHashes = new long[blocks];
-    offsets = new long[blocks];
-    sizes = new int[blocks];
-    long end = 0;
-    for (int block = 0; block < blocks; block++) {
-      firstHashes[block] = in.readLong();
-      offsets[block] = end + in.readVarLong();
-      sizes[block] = in.readVarInt();
-      end = offsets[block] + sizes[block];
-    }
+    blocks = BlockIndex.read(in, version);
     filter = BloomFilter.read(in);
     pairs = new PairFilters(in);
   }
@@ -116,39 +104,12 @@ public final class SegmentFooter implements Footer {
     return pairs;
   }
 
-  public int blockCount() {
-    return firstHashes.length;
-  }
-
-  /** The last block that starts at or before a hash, or the first block. */
-  public int blockOf(long hash) {
-    int low = 0;
-    int high = firstHashes.length - 1;
-    while (low < high) {
-      int middle = (low + high + 1) >>> 1;
-      if (Long.compareUnsigned(firstHashes[middle], hash) <= 0) {
-        low = middle;
-      } else {
-        high = middle - 1;
-      }
-    }
-    return low;
-  }
-
-  public long firstHash(int block) {
-    return firstHashes[block];
-  }
-
-  public long blockOffset(int block) {
-    return offsets[block];
-  }
-
-  public int blockBytes(int block) {
-    return sizes[block];
+  public BlockIndex blocks() {
+    return blocks;
   }
 
   public int largestBlockBytes() {
-    return Arrays.stream(sizes).max().orElse(0);
+    return IntStream.range(0, blocks.count()).map(at -> blocks.get(at).sizeBytes()).max().orElse(0);
   }
 
   @Override
@@ -156,7 +117,7 @@ public final class SegmentFooter implements Footer {
     return FIXED_OVERHEAD_BYTES
         + 48L * shapes.length
         + summaries.values().stream().mapToLong(summary -> 64 + 32L * summary.columns()).sum()
-        + 20L * firstHashes.length
+        + blocks.memoryBytes()
         + filter.sizeBytes()
         + pairs.memoryBytes();
   }

@@ -1,19 +1,22 @@
 package keystone.store.segment;
 
+import keystone.blob.cache.CachingBlobStore;
 import keystone.store.column.Chunk;
 
 /**
  * Where a writer cuts. Readers need not know: tests use tiny limits to reach every form of list
  * with little data.
  *
- * @param blockBytes a block ends once it has this much, which is what a cold lookup fetches
+ * @param blockBytes only a block of one record crosses a multiple of this, so most cold lookups
+ *     read one page of the disk cache
  * @param inlineRows a list with more rows than this gets pages of its own
  * @param recordBytes so does one that would take its record past this size
  */
 public record SegmentLimits(
     int blockBytes, int chunkRows, int inlineRows, int recordBytes, int groupChunks) {
   public static final SegmentLimits DEFAULT =
-      new SegmentLimits(4096, Chunk.MAX_ROWS, 4096, 128 * 1024, GroupDirectory.MAX_CHUNKS);
+      new SegmentLimits(
+          CachingBlobStore.PAGE_BYTES, Chunk.MAX_ROWS, 4096, 128 * 1024, GroupDirectory.MAX_CHUNKS);
 
   public SegmentLimits {
     if (chunkRows > Chunk.MAX_ROWS || groupChunks > GroupDirectory.MAX_CHUNKS) {

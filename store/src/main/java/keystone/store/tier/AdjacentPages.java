@@ -15,6 +15,9 @@ import keystone.blob.Urgency;
 final class AdjacentPages {
   private static final int MAX_RUN_BYTES = 256 << 10;
 
+  /** Blocks may have gaps between them, which are read too. */
+  private static final int MAX_GAP_BYTES = 256;
+
   private final List<Run> runs = new ArrayList<>(0);
 
   private static final class Run {
@@ -27,9 +30,11 @@ final class AdjacentPages {
     }
 
     boolean canTake(Piece page) {
+      long gap = page.offset() - first.offset() - sizeBytes;
       return page.object().equals(first.object())
-          && page.offset() == first.offset() + sizeBytes
-          && sizeBytes + page.sizeBytes() <= MAX_RUN_BYTES;
+          && gap >= 0
+          && gap <= MAX_GAP_BYTES
+          && sizeBytes + gap + page.sizeBytes() <= MAX_RUN_BYTES;
     }
   }
 
@@ -39,8 +44,8 @@ final class AdjacentPages {
       runs.add(new Run(page));
     }
     Run run = runs.getLast();
-    int from = run.sizeBytes;
-    run.sizeBytes += page.sizeBytes();
+    int from = (int) (page.offset() - run.first.offset());
+    run.sizeBytes = from + page.sizeBytes();
     return run.bytes.thenApply(bytes -> Arrays.copyOfRange(bytes, from, from + page.sizeBytes()));
   }
 

@@ -16,6 +16,7 @@ import keystone.model.io.FormatException;
 import keystone.store.page.Footer;
 import keystone.store.page.Page;
 import keystone.store.page.Pages;
+import keystone.store.segment.BlockIndex;
 import keystone.store.segment.ListTag;
 import keystone.store.segment.SegmentFooter;
 import keystone.store.segment.VertexKey;
@@ -218,7 +219,7 @@ public final class Fetches {
   }
 
   private byte @Nullable [] cachedRows(Segment segment, SegmentFooter footer, VertexKey vertex) {
-    long offset = footer.blockOffset(footer.blockOf(vertex.hash()));
+    long offset = footer.blocks().find(vertex.hash()).offset();
     long detail = RowGroup.detail(offset, vertex.label());
     return RowGroup.canName(offset, vertex.label())
         ? tiers.cache().get(RowGroup.hash(segment, detail), segment, detail)
@@ -254,9 +255,8 @@ public final class Fetches {
 
   private static Piece listPiece(
       Segment segment, SegmentFooter footer, VertexKey vertex, int list) {
-    int block = footer.blockOf(vertex.hash());
-    return new Piece(
-        segment, footer.blockOffset(block), footer.blockBytes(block), vertex.toId(), list);
+    BlockIndex.Block block = footer.blocks().find(vertex.hash());
+    return new Piece(segment, block.offset(), block.sizeBytes(), vertex.toId(), list);
   }
 
   private byte @Nullable [] heldList(Piece piece, SegmentFooter footer) {

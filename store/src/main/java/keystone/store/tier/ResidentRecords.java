@@ -4,6 +4,7 @@ import keystone.model.io.ByteReader;
 import keystone.store.column.Bits;
 import keystone.store.column.Shape;
 import keystone.store.page.Page;
+import keystone.store.segment.BlockIndex;
 import keystone.store.segment.SegmentFooter;
 import keystone.store.segment.VertexKey;
 import keystone.store.segment.VertexRecord;
@@ -65,11 +66,12 @@ public final class ResidentRecords {
       return null;
     }
     ResidentRecords records = new ResidentRecords(footer, slabs, offsetBits);
-    for (int block = 0; block < footer.blockCount(); block++) {
-      if (!Page.withinOneSlab(footer.blockOffset(block), footer.blockBytes(block))) {
+    for (int number = 0; number < footer.blocks().count(); number++) {
+      BlockIndex.Block block = footer.blocks().get(number);
+      if (!Page.withinOneSlab(block.offset(), block.sizeBytes())) {
         return null;
       }
-      records.addBlock((int) footer.blockOffset(block), footer.blockBytes(block));
+      records.addBlock((int) block.offset(), block.sizeBytes());
     }
     return records;
   }
