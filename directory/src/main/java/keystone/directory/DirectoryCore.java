@@ -7,6 +7,7 @@ import keystone.directory.admission.Admission;
 import keystone.directory.consensus.Confirmations;
 import keystone.directory.consensus.Departure;
 import keystone.directory.consensus.ElectionTimeout;
+import keystone.directory.consensus.QuorumClock;
 import keystone.directory.consensus.ReplicatedLog;
 import keystone.directory.consensus.RollCall;
 import keystone.directory.consensus.SlowMembers;
@@ -48,6 +49,7 @@ public final class DirectoryCore implements Receiver {
   private final Departure departure;
   private final Succession succession;
   private final SlowMembers slowMembers;
+  private final QuorumClock clock;
   private final HeldTicks heldTicks = new HeldTicks();
   private final ElectionTimeout electionTimeout;
   private DirectoryState state = new DirectoryState();
@@ -75,6 +77,7 @@ public final class DirectoryCore implements Receiver {
     confirmations = new Confirmations(loop, rollCall, log::leadingTerm);
     departure = new Departure(loop, rollCall, log);
     succession = new Succession(loop, rollCall, log, electionTimeout);
+    clock = new QuorumClock(loop, rollCall);
     slowMembers = new SlowMembers(loop, rollCall, log);
   }
 
@@ -96,6 +99,7 @@ public final class DirectoryCore implements Receiver {
 
   void begin() {
     admission.start(log.found());
+    slowMembers.start();
   }
 
   /** What this member has applied, for checks of invariants. */
@@ -188,6 +192,7 @@ public final class DirectoryCore implements Receiver {
         succession.accuses(),
         slowMembers.hasStalled(),
         log.syncNanos(),
+        clock.ownSeconds(),
         departure.intent());
   }
 
@@ -200,6 +205,7 @@ public final class DirectoryCore implements Receiver {
             log,
             confirmations,
             slowMembers,
+            clock,
             state,
             members,
             position,

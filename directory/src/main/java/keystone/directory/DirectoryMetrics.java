@@ -3,6 +3,7 @@ package keystone.directory;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import keystone.model.catalog.Catalog;
 import keystone.runtime.Readings;
 import keystone.wire.Address;
 import keystone.wire.directory.ClusterStatus;
@@ -29,6 +30,7 @@ record DirectoryMetrics(long version, long takeovers, @Nullable ClusterStatus st
       addNodes(out, status);
       addMembers(out, status);
       addPartitions(out, status);
+      addRetentions(out, status.image().catalog());
       Readings.Metric built =
           out.gauges("index_built_ratio", "The share of partitions that have built it.", "index");
       status
@@ -74,6 +76,15 @@ record DirectoryMetrics(long version, long takeovers, @Nullable ClusterStatus st
         slow.add(
             members.get(position).toString(),
             status.memberSlowness().get(position) == slowness ? 1 : 0);
+      }
+    }
+  }
+
+  private static void addRetentions(Readings out, Catalog catalog) {
+    for (Catalog.TimeProperty time : catalog.timeProperties()) {
+      if (time.retention() != null) {
+        out.gauges("expiry_timestamp_seconds", "When the type's cutoff last moved.", "type")
+            .add(catalog.types().name(time.type()), (double) time.retention().clockSeconds());
       }
     }
   }

@@ -68,7 +68,12 @@ final class SimulatedCluster {
   }
 
   void startMember(int position) {
+    startMember(position, 0);
+  }
+
+  void startMember(int position, long clockErrorMillis) {
     SimProcess process = spawn("d" + position);
+    process.setClockError(clockErrorMillis);
     ReplicatedLog log =
         group.join(position, process, () -> process.isAlive() && !process.isPaused());
     cores.put(position, DirectoryCore.start(process, process, members, log, position, shape));

@@ -23,6 +23,7 @@ public final class SimProcess implements Loop, Network {
   private final List<Runnable> heldWhilePaused = new ArrayList<>();
   private boolean alive = true;
   private boolean paused;
+  private long clockErrorMillis;
 
   SimProcess(Simulation simulation, String name, RandomGenerator random) {
     this.simulation = simulation;
@@ -92,7 +93,12 @@ public final class SimProcess implements Loop, Network {
 
   @Override
   public long epochMillis() {
-    return START_EPOCH_MILLIS + simulation.nowNanos() / 1_000_000;
+    return START_EPOCH_MILLIS + clockErrorMillis + simulation.nowNanos() / 1_000_000;
+  }
+
+  /** Makes its time of day wrong from now on. The monotonic clock is not affected. */
+  public void setClockError(long millis) {
+    clockErrorMillis = millis;
   }
 
   @Override

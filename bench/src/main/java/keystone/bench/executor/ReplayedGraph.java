@@ -15,6 +15,7 @@ import keystone.model.io.ByteWriter;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
+import keystone.query.graph.ExpiryChange;
 import keystone.query.graph.Graph;
 import keystone.query.graph.Read;
 import keystone.query.graph.WriteSet;
@@ -125,6 +126,11 @@ final class ReplayedGraph implements Graph {
 
   @Override
   public void setTimeProperty(String type, String property, long recentWindow) {
+    throw fixedSchema();
+  }
+
+  @Override
+  public void changeExpiry(ExpiryChange change) {
     throw fixedSchema();
   }
 

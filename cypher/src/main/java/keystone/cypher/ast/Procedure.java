@@ -20,6 +20,23 @@ public enum Procedure {
    */
   SET_TIME_PROPERTY("keystone.setTimeProperty", 2, 3),
   TIME_PROPERTIES("keystone.timeProperties", 0, 0, "relationshipType", "property", "recentWindow"),
+  /**
+   * Takes an edge type, its time property, a duration or null, and optionally the unit in which an
+   * integer time counts from 1970.
+   */
+  SET_RETENTION("keystone.setRetention", 3, 4),
+  /** Takes an edge type, its time property, and an integer or a datetime. */
+  EXPIRE_BEFORE("keystone.expireBefore", 3, 3),
+  RETENTIONS(
+      "keystone.retentions",
+      0,
+      0,
+      "relationshipType",
+      "property",
+      "retention",
+      "unit",
+      "integersBefore",
+      "datetimesBefore"),
   USERS("keystone.users", 0, 0, "user", "team", "role", "labels", "types"),
   /** Takes a name, and a map of the settings to change. */
   SET_USER("keystone.setUser", 2, 2),

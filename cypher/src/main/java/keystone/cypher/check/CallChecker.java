@@ -28,7 +28,9 @@ final class CallChecker {
 
   Clause procedure(Clause.CallProcedure call) {
     Procedure procedure = call.procedure();
-    if (procedure == Procedure.SET_TIME_PROPERTY) {
+    if (procedure == Procedure.SET_TIME_PROPERTY
+        || procedure == Procedure.SET_RETENTION
+        || procedure == Procedure.EXPIRE_BEFORE) {
       checker.noteWrite(call);
     }
     ExpressionChecker expressions = checker.expressions(scope);

@@ -27,6 +27,7 @@ public final class RollCall implements Receiver {
    * @param accuses whether it finds the leader of that term late
    * @param stalled whether its process has lately stood still
    * @param syncNanos as {@link ReplicatedLog#syncNanos} gives it
+   * @param clockSeconds as {@link QuorumClock#ownSeconds} gives it
    */
   public record Report(
       long term,
@@ -34,8 +35,9 @@ public final class RollCall implements Receiver {
       boolean accuses,
       boolean stalled,
       long syncNanos,
+      long clockSeconds,
       Departure.Intent intent) {
-    static final Report NONE = new Report(0, false, false, false, 0, Departure.Intent.STAYING);
+    static final Report NONE = new Report(0, false, false, false, 0, 0, Departure.Intent.STAYING);
   }
 
   /** Is told what the roll call hears. */
@@ -73,6 +75,7 @@ public final class RollCall implements Receiver {
               in.readBoolean(),
               in.readBoolean(),
               in.readVarLong(),
+              in.readSignedVarLong(),
               in.readEnum(Departure.Intent.values())));
     }
 
@@ -85,6 +88,7 @@ public final class RollCall implements Receiver {
       out.writeBoolean(report.accuses);
       out.writeBoolean(report.stalled);
       out.writeVarLong(report.syncNanos);
+      out.writeSignedVarLong(report.clockSeconds);
       out.writeEnum(report.intent);
     }
   }

@@ -43,7 +43,11 @@ public final class SlowMembers implements RollCall.Listener {
       health.add(monitor.add(""));
     }
     rollCall.listen(this);
-    loop.execute(() -> round(loop.nowNanos()));
+  }
+
+  /** Call it on the loop, once the member can give its own report. */
+  public void start() {
+    round(loop.nowNanos());
   }
 
   /** Whether this process has lately stood still several times. */

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import keystone.directory.admission.History;
 import keystone.directory.balance.Balancer;
 import keystone.directory.consensus.Confirmations;
+import keystone.directory.consensus.QuorumClock;
 import keystone.directory.consensus.ReplicatedLog;
 import keystone.directory.consensus.SlowMembers;
 import keystone.directory.state.Command;
@@ -42,6 +43,7 @@ public final class Leader implements Receiver {
   private final TickService ticks;
   private final NodeService nodes;
   private final AdminService admin;
+  private final Retentions retentions;
   private boolean stopped;
 
   /**
@@ -56,6 +58,7 @@ public final class Leader implements Receiver {
       ReplicatedLog log,
       Confirmations confirmations,
       SlowMembers slowMembers,
+      QuorumClock clock,
       DirectoryState state,
       List<Address> members,
       int position,
@@ -77,6 +80,7 @@ public final class Leader implements Receiver {
     admin =
         new AdminService(
             position, loop.random().nextLong() | 1, state, rounds, balancer, detector, slowMembers);
+    retentions = new Retentions(state, rounds, clock);
     long now = loop.nowNanos();
     loop.execute(() -> check(now));
   }
@@ -176,6 +180,7 @@ public final class Leader implements Receiver {
       detector.check();
       ticks.check();
       nodes.check();
+      retentions.check();
       rebalance();
     }
     loop.schedule(CHECK_NANOS, () -> check(now + CHECK_NANOS));

@@ -36,7 +36,7 @@ final class CatalogEditor {
   private Tokens types;
   private Tokens properties;
   private final List<Catalog.Key> keys;
-  private final List<Catalog.TimeProperty> timeProperties;
+  private final TimeProperties times;
   private final List<Catalog.Fence> fences;
   private final List<Catalog.Index> indexes;
   private final List<User> users;
@@ -50,7 +50,7 @@ final class CatalogEditor {
     types = old.types();
     properties = old.properties();
     keys = new ArrayList<>(old.keys());
-    timeProperties = new ArrayList<>(old.timeProperties());
+    times = new TimeProperties(old, version);
     fences = new ArrayList<>(old.fences());
     indexes = new ArrayList<>(old.indexes());
     users = new ArrayList<>(old.users());
@@ -75,7 +75,7 @@ final class CatalogEditor {
         types,
         properties,
         List.copyOf(keys),
-        List.copyOf(timeProperties),
+        times.result(),
         List.copyOf(fences),
         List.copyOf(indexes),
         List.copyOf(users),
@@ -157,12 +157,8 @@ final class CatalogEditor {
     keys.removeIf(key -> key.label() == label);
   }
 
-  void setTimeProperty(SessionCommand.SetTimeProperty time) {
-    timeProperties.removeIf(other -> other.type() == time.type());
-    if (time.property() != Catalog.UNKNOWN) {
-      timeProperties.add(
-          new Catalog.TimeProperty(time.type(), time.property(), time.recentWindow()));
-    }
+  TimeProperties times() {
+    return times;
   }
 
   void createIndex(int id, SessionCommand.CreateIndex index) {
@@ -284,7 +280,7 @@ final class CatalogEditor {
     types = backup.types();
     properties = backup.properties();
     keys.addAll(backup.keys());
-    timeProperties.addAll(backup.timeProperties());
+    times.adopt(backup);
     indexes.addAll(backup.indexes());
     if (!backup.users().isEmpty()) {
       users.clear();

@@ -74,6 +74,9 @@ public sealed interface Command {
   /** Every partition has confirmed that it holds nothing pending of this expired session. */
   record RetireSession(long session) implements Command {}
 
+  /** Moves the cutoff of each type whose retention is due by this time, since 1970 (E2). */
+  record MoveCutoffs(long nowSeconds) implements Command {}
+
   /** Raises the share of partitions that have built an index. */
   record IndexProgress(int index, int percent) implements Command {}
 }

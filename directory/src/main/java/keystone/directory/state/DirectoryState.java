@@ -196,6 +196,7 @@ public final class DirectoryState {
         edit(editor -> editor.openAll(session));
       }
       case Command.RetireSession(long session) -> sessions.retire(session);
+      case Command.MoveCutoffs(long now) -> edit(editor -> editor.times().moveCutoffs(now));
       case Command.IndexProgress(int index, int percent) ->
           edit(editor -> editor.raiseProgress(index, percent));
     }
@@ -265,7 +266,9 @@ public final class DirectoryState {
             edit(editor -> editor.declareKey(fence, key));
         case SessionCommand.DropKey(long fence, int label) ->
             edit(editor -> editor.dropKey(fence, label));
-        case SessionCommand.SetTimeProperty time -> edit(editor -> editor.setTimeProperty(time));
+        case SessionCommand.SetTimeProperty time -> edit(editor -> editor.times().set(time));
+        case SessionCommand.SetRetention set -> edit(editor -> editor.times().setRetention(set));
+        case SessionCommand.Expire set -> edit(editor -> editor.times().expire(set.expiry()));
         case SessionCommand.SetCommonValue set -> setCommonValue(set);
         case SessionCommand.ListOutliers(Outliers listed) -> outliers.add(version, listed);
         case SessionCommand.ReplaceUser user -> edit(editor -> editor.replaceUser(user));

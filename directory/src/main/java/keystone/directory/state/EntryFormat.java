@@ -125,6 +125,10 @@ public final class EntryFormat {
         out.writeVarInt(tenure);
         out.writeLong(token);
       }
+      case Command.MoveCutoffs(long nowSeconds) -> {
+        out.writeByte(21);
+        out.writeSignedVarLong(nowSeconds);
+      }
       case Command.IndexProgress(int index, int percent) -> {
         out.writeByte(15);
         out.writeVarInt(index);
@@ -157,6 +161,7 @@ public final class EntryFormat {
       case 31 -> new Command.TakeBucket(in.readVarInt(), in.readLong());
       case 17 ->
           new Command.Bench(in.readVarInt(), in.readVarInt(), in.readEnum(Slowness.values()));
+      case 21 -> new Command.MoveCutoffs(in.readSignedVarLong());
       case 20 -> new Command.TakeOffice(in.readLong());
       default -> throw new FormatException("unknown directory command: " + kind);
     };

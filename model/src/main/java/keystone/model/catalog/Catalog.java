@@ -1,5 +1,6 @@
 package keystone.model.catalog;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -170,14 +171,52 @@ public record Catalog(
   public record Key(String name, int label, int property) {}
 
   /**
-   * The property by which an edge type's lists are ordered and aged. Only ever a hint.
+   * The property by which an edge type's lists are ordered and aged.
    *
    * @param recentWindow edges this close to the latest, in the property's own unit, are stored
-   *     apart so that they can stay in memory; 0 for no such window
+   *     apart so that they can stay in memory; 0 for no such window. Only a hint
+   * @param retention null unless the directory moves the cutoff by the clock
    */
-  public record TimeProperty(int type, int property, long recentWindow) {
+  public record TimeProperty(
+      int type, int property, long recentWindow, @Nullable Retention retention, Cutoffs cutoffs) {
+    private static final int FORMAT = 2;
+
     public TimeProperty(int type, int property) {
       this(type, property, 0);
+    }
+
+    /** One by which nothing expires. */
+    public TimeProperty(int type, int property, long recentWindow) {
+      this(type, property, recentWindow, null, Cutoffs.NONE);
+    }
+
+    public TimeProperty with(@Nullable Retention newRetention, Cutoffs newCutoffs) {
+      return new TimeProperty(type, property, recentWindow, newRetention, newCutoffs);
+    }
+
+    /** Format 1 starts with the type. Later ones start with a token of none, and their number. */
+    static TimeProperty read(ByteReader in) {
+      int first = in.readVarInt();
+      if (first != UNKNOWN) {
+        return new TimeProperty(first, in.readVarInt(), in.readVarLong());
+      }
+      in.readFormat("a time property", FORMAT);
+      return new TimeProperty(
+          in.readVarInt(),
+          in.readVarInt(),
+          in.readVarLong(),
+          in.readOptional(Retention::read),
+          Cutoffs.read(in));
+    }
+
+    void write(ByteWriter out) {
+      out.writeVarInt(UNKNOWN);
+      out.writeByte(FORMAT);
+      out.writeVarInt(type);
+      out.writeVarInt(property);
+      out.writeVarLong(recentWindow);
+      out.writeOptional(retention, Retention::write);
+      cutoffs.write(out);
     }
   }
 
@@ -254,12 +293,45 @@ public record Catalog(
 
   /** The edge type's time property, or {@link #UNKNOWN}. */
   public int timeProperty(int type) {
+    TimeProperty time = time(type);
+    return time == null ? UNKNOWN : time.property;
+  }
+
+  /** What is declared about the edge type's time, or null. */
+  public @Nullable TimeProperty time(int type) {
     for (TimeProperty time : timeProperties) {
       if (time.type == type) {
-        return time.property;
+        return time;
       }
     }
-    return UNKNOWN;
+    return null;
+  }
+
+  /** What has expired of a type for every reader at or after a version, or null (E3). */
+  public @Nullable Expiry expiry(int type, long atVersion) {
+    TimeProperty time = time(type);
+    return time == null ? null : time.cutoffs.asOf(atVersion);
+  }
+
+  /** What has expired of these types, or of all types if none is given. */
+  public List<Expiry> expiries(int... ofTypes) {
+    List<Expiry> found = new ArrayList<>(0);
+    for (TimeProperty time : timeProperties) {
+      Expiry expiry = time.cutoffs.current();
+      if (expiry != null && (ofTypes.length == 0 || contains(ofTypes, time.type))) {
+        found.add(expiry);
+      }
+    }
+    return found;
+  }
+
+  private static boolean contains(int[] tokens, int token) {
+    for (int each : tokens) {
+      if (each == token) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public static Catalog read(ByteReader in) {
@@ -270,8 +342,7 @@ public record Catalog(
         Tokens.read(in),
         Tokens.read(in),
         in.readList(from -> new Key(from.readString(), from.readVarInt(), from.readVarInt())),
-        in.readList(
-            from -> new TimeProperty(from.readVarInt(), from.readVarInt(), from.readVarLong())),
+        in.readList(TimeProperty::read),
         in.readList(
             from -> new Fence(from.readVarLong(), from.readIntArray(), from.readIntArray())),
         in.readList(Index::read),
@@ -292,13 +363,7 @@ public record Catalog(
           to.writeVarInt(key.label);
           to.writeVarInt(key.property);
         });
-    out.writeList(
-        timeProperties,
-        (time, to) -> {
-          to.writeVarInt(time.type);
-          to.writeVarInt(time.property);
-          to.writeVarLong(time.recentWindow);
-        });
+    out.writeList(timeProperties, TimeProperty::write);
     out.writeList(
         fences,
         (fence, to) -> {

@@ -1,6 +1,9 @@
 package keystone.model.read;
 
 import java.util.List;
+import java.util.stream.Stream;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Expiry;
 import keystone.model.column.VertexColumn;
 import keystone.model.column.VertexSet;
 import keystone.model.io.ByteReader;
@@ -22,6 +25,16 @@ public sealed interface ReadSpec {
   Projection projection();
 
   void write(ByteWriter out);
+
+  /** The edges that it must not see. A type may be named twice. */
+  default List<Expiry> expiries() {
+    return List.of();
+  }
+
+  /** The same read, blind to the edges that have expired by a catalog (E1). */
+  default ReadSpec withoutExpired(Catalog catalog) {
+    return this;
+  }
 
   /** Gives a group of one row for each input vertex that exists and passes. */
   record Fetch(List<Filter> filters, Projection projection) implements ReadSpec {
@@ -53,8 +66,42 @@ public sealed interface ReadSpec {
       @Nullable Filter bound,
       @Nullable VertexSet farEnds,
       Limit limit,
-      Projection projection)
+      Projection projection,
+      List<Expiry> expiries)
       implements ReadSpec {
+    /** One to which no expiry has been added yet. */
+    public Expand(
+        boolean outgoing,
+        boolean incoming,
+        int[] types,
+        int farLabel,
+        List<Filter> filters,
+        @Nullable Filter bound,
+        @Nullable VertexSet farEnds,
+        Limit limit,
+        Projection projection) {
+      this(
+          outgoing,
+          incoming,
+          types,
+          farLabel,
+          filters,
+          bound,
+          farEnds,
+          limit,
+          projection,
+          List.of());
+    }
+
+    @Override
+    public Expand withoutExpired(Catalog catalog) {
+      List<Expiry> all = join(expiries, catalog.expiries(types));
+      return all.isEmpty()
+          ? this
+          : new Expand(
+              outgoing, incoming, types, farLabel, filters, bound, farEnds, limit, projection, all);
+    }
+
     @Override
     public void write(ByteWriter out) {
       writeCommon(out, 1, this);
@@ -65,6 +112,7 @@ public sealed interface ReadSpec {
       out.writeOptional(bound, Filter::write);
       out.writeOptional(farEnds, (set, to) -> set.vertices().write(to));
       limit.write(out);
+      out.writeList(expiries, Expiry::write);
     }
   }
 
@@ -88,14 +136,32 @@ public sealed interface ReadSpec {
    * @param starts also gives each edge's start, in {@link Rows#starts()}
    */
   record EdgeScan(
-      int type, boolean starts, List<Filter> filters, Limit limit, Projection projection)
+      int type,
+      boolean starts,
+      List<Filter> filters,
+      Limit limit,
+      Projection projection,
+      List<Expiry> expiries)
       implements ReadSpec {
+    /** One to which no expiry has been added yet. */
+    public EdgeScan(
+        int type, boolean starts, List<Filter> filters, Limit limit, Projection projection) {
+      this(type, starts, filters, limit, projection, List.of());
+    }
+
+    @Override
+    public EdgeScan withoutExpired(Catalog catalog) {
+      return new EdgeScan(
+          type, starts, filters, limit, projection, join(expiries, catalog.expiries(type)));
+    }
+
     @Override
     public void write(ByteWriter out) {
       writeCommon(out, 3, this);
       out.writeSignedVarLong(type);
       out.writeBoolean(starts);
       limit.write(out);
+      out.writeList(expiries, Expiry::write);
     }
   }
 
@@ -128,13 +194,23 @@ public sealed interface ReadSpec {
               in.readOptional(Filter::read),
               in.readOptional(from -> VertexSet.of(VertexColumn.read(from))),
               Limit.read(in),
-              projection);
+              projection,
+              in.readList(Expiry::read));
       case 2 -> new Scan((int) in.readSignedVarLong(), filters, Limit.read(in), projection);
       case 3 ->
           new EdgeScan(
-              (int) in.readSignedVarLong(), in.readBoolean(), filters, Limit.read(in), projection);
+              (int) in.readSignedVarLong(),
+              in.readBoolean(),
+              filters,
+              Limit.read(in),
+              projection,
+              in.readList(Expiry::read));
       default -> throw new FormatException("unknown kind of read: " + kind);
     };
+  }
+
+  private static List<Expiry> join(List<Expiry> some, List<Expiry> others) {
+    return some.isEmpty() ? others : Stream.concat(some.stream(), others.stream()).toList();
   }
 
   private static void writeCommon(ByteWriter out, int kind, ReadSpec spec) {

@@ -202,7 +202,8 @@ public final class Administration implements Transactor, AutoCloseable {
 
   private Reader readerAt(Snapshot snapshot) {
     ReadView view = new ReadView(snapshot, lifeline, () -> {});
-    return (spec, input) -> lane.reads.open(view, spec, input, List.of());
+    return (spec, input) ->
+        lane.reads.open(view, spec.withoutExpired(snapshot.catalog()), input, List.of());
   }
 
   private CommandResult tryToClose(int[] labels, int[] types) {

@@ -39,6 +39,7 @@ import keystone.proxy.records.StagedDelete;
 import keystone.proxy.waiting.Lifeline;
 import keystone.query.PreparedStatement;
 import keystone.query.graph.Batches;
+import keystone.query.graph.ExpiryChange;
 import keystone.query.graph.Graph;
 import keystone.query.graph.Guess;
 import keystone.query.graph.OpenTransaction;
@@ -218,7 +219,9 @@ final class Attempt implements Graph {
   }
 
   @Override
-  public Read open(ReadSpec spec, ReadInput input, Guess guess) {
+  public Read open(ReadSpec planned, ReadInput input, Guess guess) {
+    // Naming a new label brings a later catalog, but every read must have its snapshot's cutoffs.
+    ReadSpec spec = planned.withoutExpired(view.snapshot().catalog());
     lifeline.check();
     reviewRights();
     rights.checkRead(spec, input, catalog);
@@ -306,6 +309,15 @@ final class Attempt implements Graph {
       administration.setTimeProperty(type, property, recentWindow);
     }
     Audit.record(identity, "set the time property of " + type + " to " + property);
+  }
+
+  @Override
+  public void changeExpiry(ExpiryChange change) {
+    rights.require(User.Role.ADMIN, "change the schema");
+    try (Administration administration = administer()) {
+      new ExpiryChanges(administration, lane.loop, lifeline).apply(change);
+    }
+    Audit.record(identity, "ran " + change);
   }
 
   @Override

@@ -53,6 +53,7 @@ final class OwnChanges {
     IntStream.Builder used = IntStream.builder();
     Arrays.stream(spec.projection().properties()).forEach(used);
     spec.filters().stream().mapToInt(Filter::property).forEach(used);
+    spec.expiries().forEach(expiry -> used.add(expiry.property()));
     switch (spec) {
       case ReadSpec.Fetch _ -> {}
       case ReadSpec.Scan scan -> used.add(scan.limit().orderBy());

@@ -66,6 +66,9 @@ public interface Graph {
    */
   void setTimeProperty(String type, String property, long recentWindow);
 
+  /** Takes effect at once, outside the transaction. */
+  void changeExpiry(ExpiryChange change);
+
   /**
    * Called between batches and within long loops. Throws if the statement was cancelled or is past
    * its deadline, and may let other fibers run.

@@ -80,6 +80,18 @@ final class Procedures {
       }
       case INDEXES ->
           rows(catalog.declaredIndexes(), index -> IndexProcedures.describe(index, catalog));
+      case SET_RETENTION -> {
+        execution.graph().changeExpiry(ExpiryProcedures.retention(arguments));
+        yield List.of();
+      }
+      case EXPIRE_BEFORE -> {
+        execution.graph().changeExpiry(ExpiryProcedures.cutoff(arguments));
+        yield List.of();
+      }
+      case RETENTIONS ->
+          rows(
+              catalog.timeProperties().stream().filter(ExpiryProcedures::expires).toList(),
+              time -> ExpiryProcedures.describe(time, catalog));
       case AWAIT_INDEXES -> IndexProcedures.await(execution, null, arguments);
       case AWAIT_INDEX ->
           IndexProcedures.await(
@@ -150,7 +162,7 @@ final class Procedures {
     throw Columns.mismatch("an integer that is not negative", value);
   }
 
-  private static String name(@Nullable Object value) {
+  static String name(@Nullable Object value) {
     if (value instanceof String text && !text.isEmpty()) {
       return text;
     }

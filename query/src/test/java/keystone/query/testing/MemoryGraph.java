@@ -18,6 +18,7 @@ import keystone.model.io.ByteWriter;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.query.graph.Batches;
+import keystone.query.graph.ExpiryChange;
 import keystone.query.graph.Graph;
 import keystone.query.graph.Read;
 import keystone.query.graph.WriteSet;
@@ -144,6 +145,11 @@ public final class MemoryGraph implements Graph {
   @Override
   public void setTimeProperty(String type, String property, long recentWindow) {
     database.schema.setTimeProperty(type, property);
+  }
+
+  @Override
+  public void changeExpiry(ExpiryChange change) {
+    throw new UnsupportedOperationException("nothing expires in memory");
   }
 
   @Override

@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import keystone.model.TransactionId;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Expiry;
 import keystone.model.change.Change;
 import keystone.sim.workload.Write;
 import keystone.wire.Message;
@@ -52,6 +54,17 @@ public final class CommitOrder {
       commits.put(commit.id, commit);
     }
     return found;
+  }
+
+  /** An expiry takes effect where its cutoff, which gives away its number, enters the catalog. */
+  void onCatalog(Catalog before, Catalog after) {
+    for (Expiry expiry : after.expiries()) {
+      if (!before.expiries().contains(expiry)) {
+        long operation = expiry.integersBefore() + Write.KEPT_OPERATIONS;
+        TransactionId id = new TransactionId(0, operation);
+        commits.put(id, new Commit(after.version(), id, operation));
+      }
+    }
   }
 
   /** By version and then id, which is the order in which shared writes apply. */

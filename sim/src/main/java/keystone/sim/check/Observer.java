@@ -55,6 +55,7 @@ public final class Observer {
       ClusterImage before = truth.image();
       truth.apply(version, entry);
       completeCopies.onEntry(before, truth);
+      order.onCatalog(before.catalog(), truth.image().catalog());
       placements.onEntry(truth.image());
       for (CommitOrder.Commit commit :
           order.newlyCommitted(truth.sessions().decisions()::commitVersion)) {

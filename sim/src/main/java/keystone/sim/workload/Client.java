@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Client(Database database, History history, RandomGenerator random) {
   private static final RowSink IGNORE = _ -> {};
+  private static final int WRITES_PER_EXPIRY = 25;
   private static final long USUAL_PAUSE_NANOS = MILLISECONDS.toNanos(5);
   private static final long LONG_PAUSE_NANOS = MILLISECONDS.toNanos(1500);
 
@@ -42,6 +43,10 @@ public record Client(Database database, History history, RandomGenerator random)
   }
 
   public boolean writeAnything() {
+    if (random.nextInt(WRITES_PER_EXPIRY) == 0) {
+      Write expiry = history.drawExpiry(random);
+      return administer(expiry.statements().getFirst(), new HashMap<>(expiry.parameters()));
+    }
     return write(history.drawWrite(random));
   }
 
@@ -94,8 +99,12 @@ public record Client(Database database, History history, RandomGenerator random)
   }
 
   private boolean administer(String statement) {
+    return administer(statement, Map.of());
+  }
+
+  private boolean administer(String statement, Map<String, @Nullable Object> parameters) {
     try (Transaction transaction = database.begin(TransactionOptions.DEFAULT)) {
-      transaction.runAndCommit(transaction.prepare(statement), Map.of(), IGNORE);
+      transaction.runAndCommit(transaction.prepare(statement), parameters, IGNORE);
       return true;
     } catch (KeystoneException e) {
       if (e.code() != ErrorCode.OUTCOME_UNKNOWN) {

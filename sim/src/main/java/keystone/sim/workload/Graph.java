@@ -18,6 +18,8 @@ public final class Graph {
 
   final NavigableMap<Long, Claim.Ticket> tickets = new TreeMap<>();
 
+  private final Map<String, Long> cutoffs = new TreeMap<>();
+
   record Account(long balance, long mark) {}
 
   /** An edge from an account to an account (a number) or a guest (a name), made by an operation. */
@@ -44,6 +46,13 @@ public final class Graph {
     if (edge.to instanceof String guest && !guestsBornBy.containsKey(guest)) {
       throw new AssertionError(edge + " committed, but its guest had been deleted");
     }
-    edges.put(edge.operation, edge);
+    if (edge.operation >= cutoffs.getOrDefault(edge.type, 0L)) {
+      edges.put(edge.operation, edge);
+    }
+  }
+
+  void expire(String type, long before) {
+    cutoffs.put(type, before);
+    edges.values().removeIf(edge -> edge.type.equals(type) && edge.operation < before);
   }
 }

@@ -61,6 +61,10 @@ public final class History {
             : Write.draw(nextNumber(), payments, random));
   }
 
+  Write drawExpiry(RandomGenerator random) {
+    return began(Write.expiry(nextNumber(), random.nextBoolean()));
+  }
+
   Write openAccounts() {
     return began(Write.openAccounts(nextNumber()));
   }

@@ -17,6 +17,7 @@ public enum Question {
   INCOMING(
       "UNWIND range(0, $last) AS id MATCH (b:Account {id: id})<-[e]-(a) RETURN type(e), a.id, b.id, e.op, e.touches"),
   VISITS("MATCH (g:Guest) WITH g MATCH (g)<-[e]-(a) RETURN type(e), a.id, g.id, e.op, e.touches"),
+  DEGREES("UNWIND $guests AS id MATCH (g:Guest {id: id}) RETURN g.id, COUNT { (g)<--() }"),
   LATER_PAYMENTS(
       "MATCH (:Account {id: 0})-[e:PAID]->(:Account)-[f:PAID]->(c:Account) WHERE e.op < f.op RETURN count(*), count(DISTINCT c)"),
   RINGS(
@@ -65,6 +66,9 @@ public enum Question {
               graph.edges(edge -> edge.to() instanceof Long).stream().map(Question::row);
           case VISITS ->
               graph.edges(edge -> edge.to() instanceof String).stream().map(Question::row);
+          case DEGREES ->
+              graph.guestsBornBy.keySet().stream()
+                  .map(id -> List.of(id, graph.edges(edge -> edge.to().equals(id)).size()));
           case TICKETS ->
               graph.tickets.entrySet().stream().map(t -> List.of(t.getKey(), t.getValue().saw()));
           case LATER_PAYMENTS -> Stream.of(laterPayments(graph));

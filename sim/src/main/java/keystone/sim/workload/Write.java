@@ -28,6 +28,9 @@ public record Write(
   /** Operations are numbered from here, far above any account. */
   public static final long FIRST_NUMBER = 1_000_000;
 
+  /** An edge's time is its operation's number, and an expiry spares this many before its own. */
+  public static final int KEPT_OPERATIONS = 60;
+
   static final int ACCOUNTS = 8;
   static final List<String> GUESTS = List.of("ash", "birch", "cedar");
 
@@ -76,7 +79,10 @@ public record Write(
             + RECORDED),
     LEAVE("MATCH (g:Guest {id: $guest}) DETACH DELETE g" + RECORDED),
     /** Its {@link Claim} gives the statements. */
-    CLAIM;
+    CLAIM,
+    // These are changes of the catalog, and no transactions.
+    EXPIRE_TIPS("CALL keystone.expireBefore('TIPPED', 'op', $op - " + KEPT_OPERATIONS + ")"),
+    EXPIRE_LINKS("CALL keystone.expireBefore('LINKED', 'op', $op - " + KEPT_OPERATIONS + ")");
 
     private final String script;
 
@@ -87,6 +93,10 @@ public record Write(
 
   static Write openAccounts(long number) {
     return new Write(Kind.OPEN_ACCOUNTS, number, 0, 0, "", 0, null);
+  }
+
+  static Write expiry(long number, boolean ofTips) {
+    return new Write(ofTips ? Kind.EXPIRE_TIPS : Kind.EXPIRE_LINKS, number, 0, 0, "", 0, null);
   }
 
   static Write claim(long number, Claim claim) {
@@ -165,6 +175,8 @@ public record Write(
         require(edges(graph, "LINKED", guest) == 0, "the link existed");
         graph.add(new Edge("LINKED", a, guest, number, 0));
       }
+      case EXPIRE_TIPS -> graph.expire("TIPPED", number - KEPT_OPERATIONS);
+      case EXPIRE_LINKS -> graph.expire("LINKED", number - KEPT_OPERATIONS);
       case CLAIM -> requireNonNull(claim).applyTo(graph);
       case LEAVE -> {
         require(graph.guestsBornBy.remove(guest) != null, "the guest had left");

@@ -143,6 +143,12 @@ public final class Condition {
     return column >= 0 && isOutside(summary, column);
   }
 
+  /** Whether every row passes, by bounds in which no row lacks an integer column. */
+  public boolean includes(Shape summary) {
+    int column = active && hasLongRange ? summary.findLongs(token) : -1;
+    return !active || (column >= 0 && low <= summary.min(column) && high >= summary.max(column));
+  }
+
   public boolean test(@Nullable Object stored) {
     return !active || passesOtherKinds || comparison.test(stored, operand());
   }

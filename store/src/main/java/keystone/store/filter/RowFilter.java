@@ -99,6 +99,16 @@ public final class RowFilter {
     return false;
   }
 
+  /** As {@link Condition#includes}. */
+  public boolean includes(Shape summary) {
+    for (Condition condition : onColumns) {
+      if (!condition.includes(summary)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** No row passes that has an integer below this in the column. */
   public long low(int token) {
     long low = Long.MIN_VALUE;

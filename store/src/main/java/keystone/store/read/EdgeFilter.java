@@ -12,7 +12,9 @@ import keystone.model.read.ReadSpec;
 import keystone.store.column.Chunk;
 import keystone.store.column.Shape;
 import keystone.store.filter.Condition;
+import keystone.store.filter.ExpiryFilter;
 import keystone.store.filter.RowFilter;
+import keystone.store.segment.ListTag;
 import keystone.store.segment.LongList;
 import keystone.store.segment.SegmentFooter;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,10 @@ final class EdgeFilter {
   private @Nullable Condition secondsCutoff;
   private long @Nullable [] storedIds;
   private int target;
+
+  // That of the type whose list is in hand.
+  private @Nullable ExpiryFilter expiry;
+  private int expiryType = -1;
 
   EdgeFilter(ReadSpec.Expand spec, ReadInput input) {
     this.spec = spec;
@@ -93,6 +99,20 @@ final class EdgeFilter {
     clearNarrowing();
   }
 
+  /** Says which of the vertex's lists the rows to come are from. */
+  void moveToList(int tag) {
+    if (expiryType != ListTag.type(tag)) {
+      expiryType = ListTag.type(tag);
+      expiry = ExpiryFilter.of(spec.expiries(), expiryType);
+    }
+  }
+
+  /** Whether edges of this list may have expired. */
+  boolean hasExpiry(int tag) {
+    moveToList(tag);
+    return expiry != null;
+  }
+
   /** Also requires the edge's id to be in a range, until {@link #clearNarrowing}. */
   void narrowToIds(long low, long high) {
     if (ids == null) {
@@ -132,7 +152,10 @@ final class EdgeFilter {
     }
   }
 
-  /** Whether nothing is asked of an edge except, perhaps, its far end's label. */
+  /**
+   * Whether nothing is asked of an edge except, perhaps, its far end's label and that it has not
+   * expired.
+   */
   boolean testsOnlyFarLabel() {
     return spec.filters().isEmpty() && bound == null && partnerKey == null && farEnds == null;
   }
@@ -164,12 +187,23 @@ final class EdgeFilter {
         return true;
       }
     }
-    return conditions.excludes(group.summary());
+    return conditions.excludes(group.summary())
+        || (expiry != null && expiry.excludes(group.summary()));
+  }
+
+  /** Whether everything in a group of a long list passes. */
+  boolean includes(LongList.Group group) {
+    return farEnds == null
+        && conditions.includes(group.summary())
+        && (expiry == null || expiry.includes(group.summary()));
   }
 
   /** Selects the rows of a chunk that pass, and returns how many they are. */
   int select(Chunk chunk, int[] selection) {
     int count = conditions.select(chunk, selection);
+    if (expiry != null && count > 0) {
+      count = expiry.narrow(chunk, selection, count);
+    }
     return farEnds == null ? count : keepFarEnds(farEnds, chunk, selection, count);
   }
 

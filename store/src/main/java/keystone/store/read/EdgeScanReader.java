@@ -19,6 +19,7 @@ import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.store.column.Chunk;
 import keystone.store.column.Shape;
+import keystone.store.filter.ExpiryFilter;
 import keystone.store.filter.RowFilter;
 import keystone.store.index.IndexObject;
 import keystone.store.index.Sought;
@@ -48,6 +49,7 @@ final class EdgeScanReader implements TargetReader {
   private final int tag;
   private final long anyOrderLimit;
   private final RowFilter filter;
+  private final @Nullable ExpiryFilter expiry;
   private final BestSoFar best;
   private final SourcePlanner planner;
   private final VertexColumn start = new VertexColumn(1);
@@ -73,6 +75,7 @@ final class EdgeScanReader implements TargetReader {
     anyOrderLimit =
         spec.limit().orderBy() == Limit.ANY_ORDER ? spec.limit().rows() : Long.MAX_VALUE;
     filter = new RowFilter(spec.filters());
+    expiry = ExpiryFilter.of(spec.expiries(), spec.type());
     best = new BestSoFar(spec.limit(), spec.projection(), context.rows);
     planner = new SourcePlanner(context.fetches, true, spec.type(), spec.filters(), this::hasRows);
     ReadSpec.Expand expand = outgoing(spec.filters(), spec.limit(), spec.projection());
@@ -188,7 +191,8 @@ final class EdgeScanReader implements TargetReader {
         null,
         null,
         limit,
-        projection);
+        projection,
+        spec.expiries());
   }
 
   private void propose(Source source, @Nullable IndexCutoff cutoff) {
@@ -219,7 +223,8 @@ final class EdgeScanReader implements TargetReader {
 
   private void proposeIfAnyPasses(Chunk rows, VertexId id) {
     context.examinedRows += rows.rows();
-    if (filter.select(rows, context.selection) > 0) {
+    int count = filter.select(rows, context.selection);
+    if ((expiry == null ? count : expiry.narrow(rows, context.selection, count)) > 0) {
       matchesOf(id);
     }
   }

@@ -129,6 +129,14 @@ final class ExpandReader implements TargetReader, EdgeSink {
   }
 
   @Override
+  public boolean acceptCount(int rows) {
+    if (spec.projection().countOnly()) {
+      open = Math.toIntExact(open + Math.min(rows, anyOrderLimit - emitted - open));
+    }
+    return spec.projection().countOnly();
+  }
+
+  @Override
   public boolean isSatisfied() {
     return emitted + open >= anyOrderLimit || hasTooManyBytes() || (mayOverflow && hasOverflowed());
   }
@@ -137,7 +145,7 @@ final class ExpandReader implements TargetReader, EdgeSink {
   private @Nullable Position readList(PartitionView view, int tag, @Nullable Position from) {
     measure(tag);
     if (isLong || from != null) {
-      return from == null && isDegree && countFromTotals(view, tag)
+      return from == null && isDegree && !filter.hasExpiry(tag) && countFromTotals(view, tag)
           ? null
           : readWindow(view, tag, from != null ? from : startOfLongList(view, tag));
     }

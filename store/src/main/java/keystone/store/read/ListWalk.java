@@ -79,6 +79,7 @@ final class ListWalk {
   /** Walks only the changes in memory, and returns how many stored rows they hide. */
   int walkMemory(PartitionView view, int tag, EdgeSink sink) {
     tombstones.clear();
+    filter.moveToList(tag);
     int chain = MemoryTable.edgeChain(vertex.hash(), ListTag.direction(tag));
     if (context.ownChanges != null) {
       walkChain(context.ownChanges, chain, tag, sink);
@@ -135,6 +136,9 @@ final class ListWalk {
     for (LongList.Group group : groups) {
       if (sink.isSatisfied()) {
         return;
+      }
+      if (tombstones.isEmpty() && filter.includes(group) && sink.acceptCount(group.rows())) {
+        continue;
       }
       GroupDirectory directory = filter.excludes(group) ? null : GroupDirectory.open(group, pages);
       if (directory != null) {

@@ -21,6 +21,10 @@ final class Tombstones {
     }
   }
 
+  boolean isEmpty() {
+    return !any;
+  }
+
   void add(long id) {
     any = true;
     ids.add(id);

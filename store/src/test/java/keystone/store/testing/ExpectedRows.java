@@ -43,6 +43,11 @@ public final class ExpectedRows {
       };
     }
 
+    boolean hasExpired(ReadSpec spec) {
+      return spec.expiries().stream()
+          .anyMatch(expiry -> expiry.type() == type && expiry.hasExpired(get(expiry.property())));
+    }
+
     boolean passes(List<Filter> filters) {
       return filters.stream().allMatch(f -> f.comparison().test(get(f.property()), f.operand()));
     }
@@ -126,7 +131,9 @@ public final class ExpectedRows {
         }
       }
     }
-    return rows.stream().filter(row -> row.passes(spec.filters())).toList();
+    return rows.stream()
+        .filter(row -> row.passes(spec.filters()) && !row.hasExpired(spec))
+        .toList();
   }
 
   private static boolean follows(

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Expiry;
 import keystone.model.column.ValueColumn;
 import keystone.model.column.VertexColumn;
 import keystone.model.column.VertexSet;
@@ -60,7 +61,7 @@ public record RandomReads(RandomData data) {
     Limit limit = limit(Filter.EDGE_ID);
     int type = data.pick(List.of(0, 0, 0, 1, Catalog.UNKNOWN));
     return new ReadSpec.EdgeScan(
-        type, true, filters(Filter.EDGE_ID), limit, projection(true, limit));
+        type, true, filters(Filter.EDGE_ID), limit, projection(true, limit), expiries());
   }
 
   private Request expand(VertexColumn vertices) {
@@ -84,9 +85,20 @@ public record RandomReads(RandomData data) {
             bound,
             data.oneIn(8) ? VertexSet.of(vertices(data.random.nextInt(4))) : null,
             limit,
-            projection(true, limit));
+            projection(true, limit),
+            expiries());
     VertexColumn partners = data.oneIn(8) ? vertices(vertices.size()) : null;
     return new Request(spec, new ReadInput(vertices, bound == null ? null : bounds, partners));
+  }
+
+  /** Cutoffs among the times that property 0 has, or now and then on a property of any kind. */
+  private List<Expiry> expiries() {
+    int property = data.oneIn(8) ? 2 : 0;
+    return data.random
+        .ints(data.oneIn(3) ? 1 + data.random.nextInt(2) : 0, 0, 2)
+        .mapToObj(type ->
+            new Expiry(type, property, data.random.nextInt(-20, 120), data.random.nextInt(-20, 40)))
+        .toList();
   }
 
   private int label() {

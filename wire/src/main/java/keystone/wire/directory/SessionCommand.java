@@ -4,7 +4,9 @@ import java.util.List;
 import java.util.Objects;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CommonValue;
+import keystone.model.catalog.Expiry;
 import keystone.model.catalog.NameLimits;
+import keystone.model.catalog.Retention;
 import keystone.model.catalog.Team;
 import keystone.model.catalog.User;
 import keystone.model.io.ByteReader;
@@ -129,6 +131,27 @@ public sealed interface SessionCommand {
       out.writeVarInt(type);
       out.writeVarInt(property);
       out.writeVarLong(recentWindow);
+    }
+  }
+
+  /** Sets or ends a type's retention. What has expired stays so. */
+  record SetRetention(int type, int property, @Nullable Retention retention)
+      implements SessionCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(60);
+      out.writeVarInt(type);
+      out.writeVarInt(property);
+      out.writeOptional(retention, Retention::write);
+    }
+  }
+
+  /** Raises a type's cutoffs to at least these. */
+  record Expire(Expiry expiry) implements SessionCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(61);
+      expiry.write(out);
     }
   }
 
@@ -262,6 +285,9 @@ public sealed interface SessionCommand {
       case 30 -> new AdoptCatalog(Catalog.read(in), in.readVarLong());
       case 50 -> new SetCommonValue(in.readVarInt(), in.readOptional(CommonValue::read));
       case 51 -> new ListOutliers(Outliers.read(in));
+      case 60 ->
+          new SetRetention(in.readVarInt(), in.readVarInt(), in.readOptional(Retention::read));
+      case 61 -> new Expire(Expiry.read(in));
       default -> throw new FormatException("unknown session command: " + kind);
     };
   }

@@ -1,0 +1,87 @@
+package keystone.directory.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Catalog.TimeProperty;
+import keystone.model.catalog.Cutoffs;
+import keystone.model.catalog.Expiry;
+import keystone.model.catalog.Retention;
+import keystone.wire.directory.SessionCommand;
+
+/**
+ * Edits the time properties of a catalog, with their retentions and cutoffs. Merges drop what has
+ * expired, so nothing here can bring an edge back (E1).
+ */
+final class TimeProperties {
+  private final Catalog old;
+  private final long version;
+  private final List<TimeProperty> times;
+
+  TimeProperties(Catalog old, long version) {
+    this.old = old;
+    this.version = version;
+    times = new ArrayList<>(old.timeProperties());
+  }
+
+  List<TimeProperty> result() {
+    return List.copyOf(times);
+  }
+
+  void set(SessionCommand.SetTimeProperty set) {
+    TimeProperty time = old.time(set.type());
+    TimeProperty next = new TimeProperty(set.type(), set.property(), set.recentWindow());
+    if (time != null && (time.retention() != null || !time.cutoffs().equals(Cutoffs.NONE))) {
+      next = next.with(time.retention(), of(set.type(), set.property()).cutoffs());
+    }
+    put(next);
+  }
+
+  void setRetention(SessionCommand.SetRetention set) {
+    TimeProperty time = of(set.type(), set.property());
+    put(time.with(set.retention(), time.cutoffs()));
+  }
+
+  void expire(Expiry expiry) {
+    TimeProperty time = of(expiry.type(), expiry.property());
+    put(time.with(time.retention(), time.cutoffs().raisedTo(expiry, version)));
+  }
+
+  void moveCutoffs(long nowSeconds) {
+    times.replaceAll(time -> {
+      if (time.retention() == null || !time.retention().isDue(nowSeconds)) {
+        return time;
+      }
+      Retention moved = time.retention().movedAt(nowSeconds);
+      return time.with(
+          moved, time.cutoffs().raisedTo(moved.expiry(time.type(), time.property()), version));
+    });
+  }
+
+  void adopt(Catalog backup) {
+    for (TimeProperty time : backup.timeProperties()) {
+      times.add(time.with(time.retention(), time.cutoffs().restartedAt(version)));
+    }
+  }
+
+  /** The type's declaration, which must name this property, or else a new one. */
+  private TimeProperty of(int type, int property) {
+    TimeProperty time = old.time(type);
+    if (time != null && time.property() != property) {
+      throw new KeystoneException(
+          ErrorCode.ARGUMENT,
+          "The time property of '%s' is '%s'. Edges expire only by that, and once they can it cannot be changed"
+              .formatted(old.types().name(type), old.properties().name(time.property())));
+    }
+    return time != null ? time : new TimeProperty(type, property);
+  }
+
+  private void put(TimeProperty time) {
+    times.removeIf(other -> other.type() == time.type());
+    if (time.property() != Catalog.UNKNOWN) {
+      times.add(time);
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package keystone.directory;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.HOURS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import keystone.directory.client.ProxySession;
+import keystone.directory.state.DirectoryState;
+import keystone.model.ErrorCode;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Cutoffs;
+import keystone.model.catalog.Expiry;
+import keystone.model.catalog.Retention;
+import keystone.wire.directory.ClusterStatus;
+import keystone.wire.directory.CommandResult;
+import keystone.wire.directory.SessionCommand;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The directory keeps a type's edges for 100 s, while its members' clocks go wrong (E2). */
+final class RetentionTest {
+  private static final long KEPT_SECONDS = 100;
+
+  private final SimulatedCluster cluster = SimulatedCluster.ofNodes(4, 3);
+  private final ProxySession proxy = cluster.startProxy("proxy", () -> Long.MAX_VALUE);
+
+  @BeforeEach
+  void declare() {
+    submit(new SessionCommand.MakeTokens(List.of(), List.of("PAID"), List.of("ts", "other")));
+    declareAt(trueSeconds());
+  }
+
+  @Test
+  void theCutoffFollowsTheClockInEachUnit() {
+    assertOnTime();
+    assertThat(expiry().integersBefore()).isEqualTo(1_000 * expiry().secondsBefore());
+    Catalog catalog = DirectoryState.restore(cluster.core(0).state().snapshot()).image().catalog();
+    assertThat(catalog.timeProperties())
+        .isEqualTo(cluster.core(0).state().image().catalog().timeProperties());
+  }
+
+  @Test
+  void clocksThatAllJumpExpireNothingEarly() {
+    List.of("d0", "d1", "d2")
+        .forEach(name -> cluster.process(name).setClockError(HOURS.toMillis(1)));
+    assertOnTime();
+    cluster.group.depose();
+    assertOnTime();
+  }
+
+  @Test
+  void aMemberThatStartsWithAWrongClockIsOutvotedEvenAsLeader() {
+    for (int position = 0; position < 3; position++) {
+      restart(position, HOURS.toMillis(position == 1 ? -1 : 1));
+      while (cluster.group.leader() != position) {
+        cluster.group.depose();
+        cluster.runMillis(500);
+      }
+      assertOnTime();
+      restart(position, 0);
+    }
+  }
+
+  @Test
+  void aGapOfOverADayWaitsForAnOperator() {
+    assertOnTime();
+    long gapSeconds = DAYS.toSeconds(2);
+    for (int position = 0; position < 3; position++) {
+      cluster.startMember(position, 1_000 * gapSeconds);
+    }
+    cluster.await(ClusterStatus::isServing);
+    cluster.runMillis(5_000);
+    assertThat(expiry().secondsBefore()).isLessThan(trueSeconds() - KEPT_SECONDS);
+
+    declareAt(trueSeconds() + gapSeconds);
+    cluster.runMillis(1_000);
+    assertThat(expiry().secondsBefore()).isGreaterThan(trueSeconds() + gapSeconds / 2);
+  }
+
+  @Test
+  void whatHasExpiredStaysSo() {
+    assertOnTime();
+    submit(new SessionCommand.SetRetention(0, 0, null));
+    Expiry last = expiry();
+    submit(new SessionCommand.Expire(new Expiry(0, 0, 5, 5)));
+    submit(new SessionCommand.SetTimeProperty(0, 0, 7)).orThrow();
+    for (SessionCommand other :
+        List.of(
+            new SessionCommand.SetTimeProperty(0, 1),
+            new SessionCommand.SetTimeProperty(0, Catalog.UNKNOWN),
+            new SessionCommand.Expire(new Expiry(0, 1, 5, 5)))) {
+      assertThat(submit(other).error()).isEqualTo(ErrorCode.ARGUMENT);
+    }
+    cluster.runMillis(5_000);
+    assertThat(expiry()).isEqualTo(last);
+  }
+
+  @Test
+  void aFewRememberedCutoffsServeVersionsOfAnyAge() {
+    Cutoffs cutoffs = Cutoffs.NONE;
+    List<Integer> sizes = new ArrayList<>();
+    for (long version = 1; version <= 1_000; version++) {
+      cutoffs = cutoffs.raisedTo(new Expiry(0, 0, version, version), version);
+      sizes.add(cutoffs.steps().size());
+      for (long age = 0; age < version / 4; age++) {
+        assertThat(requireNonNull(cutoffs.asOf(version - age)).integersBefore())
+            .isBetween(version - 3 * age, version - age);
+      }
+    }
+    assertThat(sizes).allMatch(size -> size <= 20);
+  }
+
+  private void restart(int position, long clockErrorMillis) {
+    cluster.startMember(position, clockErrorMillis);
+    cluster.runMillis(1_000);
+    cluster.await(status -> status.absentMembers() == 0);
+  }
+
+  private void assertOnTime() {
+    cluster.runMillis(5_000);
+    assertThat(trueSeconds() - expiry().secondsBefore()).isBetween(KEPT_SECONDS, KEPT_SECONDS + 2);
+  }
+
+  private void declareAt(long nowSeconds) {
+    Retention retention = Retention.declared(KEPT_SECONDS, Retention.Unit.MILLISECONDS, nowSeconds);
+    submit(new SessionCommand.SetRetention(0, 0, retention)).orThrow();
+  }
+
+  private CommandResult submit(SessionCommand command) {
+    return cluster.ask(done -> proxy.submit(command, done));
+  }
+
+  private Expiry expiry() {
+    return cluster.image().catalog().expiries().getFirst();
+  }
+
+  private long trueSeconds() {
+    return cluster.process("proxy").epochMillis() / 1_000;
+  }
+}

@@ -1,0 +1,46 @@
+package keystone.model.catalog;
+
+import java.time.ZonedDateTime;
+import keystone.model.io.ByteReader;
+import keystone.model.io.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which edges of a type have expired: those whose time lies before a cutoff (E1). Integers and
+ * datetimes each have their own, since an integer may count in any unit. Other values never expire.
+ *
+ * @param integersBefore {@link #NEVER} if no integer has
+ * @param secondsBefore the cutoff for datetimes, in seconds since 1970, or {@link #NEVER}
+ */
+public record Expiry(int type, int property, long integersBefore, long secondsBefore) {
+  public static final long NEVER = Long.MIN_VALUE;
+
+  public boolean hasExpired(@Nullable Object time) {
+    return switch (time) {
+      case Long integer -> integer < integersBefore;
+      case ZonedDateTime dateTime -> dateTime.toEpochSecond() < secondsBefore;
+      case null, default -> false;
+    };
+  }
+
+  /** What has expired by either of the two, which must be of one type. */
+  public Expiry orLater(Expiry other) {
+    return new Expiry(
+        type,
+        property,
+        Math.max(integersBefore, other.integersBefore),
+        Math.max(secondsBefore, other.secondsBefore));
+  }
+
+  public static Expiry read(ByteReader in) {
+    return new Expiry(
+        in.readVarInt(), in.readVarInt(), in.readSignedVarLong(), in.readSignedVarLong());
+  }
+
+  public void write(ByteWriter out) {
+    out.writeVarInt(type);
+    out.writeVarInt(property);
+    out.writeSignedVarLong(integersBefore);
+    out.writeSignedVarLong(secondsBefore);
+  }
+}
