@@ -53,3 +53,43 @@ node is paused (26 to 29 ms against 48 to 79).
 On 6 cores, two proxy loops took 183 µs a traversal and three took 196; one read loop for each node took 195 and two took 200. Fewer threads
 wake less often. But on 8 slower cores, three loops and one read loop could serve only 17,300 to 18,300 a second, where four and two served
 22,700. The proxy's loops were full: a quarter of their time is the kernel delivering replies over loopback. `up` keeps the larger numbers.
+
+## The flags, reviewed
+
+The JVM's default compiler flags had been 5 to 10% cheaper in one run, so the question was whether their stalls could be avoided at a lower price. No way was
+found, and the flags and G1 stay.
+
+**What they cost.** On a machine too busy for runs in turn, proxies with different options served one cluster at the same time, with one loop each and the same
+`fraud` load. Two such trials, in µs of the loop's CPU for a traversal and its writes:
+
+| Options | At 1,500 a second each | At 1,000 |
+|---|---|---|
+| The servers' own | 345 | 527 |
+| The JVM's trap limits | 330 | 502 |
+| Trap limits of 1 | | 503 |
+| That, and the JVM's inlining sizes | | 487 |
+| Trap limits of 1, and regions of 32 MB | | 500 |
+| Trap limits of 1, and the parallel collector | | 472, and 6 more in the collector |
+| The servers' own, with the serial collector | 313 | |
+| No compiler flags | 315 | |
+
+A trap limit of 0 costs more than the cold branches that it compiles. It also turns off the intrinsics that may trap, so every lambda that captures a value is
+allocated by a call into the JVM: 3% of the proxy's profile, against 0.1% without. A limit of 1 keeps the intrinsics. I had hoped that it would keep the protection
+too, since a method that has trapped once is compiled with all its branches. But most had never trapped: three pauses of nodes threw away 30 compiled methods on a
+storage node with that limit, 31 with the JVM's, and none with ours.
+
+**What they buy.** `fraud` at size 0.5 and 7,500 a second, on 7 cores of a virtual machine that ran three such clusters and nothing else. Each run had a first
+pause of a node, a first scan of every edge and a killed leader. There were three runs of each. The first is left out, since the host withheld over 250 s of CPU from it.
+
+| Options | CPU a traversal over the whole run, µs | Worst second's p99 in the scan, ms |
+|---|---|---|
+| The servers' own | 663, 705 | 124, 104 |
+| With the JVM's inlining sizes, and the parallel collector in the proxy | 670, 694 | 90, 134 |
+| With the JVM's trap limits | 663, 689 | 217, 191 |
+| No compiler flags | 678, 711 | 191, 123 |
+| That, and the parallel collector in the proxy | 697, 711 | 319; 3,174 refusals |
+| Trap limits of 1, the JVM's inlining and that collector | 687, 721 | 229; 3,299 refusals |
+
+Recompiling after the faults took back whatever had been saved. The parallel collector would save the proxy about 5%, but one client's large transaction would
+then stop everybody for a full collection. The larger lesson was that a cheaper loop at a fixed rate mostly takes smaller batches, which led to
+[fewer loops](active-loops.md).

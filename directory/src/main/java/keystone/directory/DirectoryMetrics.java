@@ -57,7 +57,7 @@ record DirectoryMetrics(long version, long takeovers, @Nullable ClusterStatus st
             .add(node.name(), 1);
       }
     }
-    out.gauge("proxies", "Proxies with a live session.", status.image().proxies().size());
+    out.gauge("proxies", "Proxies with a live session.", status.image().proxyCount());
   }
 
   private static void addMembers(Readings out, ClusterStatus status) {

@@ -16,7 +16,8 @@ import keystone.runtime.Readings;
 final class ProxyMetrics {
   private ProxyMetrics() {}
 
-  static CompletableFuture<Readings> read(List<Lane> lanes, ProxyCore core, int connections) {
+  static CompletableFuture<Readings> read(
+      List<Lane> lanes, ProxyCore core, int connections, int activeLoops) {
     return Lane.visit(
             lanes,
             new Readings()
@@ -28,6 +29,7 @@ final class ProxyMetrics {
                     "proxy_fetches_spared",
                     "Vertices that were known to have a common value, and were not fetched.",
                     core.outliers().sparedFetches())
+                .gauge("proxy_active_threads", "Threads that run quick transactions.", activeLoops)
                 .gauge("proxy_connections", "Bolt connections that are open.", connections),
             ProxyMetrics::add)
         .thenApplyAsync(out -> addTeams(out, core.teams().usage()));

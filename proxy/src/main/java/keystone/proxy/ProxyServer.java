@@ -13,10 +13,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.proxy.admission.TeamUsage;
+import keystone.proxy.bolt.ActiveLoops;
 import keystone.proxy.bolt.BoltConnection;
 import keystone.proxy.read.ReadCounts;
 import keystone.proxy.transaction.Administration;
@@ -55,11 +57,13 @@ public final class ProxyServer implements Server, Monitored {
   private final List<NettyLoop> ioLoops = new ArrayList<>();
   private final List<NettyLoop> loops = new ArrayList<>();
   private final List<Lane> lanes = new ArrayList<>();
+  private final List<BoltConnection.Service> services = new ArrayList<>();
   private final ExecutorService workers =
       Executors.newFixedThreadPool(2, new DefaultThreadFactory("worker", true));
   private final AtomicInteger connections = new AtomicInteger();
   private final @Nullable SslContext clientTls;
   private final ProxyCore core;
+  private final ActiveLoops activeLoops;
 
   private ProxyServer(ProxySettings settings, @Nullable SslContext clientTls) {
     this.clientTls = clientTls;
@@ -83,9 +87,18 @@ public final class ProxyServer implements Server, Monitored {
         new SharedConnections(
             ioLoops.stream().map(io -> new FlowControl(io, new NettyNetwork(io))).toList(),
             loops.size() == 1 ? Integer.MAX_VALUE : FEW_ADDRESSES);
+    List<Supplier<ActiveLoops.Load>> loads = new ArrayList<>();
     for (NettyLoop loop : loops) {
-      lanes.add(core.newLane(loop, connections.networkOf(loop, new NettyNetwork(loop))));
+      Lane lane = core.newLane(loop, connections.networkOf(loop, new NettyNetwork(loop)));
+      lanes.add(lane);
+      services.add(
+          new BoltConnection.Service(
+              loop, loop.eventLoop(), lane, core.memory(), settings.silenceSeconds()));
+      loads.add(() ->
+          new ActiveLoops.Load(
+              loop.busyNanos(), lane.readCounts().workNanos(), lane.queuedStatements()));
     }
+    activeLoops = new ActiveLoops(loads, home.nowNanos());
   }
 
   /** Returns once it listens. Until the cluster is up, transactions wait for it. */
@@ -107,13 +120,7 @@ public final class ProxyServer implements Server, Monitored {
             if (tls != null) {
               channel.pipeline().addLast(tls.newHandler(channel.alloc()));
             }
-            BoltConnection.serve(
-                channel,
-                new BoltConnection.Service(
-                    server.loops.get(at),
-                    server.lanes.get(at),
-                    server.core.memory(),
-                    settings.silenceSeconds()));
+            BoltConnection.serve(channel, server.services, server.activeLoops.join(at));
           });
     } catch (RuntimeException e) {
       server.close();
@@ -158,7 +165,7 @@ public final class ProxyServer implements Server, Monitored {
 
   @Override
   public CompletableFuture<Readings> readings() {
-    return ProxyMetrics.read(lanes, core, Math.max(0, connections.get()));
+    return ProxyMetrics.read(lanes, core, Math.max(0, connections.get()), activeLoops.count());
   }
 
   @Override

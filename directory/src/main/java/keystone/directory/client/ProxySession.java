@@ -187,7 +187,7 @@ public final class ProxySession {
         session,
         nonce,
         session == 0 ? boltAddress : null,
-        lane.take(image.proxies().size()),
+        lane.take(image.proxyCount()),
         late,
         image.version(),
         oldest,

@@ -71,7 +71,7 @@ record Survey(
         directoryMembers,
         status.absentMembers(),
         status.slowMembers(),
-        status.image().proxies().size(),
+        status.image().proxyCount(),
         status.image().nodes().stream().map(node -> node(node, details.get(node.id()))).toList(),
         partitions(status, held));
   }

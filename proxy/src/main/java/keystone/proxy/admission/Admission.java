@@ -57,6 +57,7 @@ public final class Admission {
   private int queued;
   private double servedWorkPerShare;
   private long turns;
+  private long everQueued;
 
   public Admission(Loop loop, TeamLedger ledger, int maxRunning) {
     this.loop = loop;
@@ -85,6 +86,11 @@ public final class Admission {
   /** How long a connection that was just refused must rest. */
   public long restAfterRefusalNanos() {
     return backoff.nextNanos(loop.nowNanos());
+  }
+
+  /** How many statements have had to wait for a place. Other threads may read a stale count. */
+  public long everQueued() {
+    return everQueued;
   }
 
   private boolean sweep() {
@@ -233,6 +239,7 @@ public final class Admission {
       }
       queue.add(ticket);
       queued++;
+      everQueued++;
       concurrency.noteQueued();
       newcomers.add(this);
       if (newcomers.size() > concurrency.limit()) {

@@ -4,7 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import keystone.model.RedactedFailure;
 import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.transaction.Database;
@@ -13,51 +16,66 @@ import keystone.runtime.Loop;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Connects a client's socket to the fiber that serves it. Both live on the same loop. */
+/**
+ * Connects a client's socket to the fiber that serves it. Both live on the same loop, and between
+ * transactions they move to the one that {@link ActiveLoops} names.
+ */
 public final class BoltConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(BoltConnection.class);
 
+  private final Channel channel;
+  private final List<Service> services;
+  private final ActiveLoops.Member member;
   private final RequestQueue requests;
   private final Dechunker dechunker;
+  private final Responses responses;
+  private final Conversation client;
   private final BoltSession session;
-  private final Fiber fiber;
-
-  private final KeepAlive keepAlive;
+  private final BooleanSupplier mustMove = this::mustMove;
+  private Service service;
+  private Service destination;
+  private Fiber fiber;
+  private KeepAlive keepAlive;
 
   /**
    * What all of a loop's connections are served with.
    *
+   * @param sockets the same thread as the loop
    * @param silenceSeconds how long drivers are told to wait for a proxy that sends nothing
    */
-  public record Service(Loop loop, Database database, MemoryBudget budget, int silenceSeconds) {}
+  public record Service(
+      Loop loop, EventLoop sockets, Database database, MemoryBudget budget, int silenceSeconds) {}
 
-  private BoltConnection(Channel channel, Service service, int minorVersion) {
+  private BoltConnection(
+      Channel channel, List<Service> services, ActiveLoops.Member member, int minorVersion) {
+    this.channel = channel;
+    this.services = services;
+    this.member = member;
+    service = services.get(member.ownLoop());
+    destination = service;
     MemoryBudget.Account memory = service.budget.open();
     requests = new RequestQueue(channel.config(), memory);
     dechunker = new Dechunker(memory, requests::add);
-    Conversation client =
-        new Conversation(requests, new Responses(channel, service.loop, minorVersion, memory));
+    responses = new Responses(channel, service.loop, minorVersion, memory);
+    client = new Conversation(requests, responses);
     String id = "bolt-" + channel.id().asShortText();
-    session = new BoltSession(client, service, memory, id, minorVersion);
-    keepAlive =
-        new KeepAlive(
-            channel,
-            service.loop,
-            service.silenceSeconds,
-            () -> client.isSummaryOwed() || requests.hasNext() || dechunker.isInMessage());
-    fiber = Fiber.start(service.loop, session);
+    session = new BoltSession(client, service, member, memory, id, minorVersion);
+    keepAlive = newKeepAlive();
+    fiber = Fiber.start(service.loop, this::serve);
   }
 
-  /** Speaks Bolt on a new channel, whose event loop must be the service's loop. */
-  public static void serve(Channel channel, Service service) {
-    channel.pipeline().addLast(new Handshake(minor -> new BoltConnection(channel, service, minor)));
+  /** Speaks Bolt on a new channel, whose event loop must be that of the member's own service. */
+  public static void serve(Channel channel, List<Service> services, ActiveLoops.Member member) {
+    channel
+        .pipeline()
+        .addLast(new Handshake(minor -> new BoltConnection(channel, services, member, minor)));
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf bytes = (ByteBuf) message;
     try {
-      if (!fiber.isDone()) {
+      if (!session.isClosed()) {
         if (session.isSignedIn()) {
           dechunker.trust();
         }
@@ -92,6 +110,48 @@ public final class BoltConnection extends ChannelInboundHandlerAdapter {
           RedactedFailure.of(cause));
     }
     context.close();
+  }
+
+  private void serve() {
+    session.serveUntil(service, mustMove);
+    if (!session.isClosed()) {
+      keepAlive.stop();
+      channel.deregister().addListener(_ -> leave());
+    }
+  }
+
+  /** Nothing that the old loop has yet to do may touch the connection. */
+  private boolean mustMove() {
+    destination = services.get(member.loop(service.loop.nowNanos()));
+    return !destination.loop.equals(service.loop) && responses.areAllSent();
+  }
+
+  private void leave() {
+    if (channel.isOpen()) {
+      destination.sockets.register(channel).addListener(_ -> arrive(destination));
+    } else {
+      arrive(service);
+    }
+  }
+
+  private void arrive(Service at) {
+    service = at;
+    responses.moveTo(at.loop);
+    keepAlive = newKeepAlive();
+    keepAlive.heard();
+    // A channel that closes between two loops reports it to neither.
+    if (!channel.isActive()) {
+      requests.close();
+    }
+    fiber = Fiber.start(at.loop, this::serve);
+  }
+
+  private KeepAlive newKeepAlive() {
+    return new KeepAlive(
+        channel,
+        service.loop,
+        service.silenceSeconds,
+        () -> client.isSummaryOwed() || requests.hasNext() || dechunker.isInMessage());
   }
 
   private void wake() {

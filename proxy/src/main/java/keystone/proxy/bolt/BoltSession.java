@@ -3,6 +3,7 @@ package keystone.proxy.bolt;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.RedactedFailure;
@@ -19,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Bolt's state machine for one connection. It is the body of that connection's fiber. */
-final class BoltSession implements Runnable {
+final class BoltSession {
   private static final Logger LOG = LoggerFactory.getLogger(BoltSession.class);
 
   /** The Java driver talks only to a server whose agent starts with "Neo4j/". */
@@ -36,8 +37,7 @@ final class BoltSession implements Runnable {
   }
 
   private final Conversation client;
-  private final Database database;
-  private final Loop loop;
+  private final ActiveLoops.Member member;
   private final long silenceSeconds;
 
   /** For the requests and responses of the connection. */
@@ -47,12 +47,15 @@ final class BoltSession implements Runnable {
   private final String connectionId;
   private final int minorVersion;
   private final Map<Long, ResultStream> openResults = new HashMap<>();
+  private Database database;
+  private Loop loop;
   private State state = State.AWAITING_HELLO;
   private @Nullable Transaction transaction;
   private Identity identity = Identity.ANONYMOUS;
   private String databaseName = Extras.DATABASE;
   private Warnings connectionWarnings;
   private Warnings warnings;
+  private long beganNanos;
   private long statementCount;
 
   /** A failure that came while no request was waiting for a summary. The next one gets it. */
@@ -61,10 +64,12 @@ final class BoltSession implements Runnable {
   BoltSession(
       Conversation client,
       BoltConnection.Service service,
+      ActiveLoops.Member member,
       MemoryBudget.Account memory,
       String connectionId,
       int minorVersion) {
     this.client = client;
+    this.member = member;
     this.database = service.database();
     this.loop = service.loop();
     this.silenceSeconds = service.silenceSeconds();
@@ -80,19 +85,34 @@ final class BoltSession implements Runnable {
     return "keystone:" + transaction.version();
   }
 
-  @Override
-  public void run() {
+  /**
+   * Serves on the service's loop until the session is closed, or until a request finds it between
+   * transactions and due to move. That request is left for the next call.
+   */
+  void serveUntil(BoltConnection.Service service, BooleanSupplier mustMove) {
+    database = service.database();
+    loop = service.loop();
     try {
+      // One request for each move, so that a connection cannot be passed round unserved.
+      serve(client.take());
       while (state != State.CLOSED) {
+        client.awaitRequest();
+        if (transaction == null && mustMove.getAsBoolean()) {
+          return;
+        }
         serve(client.take());
       }
     } catch (RuntimeException | Error e) {
       LOG.error("Closing {} after an internal error", connectionId, RedactedFailure.of(e));
-    } finally {
-      endTransaction();
-      client.close();
-      memory.shrinkTo(0);
+      state = State.CLOSED;
     }
+    endTransaction();
+    client.close();
+    memory.shrinkTo(0);
+  }
+
+  boolean isClosed() {
+    return state == State.CLOSED;
   }
 
   boolean isSignedIn() {
@@ -227,6 +247,7 @@ final class BoltSession implements Runnable {
     databaseName = Extras.database(extra);
     statementCount = 0;
     warnings = connectionWarnings.with(extra);
+    beganNanos = loop.nowNanos();
     transaction = database.begin(Extras.options(extra), identity);
     return transaction;
   }
@@ -291,6 +312,7 @@ final class BoltSession implements Runnable {
     if (transaction != null) {
       transaction.close();
       transaction = null;
+      member.transactionEnded(loop.nowNanos() - beganNanos);
       openResults.clear();
       setAsideMemory.shrinkTo(0);
     }

@@ -29,12 +29,17 @@ final class Conversation {
     return new KeystoneException(ErrorCode.TERMINATED, "The client ended the transaction");
   }
 
-  /** Waits for the next request, which is then owed a summary. */
-  Request take() {
+  /** Waits until {@link #take} would not. */
+  void awaitRequest() {
     while (!requests.hasNext() || responses.isBackedUp()) {
       responses.flushSoon();
       Fiber.park();
     }
+  }
+
+  /** Waits for the next request, which is then owed a summary. */
+  Request take() {
+    awaitRequest();
     summaryOwed = true;
     return requests.take();
   }

@@ -18,6 +18,7 @@ final class KeepAlive {
   private final Channel channel;
   private final BooleanSupplier clientWaits;
   private final Sweeper sender;
+  private boolean stopped;
 
   KeepAlive(Channel channel, Loop loop, int silenceSeconds, BooleanSupplier clientWaits) {
     this.channel = channel;
@@ -31,9 +32,14 @@ final class KeepAlive {
     sender.ensureRunning();
   }
 
+  /** For good, since the connection is leaving this loop. */
+  void stop() {
+    stopped = true;
+  }
+
   /** The channel is only ever given whole messages, so a chunk here falls between two. */
   private boolean send() {
-    boolean waits = channel.isActive() && clientWaits.getAsBoolean();
+    boolean waits = !stopped && channel.isActive() && clientWaits.getAsBoolean();
     if (waits && channel.isWritable()) {
       channel.writeAndFlush(Unpooled.copyShort(0), channel.voidPromise());
     }

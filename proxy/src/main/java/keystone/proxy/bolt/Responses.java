@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelOutboundBuffer;
 import java.util.Map;
 import keystone.model.KeystoneException;
 import keystone.proxy.admission.MemoryBudget;
@@ -31,12 +32,12 @@ final class Responses {
   private static final int FIRST_MINOR_WITH_GQL = 7;
 
   private final Channel channel;
-  private final Loop loop;
   private final int minorVersion;
   private final Runnable flush = this::flush;
   private final MemoryBudget.Account memory;
   private final MeteredBuffer buffer;
   private final PackStreamWriter writer;
+  private Loop loop;
   private int completeBytes;
   private boolean flushScheduled;
 
@@ -111,6 +112,19 @@ final class Responses {
    */
   boolean isBackedUp() {
     return !channel.isWritable() && channel.isActive();
+  }
+
+  /** Whether the socket has taken everything, so that the loop has nothing left to do for it. */
+  boolean areAllSent() {
+    ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
+    return completeBytes == 0
+        && !flushScheduled
+        && unsent != null
+        && unsent.totalPendingWriteBytes() == 0;
+  }
+
+  void moveTo(Loop other) {
+    loop = other;
   }
 
   /** Sends what has gathered at the end of the loop's turn. */

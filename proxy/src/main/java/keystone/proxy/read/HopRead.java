@@ -124,6 +124,7 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
     coldReads += reply.coldReads();
     view.coldReads += reply.coldReads();
     router.counts().coldReads += reply.coldReads();
+    router.counts().workNanos += 1000L * reply.workMicros();
     view.lifeline.meter().addRemoteWork(1000L * reply.workMicros(), reply.coldReads());
     inFlight.remove(part);
     if (!reply.refused().isEmpty() && part.parent != null && part.parent.requestId != 0) {

@@ -15,6 +15,7 @@ public final class ReadCounts {
   long hedged;
   long coldReads;
   long wastedColdReads;
+  long workNanos;
 
   public long hops() {
     return hops;
@@ -62,6 +63,11 @@ public final class ReadCounts {
   /** Those of them that were for a transaction whose read then failed. */
   public long wastedColdReads() {
     return wastedColdReads;
+  }
+
+  /** How long storage nodes worked on the answers. */
+  public long workNanos() {
+    return workNanos;
   }
 
   /** The totals of several loops, in words. */

@@ -173,6 +173,11 @@ public final class Lane implements Database {
     return reads.slowNodes();
   }
 
+  /** How many statements have had to wait for admission. */
+  public long queuedStatements() {
+    return admission.everQueued();
+  }
+
   public ReadCounts readCounts() {
     return reads.counts();
   }

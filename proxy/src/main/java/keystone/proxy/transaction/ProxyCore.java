@@ -88,7 +88,7 @@ public final class ProxyCore {
   }
 
   private static TeamLedger.Settings teamSettings(ClusterImage image) {
-    return new TeamLedger.Settings(image.catalog(), image.proxies().size());
+    return new TeamLedger.Settings(image.catalog(), image.proxyCount());
   }
 
   public OutlierFilters outliers() {

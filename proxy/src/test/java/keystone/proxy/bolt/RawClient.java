@@ -39,6 +39,14 @@ final class RawClient {
 
   /** One message from the server. */
   record Reply(int tag, @Nullable Object content) {
+    static Reply read(ByteBuf message) {
+      PackStreamReader reader = new PackStreamReader(message);
+      int fields = reader.readStructureSize();
+      Reply reply = new Reply(reader.readTag(), fields == 0 ? null : reader.readValue());
+      reader.expectEnd();
+      return reply;
+    }
+
     /** A row's values, "more", "ok", "ignored", or the last word of an error's code. */
     String brief() {
       Map<?, ?> metadata = content instanceof Map<?, ?> map ? map : Map.of();
@@ -55,7 +63,11 @@ final class RawClient {
     SimProcess loop = simulation.newProcess("proxy");
     database = new CountingDatabase(loop);
     BoltConnection.serve(
-        channel, new BoltConnection.Service(loop, database, budget, SILENCE_SECONDS));
+        channel,
+        List.of(
+            new BoltConnection.Service(
+                loop, channel.eventLoop(), database, budget, SILENCE_SECONDS)),
+        new ActiveLoops(List.of(() -> new ActiveLoops.Load(0, 0, 0)), loop.nowNanos()).join(0));
   }
 
   static RawClient signedIn() {
@@ -111,10 +123,7 @@ final class RawClient {
         keepAlives++;
         continue;
       }
-      PackStreamReader reader = new PackStreamReader(message);
-      int fields = reader.readStructureSize();
-      replies.add(new Reply(reader.readTag(), fields == 0 ? null : reader.readValue()));
-      reader.expectEnd();
+      replies.add(Reply.read(message));
     }
     return replies;
   }

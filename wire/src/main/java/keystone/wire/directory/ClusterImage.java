@@ -40,6 +40,15 @@ public record ClusterImage(
     return KnownProxy.addresses(knownProxies, KnownProxy.Standing.SERVING);
   }
 
+  /** How many those are. Every statement and tick asks, so it makes no list. */
+  public int proxyCount() {
+    int count = 0;
+    for (KnownProxy proxy : knownProxies) {
+      count += proxy.standing() == KnownProxy.Standing.SERVING ? 1 : 0;
+    }
+    return count;
+  }
+
   public int partitionCount() {
     return placements.size();
   }

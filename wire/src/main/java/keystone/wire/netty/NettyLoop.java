@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.SplittableRandom;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import keystone.runtime.Loop;
 import org.slf4j.Logger;
@@ -31,18 +32,26 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private final ArrayDeque<Runnable> batchers = new ArrayDeque<>();
   private final ArrayDeque<Runnable> flushers = new ArrayDeque<>();
   private final Runnable endTurn = this::endTurn;
+  private final AtomicLong busyNanos = new AtomicLong();
   private boolean endOfTurnQueued;
 
   public NettyLoop(String name) {
     group =
         new MultiThreadIoEventLoopGroup(
-            1, new DefaultThreadFactory(name, true), Sockets.ioHandlers());
+            1,
+            new DefaultThreadFactory(name, true),
+            executor -> new TimedIoHandler(Sockets.ioHandlers().newHandler(executor), busyNanos));
     eventLoop = (SingleThreadEventLoop) group.next();
   }
 
   /** For channels that speak another protocol on this same thread. */
   public EventLoop eventLoop() {
     return eventLoop;
+  }
+
+  /** How long it has not been waiting, up to its last turn. Any thread may call. */
+  public long busyNanos() {
+    return busyNanos.get();
   }
 
   @Override

@@ -1,0 +1,73 @@
+# As few loops as the load needs
+
+All figures are measured, on a 32-core virtual machine that was busy with other work. Runs in turn meant nothing there, so the variants ran at the same time, as
+proxies of one cluster with an equal share of `fraud`. Compare only within a row.
+
+## The problem
+
+The cluster took nearly the same CPU at 4,000 traversals a second as at 8,000: 4.9 and 4.8 cores of six. The proxy's profile was flat, with no method of ours over
+1%, and a third of it in the kernel. I had set out to cut copies and allocations. But no compiler flag or collector [moved it by over 10%](collector.md#the-flags-reviewed),
+while the number of loops did:
+
+| At 2,000 traversals a second for each proxy | 4 loops | 2 | 1 |
+|---|---|---|---|
+| The proxy's CPU for a traversal and its writes, µs | 703 | 507 | 338 |
+| Of that, in the kernel | 257 | 175 | 102 |
+| Times that a loop went to sleep | 2.25 | 0.93 | 0.25 |
+
+The Java half shrinks too, since a loop that wakes for one message finds its code and data gone from the caches. So the cost of a message is mostly the cost of a
+turn, divided by the messages in it. Connections were dealt out evenly, which makes turns as small as they can be.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Fewer threads by default | The peak needs them |
+| Several lanes on one thread | Not built. Each lane has its own connections to storage, so nothing would be batched |
+| Choose a loop for each request | Not built. It costs two hand-offs a request, which is what we want to save |
+| **Move connections between transactions** | Kept. A move is two `epoll_ctl` calls and one hand-off, and is rare |
+| Let a loop rest between turns | Built, and not kept: see below |
+
+| The proxy's CPU a traversal, µs, with four loops allowed | Even | Packed, first rule | Packed, and merging sooner |
+|---|---|---|---|
+| At 1,000 a second | 1,015 | 672 | |
+| Its sleeps a traversal | 9.7 | 3.8 | |
+| At 2,000 a second | 658 | 560 | 389 |
+| Its sleeps a traversal | 4.1 | 2.6 | 0.8 |
+
+The first rule merged loops only when the sum of their busy shares would fit, and called a loop full at 90%. It hardly merged, because that sum is inflated by the very
+cost that merging removes. The last column credits a merge with 0.4 of a loop, and called a loop full at 97%. The code has 95%, since a loop's polls do not count
+as busy, and one that never sleeps must still be seen as full.
+
+## What could go wrong
+
+- **Long statements that start together** would share one loop to their end, since a fiber cannot move. So a connection is packed only after eight transactions
+  in a row of under 50 ms. Loaders and reports stay on their own loops, which are now mostly free of quick work. A stall of the cluster sends every connection
+  home, which is the right place to work off a backlog.
+- **A storage node gives one thread to each of the proxy's connections.** Reads that are cheap for the proxy and dear for the node would have been held to one
+  thread. A loop therefore also counts as full by the work that its replies report.
+- **Admission is for each loop.** A loop whose statements queue for it is full too.
+
+## The price
+
+Clients that send their next query as soon as they have the last answer are paid in latency, and a busier loop has more of it. Traversals a second, with no writes:
+
+| Such clients | 1 | 4 | 16 | 64 |
+|---|---|---|---|---|
+| Even | 1,413 | 4,370 | 10,631 | 15,266 |
+| Packed | 1,359 | 3,462 | 8,816 | 15,301 |
+
+I looked for a way to tell them from a driver's pool under a light load, and found none: a pool reuses its warmest connections at once too.
+
+## Resting between turns
+
+A loop can also make its turns larger by sleeping, deaf to its sockets, until a least gap has passed since it last woke. That [gave nothing](turn-pacing.md) near the
+peak, but at a light load it does. [rest-between-turns.patch](rest-between-turns.patch) has it.
+
+| Packed, at 1,000 a second | No gap | 0.5 ms | 1 ms |
+|---|---|---|---|
+| The proxy's CPU a traversal, µs | 704 | 468 | 415 |
+| Its sleeps a traversal | 4.7 | 1.9 | 1.1 |
+
+It is not kept. Each hop's reply waits out the gap, so by arithmetic a lone client's traversal would go from 0.7 ms to over 2, and the CPU that it saves is CPU that
+nobody was asking for. It is the next step for anyone who pays for idle cores.

@@ -1,0 +1,141 @@
+package keystone.proxy.bolt;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Keeps quick transactions on as few of a proxy's loops as they need. Thread-safe.
+ *
+ * <p>Most of what a quick transaction costs is wake-ups, system calls and cache misses, which all
+ * that a loop handles in one turn share. So one busy loop does the work of four quiet ones in half
+ * of their time, and sends the storage nodes fewer and larger batches.
+ *
+ * <p>The active loops are the first few. Their number doubles as soon as one is full, and falls
+ * after a second in which none was.
+ */
+public final class ActiveLoops {
+  /** Long beside a collection's pause, and short beside a traversal's 50 ms. */
+  private static final long REVIEW_NANOS = MILLISECONDS.toNanos(20);
+
+  private static final long CALM_NANOS = SECONDS.toNanos(1);
+  private static final double FULL_SHARE = 0.95;
+
+  /** What merging loops is taken to save, in loops. A wrong guess is undone in one review. */
+  private static final double SAVED_SHARE = 0.4;
+
+  /** What each remaining loop should be left with. */
+  private static final double PACKED_SHARE = 0.8;
+
+  private static final long QUICK_NANOS = MILLISECONDS.toNanos(50);
+  private static final int QUICK_IN_A_ROW = 8;
+
+  private final List<? extends Supplier<Load>> loops;
+  private volatile int count = 1;
+  private volatile long reviewedNanos;
+
+  // Guarded by this.
+  private List<Load> reviewed;
+  private List<Load> atCalm;
+  private long calmSinceNanos;
+  private int members;
+
+  /**
+   * One loop's totals since it started.
+   *
+   * @param storageNanos what its reads took in storage nodes, each of which gives it one thread
+   * @param queuedStatements those that had to wait for admission
+   */
+  public record Load(long busyNanos, long storageNanos, long queuedStatements) {
+    private double shareSince(Load earlier, long elapsedNanos) {
+      return (double) Math.max(busyNanos - earlier.busyNanos, storageNanos - earlier.storageNanos)
+          / (double) elapsedNanos;
+    }
+  }
+
+  /** Any thread may ask the loops for their loads. */
+  public ActiveLoops(List<? extends Supplier<Load>> loops, long nowNanos) {
+    this.loops = loops;
+    reviewed = loads();
+    atCalm = reviewed;
+    reviewedNanos = nowNanos;
+    calmSinceNanos = nowNanos;
+  }
+
+  public int count() {
+    return count;
+  }
+
+  /** Adds a connection that was dealt to the loop at this position. */
+  public synchronized Member join(int ownLoop) {
+    return new Member(ownLoop, members++ / loops.size());
+  }
+
+  /**
+   * One connection. A transaction cannot leave its loop, so long ones that began together on one
+   * loop would share a core to the end. A connection therefore keeps to its own loop until it has
+   * shown itself quick, and goes back after any transaction that was not.
+   */
+  public final class Member {
+    private final int ownLoop;
+    private final int round;
+    private int quickInARow;
+
+    private Member(int ownLoop, int round) {
+      this.ownLoop = ownLoop;
+      this.round = round;
+    }
+
+    int ownLoop() {
+      return ownLoop;
+    }
+
+    /** The position of the loop that should run its next transaction. */
+    int loop(long nowNanos) {
+      if (quickInARow < QUICK_IN_A_ROW) {
+        return ownLoop;
+      }
+      if (nowNanos - reviewedNanos >= REVIEW_NANOS) {
+        review(nowNanos);
+      }
+      int active = count;
+      return ownLoop < active ? ownLoop : Math.floorMod(ownLoop + round, active);
+    }
+
+    void transactionEnded(long durationNanos) {
+      quickInARow = durationNanos > QUICK_NANOS ? 0 : Math.min(quickInARow + 1, QUICK_IN_A_ROW);
+    }
+  }
+
+  private synchronized void review(long nowNanos) {
+    if (nowNanos - reviewedNanos < REVIEW_NANOS) {
+      return;
+    }
+    List<Load> loads = loads();
+    boolean full = false;
+    double calmShares = 0;
+    for (int loop = 0; loop < count; loop++) {
+      Load load = loads.get(loop);
+      full |=
+          load.shareSince(reviewed.get(loop), nowNanos - reviewedNanos) >= FULL_SHARE
+              || load.queuedStatements > reviewed.get(loop).queuedStatements;
+      calmShares += load.shareSince(atCalm.get(loop), nowNanos - calmSinceNanos);
+    }
+    if (full || nowNanos - calmSinceNanos >= CALM_NANOS) {
+      count =
+          full
+              ? Math.min(2 * count, loops.size())
+              : Math.clamp((long) Math.ceil((calmShares - SAVED_SHARE) / PACKED_SHARE), 1, count);
+      atCalm = loads;
+      calmSinceNanos = nowNanos;
+    }
+    reviewed = loads;
+    reviewedNanos = nowNanos;
+  }
+
+  private List<Load> loads() {
+    return loops.stream().map(Supplier::get).toList();
+  }
+}
