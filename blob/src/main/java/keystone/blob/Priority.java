@@ -2,7 +2,7 @@ package keystone.blob;
 
 /** Who goes first when requests compete for the blob store, most urgent first. */
 public enum Priority {
-  /** A client is waiting for a block or two, to find one vertex or edge. Most are for writes. */
+  /** A client is waiting for a block or two, mostly for a write; or for part of a recent window. */
   LOOKUP,
   /** A client is waiting. */
   QUERY,

@@ -45,7 +45,7 @@ public final class PartitionReader {
    */
   private static final int LOOKUP_PIECES = 4;
 
-  /** An early deadline puts a lookup first in the disk's queue too. */
+  /** An early deadline puts a lookup ahead of warm hops. */
   private static final int LOOKUP_MILLIS = 5000;
 
   /** Fetches go in order of deadline, and no query's is this far off. */
@@ -120,7 +120,7 @@ public final class PartitionReader {
     if (reply == null) {
       task.coldReads += task.fetches.wantedCount();
       task.wantedBytes += task.fetches.wantedBytes();
-      task.loading = task.fetches.loadIfRoom(urgencyOf(task, task.fetches.wantedCount()));
+      task.loading = task.fetches.loadIfRoom(urgencyOf(task, task.fetches));
     }
     return reply;
   }
@@ -130,7 +130,7 @@ public final class PartitionReader {
     return tiers.holdsEverything();
   }
 
-  private static Urgency urgencyOf(ReadTask task, int wantedPieces) {
+  private static Urgency urgencyOf(ReadTask task, Fetches fetches) {
     Read request = task.request;
     long timeoutMillis = request.timeoutMillis() + (task.goesLast ? LAST_MILLIS : 0);
     if (request.background()) {
@@ -138,9 +138,12 @@ public final class PartitionReader {
     }
     boolean isLookup =
         request.spec() instanceof ReadSpec.Fetch || request.input().partners() != null;
-    return isLookup && !task.goesLast && wantedPieces <= LOOKUP_PIECES
-        ? new Urgency(Priority.LOOKUP, Math.min(timeoutMillis, LOOKUP_MILLIS))
-        : Urgency.query(timeoutMillis);
+    if (isLookup && !task.goesLast && fetches.wantedCount() <= LOOKUP_PIECES) {
+      return new Urgency(Priority.LOOKUP, Math.min(timeoutMillis, LOOKUP_MILLIS));
+    }
+    // A warm hop lacks its window after a failover, just when cold ones crowd the store.
+    boolean isWarm = !task.goesLast && !request.spec().isScan() && fetches.wantsOnlyYoung();
+    return new Urgency(isWarm ? Priority.LOOKUP : Priority.QUERY, timeoutMillis);
   }
 
   /** The reader's uncommitted changes, as a table in which all are committed. */

@@ -74,6 +74,9 @@ public final class VertexKey implements Comparable<VertexKey> {
   @Override
   public int compareTo(VertexKey other) {
     int byHash = Long.compareUnsigned(hash, other.hash);
-    return byHash != 0 ? byHash : toId().compareTo(other.toId());
+    if (byHash != 0 || (label == other.label && text == null && other.text == null)) {
+      return byHash;
+    }
+    return toId().compareTo(other.toId());
   }
 }

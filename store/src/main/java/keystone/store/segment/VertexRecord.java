@@ -108,6 +108,16 @@ public final class VertexRecord {
     return this;
   }
 
+  /** Moves to a vertex's record among those that the reader has left, if it is there. */
+  public boolean find(ByteReader records, VertexKey vertex, Shape[] segmentShapes) {
+    for (int at = records.position(); at < records.position() + records.remaining(); at = end) {
+      if (wrap(records.array(), at, segmentShapes).is(vertex)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Where the next record starts. */
   public int end() {
     return end;

@@ -30,11 +30,11 @@ final class AdjacentPages {
     }
 
     boolean canTake(Piece page) {
-      long gap = page.offset() - first.offset() - sizeBytes;
-      return page.object().equals(first.object())
+      long gap = page.offset - first.offset - sizeBytes;
+      return page.object.equals(first.object)
           && gap >= 0
           && gap <= MAX_GAP_BYTES
-          && sizeBytes + gap + page.sizeBytes() <= MAX_RUN_BYTES;
+          && sizeBytes + gap + page.sizeBytes <= MAX_RUN_BYTES;
     }
   }
 
@@ -44,16 +44,16 @@ final class AdjacentPages {
       runs.add(new Run(page));
     }
     Run run = runs.getLast();
-    int from = (int) (page.offset() - run.first.offset());
-    run.sizeBytes = from + page.sizeBytes();
-    return run.bytes.thenApply(bytes -> Arrays.copyOfRange(bytes, from, from + page.sizeBytes()));
+    int from = (int) (page.offset - run.first.offset);
+    run.sizeBytes = from + page.sizeBytes;
+    return run.bytes.thenApply(bytes -> Arrays.copyOfRange(bytes, from, from + page.sizeBytes));
   }
 
   /** Asks for every run, and adds the requests to a list. */
   void send(BlobStore blobs, Urgency urgency, List<CompletableFuture<?>> requests) {
     for (Run run : runs) {
       CompletableFuture<byte[]> request =
-          blobs.get(run.first.object().name(), run.first.offset(), run.sizeBytes, urgency);
+          blobs.get(run.first.object.name(), run.first.offset, run.sizeBytes, urgency);
       requests.add(request);
       request.whenComplete((bytes, failure) -> {
         if (failure == null) {

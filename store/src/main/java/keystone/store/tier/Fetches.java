@@ -33,28 +33,15 @@ import org.jspecify.annotations.Nullable;
  * #wantedCount} rose or {@link #takeFailure} had something to say.
  */
 public final class Fetches {
-
-  /** The result for a piece whose whole object has been loaded instead, or has failed to. */
-  private static final Object LOOK_AGAIN = new Object();
-
   private final Tiers tiers;
-  private final List<Want> wanted = new ArrayList<>();
+  private final List<Piece> wanted = new ArrayList<>();
   private final List<CompletableFuture<?>> requests = new ArrayList<>(0);
   private long wantedBytes;
   private long heldBytes;
   private boolean isRefused;
-  // Each is the piece's bytes, a decoded footer, or why they could not be had.
-  private @Nullable Map<Piece, Object> loaded;
+  private @Nullable HeldPieces held;
   private @Nullable Throwable failure;
   private @Nullable Set<StoredObject> wantedFooters;
-
-  /** A list comes with the footer that its block is read by, which may be evicted meanwhile. */
-  private record Want(
-      Piece piece, boolean worthCaching, @Nullable SegmentFooter footer, int addedBytes) {
-    Want(Piece piece, boolean worthCaching, @Nullable SegmentFooter footer) {
-      this(piece, worthCaching, footer, piece.sizeBytes());
-    }
-  }
 
   public Fetches(Tiers tiers) {
     this.tiers = tiers;
@@ -66,15 +53,16 @@ public final class Fetches {
     if (kept != null) {
       return kept;
     }
-    Piece piece = Piece.page(object, Piece.FOOTER, object.footerBytes());
-    if (result(piece) instanceof Footer held) {
-      return held;
+    if (held != null && resultOf(held.page(object, Piece.FOOTER)) instanceof Footer fetched) {
+      return fetched;
     }
     if (wantedFooters == null) {
       wantedFooters = new HashSet<>();
     }
     // All the targets in a partition want its footers, which must not count as a full round.
-    want(new Want(piece, false, null, wantedFooters.add(object) ? piece.sizeBytes() : 0));
+    Piece piece = Piece.page(object, Piece.FOOTER, object.footerBytes(), false);
+    piece.addedBytes = wantedFooters.add(object) ? piece.sizeBytes : 0;
+    want(piece);
     return null;
   }
 
@@ -112,22 +100,27 @@ public final class Fetches {
     return heldBytes;
   }
 
+  /** Whether all that is wanted is of young segments, as for a warm query that lacks its window. */
+  public boolean wantsOnlyYoung() {
+    return wanted.stream().allMatch(piece -> piece.object.isYoung());
+  }
+
   /** Lets go of all that was fetched, but for footers. */
   public void forgetPages() {
-    if (loaded != null) {
-      loaded.values().removeIf(byte[].class::isInstance);
+    if (held != null) {
+      held.dropBytes();
     }
   }
 
   /** Withdraws all but the first wants. */
   public void truncateWanted(int count) {
     while (wanted.size() > count) {
-      Want withdrawn = wanted.removeLast();
+      Piece withdrawn = wanted.removeLast();
       wantedBytes -= withdrawn.addedBytes;
       if (wantedFooters != null
-          && withdrawn.piece.offset() == Piece.FOOTER
+          && withdrawn.offset == Piece.FOOTER
           && withdrawn.addedBytes > 0) {
-        wantedFooters.remove(withdrawn.piece.object());
+        wantedFooters.remove(withdrawn.object);
       }
     }
   }
@@ -143,25 +136,22 @@ public final class Fetches {
 
   /** Fetches what is wanted. The future never fails: the next attempt meets the failure. */
   public CompletableFuture<Void> load(Urgency urgency) {
-    if (loaded == null) {
-      loaded = new ConcurrentHashMap<>();
+    if (held == null) {
+      held = new HeldPieces();
     }
-    Map<Piece, Object> results = loaded;
     requests.clear();
-    Set<Piece> asked = new HashSet<>();
-    AdjacentPages scanned = new AdjacentPages();
-    CompletableFuture<?>[] fetches =
-        wanted.stream()
-            .filter(want -> asked.add(want.piece))
-            .map(want ->
-                fetch(want, urgency, scanned)
-                    .handle((bytes, error) ->
-                        results.put(want.piece, error == null ? bytes : failureOf(want, error))))
-            .toArray(CompletableFuture<?>[]::new);
-    scanned.send(tiers.blobs(), urgency, requests);
-    tiers.countColdReads(fetches.length, wantedBytes);
+    Round round = new Round(tiers, urgency, requests);
+    for (Piece piece : wanted) {
+      Piece earlier = held.put(piece);
+      if (earlier != null && round.includes(earlier)) {
+        held.put(earlier);
+      } else {
+        round.add(piece);
+      }
+    }
+    tiers.countColdReads(round.size(), wantedBytes);
     truncateWanted(0);
-    return CompletableFuture.allOf(fetches);
+    return round.send();
   }
 
   /** As {@link #load}, unless the node's reads hold too much already: then every want fails. */
@@ -181,183 +171,79 @@ public final class Fetches {
     requests.forEach(request -> request.cancel(false));
   }
 
-  private Throwable failureOf(Want want, Throwable error) {
-    Throwable cause = BlobException.unwrap(error);
-    if (cause instanceof FormatException) {
-      tiers.blobs().invalidate(want.piece.object().name());
-    }
-    return cause;
-  }
-
   private boolean coldRecord(Segment segment, VertexKey vertex, int list, VertexRecord record) {
     SegmentFooter footer = footer(segment);
-    if (footer == null || !footer.mayContain(vertex.hash())) {
+    if (footer == null) {
       return false;
     }
-    if (segment.slabs() != null) {
-      return recordInSlabs(segment, footer, vertex, list, record);
-    }
-    // A later attempt looks first at what it holds, so that one read counts as one use.
-    byte[] bytes =
-        loaded == null ? null : heldList(listPiece(segment, footer, vertex, list), footer);
-    byte[] group =
-        bytes == null && list == ListTag.ROW ? cachedRows(segment, footer, vertex) : null;
-    if (group != null) {
-      return RowGroup.find(group, vertex, footer.shapes(), record);
-    }
+    byte[] bytes = held == null ? null : bytesOf(held.list(segment, vertex, list));
     if (bytes == null) {
-      bytes =
-          tiers
-              .cache()
-              .get(Piece.hashOfList(vertex.hash(), list), segment, Piece.detailOfList(list));
+      // A hit spares the filter, whose seven probes are each a miss in the processor's cache.
+      long hash = Piece.hashOfList(segment, vertex, list);
+      bytes = tiers.cache().get(hash, segment, Piece.detailOfList(list), held == null);
     }
     if (bytes != null && record.wrap(bytes, 0, footer.shapes()).is(vertex)) {
       return true;
     }
-    want(new Want(listPiece(segment, footer, vertex, list), true, footer));
-    return false;
-  }
-
-  private byte @Nullable [] cachedRows(Segment segment, SegmentFooter footer, VertexKey vertex) {
-    long offset = footer.blocks().find(vertex.hash()).offset();
-    long detail = RowGroup.detail(offset, vertex.label());
-    return RowGroup.canName(offset, vertex.label())
-        ? tiers.cache().get(RowGroup.hash(segment, detail), segment, detail)
-        : null;
-  }
-
-  /** Offers the cache a row together with its neighbours, if they are small enough. */
-  private boolean offerRows(Piece piece, ByteReader block, SegmentFooter footer) {
-    int label = Objects.requireNonNull(piece.vertex()).label();
-    ByteWriter group =
-        piece.list() == ListTag.ROW && RowGroup.canName(piece.offset(), label)
-            ? RowGroup.cut(block, label, footer.shapes())
+    if (!footer.mayContain(vertex.hash())) {
+      return false;
+    }
+    Piece piece = Piece.list(segment, footer, vertex, list);
+    ByteReader block = blockAtHand(segment, piece.offset, piece.sizeBytes);
+    if (block != null) {
+      return record.find(block, vertex, footer.shapes());
+    }
+    byte[] group =
+        list == ListTag.ROW
+            ? RowGroup.get(segment, piece.offset, vertex.label(), tiers.cache(), held == null)
             : null;
-    if (group != null) {
-      long detail = RowGroup.detail(piece.offset(), label);
-      tiers
-          .cache()
-          .offer(
-              RowGroup.hash(piece.object(), detail),
-              PieceCache.withTrailer(piece.object(), detail, group.array(), group.size()));
+    if (group == null) {
+      want(piece);
     }
-    return group != null;
+    return group != null && RowGroup.find(group, vertex, footer.shapes(), record);
   }
 
-  /** For a resident segment that is too large for a hash table, or has a record that is. */
-  private boolean recordInSlabs(
-      Segment segment, SegmentFooter footer, VertexKey vertex, int list, VertexRecord record) {
-    Piece piece = listPiece(segment, footer, vertex, list);
-    ByteReader block = page(segment, piece.offset(), piece.sizeBytes(), false);
-    return block != null
-        && record.wrap(cutList(piece, block, footer), 0, footer.shapes()).is(vertex);
-  }
-
-  private static Piece listPiece(
-      Segment segment, SegmentFooter footer, VertexKey vertex, int list) {
-    BlockIndex.Block block = footer.blocks().find(vertex.hash());
-    return new Piece(segment, block.offset(), block.sizeBytes(), vertex.toId(), list);
-  }
-
-  private byte @Nullable [] heldList(Piece piece, SegmentFooter footer) {
-    byte[] bytes = held(piece);
-    if (bytes != null) {
-      return bytes;
-    }
-    // A scan may be holding the whole block.
-    byte[] block = held(Piece.page(piece.object(), piece.offset(), piece.sizeBytes()));
-    return block == null ? null : cutList(piece, Page.payload(block, piece.sizeBytes()), footer);
-  }
-
-  private @Nullable ByteReader page(
-      StoredObject object, long offset, int pageBytes, boolean worthCaching) {
+  /** A scan may hold the page, and a resident segment may be too large for a hash table. */
+  private @Nullable ByteReader blockAtHand(StoredObject object, long offset, int pageBytes) {
     byte[][] slabs = object.slabs();
     if (slabs != null) {
       return Page.open(slabs, offset, pageBytes);
     }
-    Piece piece = Piece.page(object, offset, pageBytes);
-    byte[] page = held(piece);
-    if (page == null) {
-      page = tiers.cache().get(piece.hash(), object, piece.detail());
+    byte[] page = held == null ? null : bytesOf(held.page(object, offset));
+    return page == null ? null : Page.payload(page, pageBytes);
+  }
+
+  private @Nullable ByteReader page(
+      StoredObject object, long offset, int pageBytes, boolean worthCaching) {
+    ByteReader atHand = blockAtHand(object, offset, pageBytes);
+    if (atHand != null) {
+      return atHand;
     }
+    byte[] page = tiers.cache().get(Piece.hashOfPage(object, offset), object, offset, held == null);
     if (page == null) {
-      want(new Want(piece, worthCaching, null));
+      want(Piece.page(object, offset, pageBytes, worthCaching));
       return null;
     }
     return Page.payload(page, pageBytes);
   }
 
-  private byte @Nullable [] held(Piece piece) {
-    return result(piece) instanceof byte[] bytes ? bytes : null;
+  private byte @Nullable [] bytesOf(@Nullable Piece piece) {
+    return resultOf(piece) instanceof byte[] bytes ? bytes : null;
   }
 
-  private @Nullable Object result(Piece piece) {
-    Object result = loaded == null ? null : loaded.get(piece);
+  private @Nullable Object resultOf(@Nullable Piece piece) {
+    Object result = piece == null ? null : piece.result;
     if (result instanceof Throwable error) {
       failure = error;
     }
     return result;
   }
 
-  private void want(Want want) {
+  private void want(Piece piece) {
     if (isRefused && failure == null) {
       failure = new BlobException(BlobException.Kind.THROTTLED, "too many cold reads are waiting");
     }
-    wanted.add(want);
-    wantedBytes += want.addedBytes;
-  }
-
-  /** What follows the fetch runs on whichever thread completes it. */
-  private CompletableFuture<?> fetch(Want want, Urgency urgency, AdjacentPages scanned) {
-    Piece piece = want.piece;
-    CompletableFuture<Void> whole =
-        tiers.holdsEverything() ? tiers.loader().hurry(piece.object()) : null;
-    if (whole != null) {
-      return whole.thenApply(_ -> LOOK_AGAIN);
-    }
-    if (piece.offset() == Piece.FOOTER) {
-      CompletableFuture<Void> due = tiers.whenWorthOpening(piece.object());
-      requests.add(due);
-      return due.thenCompose(_ -> tiers.footers().fetch(piece.object(), urgency));
-    }
-    if (!want.worthCaching) {
-      return scanned.add(piece).thenApply(Fetches::checked);
-    }
-    CompletableFuture<byte[]> request =
-        tiers.blobs().get(piece.object().name(), piece.offset(), piece.sizeBytes(), urgency);
-    requests.add(request);
-    return request.thenApply(page -> {
-      ByteReader payload = Page.open(page, 0, page.length);
-      byte[] bytes =
-          want.footer == null
-              ? PieceCache.withTrailer(piece.object(), piece.detail(), page, page.length)
-              : cutList(piece, payload, want.footer);
-      if (want.footer == null || !offerRows(piece, payload, want.footer)) {
-        tiers.cache().offer(piece.hash(), bytes);
-      }
-      return bytes;
-    });
-  }
-
-  private static byte[] checked(byte[] page) {
-    Page.open(page, 0, page.length);
-    return page;
-  }
-
-  /** A record with only the piece's list. It has no parts if the block has no such list. */
-  private static byte[] cutList(Piece piece, ByteReader block, SegmentFooter footer) {
-    VertexKey vertex = new VertexKey().set(Objects.requireNonNull(piece.vertex()));
-    ByteWriter directory = new ByteWriter(16);
-    ByteWriter payloads = new ByteWriter();
-    VertexRecord record = new VertexRecord();
-    for (int at = block.position(); at < block.position() + block.remaining(); at = record.end()) {
-      if (record.wrap(block.array(), at, footer.shapes()).is(vertex)) {
-        record.copyParts(piece.list(), directory, payloads);
-        break;
-      }
-    }
-    ByteWriter out = new ByteWriter(payloads.size() + 48);
-    VertexRecord.write(vertex, directory, payloads, out);
-    return PieceCache.withTrailer(piece.object(), piece.detail(), out.array(), out.size());
+    wanted.add(piece);
+    wantedBytes += piece.addedBytes;
   }
 }

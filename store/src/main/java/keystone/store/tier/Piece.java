@@ -1,43 +1,122 @@
 package keystone.store.tier;
 
+import java.util.Objects;
 import keystone.model.VertexHash;
-import keystone.model.VertexId;
+import keystone.model.io.ByteReader;
+import keystone.model.io.ByteWriter;
+import keystone.store.page.Page;
+import keystone.store.segment.BlockIndex;
+import keystone.store.segment.ListTag;
+import keystone.store.segment.SegmentFooter;
+import keystone.store.segment.VertexKey;
+import keystone.store.segment.VertexRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Names something that one ranged read yields: an object's footer, one of its pages, or one list of
- * one vertex out of a block.
- *
- * @param offset where the page or block starts, or {@link #FOOTER}
- * @param vertex whose record is cut from the block, or null to keep the whole page
- * @param list the tag of the list or row that is kept of the record, or all of them
+ * What one ranged read yields for one {@link Fetches}: an object's footer, one of its pages, or one
+ * list of one vertex out of a block.
  */
-record Piece(StoredObject object, long offset, int sizeBytes, @Nullable VertexId vertex, int list) {
+final class Piece {
+  /** In place of an offset. */
   static final long FOOTER = -1;
 
-  static Piece page(StoredObject object, long offset, int sizeBytes) {
-    return new Piece(object, offset, sizeBytes, null, 0);
+  /** A list comes with the footer that its block is read by, which may be evicted meanwhile. */
+  private record Cut(VertexKey vertex, int list, SegmentFooter footer) {}
+
+  final StoredObject object;
+  final long offset;
+  final int sizeBytes;
+  final long hash;
+  final boolean worthCaching;
+  private final @Nullable Cut cut;
+
+  /** What it adds to the bytes that its round wants. */
+  int addedBytes;
+
+  /** The bytes, a decoded footer, or why they could not be had. Set before its round completes. */
+  @Nullable Object result;
+
+  /** The round that fetches it. */
+  @Nullable Round round;
+
+  private Piece(
+      StoredObject object, long offset, int sizeBytes, long hash, boolean worthCaching, @Nullable Cut cut) {
+    this.object = object;
+    this.offset = offset;
+    this.sizeBytes = sizeBytes;
+    this.hash = hash;
+    this.worthCaching = worthCaching;
+    this.cut = cut;
+    addedBytes = sizeBytes;
   }
 
-  /** It leaves out the object, so that a list stays popular when a merge moves it. */
-  static long hashOfList(long vertexHash, int list) {
-    return VertexHash.mix(vertexHash + list);
+  static Piece page(StoredObject object, long offset, int sizeBytes, boolean worthCaching) {
+    return new Piece(object, offset, sizeBytes, hashOfPage(object, offset), worthCaching, null);
+  }
+
+  /** The list is a tag, or {@link ListTag#ALL}. */
+  static Piece list(Segment segment, SegmentFooter footer, VertexKey vertex, int list) {
+    BlockIndex.Block block = footer.blocks().find(vertex.hash());
+    return new Piece(
+        segment,
+        block.offset(),
+        block.sizeBytes(),
+        hashOfList(segment, vertex, list),
+        true,
+        new Cut(new VertexKey().set(vertex), list, footer));
+  }
+
+  static long hashOfList(Segment segment, VertexKey vertex, int list) {
+    return VertexHash.of(segment.number, VertexHash.mix(vertex.hash() + list));
   }
 
   static long hashOfPage(StoredObject object, long offset) {
     return VertexHash.of(object.number, offset);
   }
 
-  long hash() {
-    return vertex == null ? hashOfPage(object, offset) : hashOfList(vertex.hash(), list);
-  }
-
-  /** What tells it from the object's other pieces, apart from the vertex in its own bytes. */
-  long detail() {
-    return vertex == null ? offset : detailOfList(list);
-  }
-
+  /** What tells a cached list from its object's other pieces, apart from the vertex in its bytes. */
   static long detailOfList(int list) {
     return Long.MIN_VALUE | Integer.toUnsignedLong(list);
+  }
+
+  boolean isPage(StoredObject other, long otherOffset) {
+    return cut == null && object.equals(other) && offset == otherOffset;
+  }
+
+  boolean isList(StoredObject other, VertexKey vertex, int list) {
+    return cut != null && object.equals(other) && cut.list == list && cut.vertex.compareTo(vertex) == 0;
+  }
+
+  boolean isSameAs(Piece other) {
+    return cut == null ? other.isPage(object, offset) : other.isList(object, cut.vertex, cut.list);
+  }
+
+  /** Checks the page that was read, offers the cache what is worth it, and returns the result. */
+  byte[] take(byte[] page, PieceCache cache) {
+    ByteReader payload = Page.open(page, 0, page.length);
+    if (!worthCaching) {
+      return page;
+    }
+    byte[] bytes = cut == null ? PieceCache.withTrailer(object, offset, page, page.length) : cutFrom(payload, cut);
+    if (cut == null
+        || cut.list != ListTag.ROW
+        || !RowGroup.offer(object, offset, payload, cut.vertex.label(), cut.footer.shapes(), cache)) {
+      cache.offer(hash, bytes);
+    }
+    return bytes;
+  }
+
+  /** A record with only the list. It has no parts if the block has no such list. */
+  private byte[] cutFrom(ByteReader block, Cut wanted) {
+    VertexRecord record = new VertexRecord();
+    boolean found = record.find(block, wanted.vertex, wanted.footer.shapes());
+    ByteWriter directory = new ByteWriter(16);
+    ByteWriter payloads = new ByteWriter(found ? record.sizeBytes() : 0);
+    if (found) {
+      record.copyParts(wanted.list, directory, payloads);
+    }
+    ByteWriter out = new ByteWriter(payloads.size() + 48);
+    VertexRecord.write(wanted.vertex, directory, payloads, out);
+    return PieceCache.withTrailer(object, detailOfList(wanted.list), out.array(), out.size());
   }
 }

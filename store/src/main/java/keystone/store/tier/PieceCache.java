@@ -62,8 +62,12 @@ final class PieceCache {
     return value;
   }
 
-  /** The bytes, or null. For a list, the caller must still check that they are its vertex's. */
-  byte @Nullable [] get(long hash, StoredObject object, long detail) {
+  /**
+   * The bytes, or null. For a list, the caller must still check that they are its vertex's.
+   *
+   * @param isUse false if the same read has asked before
+   */
+  byte @Nullable [] get(long hash, StoredObject object, long detail, boolean isUse) {
     Table current = table;
     int bucket = current.bucketOf(hash);
     for (int slot = bucket; slot < bucket + WAYS; slot++) {
@@ -72,7 +76,7 @@ final class PieceCache {
         byte[] value = (byte[]) VALUE.getAcquire(current.values, slot);
         if (value != null && matches(value, object.number, detail)) {
           // Racing with a writer can mislabel a slot. That costs a miss, as the trailer decides.
-          if ((word & COUNT_MASK) != COUNT_MASK) {
+          if (isUse && (word & COUNT_MASK) != COUNT_MASK) {
             current.slots[slot] = word + 1;
           }
           return value;

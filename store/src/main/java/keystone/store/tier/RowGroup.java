@@ -23,21 +23,38 @@ final class RowGroup {
 
   private RowGroup() {}
 
-  static boolean canName(long blockOffset, int label) {
+  /** The cached group of a block's rows with a label, or null. */
+  static byte @Nullable [] get(StoredObject object, long blockOffset, int label, PieceCache cache, boolean isUse) {
+    long detail = detail(blockOffset, label);
+    return canName(blockOffset, label) ? cache.get(hash(object, detail), object, detail, isUse) : null;
+  }
+
+  /** Offers the cache a block's rows with a label. False if they are too large to go together. */
+  static boolean offer(
+      StoredObject object, long blockOffset, ByteReader block, int label, Shape[] shapes, PieceCache cache) {
+    ByteWriter group = canName(blockOffset, label) ? cut(block, label, shapes) : null;
+    if (group != null) {
+      long detail = detail(blockOffset, label);
+      cache.offer(hash(object, detail), PieceCache.withTrailer(object, detail, group.array(), group.size()));
+    }
+    return group != null;
+  }
+
+  private static boolean canName(long blockOffset, int label) {
     return blockOffset >>> OFFSET_BITS == 0 && label >>> LABEL_BITS == 0;
   }
 
   /** The top bits tell it from a page's and from a list's. */
-  static long detail(long blockOffset, int label) {
+  private static long detail(long blockOffset, int label) {
     return (1L << LABEL_BITS | label) << OFFSET_BITS | blockOffset;
   }
 
-  static long hash(StoredObject object, long detail) {
+  private static long hash(StoredObject object, long detail) {
     return VertexHash.of(object.number, detail);
   }
 
   /** The group, or null if it would be too large. */
-  static @Nullable ByteWriter cut(ByteReader block, int label, Shape[] shapes) {
+  private static @Nullable ByteWriter cut(ByteReader block, int label, Shape[] shapes) {
     ByteWriter group = new ByteWriter(2 * MAX_BYTES);
     ByteWriter directory = new ByteWriter(16);
     ByteWriter payloads = new ByteWriter(64);
@@ -59,11 +76,6 @@ final class RowGroup {
 
   /** Moves the view to a vertex's record in a cached group. False if the block has no row of it. */
   static boolean find(byte[] cached, VertexKey vertex, Shape[] shapes, VertexRecord record) {
-    for (int at = 0; at < cached.length - PieceCache.TRAILER_BYTES; at = record.end()) {
-      if (record.wrap(cached, at, shapes).is(vertex)) {
-        return true;
-      }
-    }
-    return false;
+    return record.find(new ByteReader(cached, 0, cached.length - PieceCache.TRAILER_BYTES), vertex, shapes);
   }
 }

@@ -1,0 +1,97 @@
+package keystone.store.tier;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import keystone.blob.BlobException;
+import keystone.blob.Urgency;
+import keystone.model.io.FormatException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches the pieces that one attempt at a read lacked, side by side. What follows a fetch runs on
+ * whichever thread completes it, which for the disk cache is mostly the read's own.
+ */
+final class Round {
+  private final Tiers tiers;
+  private final Urgency urgency;
+  private final List<CompletableFuture<?>> requests;
+  private final AdjacentPages scanned = new AdjacentPages();
+  private final CompletableFuture<Void> done = new CompletableFuture<>();
+  private final AtomicInteger unfinished = new AtomicInteger(1);
+  private int size;
+
+  /** It adds the requests that can be cancelled to the list. */
+  Round(Tiers tiers, Urgency urgency, List<CompletableFuture<?>> requests) {
+    this.tiers = tiers;
+    this.urgency = urgency;
+    this.requests = requests;
+  }
+
+  boolean includes(Piece piece) {
+    return piece.round == this;
+  }
+
+  int size() {
+    return size;
+  }
+
+  void add(Piece piece) {
+    piece.round = this;
+    size++;
+    unfinished.incrementAndGet();
+    CompletableFuture<Void> whole =
+        tiers.holdsEverything() ? tiers.loader().hurry(piece.object) : null;
+    if (whole != null) {
+      // The piece gets no result, so the next attempt looks in the object.
+      whole.whenComplete((_, error) -> finished(piece, null, error));
+    } else if (piece.offset == Piece.FOOTER) {
+      CompletableFuture<Void> due = tiers.whenWorthOpening(piece.object);
+      requests.add(due);
+      due.thenCompose(_ -> tiers.footers().fetch(piece.object, urgency))
+          .whenComplete((footer, error) -> finished(piece, footer, error));
+    } else {
+      (piece.worthCaching ? request(piece) : scanned.add(piece))
+          .whenComplete((page, error) -> arrived(piece, page, error));
+    }
+  }
+
+  /** Ends the adding. The future never fails: a piece's failure is its result. */
+  CompletableFuture<Void> send() {
+    scanned.send(tiers.blobs(), urgency, requests);
+    countDown();
+    return done;
+  }
+
+  private CompletableFuture<byte[]> request(Piece piece) {
+    CompletableFuture<byte[]> request =
+        tiers.blobs().get(piece.object.name(), piece.offset, piece.sizeBytes, urgency);
+    requests.add(request);
+    return request;
+  }
+
+  private void arrived(Piece piece, byte @Nullable [] page, @Nullable Throwable error) {
+    byte[] result;
+    try {
+      result = page == null ? null : piece.take(page, tiers.cache());
+    } catch (RuntimeException | Error failure) {
+      finished(piece, null, failure);
+      return;
+    }
+    finished(piece, result, error);
+  }
+
+  private void finished(Piece piece, @Nullable Object result, @Nullable Throwable error) {
+    piece.result = error == null ? result : BlobException.unwrap(error);
+    if (piece.result instanceof FormatException) {
+      tiers.blobs().invalidate(piece.object.name());
+    }
+    countDown();
+  }
+
+  private void countDown() {
+    if (unfinished.decrementAndGet() == 0) {
+      done.complete(null);
+    }
+  }
+}
