@@ -200,6 +200,21 @@ class TiersTest {
   }
 
   @Test
+  void afterAFewChecksOfExistenceNoneIsCold() {
+    TestStore test = loaded(300_000);
+    ReadSpec exists = ReadSpec.Fetch.EXISTENCE;
+    for (long key = 100; key < VERTICES; key += 250) {
+      assertThat(count(test.read(exists, vertices(key, key + 1)))).isEqualTo(1);
+    }
+    assertThat(count(test.read(exists, vertices(VERTICES - 1, VERTICES)))).isEqualTo(1);
+    long coldReads = test.store.status().coldReads();
+
+    assertThat(count(test.read(exists, vertices(-VERTICES, 2 * VERTICES)))).isEqualTo(VERTICES);
+
+    assertThat(test.store.status().coldReads()).isEqualTo(coldReads).isLessThan(VERTICES / 400);
+  }
+
+  @Test
   void onlyABlockOfOneRecordCrossesAPageOfTheDiskCache() {
     TestStore test = loaded(300_000);
     SegmentFooter footer = requireNonNull(test.partition.view().segments()[0].footer());

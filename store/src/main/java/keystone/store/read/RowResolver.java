@@ -1,5 +1,7 @@
 package keystone.store.read;
 
+import keystone.store.segment.KeyPages;
+import keystone.store.column.Shape;
 import keystone.model.PropertyMap;
 import keystone.store.column.Chunk;
 import keystone.store.memory.MemoryTable;
@@ -23,6 +25,10 @@ public final class RowResolver {
   public static final int ALL_TOKENS = -1;
 
   private static final long BEFORE_ALL = -1;
+  private static final int NO_ROW = -1;
+
+  private static final Shape NO_COLUMNS = new Shape();
+  private static final byte[] NO_BYTES = {};
 
   private final Visibility visibility;
   private final Fetches fetches;
@@ -93,25 +99,43 @@ public final class RowResolver {
     Segment[] segments = view.segments();
     // Going on past a segment that missed asks for the older ones in the same round.
     for (int position = 0; position < segments.length; position++) {
-      Segment segment = segments[position];
-      if (mayHaveRow(segment, vertex)
-          && fetches.record(segment, vertex, ListTag.ROW, record)
-          && record.seekRow()) {
+      int tag = rowIn(segments[position], vertex);
+      if (tag != NO_ROW) {
         if (changed) {
           storedVersion = view.layer(position).ref().version();
         }
-        record.firstChunk(chunk);
-        return record.tag() == ListTag.ROW;
+        return tag == ListTag.ROW;
       }
     }
     return false;
   }
 
-  private boolean mayHaveRow(Segment segment, VertexKey vertex) {
-    if (segment.resident() != null) {
-      return true;
+  /** Moves the chunk to a segment's row or tombstone, and returns its tag, or {@link #NO_ROW}. */
+  private int rowIn(Segment segment, VertexKey vertex) {
+    if (segment.resident() == null) {
+      SegmentFooter footer = fetches.footer(segment);
+      if (footer == null || !footer.labels().contains(vertex.label())) {
+        return NO_ROW;
+      }
+      if (tokenMask == 0 && footer.keys().cover(vertex)) {
+        KeyPages.Answer answer =
+            footer.mayContain(vertex.hash())
+                ? footer.keys().find(vertex, fetches.pages(segment, true))
+                : KeyPages.Answer.NO_ROW;
+        if (answer == KeyPages.Answer.HAS_ROW) {
+          chunk.wrap(NO_COLUMNS, 1, NO_BYTES, 0);
+          return ListTag.ROW;
+        }
+        // Only the record can say whether there is a tombstone.
+        if (answer == KeyPages.Answer.WANTED || footer.summary(ListTag.ROW_TOMBSTONE) == null) {
+          return NO_ROW;
+        }
+      }
     }
-    SegmentFooter footer = fetches.footer(segment);
-    return footer != null && footer.labels().contains(vertex.label());
+    if (!fetches.record(segment, vertex, ListTag.ROW, record) || !record.seekRow()) {
+      return NO_ROW;
+    }
+    record.firstChunk(chunk);
+    return record.tag();
   }
 }

@@ -1,5 +1,6 @@
 package keystone.store.segment;
 
+import keystone.store.manifest.SegmentRef.Age;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -23,6 +24,9 @@ final class BlockWriter {
 
   private final PageWriter pages;
   private final int blockBytes;
+  private final KeyPages.Writer keys;
+  // A young segment is meant to be resident, where its keys would only take room twice.
+  private final boolean isYoung;
   private final ByteWriter block = new ByteWriter();
 
   private final ByteWriter record = new ByteWriter();
@@ -31,21 +35,25 @@ final class BlockWriter {
   private final Int2ObjectLinkedOpenHashMap<Shape> summaries = new Int2ObjectLinkedOpenHashMap<>();
   private final IntLinkedOpenHashSet labels = new IntLinkedOpenHashSet();
   private long firstHash;
+  private boolean nextHasRow;
 
-  BlockWriter(PageWriter pages, int blockBytes) {
+  BlockWriter(PageWriter pages, SegmentLimits limits, Age age) {
     this.pages = pages;
-    this.blockBytes = blockBytes;
+    blockBytes = limits.blockBytes();
+    keys = new KeyPages.Writer(limits.chunkRows());
+    isYoung = age == Age.FRESH || age == Age.RECENT;
   }
 
   int recordCount() {
     return hashes.size();
   }
 
-  /** Adds some rows of a vertex with this label to the footer's statistics. */
+  /** Adds some rows of the next record, whose vertex has this label, to the footer's statistics. */
   void summarise(int label, Shape rows) {
     Shape before = summaries.get(rows.tag());
     if (!ListTag.isEdges(rows.tag())) {
       labels.add(label);
+      nextHasRow = rows.tag() == ListTag.ROW;
       if (before == null) {
         summaries.put(rows.tag(), new Shape().reset(rows.tag()));
       }
@@ -71,6 +79,10 @@ final class BlockWriter {
       }
     }
     hashes.add(vertex.hash());
+    if (nextHasRow && !isYoung) {
+      keys.add(vertex);
+    }
+    nextHasRow = false;
   }
 
   void finish(List<Shape> dictionary, PairFilters.Writer pairs) {
@@ -86,6 +98,7 @@ final class BlockWriter {
     BloomFilter filter = new BloomFilter(hashes.size(), FILTER_BITS_PER_KEY);
     hashes.forEach(filter::add);
     filter.write(footer);
+    keys.write(pages, footer);
     pairs.write(footer, index.end());
     pages.finish(footer);
   }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *          count label*                            the labels that have a row or row tombstone
  *          index                                   {@link BlockIndex}
  *          filter                                  of the records' hashes
+ *          keys                                    {@link KeyPages}; not in version 1
  *          (tag filter)*                           {@link PairFilters}, to the end
  * </pre>
  *
@@ -41,6 +42,7 @@ public final class SegmentFooter implements Footer {
   private final IntSet labels;
   private final BlockIndex blocks;
   private final BloomFilter filter;
+  private final KeyPages keys;
   private final PairFilters pairs;
   private final boolean hasTombstones;
 
@@ -65,6 +67,7 @@ public final class SegmentFooter implements Footer {
     labels = new IntOpenHashSet(in.readIntArray());
     blocks = BlockIndex.read(in, version);
     filter = BloomFilter.read(in);
+    keys = version == 1 ? KeyPages.NONE : new KeyPages(in);
     pairs = new PairFilters(in);
   }
 
@@ -100,6 +103,10 @@ public final class SegmentFooter implements Footer {
     return filter.mayContain(hash);
   }
 
+  public KeyPages keys() {
+    return keys;
+  }
+
   public PairFilters pairs() {
     return pairs;
   }
@@ -119,6 +126,7 @@ public final class SegmentFooter implements Footer {
         + summaries.values().stream().mapToLong(summary -> 64 + 32L * summary.columns()).sum()
         + blocks.memoryBytes()
         + filter.sizeBytes()
+        + keys.memoryBytes()
         + pairs.memoryBytes();
   }
 

@@ -71,7 +71,7 @@ public final class SegmentWriter {
     this.catalog = catalog;
     this.limits = limits;
     pages = new PageWriter(sink, SegmentFooter.MAGIC, SegmentFooter.FORMAT_VERSION);
-    blocks = new BlockWriter(pages, limits.blockBytes());
+    blocks = new BlockWriter(pages, limits, age);
     longList = new LongListWriter(pages, limits);
   }
 
