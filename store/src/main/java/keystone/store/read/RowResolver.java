@@ -1,13 +1,13 @@
 package keystone.store.read;
 
-import keystone.store.segment.KeyPages;
-import keystone.store.column.Shape;
 import keystone.model.PropertyMap;
 import keystone.store.column.Chunk;
+import keystone.store.column.Shape;
 import keystone.store.memory.MemoryTable;
 import keystone.store.memory.RowChanges;
 import keystone.store.memory.Visibility;
 import keystone.store.partition.PartitionView;
+import keystone.store.segment.KeyPages;
 import keystone.store.segment.ListTag;
 import keystone.store.segment.SegmentFooter;
 import keystone.store.segment.VertexKey;

@@ -1,6 +1,5 @@
 package keystone.store.segment;
 
-import keystone.store.manifest.SegmentRef.Age;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -9,6 +8,7 @@ import java.util.List;
 import keystone.model.BloomFilter;
 import keystone.model.io.ByteWriter;
 import keystone.store.column.Shape;
+import keystone.store.manifest.SegmentRef.Age;
 import keystone.store.page.Page;
 import keystone.store.page.PageWriter;
 

@@ -3,20 +3,14 @@ package keystone.store.tier;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import keystone.blob.BlobException;
 import keystone.blob.Urgency;
 import keystone.model.io.ByteReader;
-import keystone.model.io.ByteWriter;
-import keystone.model.io.FormatException;
 import keystone.store.page.Footer;
 import keystone.store.page.Page;
 import keystone.store.page.Pages;
-import keystone.store.segment.BlockIndex;
 import keystone.store.segment.ListTag;
 import keystone.store.segment.SegmentFooter;
 import keystone.store.segment.VertexKey;
@@ -117,9 +111,7 @@ public final class Fetches {
     while (wanted.size() > count) {
       Piece withdrawn = wanted.removeLast();
       wantedBytes -= withdrawn.addedBytes;
-      if (wantedFooters != null
-          && withdrawn.offset == Piece.FOOTER
-          && withdrawn.addedBytes > 0) {
+      if (wantedFooters != null && withdrawn.offset == Piece.FOOTER && withdrawn.addedBytes > 0) {
         wantedFooters.remove(withdrawn.object);
       }
     }

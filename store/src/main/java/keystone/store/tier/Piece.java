@@ -1,6 +1,5 @@
 package keystone.store.tier;
 
-import java.util.Objects;
 import keystone.model.VertexHash;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
@@ -40,7 +39,12 @@ final class Piece {
   @Nullable Round round;
 
   private Piece(
-      StoredObject object, long offset, int sizeBytes, long hash, boolean worthCaching, @Nullable Cut cut) {
+      StoredObject object,
+      long offset,
+      int sizeBytes,
+      long hash,
+      boolean worthCaching,
+      @Nullable Cut cut) {
     this.object = object;
     this.offset = offset;
     this.sizeBytes = sizeBytes;
@@ -74,7 +78,9 @@ final class Piece {
     return VertexHash.of(object.number, offset);
   }
 
-  /** What tells a cached list from its object's other pieces, apart from the vertex in its bytes. */
+  /**
+   * What tells a cached list from its object's other pieces, apart from the vertex in its bytes.
+   */
   static long detailOfList(int list) {
     return Long.MIN_VALUE | Integer.toUnsignedLong(list);
   }
@@ -84,7 +90,10 @@ final class Piece {
   }
 
   boolean isList(StoredObject other, VertexKey vertex, int list) {
-    return cut != null && object.equals(other) && cut.list == list && cut.vertex.compareTo(vertex) == 0;
+    return cut != null
+        && object.equals(other)
+        && cut.list == list
+        && cut.vertex.compareTo(vertex) == 0;
   }
 
   boolean isSameAs(Piece other) {
@@ -97,10 +106,14 @@ final class Piece {
     if (!worthCaching) {
       return page;
     }
-    byte[] bytes = cut == null ? PieceCache.withTrailer(object, offset, page, page.length) : cutFrom(payload, cut);
+    byte[] bytes =
+        cut == null
+            ? PieceCache.withTrailer(object, offset, page, page.length)
+            : cutFrom(payload, cut);
     if (cut == null
         || cut.list != ListTag.ROW
-        || !RowGroup.offer(object, offset, payload, cut.vertex.label(), cut.footer.shapes(), cache)) {
+        || !RowGroup.offer(
+            object, offset, payload, cut.vertex.label(), cut.footer.shapes(), cache)) {
       cache.offer(hash, bytes);
     }
     return bytes;

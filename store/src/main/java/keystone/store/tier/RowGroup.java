@@ -24,18 +24,28 @@ final class RowGroup {
   private RowGroup() {}
 
   /** The cached group of a block's rows with a label, or null. */
-  static byte @Nullable [] get(StoredObject object, long blockOffset, int label, PieceCache cache, boolean isUse) {
+  static byte @Nullable [] get(
+      StoredObject object, long blockOffset, int label, PieceCache cache, boolean isUse) {
     long detail = detail(blockOffset, label);
-    return canName(blockOffset, label) ? cache.get(hash(object, detail), object, detail, isUse) : null;
+    return canName(blockOffset, label)
+        ? cache.get(hash(object, detail), object, detail, isUse)
+        : null;
   }
 
   /** Offers the cache a block's rows with a label. False if they are too large to go together. */
   static boolean offer(
-      StoredObject object, long blockOffset, ByteReader block, int label, Shape[] shapes, PieceCache cache) {
+      StoredObject object,
+      long blockOffset,
+      ByteReader block,
+      int label,
+      Shape[] shapes,
+      PieceCache cache) {
     ByteWriter group = canName(blockOffset, label) ? cut(block, label, shapes) : null;
     if (group != null) {
       long detail = detail(blockOffset, label);
-      cache.offer(hash(object, detail), PieceCache.withTrailer(object, detail, group.array(), group.size()));
+      cache.offer(
+          hash(object, detail),
+          PieceCache.withTrailer(object, detail, group.array(), group.size()));
     }
     return group != null;
   }
@@ -76,6 +86,7 @@ final class RowGroup {
 
   /** Moves the view to a vertex's record in a cached group. False if the block has no row of it. */
   static boolean find(byte[] cached, VertexKey vertex, Shape[] shapes, VertexRecord record) {
-    return record.find(new ByteReader(cached, 0, cached.length - PieceCache.TRAILER_BYTES), vertex, shapes);
+    return record.find(
+        new ByteReader(cached, 0, cached.length - PieceCache.TRAILER_BYTES), vertex, shapes);
   }
 }
