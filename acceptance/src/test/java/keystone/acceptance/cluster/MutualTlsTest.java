@@ -66,7 +66,7 @@ final class MutualTlsTest {
   void theDirectoryAndStorageNodesRefuseAPeerWithoutTheClustersCertificate() throws IOException {
     assertThat(ports("directory|storage"))
         .hasSize(9)
-        .allSatisfy(port -> answersOnlyMembers(port, "KSTN\1\0\0", 'K'));
+        .allSatisfy(port -> answersOnlyMembers(port, "KSTN\2\0\0", 'K'));
   }
 
   @Test

@@ -149,15 +149,15 @@ final class NettyNetworkTest {
     new NettyNetwork(server).listen(address, ECHO);
     ByteWriter stream = new ByteWriter();
     stream.writeRaw("KSTN".getBytes(StandardCharsets.US_ASCII), 0, 4);
-    stream.writeInt(2);
+    stream.writeInt(1);
     Frames.write(stream, new Text("echo this"));
-    try (Socket later = new Socket(address.host(), address.port())) {
-      later.getOutputStream().write(stream.toArray());
-      assertThat(later.getInputStream().readAllBytes()).hasSize(8);
+    try (Socket older = new Socket(address.host(), address.port())) {
+      older.getOutputStream().write(stream.toArray());
+      assertThat(older.getInputStream().readAllBytes()).hasSize(8);
     }
     Frames frames = new Frames();
     frames.append(Unpooled.wrappedBuffer(stream.toArray()));
-    assertThatThrownBy(frames::next).hasMessage("it speaks wire version 2, and this build only 1");
+    assertThatThrownBy(frames::next).hasMessage("it speaks wire version 1, and this build only 2");
   }
 
   @Test
