@@ -1,5 +1,7 @@
 package keystone.bench.command;
 
+import java.util.List;
+import picocli.CommandLine.Parameters;
 import keystone.bench.store.SlidingWindow;
 import keystone.store.job.MergePolicy;
 import keystone.wire.netty.NettyLoop;
@@ -26,20 +28,31 @@ final class MergePoliciesCommand implements Runnable {
   @Option(names = "--turnovers", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   int turnovers = 16;
 
-  @Option(
-      names = "--fan-in",
-      paramLabel = "N",
-      split = ",",
-      description = "Tiered policies to try beside the eager one. Default: ${DEFAULT-VALUE}.")
-  int[] fanIns = {2, 4, 7};
+  @Parameters(
+      paramLabel = "POLICY",
+      description =
+          "'eager', or FRESH/REFILL/OLD: how many flushes merge at a time, the share of the window at"
+              + " which they join it, and how many old slices merge at a time. Default: ${DEFAULT-VALUE}.")
+  List<String> policies = List.of("eager", "2/0.5/2", "4/0.5/4", "7/0.5/7", "7/1/7");
 
   @Override
   public void run() {
-    run("eager   ", MergePolicy.EAGER);
-    for (int fanIn : fanIns) {
-      MergePolicy.Tiering tiering = MergePolicy.Tiering.byFanIn(fanIn);
-      run("fan-in " + fanIn, new MergePolicy(tiering, tiering, 0));
+    policies.forEach(name -> run(name, policyNamed(name)));
+  }
+
+  private static MergePolicy policyNamed(String name) {
+    if (name.equals("eager")) {
+      return MergePolicy.EAGER;
     }
+    if (!name.matches("([2-9]|1[0-6])/[0-9]+(\\.[0-9]+)?/([2-9]|1[0-6])")) {
+      throw new IllegalArgumentException("a policy is 'eager', or like 4/0.5/4 with 2 to 16 at a time, not " + name);
+    }
+    String[] parts = name.split("/", -1);
+    return new MergePolicy(
+        MergePolicy.Tiering.byFanIn(Integer.parseInt(parts[0])),
+        Double.parseDouble(parts[1]),
+        MergePolicy.Tiering.byFanIn(Integer.parseInt(parts[2])),
+        0);
   }
 
   private void run(String name, MergePolicy policy) {

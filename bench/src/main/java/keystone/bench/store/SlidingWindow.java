@@ -1,5 +1,6 @@
 package keystone.bench.store;
 
+import java.util.stream.LongStream;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -60,7 +61,7 @@ public final class SlidingWindow {
   private final int windowEdges;
   private final List<LongArrayList> timesByAccount;
   private long edges;
-  private long uploadedBytes;
+  private final long[] uploadedByAge = new long[SegmentRef.Age.values().length];
   private long uploads;
   private long readNanos;
   private long jobNanos;
@@ -111,13 +112,14 @@ public final class SlidingWindow {
         measure();
       }
     }
-    double uploaded = (double) uploadedBytes / (double) edges;
+    double uploaded = (double) LongStream.of(uploadedByAge).sum() / (double) edges;
     return String.format(
         Locale.ROOT,
-        "%3.0f bytes uploaded an edge (%4.1f times), %.2f PUTs a flush, %4.1f us of jobs an edge; %3.1f young segments, at most %2.0f bytes for each edge of the window;"
+        "%3.0f bytes uploaded an edge (%4.1f times: %.0f of flushes, %.0f of the window, %.0f old), %.2f PUTs a flush, %4.1f us of jobs an edge; %3.1f young segments, at most %2.0f bytes for each edge of the window;"
             + " %3.1f old ones; footers at most %.1f%% of the data; %3d ns to expand",
         uploaded,
         uploaded / EDGE_BYTES,
+ uploadedByAge[SegmentRef.Age.FRESH.ordinal()] / (double) edges, uploadedByAge[SegmentRef.Age.RECENT.ordinal()] / (double) edges, uploadedByAge[SegmentRef.Age.OLD.ordinal()] / (double) edges,
         (double) uploads / turnovers / flushesPerWindow,
         (double) jobNanos / 1000 / (double) edges,
         (double) youngSegments / measured,
@@ -161,11 +163,9 @@ public final class SlidingWindow {
     dropped.removeAll(partition.manifest().objectNames());
     dropped.forEach(blobs::delete);
     uploads += edit.objectNames().size();
-    uploadedBytes +=
         partition.manifest().segments().stream()
             .filter(segment -> edit.objectNames().contains(segment.name()))
-            .mapToLong(SegmentRef::sizeBytes)
-            .sum();
+            .forEach(segment -> uploadedByAge[segment.age().ordinal()] += segment.sizeBytes());
   }
 
   private void measure() {

@@ -28,9 +28,6 @@ public record MergePlan(
     List<Layer> inputs, boolean includesOldest, boolean splits, int keptSlices, Age age) {
   private static final int MAX_RUN = 16;
 
-  /** Memory holds the window and the flushes above it, so up to this much more than the window. */
-  private static final double REFILL_SHARE = 0.5;
-
   /** A merge holds a page of each input, so inputs with very large ones go two at a time. */
   private static final long MAX_PAGE_BYTES = 3L * RowLimit.BYTES;
 
@@ -54,7 +51,7 @@ public record MergePlan(
     if (hasWindow
         && count - young >= 2
         && bytesOf(layers.subList(young + 1, count))
-            >= REFILL_SHARE * (double) layers.get(young).ref().sizeBytes()) {
+            >= policy.refillShare() * (double) layers.get(young).ref().sizeBytes()) {
       return of(layers, young, count, true, Age.RECENT);
     }
     int fresh = hasWindow ? Math.min(count, young + 1) : 0;

@@ -9,20 +9,22 @@ import keystone.store.partition.Layer;
  * laid out by time. {@code keystone bench merge-policies} compares several.
  *
  * @param fresh for the flushes above the recent window
+ * @param refillShare the flushes are merged into the window once they are this share of it. Memory
+ *     holds both, so up to this much more than the window
  * @param old for the slices that have left it
  * @param absorbedBytesPerVertex a flush rewrites the one before it, rather than add a segment, if
  *     that has at most this much for each vertex that has changed
  */
-public record MergePolicy(Tiering fresh, Tiering old, long absorbedBytesPerVertex) {
+public record MergePolicy(Tiering fresh, double refillShare, Tiering old, long absorbedBytesPerVertex) {
   /**
    * For the fewest segments, and for any partition without a window, all of whose segments every
    * read meets. A changed vertex adds about 25 bytes, so a flush may write twenty times its own.
    */
   public static final MergePolicy EAGER =
-      new MergePolicy(new Tiering(3, 2, 4 << 20), new Tiering(3, 2, 4 << 20), 512);
+      new MergePolicy(new Tiering(3, 2, 4 << 20), 0.5, new Tiering(3, 2, 4 << 20), 512);
 
   public static final MergePolicy DEFAULT =
-      new MergePolicy(Tiering.byFanIn(4), Tiering.byFanIn(4), 0);
+      new MergePolicy(Tiering.byFanIn(4), 0.5, Tiering.byFanIn(4), 0);
 
   /**
    * A run of segments is merged once its oldest is small enough beside the rest.
