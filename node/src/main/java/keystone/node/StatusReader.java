@@ -54,7 +54,7 @@ record StatusReader(
             store.footerBytes(),
             store.residentBytes(),
             store.cacheBytes(),
-            node.settings().unflushedBytes(),
+            node.settings().unflushedBytes() - node.store().borrowedBytes(),
             node.replicas().memoryBytes()),
         new NodeStatus.Tiers(
             partitions[Tier.RESIDENT.ordinal()],

@@ -309,6 +309,7 @@ public final class StorageNode {
       agent.setPhase(warmUp.isWarming() ? Heartbeat.Phase.WARMING : Heartbeat.Phase.READY);
     }
     if (++ticks % TICKS_A_SECOND == 0) {
+      parts.store().borrow(parts.pressure().spareBytes());
       parts.store().maintain();
       heatFile.tick();
     }

@@ -1,5 +1,7 @@
 package keystone.node;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -33,7 +35,7 @@ class LargeTransactionTest {
     Status status;
     do {
       status =
-          client.await(client.prepare(new Prepare(prepared, id, at.version(), share(prepared))));
+          client.await(client.prepare(new Prepare(prepared, id, at.version(), share(prepared, 4_000))));
     } while (status == Status.PREPARED && ++prepared < PARTITIONS);
 
     assertThat(status).isEqualTo(Status.FILLS_NODE);
@@ -47,8 +49,27 @@ class LargeTransactionTest {
     ledger.checkAll();
   }
 
-  private static List<Change> share(int partition) {
-    return LongStream.range(0, 4_000L * PARTITIONS)
+  @Test
+  void inManySmallSharesIsRefusedBeforeItHasKeptAnyoneWaiting() {
+    SimCluster cluster = new SimCluster(1, 3, PARTITIONS, NodeSettings.withMemory(1 << 20));
+    Ledger ledger = new Ledger(cluster);
+    TestClient client = cluster.newClient();
+    ReadVersion at = client.await(client.version());
+    TransactionId id = client.newId(at);
+
+    List<CompletableFuture<Status>> votes =
+        IntStream.range(0, PARTITIONS)
+            .mapToObj(each -> client.prepare(new Prepare(each, id, at.version(), share(each, 600))))
+            .toList();
+    cluster.runFor(100);
+
+    assertThat(votes).allMatch(CompletableFuture::isDone).anyMatch(vote -> vote.join() == Status.FILLS_NODE);
+    ledger.write(20);
+    assertThat(ledger.client.overloadedReplies + client.overloadedReplies).isZero();
+  }
+
+  private static List<Change> share(int partition, long rows) {
+    return LongStream.range(0, rows * PARTITIONS)
         .mapToObj(key -> VertexId.of(2, key << 40))
         .filter(vertex -> vertex.partition(PARTITIONS) == partition)
         .<Change>map(vertex -> new Change.PutVertex(vertex, PropertyMap.EMPTY))

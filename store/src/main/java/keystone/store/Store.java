@@ -64,6 +64,7 @@ public final class Store {
   private final HeapReserve reserve;
   private final PurgeSchedule purges;
   private final RowSizes rowSizes = new RowSizes(this::measure);
+  private long borrowedBytes;
 
   public Store(BlobStore blobs, StoreSettings settings, Loop worker) {
     this.settings = settings;
@@ -206,6 +207,16 @@ public final class Store {
     worker.execute(backfillPace::observe);
     worker.execute(tiers::rebalance);
     worker.execute(() -> reserve.renew(flushMemory.isInUse() || mergeMemory.isInUse()));
+  }
+
+  /** Adds to the budget until the next call. The next {@link #maintain} gives back any excess. */
+  public void borrow(long bytes) {
+    tiers.changeBudget(bytes - borrowedBytes);
+    borrowedBytes = bytes;
+  }
+
+  public long borrowedBytes() {
+    return borrowedBytes;
   }
 
   /** Keeps a partition resident ahead of all others, or stops doing so. */

@@ -33,7 +33,7 @@ final class MergePoliciesCommand implements Runnable {
       description =
           "'eager', or FRESH/REFILL/OLD: how many flushes merge at a time, the share of the window at"
               + " which they join it, and how many old slices merge at a time. Default: ${DEFAULT-VALUE}.")
-  List<String> policies = List.of("eager", "2/0.5/2", "4/0.5/4", "7/0.5/7", "7/1/7");
+  List<String> policies = List.of("eager", "4/0.5/4", "7/0.5/7", "7/0.75/7", "7/1/7");
 
   @Override
   public void run() {

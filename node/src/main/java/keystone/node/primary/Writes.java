@@ -39,6 +39,7 @@ public final class Writes {
   private final Primaries primaries;
   private final PartitionReader reader;
   private final Store store;
+  private final TransactionSizes sizes;
   private final long maxLogBytes;
   private final long maxUnflushableBytes;
   private final int maxPrepareBytes;
@@ -72,6 +73,7 @@ public final class Writes {
     this.loop = parts.loop();
     this.primaries = primaries;
     this.store = parts.store();
+ this.sizes = new TransactionSizes(parts.pressure());
     this.reader = store.newReader();
     this.maxPrepareBytes = parts.settings().requestBytes();
     this.maxLogBytes = 4L * parts.settings().partitionLogBytes();
@@ -195,6 +197,9 @@ public final class Writes {
         store.checkRows(primary.copy().data(), id, changes, encoded.remaining());
     if (rows != RowSizes.Verdict.FITS) {
       return rows == RowSizes.Verdict.TOO_LARGE ? Status.ROW_TOO_LARGE : Status.OVERLOADED;
+    }
+    if (!sizes.admit(id, encoded.remaining(), changes.size(), primary.placement().targets().size())) {
+      return Status.FILLS_NODE;
     }
     ByteWriter body = primaries.body();
     body.writeRaw(encoded.array(), encoded.position(), encoded.remaining());

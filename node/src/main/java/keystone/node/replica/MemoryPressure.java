@@ -71,6 +71,11 @@ public final class MemoryPressure {
     return hogHasWaited && id.equals(hog);
   }
 
+  /** Whether a transaction takes over half of the budget, and would leave others too little. */
+  public boolean wouldBeFilledBy(long transactionBytes, long usedBeforeBytes) {
+    return transactionBytes > budgetBytes / 2 && usedBeforeBytes + transactionBytes > budgetBytes / 8 * 7;
+  }
+
   private @Nullable TransactionId findHog() {
     Map<TransactionId, Long> bytes = new HashMap<>();
     for (Replica replica : replicas.all()) {
@@ -96,14 +101,27 @@ public final class MemoryPressure {
     return meanLogBytes;
   }
 
+  public long usedBytes() {
+    return replicas.memoryBytes();
+  }
+
+  /** What only a burst or an outage needs. The store has the use of it meanwhile. */
+  public long spareBytes() {
+    return Math.max(0, budgetBytes - Math.max(highBytes(), usedBytes()));
+  }
+
   public double usedShare() {
     return (double) replicas.memoryBytes() / budgetBytes;
   }
 
   /** Whether flushes at their gentle pace are falling behind. */
   public boolean isHigh() {
-    return replicas.memoryBytes() > budgetBytes / 8 * 5;
+    return replicas.memoryBytes() > highBytes();
   }
+
+  private long highBytes() {
+ return budgetBytes / 8 * 5;
+}
 
   /** Whether writes would be refused, unless flushes begin now. */
   public boolean isNearlyFull() {

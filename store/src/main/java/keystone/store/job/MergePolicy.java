@@ -23,8 +23,9 @@ public record MergePolicy(Tiering fresh, double refillShare, Tiering old, long a
   public static final MergePolicy EAGER =
       new MergePolicy(new Tiering(3, 2, 4 << 20), 0.5, new Tiering(3, 2, 4 << 20), 512);
 
+  /** Uploads half as much as {@link #EAGER}, for twice as many segments. */
   public static final MergePolicy DEFAULT =
-      new MergePolicy(Tiering.byFanIn(4), 0.5, Tiering.byFanIn(4), 0);
+      new MergePolicy(Tiering.byFanIn(7), 0.75, Tiering.byFanIn(7), 0);
 
   /**
    * A run of segments is merged once its oldest is small enough beside the rest.

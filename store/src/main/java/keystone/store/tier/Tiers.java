@@ -53,7 +53,6 @@ public final class Tiers {
   private final CachingBlobStore blobs;
   private final Loop worker;
   private final Shapes shapes;
-  private final long budgetBytes;
   private final Footers footers;
   private final DiskCopies disk;
   private final ObjectLoader loader;
@@ -70,6 +69,7 @@ public final class Tiers {
 
   private long residentBytes;
   private boolean hasWindow;
+  private volatile long budgetBytes;
   private volatile boolean holdsEverything = true;
   // The worker's own.
   private boolean needsPurge;
@@ -103,6 +103,11 @@ public final class Tiers {
   public void restoreHeat(byte[] saved) {
     heats.restore(saved);
     holdsEverything = false;
+  }
+
+  /** Takes effect by the next round. */
+  public synchronized void changeBudget(long byBytes) {
+    budgetBytes += byBytes;
   }
 
   /** The handle of a segment. Unless it is retained, it is forgotten after a while. */
