@@ -1,5 +1,6 @@
 package keystone.store;
 
+import keystone.store.job.ExpiredRows;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -155,12 +156,18 @@ public final class Store {
         || IndexJob.isDue(partition.view().layers(), catalog);
   }
 
+  /** Whether a merge would be due for expired edges, were the partition flushed past the catalog. */
+  public boolean wantsFlushForExpiry(Partition partition, Catalog catalog) {
+    return MergePlan.forExpiry(partition.view().layers(), new ExpiredRows(catalog, Long.MAX_VALUE)) != null;
+  }
+
   /** Does the work that {@link #wantsMerge} found. A flush may run beside it. */
   public CompletableFuture<ManifestEdit> merge(
       Partition partition, String namePrefix, Catalog catalog) {
     MergePlan plan = planFor(partition, catalog);
     List<Layer> layers = plan != null ? plan.inputs() : partition.view().layers();
     partition.claimForMerge(layers);
+ ExpiredRows expired = expiredIn(partition, catalog);
     if (plan != null && plan.includesOldest()) {
       partition.forgetHiddenRows();
     }
@@ -174,7 +181,7 @@ public final class Store {
                 plan == null ? 0 : plan.keptSlices(),
                 () ->
                     plan != null
-                        ? new MergeJob(context, plan).run()
+                        ? new MergeJob(context, plan, expired).run()
                         : IndexJob.run(context, layers, backfillPace)));
   }
 
@@ -250,12 +257,17 @@ public final class Store {
     return tiers.status();
   }
 
+  /** No reader of a manifest is older than it. */
+  private static ExpiredRows expiredIn(Partition partition, Catalog catalog) {
+    return new ExpiredRows(catalog, partition.manifest().version());
+  }
+
   private @Nullable MergePlan planFor(Partition partition, Catalog catalog) {
     List<Layer> layers = partition.mergeableLayers();
     boolean purge =
         DeadRows.of(layers).isWorthMerging(0, partition.hiddenRowsRead())
-            || purges.isDue(partition, worker.epochMillis());
-    MergePlan plan = MergePlan.choose(layers, catalog, settings.mergePolicy(), purge);
+            || purges.isDue(partition, catalog, worker.epochMillis());
+    MergePlan plan = MergePlan.choose(layers, catalog, settings.mergePolicy(), expiredIn(partition, catalog), purge);
     return plan == null || mergeMemory.affords(plan) ? plan : plan.joiningSlices();
   }
 

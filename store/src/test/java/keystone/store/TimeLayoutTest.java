@@ -1,5 +1,10 @@
 package keystone.store;
 
+import java.util.HashSet;
+import java.util.Set;
+import keystone.model.catalog.Expiry;
+import keystone.store.job.ExpiredRows;
+import keystone.store.job.PurgeSchedule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
@@ -169,18 +174,94 @@ class TimeLayoutTest {
     test.commit(List.of(delete(1)));
     test.flush();
     test.mergeWhileDue();
-    assertThat(test.partition.manifest().isPurgedThrough(test.version)).isFalse();
+    assertThat(isPurged()).isFalse();
 
     test.store.hurryPurges(test.version);
     test.install(test.startMerge());
 
-    assertThat(test.partition.manifest().isPurgedThrough(test.version)).isTrue();
+    assertThat(isPurged()).isTrue();
     assertThat(before).hasSizeGreaterThan(1);
     assertThat(rowsOfSlices().getFirst()).isEqualTo(before.getFirst() - 1);
     assertThat(rowsOfSlices().subList(1, before.size()))
         .isEqualTo(before.subList(1, before.size()));
     assertThat(Reads.count(test.read(Reads.expand(Reads.IDS, Limit.NONE), Reads.of(HUB))))
         .isEqualTo(ids - 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expiredEdgesLeaveWithTheirSlicesAndTheSizeSettles(boolean datetimes) {
+    timeValue = datetimes ? TimeLayoutTest::datetime : timeValue;
+    long retention = 10 * WINDOW;
+    declare(WINDOW);
+    long mostRows = 0;
+    int mostSegments = 0;
+    for (int flush = 0; flush < 400; flush++) {
+      test.commit(Stream.generate(() -> edge(HUB, START + ids)).limit(200).toList());
+      // Rows and edges with no time outlive their slices.
+      test.commit(List.of(new Change.PutVertex(far(flush + 1), PropertyMap.EMPTY),
+          new Change.AddEdge(far(flush + 1), Direction.OUT, 0, HUB, -1 - flush, PropertyMap.EMPTY)));
+      expireBefore(START + ids - retention, datetimes);
+      test.flush();
+      test.mergeWhileDue();
+      mostRows = Math.max(mostRows, DeadRows.of(test.partition.view().layers()).rows());
+      mostSegments = Math.max(mostSegments, test.partition.view().layers().size());
+    }
+
+    assertThat(mostRows).isLessThan(retention * 120 / 100);
+    assertThat(mostSegments).isLessThan(24);
+    assertThat(storedIds().stream().filter(id -> id > ids - retention).count()).isEqualTo(retention);
+    for (int flush = 0; flush < 400; flush++) {
+      assertThat(Reads.count(test.read(Reads.expand(Reads.IDS, Limit.NONE), Reads.of(far(flush + 1))))).isOne();
+    }
+  }
+
+  @Test
+  void nothingIsDroppedThatAReaderOfTheSnapshotCanSeeAndAWholeSegmentGoesUnread() {
+    loadHub();
+    test.restart();
+    expireBefore(START + ids, false);
+    assertThat(test.store.wantsMerge(test.partition, test.catalog)).isFalse();
+    assertThat(test.store.wantsFlushForExpiry(test.partition, test.catalog)).isTrue();
+
+    test.flush();
+    test.partition.manifest().objectNames().forEach(name -> test.await(test.blobs.delete(name).thenApply(_ -> true)));
+    test.mergeWhileDue();
+
+    assertThat(test.partition.manifest().segments()).isEmpty();
+  }
+
+  @Test
+  void aHurriedPurgeDropsEvenOneExpiredEdgeAndNoneOfTheOtherKindOfTime() {
+    loadHub();
+    timeValue = TimeLayoutTest::datetime;
+    test.commit(List.of(edge(HUB, 0)));
+    expireBefore(START + 1, false);
+    test.flush();
+    test.mergeWhileDue();
+    assertThat(isPurged()).isFalse();
+
+    test.store.hurryPurges(test.version);
+    test.mergeWhileDue();
+
+    assertThat(isPurged()).isTrue();
+    assertThat(storedIds()).hasSize(100_000).doesNotContain(1L).contains(2L, ids);
+  }
+
+  private boolean isPurged() {
+    return PurgeSchedule.isPurged(test.partition.manifest(), test.version, new ExpiredRows(test.catalog, test.version));
+  }
+
+  /** These reads carry no cutoff. */
+  private Set<Long> storedIds() {
+    return new HashSet<>(Reads.ids(test.read(Reads.expand(Reads.IDS, Limit.NONE), Reads.of(HUB))));
+  }
+
+  private void expireBefore(long seconds, boolean datetimes) {
+    Catalog.TimeProperty time = test.catalog.timeProperties().getFirst();
+    Expiry expiry = new Expiry(0, TIME, datetimes ? Expiry.NEVER : seconds, datetimes ? seconds : Expiry.NEVER);
+    test.catalog =
+        TestStore.catalogWith(List.of(time.with(null, time.cutoffs().raisedTo(expiry, ++test.version))), List.of());
   }
 
   private List<Long> rowsOfSlices() {

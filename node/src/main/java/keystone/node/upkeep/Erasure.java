@@ -1,5 +1,8 @@
 package keystone.node.upkeep;
 
+import java.util.function.Predicate;
+import keystone.store.job.ExpiredRows;
+import keystone.store.job.PurgeSchedule;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +40,7 @@ public final class Erasure {
   private final Jobs jobs;
   private final WalCutter walCutter;
   private long round = NONE;
+  private long heardVersion;
   private Progress progress = new Progress(0);
 
   /** What has been done for the highest version that a poll has asked for. */
@@ -68,6 +72,7 @@ public final class Erasure {
    * Rounds go by the wall clock, so that restarts do not put them off, and differ between nodes.
    */
   public void tick(long version) {
+ heardVersion = version;
     long roundMillis = Math.max(1, node.store().eraseWithin().toMillis() / ROUNDS);
     long offsetMillis = Math.floorMod(VertexHash.mix(agent.node() + 1L), roundMillis);
     long now = Math.floorDiv(node.loop().epochMillis() + offsetMillis, roundMillis);
@@ -110,17 +115,22 @@ public final class Erasure {
   }
 
   private String obstacle(Progress asked) {
+    if (heardVersion < asked.version) {
+      return "has not heard from the directory";
+    }
+    ExpiredRows expired = new ExpiredRows(agent.image().catalog(), asked.version);
+    Predicate<Manifest> isUnpurged = each -> !PurgeSchedule.isPurged(each, asked.version, expired);
     List<Manifest> manifests =
         node.replicas().all().stream()
             .flatMap(replica -> Stream.ofNullable(replica.copy()))
             .map(copy -> copy.data().manifest())
             .toList();
     long unflushed = manifests.stream().filter(each -> each.version() < asked.version).count();
-    long unpurged = manifests.stream().filter(each -> !each.isPurgedThrough(asked.version)).count();
+    long unpurged = manifests.stream().filter(isUnpurged).count();
     boolean pinned =
         manifests.stream()
             .flatMap(each -> each.pinned().stream())
-            .anyMatch(each -> !each.isPurgedThrough(asked.version));
+            .anyMatch(isUnpurged);
     if (unpurged > 0 || pinned) {
       asked.firstCleanJob = NONE;
       return unflushed > 0

@@ -73,6 +73,8 @@ public final class Jobs {
     // The log's size when its flush began, until that flush is installed.
     int flushingBytes;
     long flushedAtNanos;
+    // The cutoffs of this version are wanted for a merge.
+    long expiryVersion;
     final JobFailures flushFailures;
     final JobFailures mergeFailures;
     // What was last found to need no merge.
@@ -169,7 +171,7 @@ public final class Jobs {
         boolean mayFlush = !term.flushing && term.flushFailures.mayStart(now);
         if (mayFlush && needsFlush(term, now)) {
           toFlush.add(term);
-        } else if (mayFlush && isAwaited(term.primary.copy().data().manifest())) {
+        } else if (mayFlush && isAwaited(term)) {
           awaited.add(term);
         }
         if (!term.merging && term.mergeFailures.mayStart(now) && !isSettled(term)) {
@@ -211,8 +213,15 @@ public final class Jobs {
         && flush(term, false);
   }
 
-  private boolean isAwaited(Manifest manifest) {
-    return manifest.version() < flushThrough || pins.isAwaitedAfter(manifest);
+  private boolean isAwaited(Term term) {
+    return isWantedBy(term, Long.MAX_VALUE) || pins.isAwaitedAfter(term.primary.copy().data().manifest());
+  }
+
+  /** Whether a flush at a version would pass one that an erasure or an expiry waits for. */
+  private boolean isWantedBy(Term term, long version) {
+    long flushed = term.primary.copy().data().manifest().version();
+    return (flushed < flushThrough && flushThrough <= version)
+        || (flushed < term.expiryVersion && term.expiryVersion <= version);
   }
 
   private boolean needsFlush(Term term, long now) {
@@ -256,7 +265,7 @@ public final class Jobs {
         primary.isWorthFlushingAt(version)
             || (hurry && primary.hasCommitsThrough(version))
             || pins.isAwaitedBetween(copy.data().manifest(), version)
-            || (copy.data().manifest().version() < flushThrough && flushThrough <= version);
+            || isWantedBy(term, version);
     if (version <= copy.data().manifest().version() || !worthIt) {
       return false;
     }
@@ -299,6 +308,9 @@ public final class Jobs {
         term.settledManifest = copy.data().manifest();
         term.settledCatalog = catalog().version();
         term.mergeFailures.clear();
+        if (term.expiryVersion <= copy.data().manifest().version() && node.store().wantsFlushForExpiry(copy.data(), catalog())) {
+          term.expiryVersion = catalog().version();
+        }
         continue;
       }
       long bytes = copy.data().manifest().sizeBytes();

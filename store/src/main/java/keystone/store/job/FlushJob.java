@@ -112,7 +112,7 @@ public final class FlushJob {
       MergePlan plan =
           new MergePlan(
               List.of(absorbable, changes), layersBefore == 1, false, 0, SegmentRef.Age.FRESH);
-      List<SegmentRef> added = new MergeJob(context, plan).run().added();
+      List<SegmentRef> added = new MergeJob(context, plan, ExpiredRows.NONE).run().added();
       return new ManifestEdit.Append(
           afterVersion,
           version,

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A tombstone hides exactly one row, and the two cancel when they meet. So the tombstones that
  * are left each hide one row of an older segment, which is what lets a degree be counted by
- * subtraction.
+ * subtraction. That fails for a type that expires, whose rows may be dropped from under them.
  */
 final class ListMerge {
   private final JobContext context;

@@ -28,6 +28,7 @@ public final class MergeJob implements ListMerge.Ends {
 
   private final JobContext context;
   private final MergePlan plan;
+  private final ExpiredRows expired;
   private final ListMerge list;
   private final Chunk chunk = new Chunk();
   private final IntArrayList tags = new IntArrayList();
@@ -49,7 +50,8 @@ public final class MergeJob implements ListMerge.Ends {
     }
   }
 
-  public MergeJob(JobContext context, MergePlan plan) {
+  public MergeJob(JobContext context, MergePlan plan, ExpiredRows expired) {
+ this.expired = expired;
     this.context = context;
     this.plan = plan;
     list = new ListMerge(context);
@@ -62,8 +64,10 @@ public final class MergeJob implements ListMerge.Ends {
   public ManifestEdit.Replace run() {
     List<Input> inputs = new ArrayList<>();
     for (int i = plan.inputs().size() - 1; i >= 0; i--) {
-      SegmentCursor cursor = new SegmentCursor(plan.inputs().get(i).segment(), context.tiers);
-      inputs.add(new Input(cursor, Math.min(i, plan.keptSlices())));
+      Layer layer = plan.inputs().get(i);
+      if (!expired.fill(layer.ref())) {
+        inputs.add(new Input(new SegmentCursor(layer.segment(), context.tiers), Math.min(i, plan.keptSlices())));
+      }
     }
     if (plan.splits()) {
       window = RecentWindow.of(context, plan.inputs());
@@ -181,8 +185,10 @@ public final class MergeJob implements ListMerge.Ends {
 
   @Override
   public void write(int tag, RowBuffer rows, int row, int output) {
+    if (!expired.include(tag, rows, row)) {
     boolean isRecent = !plan.splits() || window.isRecent(tag, rows, row);
     writer(isRecent ? top() : output).nextRowOf(tag).addFrom(rows, row);
+    }
   }
 
   private long endOfGroup(int tag, long from) {

@@ -1,5 +1,8 @@
 package keystone.store.job;
 
+import java.util.Comparator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.List;
 import keystone.model.catalog.Catalog;
 import keystone.model.value.RowLimit;
@@ -28,6 +31,9 @@ public record MergePlan(
     List<Layer> inputs, boolean includesOldest, boolean splits, int keptSlices, Age age) {
   private static final int MAX_RUN = 16;
 
+  /** Expired edges may take this share of a partition's rows. */
+  private static final double EXPIRED_SHARE = 0.1;
+
   /** A merge holds a page of each input, so inputs with very large ones go two at a time. */
   private static final long MAX_PAGE_BYTES = 3L * RowLimit.BYTES;
 
@@ -37,12 +43,16 @@ public record MergePlan(
    * @param purge whether all of them must be merged, to be rid of what they hide
    */
   public static @Nullable MergePlan choose(
-      List<Layer> layers, Catalog catalog, MergePolicy forWindows, boolean purge) {
+      List<Layer> layers, Catalog catalog, MergePolicy forWindows, ExpiredRows expired, boolean purge) {
     boolean hasWindow = RecentWindow.isDeclared(catalog);
     MergePolicy policy = forWindows.under(catalog);
     int count = layers.size();
-    if (purge || layers.stream().anyMatch(layer -> isStale(layer.ref(), catalog))) {
+    if (purge || layers.stream().anyMatch(layer -> isStale(layer.ref(), catalog) || expired.areUnknownIn(layer.ref()))) {
       return of(layers, 0, count, hasWindow, hasWindow ? Age.RECENT : Age.ANY).keepingSlices();
+    }
+    MergePlan expiring = forExpiry(layers, expired);
+    if (expiring != null) {
+      return expiring;
     }
     int young = count;
     while (young > 0 && (!hasWindow || layers.get(young - 1).ref().age() != Age.OLD)) {
@@ -55,7 +65,7 @@ public record MergePlan(
       return of(layers, young, count, true, Age.RECENT);
     }
     int fresh = hasWindow ? Math.min(count, young + 1) : 0;
-    int start = fresh + policy.fresh().startOfRun(layers.subList(fresh, count));
+    int start = fresh + policy.fresh().startOfRun(layers.subList(fresh, count), expired);
     if (start < count) {
       int end = Math.min(count, start + MAX_RUN);
       boolean flushes =
@@ -65,10 +75,43 @@ public record MergePlan(
                       .allMatch(layer -> layer.ref().age() == Age.FRESH));
       return of(layers, start, end, false, flushes ? Age.FRESH : Age.ANY);
     }
-    start = policy.old().startOfRun(layers.subList(0, young));
+    start = policy.old().startOfRun(layers.subList(0, young), expired);
     return start < young
         ? of(layers, start, Math.min(young, start + MAX_RUN), false, Age.OLD)
         : null;
+  }
+
+  /**
+   * Rewrites a segment of which little has not expired, or the worst one if the partition has too
+   * many expired rows. What is left of earlier such segments is gathered on the way.
+   */
+  public static @Nullable MergePlan forExpiry(List<Layer> layers, ExpiredRows expired) {
+    long[] counts = layers.stream().mapToLong(layer -> expired.countIn(layer.ref())).toArray();
+    boolean tooMany = (double) LongStream.of(counts).sum() > EXPIRED_SHARE * (double) layers.stream().mapToLong(MergePlan::rowsOf).sum();
+    int worst =
+        IntStream.range(0, counts.length)
+            .filter(at -> counts[at] > 0 && (tooMany || (double) counts[at] >= (1 - EXPIRED_SHARE) * (double) rowsOf(layers.get(at))))
+            .boxed()
+            .max(Comparator.comparingLong(at -> counts[at]))
+            .orElse(-1);
+    if (worst < 0) {
+      return null;
+    }
+    Age age = layers.get(worst).ref().age();
+    int start = worst;
+    long leftRows = rowsOf(layers.get(worst)) - counts[worst];
+    while (start > 0
+        && worst - start + 1 < MAX_RUN
+        && layers.get(start - 1).ref().age() == age
+        && rowsOf(layers.get(start - 1)) - counts[start - 1] <= 2 * leftRows) {
+      start--;
+      leftRows += rowsOf(layers.get(start)) - counts[start];
+    }
+    return of(layers, start, worst + 1, false, age);
+  }
+
+  private static long rowsOf(Layer layer) {
+    return layer.ref().contents().rows();
   }
 
   /** The same merge, with one output for all that is old. */

@@ -44,10 +44,13 @@ public record MergePolicy(Tiering fresh, double refillShare, Tiering old, long a
     }
 
     /** The start of the longest run up to the last of these that is due, or their count. */
-    int startOfRun(List<Layer> layers) {
+    int startOfRun(List<Layer> layers, ExpiredRows expired) {
       int start = layers.size();
       long restBytes = 0;
       for (int oldest = layers.size() - 1; oldest >= 0; oldest--) {
+        if (expired.partsWays(layers.get(oldest).ref(), layers.getLast().ref())) {
+ break;
+}
         long bytes = layers.get(oldest).ref().sizeBytes();
         int least = bytes + restBytes <= cheapBytes ? 2 : leastRun;
         if (layers.size() - oldest >= least

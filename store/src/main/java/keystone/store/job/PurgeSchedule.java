@@ -1,5 +1,8 @@
 package keystone.store.job;
 
+import java.util.function.Predicate;
+import keystone.model.catalog.Catalog;
+import keystone.store.manifest.Manifest;
 import java.time.Duration;
 import java.util.List;
 import keystone.model.VertexHash;
@@ -34,21 +37,33 @@ public final class PurgeSchedule {
   }
 
   /** Whether a merge of all the segments that may be merged now is due, and would be enough. */
-  public boolean isDue(Partition partition, long epochMillis) {
+  public boolean isDue(Partition partition, Catalog catalog, long epochMillis) {
     List<Layer> all = partition.view().layers();
     List<Layer> claimed = all.subList(partition.mergeableLayers().size(), all.size());
-    return all.stream().anyMatch(layer -> isDue(partition, layer.ref(), epochMillis))
-        && claimed.stream().noneMatch(layer -> isDue(partition, layer.ref(), epochMillis));
+    boolean hurried = hurriedVersion > 0 && partition.manifest().version() >= hurriedVersion;
+    ExpiredRows expired = hurried ? new ExpiredRows(catalog, hurriedVersion) : ExpiredRows.NONE;
+    Predicate<Layer> due =
+        layer ->
+            hasWaited(partition.id(), layer.ref().contents().hiding(), epochMillis)
+                || (hurried && !isPurged(layer.ref(), hurriedVersion, expired));
+    return all.stream().anyMatch(due) && claimed.stream().noneMatch(due);
   }
 
-  private boolean isDue(Partition partition, SegmentRef segment, long epochMillis) {
-    Hiding hiding = segment.contents().hiding();
-    double place = (double) (VertexHash.mix(partition.id()) >>> 11) / (1L << 53);
+  /** Whether its objects hold nothing that was deleted, overwritten or expired at a version (X1). */
+  public static boolean isPurged(Manifest manifest, long version, ExpiredRows expired) {
+    return manifest.version() >= version
+        && manifest.segments().stream().allMatch(segment -> isPurged(segment, version, expired));
+  }
+
+  private static boolean isPurged(SegmentRef segment, long version, ExpiredRows expired) {
+    return segment.contents().hiding().version() > version && !expired.mayBeIn(segment);
+  }
+
+  private boolean hasWaited(int partition, Hiding hiding, long epochMillis) {
+    double place = (double) (VertexHash.mix(partition) >>> 11) / (1L << 53);
     double waitMillis = (double) withinMillis * (SOONEST + (LATEST - SOONEST) * place);
     // A stamp from a clock that was ahead must not put the purge off for as long.
     return hiding.isAnything()
-        && (Math.abs((double) epochMillis - (double) hiding.epochMillis()) >= waitMillis
-            || (hiding.version() <= hurriedVersion
-                && partition.manifest().version() >= hurriedVersion));
+        && Math.abs((double) epochMillis - (double) hiding.epochMillis()) >= waitMillis;
   }
 }

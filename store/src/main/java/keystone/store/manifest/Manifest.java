@@ -81,12 +81,6 @@ public record Manifest(
         nextVersion, List.copyOf(nextSegments), List.copyOf(nextPinned), List.copyOf(gone));
   }
 
-  /** Whether its objects hold nothing that had been deleted or overwritten by a version (X1). */
-  public boolean isPurgedThrough(long erased) {
-    return version >= erased
-        && segments.stream().allMatch(segment -> segment.contents().hiding().version() > erased);
-  }
-
   /** Every object that the snapshot and its pinned ones need. */
   public List<String> objectNames() {
     return Stream.concat(Stream.of(this), pinned.stream())
