@@ -1,11 +1,11 @@
 package keystone.node;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import keystone.directory.client.ReadVersion;
 import keystone.model.PropertyMap;
@@ -35,7 +35,8 @@ class LargeTransactionTest {
     Status status;
     do {
       status =
-          client.await(client.prepare(new Prepare(prepared, id, at.version(), share(prepared, 4_000))));
+          client.await(
+              client.prepare(new Prepare(prepared, id, at.version(), share(prepared, 4_000))));
     } while (status == Status.PREPARED && ++prepared < PARTITIONS);
 
     assertThat(status).isEqualTo(Status.FILLS_NODE);
@@ -63,7 +64,9 @@ class LargeTransactionTest {
             .toList();
     cluster.runFor(100);
 
-    assertThat(votes).allMatch(CompletableFuture::isDone).anyMatch(vote -> vote.join() == Status.FILLS_NODE);
+    assertThat(votes)
+        .allMatch(CompletableFuture::isDone)
+        .anyMatch(vote -> vote.join() == Status.FILLS_NODE);
     ledger.write(20);
     assertThat(ledger.client.overloadedReplies + client.overloadedReplies).isZero();
   }

@@ -1,6 +1,5 @@
 package keystone.store;
 
-import keystone.store.job.ExpiredRows;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -20,6 +19,7 @@ import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
 import keystone.store.column.Shapes;
 import keystone.store.job.BackfillPace;
+import keystone.store.job.ExpiredRows;
 import keystone.store.job.FlushJob;
 import keystone.store.job.HeapReserve;
 import keystone.store.job.IndexJob;
@@ -156,9 +156,12 @@ public final class Store {
         || IndexJob.isDue(partition.view().layers(), catalog);
   }
 
-  /** Whether a merge would be due for expired edges, were the partition flushed past the catalog. */
+  /**
+   * Whether a merge would be due for expired edges, were the partition flushed past the catalog.
+   */
   public boolean wantsFlushForExpiry(Partition partition, Catalog catalog) {
-    return MergePlan.forExpiry(partition.view().layers(), new ExpiredRows(catalog, Long.MAX_VALUE)) != null;
+    return MergePlan.forExpiry(partition.view().layers(), new ExpiredRows(catalog, Long.MAX_VALUE))
+        != null;
   }
 
   /** Does the work that {@link #wantsMerge} found. A flush may run beside it. */
@@ -167,7 +170,7 @@ public final class Store {
     MergePlan plan = planFor(partition, catalog);
     List<Layer> layers = plan != null ? plan.inputs() : partition.view().layers();
     partition.claimForMerge(layers);
- ExpiredRows expired = expiredIn(partition, catalog);
+    ExpiredRows expired = expiredIn(partition, catalog);
     if (plan != null && plan.includesOldest()) {
       partition.forgetHiddenRows();
     }
@@ -267,7 +270,9 @@ public final class Store {
     boolean purge =
         DeadRows.of(layers).isWorthMerging(0, partition.hiddenRowsRead())
             || purges.isDue(partition, catalog, worker.epochMillis());
-    MergePlan plan = MergePlan.choose(layers, catalog, settings.mergePolicy(), expiredIn(partition, catalog), purge);
+    MergePlan plan =
+        MergePlan.choose(
+            layers, catalog, settings.mergePolicy(), expiredIn(partition, catalog), purge);
     return plan == null || mergeMemory.affords(plan) ? plan : plan.joiningSlices();
   }
 

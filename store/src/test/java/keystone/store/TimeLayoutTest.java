@@ -1,16 +1,13 @@
 package keystone.store;
 
-import java.util.HashSet;
-import java.util.Set;
-import keystone.model.catalog.Expiry;
-import keystone.store.job.ExpiredRows;
-import keystone.store.job.PurgeSchedule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -20,12 +17,15 @@ import keystone.model.PropertyMap;
 import keystone.model.VertexHash;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Expiry;
 import keystone.model.change.Change;
 import keystone.model.read.Comparison;
 import keystone.model.read.Filter;
 import keystone.model.read.Limit;
 import keystone.store.column.Shape;
 import keystone.store.column.Shapes;
+import keystone.store.job.ExpiredRows;
+import keystone.store.job.PurgeSchedule;
 import keystone.store.page.Page;
 import keystone.store.partition.DeadRows;
 import keystone.store.partition.Layer;
@@ -199,8 +199,11 @@ class TimeLayoutTest {
     for (int flush = 0; flush < 400; flush++) {
       test.commit(Stream.generate(() -> edge(HUB, START + ids)).limit(200).toList());
       // Rows and edges with no time outlive their slices.
-      test.commit(List.of(new Change.PutVertex(far(flush + 1), PropertyMap.EMPTY),
-          new Change.AddEdge(far(flush + 1), Direction.OUT, 0, HUB, -1 - flush, PropertyMap.EMPTY)));
+      test.commit(
+          List.of(
+              new Change.PutVertex(far(flush + 1), PropertyMap.EMPTY),
+              new Change.AddEdge(
+                  far(flush + 1), Direction.OUT, 0, HUB, -1 - flush, PropertyMap.EMPTY)));
       expireBefore(START + ids - retention, datetimes);
       test.flush();
       test.mergeWhileDue();
@@ -210,9 +213,12 @@ class TimeLayoutTest {
 
     assertThat(mostRows).isLessThan(retention * 120 / 100);
     assertThat(mostSegments).isLessThan(24);
-    assertThat(storedIds().stream().filter(id -> id > ids - retention).count()).isEqualTo(retention);
+    assertThat(storedIds().stream().filter(id -> id > ids - retention).count())
+        .isEqualTo(retention);
     for (int flush = 0; flush < 400; flush++) {
-      assertThat(Reads.count(test.read(Reads.expand(Reads.IDS, Limit.NONE), Reads.of(far(flush + 1))))).isOne();
+      assertThat(
+              Reads.count(test.read(Reads.expand(Reads.IDS, Limit.NONE), Reads.of(far(flush + 1)))))
+          .isOne();
     }
   }
 
@@ -225,7 +231,10 @@ class TimeLayoutTest {
     assertThat(test.store.wantsFlushForExpiry(test.partition, test.catalog)).isTrue();
 
     test.flush();
-    test.partition.manifest().objectNames().forEach(name -> test.await(test.blobs.delete(name).thenApply(_ -> true)));
+    test.partition
+        .manifest()
+        .objectNames()
+        .forEach(name -> test.await(test.blobs.delete(name).thenApply(_ -> true)));
     test.mergeWhileDue();
 
     assertThat(test.partition.manifest().segments()).isEmpty();
@@ -249,7 +258,8 @@ class TimeLayoutTest {
   }
 
   private boolean isPurged() {
-    return PurgeSchedule.isPurged(test.partition.manifest(), test.version, new ExpiredRows(test.catalog, test.version));
+    return PurgeSchedule.isPurged(
+        test.partition.manifest(), test.version, new ExpiredRows(test.catalog, test.version));
   }
 
   /** These reads carry no cutoff. */
@@ -259,9 +269,11 @@ class TimeLayoutTest {
 
   private void expireBefore(long seconds, boolean datetimes) {
     Catalog.TimeProperty time = test.catalog.timeProperties().getFirst();
-    Expiry expiry = new Expiry(0, TIME, datetimes ? Expiry.NEVER : seconds, datetimes ? seconds : Expiry.NEVER);
+    Expiry expiry =
+        new Expiry(0, TIME, datetimes ? Expiry.NEVER : seconds, datetimes ? seconds : Expiry.NEVER);
     test.catalog =
-        TestStore.catalogWith(List.of(time.with(null, time.cutoffs().raisedTo(expiry, ++test.version))), List.of());
+        TestStore.catalogWith(
+            List.of(time.with(null, time.cutoffs().raisedTo(expiry, ++test.version))), List.of());
   }
 
   private List<Long> rowsOfSlices() {

@@ -1,12 +1,12 @@
 package keystone.bench.command;
 
 import java.util.List;
-import picocli.CommandLine.Parameters;
 import keystone.bench.store.SlidingWindow;
 import keystone.store.job.MergePolicy;
 import keystone.wire.netty.NettyLoop;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** Runs a {@link SlidingWindow} for each of several policies. */
 @Command(
@@ -45,7 +45,8 @@ final class MergePoliciesCommand implements Runnable {
       return MergePolicy.EAGER;
     }
     if (!name.matches("([2-9]|1[0-6])/[0-9]+(\\.[0-9]+)?/([2-9]|1[0-6])")) {
-      throw new IllegalArgumentException("a policy is 'eager', or like 4/0.5/4 with 2 to 16 at a time, not " + name);
+      throw new IllegalArgumentException(
+          "a policy is 'eager', or like 4/0.5/4 with 2 to 16 at a time, not " + name);
     }
     String[] parts = name.split("/", -1);
     return new MergePolicy(

@@ -1,6 +1,5 @@
 package keystone.bench.store;
 
-import java.util.stream.LongStream;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import keystone.bench.graph.Period;
 import keystone.blob.MemoryBlobStore;
@@ -119,7 +119,9 @@ public final class SlidingWindow {
             + " %3.1f old ones; footers at most %.1f%% of the data; %3d ns to expand",
         uploaded,
         uploaded / EDGE_BYTES,
- uploadedByAge[SegmentRef.Age.FRESH.ordinal()] / (double) edges, uploadedByAge[SegmentRef.Age.RECENT.ordinal()] / (double) edges, uploadedByAge[SegmentRef.Age.OLD.ordinal()] / (double) edges,
+        uploadedByAge[SegmentRef.Age.FRESH.ordinal()] / (double) edges,
+        uploadedByAge[SegmentRef.Age.RECENT.ordinal()] / (double) edges,
+        uploadedByAge[SegmentRef.Age.OLD.ordinal()] / (double) edges,
         (double) uploads / turnovers / flushesPerWindow,
         (double) jobNanos / 1000 / (double) edges,
         (double) youngSegments / measured,
@@ -163,9 +165,9 @@ public final class SlidingWindow {
     dropped.removeAll(partition.manifest().objectNames());
     dropped.forEach(blobs::delete);
     uploads += edit.objectNames().size();
-        partition.manifest().segments().stream()
-            .filter(segment -> edit.objectNames().contains(segment.name()))
-            .forEach(segment -> uploadedByAge[segment.age().ordinal()] += segment.sizeBytes());
+    partition.manifest().segments().stream()
+        .filter(segment -> edit.objectNames().contains(segment.name()))
+        .forEach(segment -> uploadedByAge[segment.age().ordinal()] += segment.sizeBytes());
   }
 
   private void measure() {

@@ -43,7 +43,9 @@ final class TransactionSizes {
     Size after =
         new Size(
             before.shares + 1,
-            before.bytes + (long) COPIES_OF_A_BYTE * encodedBytes + (long) BYTES_PER_CHANGE * changes,
+            before.bytes
+                + (long) COPIES_OF_A_BYTE * encodedBytes
+                + (long) BYTES_PER_CHANGE * changes,
             before.usedBeforeBytes);
     long heldBytes = after.bytes * (after.shares < SPREAD_SHARES ? 1 : replicas);
     if (before.shares > 0 && pressure.wouldBeFilledBy(heldBytes, before.usedBeforeBytes)) {

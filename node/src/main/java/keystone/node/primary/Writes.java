@@ -73,7 +73,7 @@ public final class Writes {
     this.loop = parts.loop();
     this.primaries = primaries;
     this.store = parts.store();
- this.sizes = new TransactionSizes(parts.pressure());
+    this.sizes = new TransactionSizes(parts.pressure());
     this.reader = store.newReader();
     this.maxPrepareBytes = parts.settings().requestBytes();
     this.maxLogBytes = 4L * parts.settings().partitionLogBytes();
@@ -198,7 +198,8 @@ public final class Writes {
     if (rows != RowSizes.Verdict.FITS) {
       return rows == RowSizes.Verdict.TOO_LARGE ? Status.ROW_TOO_LARGE : Status.OVERLOADED;
     }
-    if (!sizes.admit(id, encoded.remaining(), changes.size(), primary.placement().targets().size())) {
+    if (!sizes.admit(
+        id, encoded.remaining(), changes.size(), primary.placement().targets().size())) {
       return Status.FILLS_NODE;
     }
     ByteWriter body = primaries.body();

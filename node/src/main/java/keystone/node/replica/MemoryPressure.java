@@ -73,7 +73,8 @@ public final class MemoryPressure {
 
   /** Whether a transaction takes over half of the budget, and would leave others too little. */
   public boolean wouldBeFilledBy(long transactionBytes, long usedBeforeBytes) {
-    return transactionBytes > budgetBytes / 2 && usedBeforeBytes + transactionBytes > budgetBytes / 8 * 7;
+    return transactionBytes > budgetBytes / 2
+        && usedBeforeBytes + transactionBytes > budgetBytes / 8 * 7;
   }
 
   private @Nullable TransactionId findHog() {
@@ -120,8 +121,8 @@ public final class MemoryPressure {
   }
 
   private long highBytes() {
- return budgetBytes / 8 * 5;
-}
+    return budgetBytes / 8 * 5;
+  }
 
   /** Whether writes would be refused, unless flushes begin now. */
   public boolean isNearlyFull() {

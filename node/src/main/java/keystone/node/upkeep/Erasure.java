@@ -1,11 +1,9 @@
 package keystone.node.upkeep;
 
-import java.util.function.Predicate;
-import keystone.store.job.ExpiredRows;
-import keystone.store.job.PurgeSchedule;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.directory.client.NodeAgent;
@@ -13,6 +11,8 @@ import keystone.model.VertexHash;
 import keystone.node.primary.Primaries;
 import keystone.node.primary.Primary;
 import keystone.node.replica.NodeParts;
+import keystone.store.job.ExpiredRows;
+import keystone.store.job.PurgeSchedule;
 import keystone.store.manifest.Manifest;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.storage.ErasureReport;
@@ -72,7 +72,7 @@ public final class Erasure {
    * Rounds go by the wall clock, so that restarts do not put them off, and differ between nodes.
    */
   public void tick(long version) {
- heardVersion = version;
+    heardVersion = version;
     long roundMillis = Math.max(1, node.store().eraseWithin().toMillis() / ROUNDS);
     long offsetMillis = Math.floorMod(VertexHash.mix(agent.node() + 1L), roundMillis);
     long now = Math.floorDiv(node.loop().epochMillis() + offsetMillis, roundMillis);
@@ -128,9 +128,7 @@ public final class Erasure {
     long unflushed = manifests.stream().filter(each -> each.version() < asked.version).count();
     long unpurged = manifests.stream().filter(isUnpurged).count();
     boolean pinned =
-        manifests.stream()
-            .flatMap(each -> each.pinned().stream())
-            .anyMatch(isUnpurged);
+        manifests.stream().flatMap(each -> each.pinned().stream()).anyMatch(isUnpurged);
     if (unpurged > 0 || pinned) {
       asked.firstCleanJob = NONE;
       return unflushed > 0

@@ -214,7 +214,8 @@ public final class Jobs {
   }
 
   private boolean isAwaited(Term term) {
-    return isWantedBy(term, Long.MAX_VALUE) || pins.isAwaitedAfter(term.primary.copy().data().manifest());
+    return isWantedBy(term, Long.MAX_VALUE)
+        || pins.isAwaitedAfter(term.primary.copy().data().manifest());
   }
 
   /** Whether a flush at a version would pass one that an erasure or an expiry waits for. */
@@ -308,7 +309,8 @@ public final class Jobs {
         term.settledManifest = copy.data().manifest();
         term.settledCatalog = catalog().version();
         term.mergeFailures.clear();
-        if (term.expiryVersion <= copy.data().manifest().version() && node.store().wantsFlushForExpiry(copy.data(), catalog())) {
+        if (term.expiryVersion <= copy.data().manifest().version()
+            && node.store().wantsFlushForExpiry(copy.data(), catalog())) {
           term.expiryVersion = catalog().version();
         }
         continue;

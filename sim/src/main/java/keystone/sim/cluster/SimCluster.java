@@ -50,6 +50,7 @@ import keystone.wire.directory.NodeProfile;
 public final class SimCluster {
   private static final int MEMBERS = 3;
   private static final long DISK_DELAY_NANOS = MILLISECONDS.toNanos(3);
+
   /** In half of the scenarios, so that purges, sweeps and scrubs meet every fault. */
   private static final Duration ERASE_WITHIN = Duration.ofSeconds(12);
 
@@ -291,9 +292,13 @@ public final class SimCluster {
   /** Limits so small that a few edges make long lists, chunked replies and evictions. */
   private StoreSettings storeSettings() {
     return new StoreSettings(
-        scenario.cold() ? 4 << 10 : 64 << 20,
-        new SegmentLimits(128, 4, 6, 256, 2),
-        new ReadLimits(16, 256, 4 << 10)).withEraseWithin(scenario.partitions() % 2 == 1 ? ERASE_WITHIN : Duration.ofDays(StoreSettings.DEFAULT_ERASE_DAYS));
+            scenario.cold() ? 4 << 10 : 64 << 20,
+            new SegmentLimits(128, 4, 6, 256, 2),
+            new ReadLimits(16, 256, 4 << 10))
+        .withEraseWithin(
+            scenario.partitions() % 2 == 1
+                ? ERASE_WITHIN
+                : Duration.ofDays(StoreSettings.DEFAULT_ERASE_DAYS));
   }
 
   /** A node whose disk fails stops, and its supervisor tries again. */

@@ -45,7 +45,9 @@ public final class ExpiredRows {
   long countIn(SegmentRef segment) {
     return areUnknownIn(segment)
         ? 0
-        : segment.contents().times().stream().mapToLong(times -> times.rowsBefore(cutoff(times))).sum();
+        : segment.contents().times().stream()
+            .mapToLong(times -> times.rowsBefore(cutoff(times)))
+            .sum();
   }
 
   /** Whether the segment has nothing else, so that it can be dropped unread. */
@@ -71,14 +73,20 @@ public final class ExpiredRows {
    */
   boolean partsWays(SegmentRef older, SegmentRef newer) {
     TimeSpread early =
-        older.contents().times().stream().max(Comparator.comparingLong(TimeSpread::rows)).orElse(null);
-    if (early == null || 2 * early.rows() < older.contents().rows() || cutoff(early) == Expiry.NEVER) {
+        older.contents().times().stream()
+            .max(Comparator.comparingLong(TimeSpread::rows))
+            .orElse(null);
+    if (early == null
+        || 2 * early.rows() < older.contents().rows()
+        || cutoff(early) == Expiry.NEVER) {
       return false;
     }
     return newer.contents().times().stream()
         .filter(late -> late.type() == early.type() && late.datetimes() == early.datetimes())
         .mapToDouble(late -> (double) late.median())
-        .anyMatch(late -> late - (double) early.median() > SHARE_OF_LIFE * Math.abs(late - (double) cutoff(early)));
+        .anyMatch(late ->
+            late - (double) early.median()
+                > SHARE_OF_LIFE * Math.abs(late - (double) cutoff(early)));
   }
 
   private long cutoff(TimeSpread times) {

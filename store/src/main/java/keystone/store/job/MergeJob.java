@@ -51,7 +51,7 @@ public final class MergeJob implements ListMerge.Ends {
   }
 
   public MergeJob(JobContext context, MergePlan plan, ExpiredRows expired) {
- this.expired = expired;
+    this.expired = expired;
     this.context = context;
     this.plan = plan;
     list = new ListMerge(context);
@@ -66,7 +66,9 @@ public final class MergeJob implements ListMerge.Ends {
     for (int i = plan.inputs().size() - 1; i >= 0; i--) {
       Layer layer = plan.inputs().get(i);
       if (!expired.fill(layer.ref())) {
-        inputs.add(new Input(new SegmentCursor(layer.segment(), context.tiers), Math.min(i, plan.keptSlices())));
+        inputs.add(
+            new Input(
+                new SegmentCursor(layer.segment(), context.tiers), Math.min(i, plan.keptSlices())));
       }
     }
     if (plan.splits()) {
@@ -186,8 +188,8 @@ public final class MergeJob implements ListMerge.Ends {
   @Override
   public void write(int tag, RowBuffer rows, int row, int output) {
     if (!expired.include(tag, rows, row)) {
-    boolean isRecent = !plan.splits() || window.isRecent(tag, rows, row);
-    writer(isRecent ? top() : output).nextRowOf(tag).addFrom(rows, row);
+      boolean isRecent = !plan.splits() || window.isRecent(tag, rows, row);
+      writer(isRecent ? top() : output).nextRowOf(tag).addFrom(rows, row);
     }
   }
 

@@ -1,9 +1,9 @@
 package keystone.store.job;
 
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.List;
 import keystone.model.catalog.Catalog;
 import keystone.model.value.RowLimit;
 import keystone.store.manifest.SegmentRef;
@@ -43,11 +43,18 @@ public record MergePlan(
    * @param purge whether all of them must be merged, to be rid of what they hide
    */
   public static @Nullable MergePlan choose(
-      List<Layer> layers, Catalog catalog, MergePolicy forWindows, ExpiredRows expired, boolean purge) {
+      List<Layer> layers,
+      Catalog catalog,
+      MergePolicy forWindows,
+      ExpiredRows expired,
+      boolean purge) {
     boolean hasWindow = RecentWindow.isDeclared(catalog);
     MergePolicy policy = forWindows.under(catalog);
     int count = layers.size();
-    if (purge || layers.stream().anyMatch(layer -> isStale(layer.ref(), catalog) || expired.areUnknownIn(layer.ref()))) {
+    if (purge
+        || layers.stream()
+            .anyMatch(
+                layer -> isStale(layer.ref(), catalog) || expired.areUnknownIn(layer.ref()))) {
       return of(layers, 0, count, hasWindow, hasWindow ? Age.RECENT : Age.ANY).keepingSlices();
     }
     MergePlan expiring = forExpiry(layers, expired);
@@ -87,10 +94,16 @@ public record MergePlan(
    */
   public static @Nullable MergePlan forExpiry(List<Layer> layers, ExpiredRows expired) {
     long[] counts = layers.stream().mapToLong(layer -> expired.countIn(layer.ref())).toArray();
-    boolean tooMany = (double) LongStream.of(counts).sum() > EXPIRED_SHARE * (double) layers.stream().mapToLong(MergePlan::rowsOf).sum();
+    boolean tooMany =
+        (double) LongStream.of(counts).sum()
+            > EXPIRED_SHARE * (double) layers.stream().mapToLong(MergePlan::rowsOf).sum();
     int worst =
         IntStream.range(0, counts.length)
-            .filter(at -> counts[at] > 0 && (tooMany || (double) counts[at] >= (1 - EXPIRED_SHARE) * (double) rowsOf(layers.get(at))))
+            .filter(at ->
+                counts[at] > 0
+                    && (tooMany
+                        || (double) counts[at]
+                            >= (1 - EXPIRED_SHARE) * (double) rowsOf(layers.get(at))))
             .boxed()
             .max(Comparator.comparingLong(at -> counts[at]))
             .orElse(-1);

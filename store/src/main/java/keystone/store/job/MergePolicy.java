@@ -15,7 +15,8 @@ import keystone.store.partition.Layer;
  * @param absorbedBytesPerVertex a flush rewrites the one before it, rather than add a segment, if
  *     that has at most this much for each vertex that has changed
  */
-public record MergePolicy(Tiering fresh, double refillShare, Tiering old, long absorbedBytesPerVertex) {
+public record MergePolicy(
+    Tiering fresh, double refillShare, Tiering old, long absorbedBytesPerVertex) {
   /**
    * For the fewest segments, and for any partition without a window, all of whose segments every
    * read meets. A changed vertex adds about 25 bytes, so a flush may write twenty times its own.
@@ -49,8 +50,8 @@ public record MergePolicy(Tiering fresh, double refillShare, Tiering old, long a
       long restBytes = 0;
       for (int oldest = layers.size() - 1; oldest >= 0; oldest--) {
         if (expired.partsWays(layers.get(oldest).ref(), layers.getLast().ref())) {
- break;
-}
+          break;
+        }
         long bytes = layers.get(oldest).ref().sizeBytes();
         int least = bytes + restBytes <= cheapBytes ? 2 : leastRun;
         if (layers.size() - oldest >= least

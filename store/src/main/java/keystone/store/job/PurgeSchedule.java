@@ -1,12 +1,12 @@
 package keystone.store.job;
 
-import java.util.function.Predicate;
-import keystone.model.catalog.Catalog;
-import keystone.store.manifest.Manifest;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import keystone.model.VertexHash;
+import keystone.model.catalog.Catalog;
 import keystone.store.manifest.Hiding;
+import keystone.store.manifest.Manifest;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.partition.Layer;
 import keystone.store.partition.Partition;
@@ -49,7 +49,9 @@ public final class PurgeSchedule {
     return all.stream().anyMatch(due) && claimed.stream().noneMatch(due);
   }
 
-  /** Whether its objects hold nothing that was deleted, overwritten or expired at a version (X1). */
+  /**
+   * Whether its objects hold nothing that was deleted, overwritten or expired at a version (X1).
+   */
   public static boolean isPurged(Manifest manifest, long version, ExpiredRows expired) {
     return manifest.version() >= version
         && manifest.segments().stream().allMatch(segment -> isPurged(segment, version, expired));
