@@ -35,6 +35,11 @@ standbys, and doubles the bound every 50 ms. Two versions of it were wrong, and 
 - Waiting requests were moved only at the monitor's reviews. A burst then took 32 ms where the test allows 20. They are now moved whenever a standby answers.
 - Moving them whenever any request ended made each cancelled hedge start another: 2,161 keys were asked where the test allows 100.
 
+A third mistake showed only on real processes, with one proxy cut off from one node: p99 was over a second for the first two seconds. A read that turns
+out cold at a standby is also sent back to its primary, as a last resort that is never hedged. But that split the request, the standby answered the warm
+piece first, and so cancelled the request that would have answered the cold one. The piece at the silent primary then waited out its second of patience.
+It is now a last resort only while the standby still has the request.
+
 ## Writes when one proxy is cut off
 
 If only one proxy cannot reach a node, nobody else finds the node slow, so it is never benched, and that proxy's writes waited for the whole cut. I

@@ -172,7 +172,7 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
     List<Share> shares = router.choose(hop, targets, NO_NODES, Unhealthy.AS_USUAL);
     if (shares != null && shares.stream().anyMatch(share -> !share.link.equals(part.share.link))) {
       sendAll(shares, targets[0], part.within, NO_NODES, part, part.patienceNanos);
-      part.hedges().forEach(hedge -> hedge.lastResort = true);
+      part.hedges().forEach(hedge -> hedge.fromStandby = true);
     }
   }
 

@@ -46,10 +46,8 @@ final class Part {
   /** It has waited so for long enough to count as a cold read. */
   boolean knownCold;
 
-  /**
-   * It went back to an unhealthy primary from a standby that was cold, so no other is worth asking.
-   */
-  boolean lastResort;
+  /** It went back to an unhealthy primary from a standby that was cold. */
+  boolean fromStandby;
 
   private @Nullable List<Part> hedges;
 
@@ -77,6 +75,11 @@ final class Part {
   /** Whether these targets have been asked of no other node. */
   boolean isOriginal() {
     return parent == null && hedges == null && failedNodes.length == 0;
+  }
+
+  /** Whether no other node is worth asking, since the standby still has the request. */
+  boolean isLastResort() {
+    return fromStandby && parent != null && parent.requestId != 0;
   }
 
   boolean isHedged() {

@@ -151,7 +151,8 @@ public final class ReadRouter {
   private void hedgeOldestFirst(long nowNanos) {
     List<Part> due = new ArrayList<>();
     for (Part part : inFlight.values()) {
-      boolean stuck = !part.share.link.health.isHealthy() && !part.hedgeRefused && !part.lastResort;
+      boolean stuck =
+          !part.share.link.health.isHealthy() && !part.hedgeRefused && !part.isLastResort();
       if (!part.isHedged() && (stuck || isOverdue(part, nowNanos))) {
         due.add(part);
       }

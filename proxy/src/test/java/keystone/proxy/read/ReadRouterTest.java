@@ -213,6 +213,24 @@ class ReadRouterTest {
   }
 
   @Test
+  void readsDoNotStayAtASilentNodeForHavingBeenColdElsewhere() {
+    Cluster cluster = new Cluster(1, 3);
+    Set<Long> ownKeys = cluster.keysOfFirstNodeWhenCold();
+    for (ScriptedReplica standby : cluster.replicas.subList(1, 3)) {
+      standby.delayNanos = MILLISECONDS.toNanos(30);
+      standby.isDelayed = ownKeys::contains;
+    }
+    cluster.replicas.get(0).process.pause();
+    cluster.readAndCheck(30);
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+
+    // The standbys are asked for their own vertices too, and answer those at once.
+    assertThat(cluster.streamAndCheck(1, 30))
+        .as("well within a request's patience")
+        .isLessThan(Duration.ofMillis(500));
+  }
+
+  @Test
   void aColdReadOnALiveNodeIsNotRepeated() {
     Cluster cluster = new Cluster(1, 3);
     cluster.replicas.forEach(replica -> replica.delayNanos = MILLISECONDS.toNanos(120));
