@@ -9,6 +9,7 @@ import java.util.Objects;
 import keystone.model.Direction;
 import keystone.model.VertexHash;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Expiry;
 import keystone.store.column.Chunk;
 import keystone.store.column.Shape;
 import keystone.store.job.StoredRows;
@@ -17,6 +18,7 @@ import keystone.store.manifest.SegmentRef;
 import keystone.store.manifest.SegmentRef.IndexFile;
 import keystone.store.segment.ListTag;
 import keystone.store.segment.VertexKey;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds one partition of a benchmark's graph to a tally. It applies tombstones by itself, sharing no
@@ -34,7 +36,11 @@ public final class PartitionAudit {
   private final LongSet decidedRows = new LongOpenHashSet();
   private final LongSet hiddenHalves = new LongOpenHashSet();
 
+  /** Of types that expire. A merge may have dropped the half that such a tombstone hid (E3). */
+  private final LongSet perhapsHidden = new LongOpenHashSet();
+
   // Of the segment in hand.
+  private final LongSet tombstonesOfExpiring = new LongOpenHashSet();
   private final LongSet tombstones = new LongOpenHashSet();
   private List<IndexFile> indexFiles = List.of();
   private long[] expectedDigests = {};
@@ -61,6 +67,8 @@ public final class PartitionAudit {
         tally.report("partition " + partition + " has two tombstones for one half");
       }
       tombstones.clear();
+      perhapsHidden.addAll(tombstonesOfExpiring);
+      tombstonesOfExpiring.clear();
       checkIndexes(segment);
     }
     if (!hiddenHalves.isEmpty()) {
@@ -76,8 +84,9 @@ public final class PartitionAudit {
     } else if (tag == ListTag.ROW_TOMBSTONE) {
       decidedRows.add(vertex.hash());
     } else if (ListTag.isTombstones(tag)) {
+      LongSet found = expiryOf(tag) == null ? tombstones : tombstonesOfExpiring;
       for (int row = 0; row < rows.rows(); row++) {
-        tombstones.add(halfOf(vertex, ListTag.listOf(tag), rows.bits(0, row)));
+        found.add(halfOf(vertex, ListTag.listOf(tag), rows.bits(0, row)));
       }
     } else {
       visitEdges(vertex, tag, rows);
@@ -105,9 +114,13 @@ public final class PartitionAudit {
 
   private void visitEdges(VertexKey vertex, int tag, Chunk rows) {
     boolean out = ListTag.direction(tag) == Direction.OUT;
+    Expiry expiry = expiryOf(tag);
+    LongSet hidden = expiry == null ? hiddenHalves : perhapsHidden;
+    int time = expiry == null ? -1 : rows.shape().find(expiry.property());
     for (int row = 0; row < rows.rows(); row++) {
       long id = rows.bits(Chunk.ID_COLUMN, row);
-      if (!hiddenHalves.isEmpty() && hiddenHalves.remove(halfOf(vertex, tag, id))) {
+      if ((!hidden.isEmpty() && hidden.remove(halfOf(vertex, tag, id)))
+          || (expiry != null && time >= 0 && expiry.hasExpired(rows.value(time, row)))) {
         continue;
       }
       long far = farHash(rows, row);
@@ -122,6 +135,10 @@ public final class PartitionAudit {
       tally.outgoing += out ? 1 : 0;
       tally.incoming += out ? 0 : 1;
     }
+  }
+
+  private @Nullable Expiry expiryOf(int tag) {
+    return catalog.expiry(ListTag.type(tag), Long.MAX_VALUE);
   }
 
   private void checkIndexes(SegmentRef segment) {

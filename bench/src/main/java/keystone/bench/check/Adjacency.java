@@ -36,10 +36,12 @@ final class Adjacency {
   private static final long[] NO_CHANGES = {};
 
   private final Generator generator;
+  private final Expiries expiries;
   private final AtomicReferenceArray<Cached> cache;
   private final Long2ObjectOpenHashMap<long[]> changes = new Long2ObjectOpenHashMap<>();
 
-  Adjacency(long vertices, Generator generator) {
+  Adjacency(long vertices, Generator generator, Expiries expiries) {
+    this.expiries = expiries;
     this.generator = generator;
     this.cache = new AtomicReferenceArray<>((int) Math.min(vertices, MAX_CACHED_LISTS));
     changes.defaultReturnValue(NO_CHANGES);
@@ -63,15 +65,28 @@ final class Adjacency {
 
   /**
    * Adds an edge unless the two vertices have one. Of several merges of a pair that overlap, any
-   * may create the edge, so its time is known only to lie between theirs.
+   * may create the edge, so its time is known only to lie between theirs. Where the pair's last
+   * edge may just have expired, a new one is only possible. Call it in the order of sending, once
+   * the cutoffs of that time are known.
    */
-  void merge(long vertex, long far, long tsSeconds, Span write) {
-    if (generated(vertex).indexOf(far) >= 0) {
-      return;
+  void merge(long vertex, long far, long tsSeconds, Span sent) {
+    Expiries.Known expired = expiries.during(sent);
+    Span doubtful = new Span(sent.sentNanos(), Span.NEVER);
+    Span write = sent;
+    EdgeList generated = generated(vertex);
+    for (int edge = 0; edge < generated.size(); edge++) {
+      if (generated.far(edge) == far && generated.tsSeconds(edge) >= expired.surelyBefore()) {
+        if (generated.tsSeconds(edge) >= expired.maybeBefore()) {
+          return;
+        }
+        write = doubtful;
+      }
     }
     long[] words = changes.get(vertex);
     for (int at = 0; at < words.length; at += WORDS) {
-      if (words[at + FAR] == far) {
+      if (words[at + FAR] == far && words[at + TS] < expired.maybeBefore()) {
+        write = words[at + LATEST_TS] < expired.surelyBefore() ? write : doubtful;
+      } else if (words[at + FAR] == far) {
         if (write.doneNanos() < words[at + SENT]) {
           words[at + TS] = tsSeconds;
           words[at + LATEST_TS] = tsSeconds;
@@ -91,7 +106,8 @@ final class Adjacency {
   EdgeList edges(long vertex, View view, EdgeList scratch) {
     EdgeList generated = generated(vertex);
     long[] words = changes.get(vertex);
-    if (words.length == 0) {
+    Expiries.Known expired = view.expired(expiries);
+    if (words.length == 0 && expired.maybeBefore() == 0) {
       return generated;
     }
     scratch.set(generated);
@@ -106,6 +122,13 @@ final class Adjacency {
         boolean latest = words[at + TS] != words[at + LATEST_TS] && view.settleDoubt();
         long tsSeconds = words[at + (latest ? LATEST_TS : TS)];
         scratch.add(words[at + FAR], (int) tsSeconds, (int) words[at + AMOUNT]);
+      }
+    }
+    for (int edge = scratch.size() - 1; edge >= 0; edge--) {
+      int tsSeconds = scratch.tsSeconds(edge);
+      if (tsSeconds < expired.surelyBefore()
+          || (tsSeconds < expired.maybeBefore() && !view.settleDoubt())) {
+        scratch.remove(edge);
       }
     }
     return scratch;

@@ -31,6 +31,7 @@ public final class AnswerChecker {
 
   /** Checks one stream's answers on all cores. The model must hold the run's writes already. */
   public static Verdict check(Model model, List<Schedule> run, Traffic stream) {
+    model.settle();
     Verdict verdict = Verdict.NONE;
     for (Schedule schedule : run) {
       verdict =

@@ -1,5 +1,7 @@
 package keystone.bench.check;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import keystone.bench.graph.FraudGraph;
 import keystone.bench.graph.Period;
@@ -9,18 +11,22 @@ import keystone.bench.workload.Schedule;
 
 /** What the database should hold: the generated graph and every write sent to it since. */
 public final class Model {
+  private record Use(long account, long device, long tsSeconds, Span span) {}
+
   final FraudGraph graph;
   final Adjacency transfers;
   final Adjacency devices;
   final Adjacency users;
   final Flags flags;
+  private final Expiries expiries = new Expiries();
+  private final List<Use> unsettledUses = new ArrayList<>();
   private int latestWriteSeconds = Period.END_SECONDS;
 
   public Model(FraudGraph graph) {
     this.graph = graph;
-    this.transfers = new Adjacency(graph.spec().accounts(), graph::transfersFrom);
-    this.devices = new Adjacency(graph.spec().accounts(), graph::devicesOf);
-    this.users = new Adjacency(2 * graph.spec().devices(), graph::usersOf);
+    this.transfers = new Adjacency(graph.spec().accounts(), graph::transfersFrom, expiries);
+    this.devices = new Adjacency(graph.spec().accounts(), graph::devicesOf, expiries);
+    this.users = new Adjacency(2 * graph.spec().devices(), graph::usersOf, expiries);
     this.flags = new Flags(graph);
   }
 
@@ -38,6 +44,16 @@ public final class Model {
   public void record(List<Schedule> run, long slackNanos) {
     forEachPossibleWrite(
         run, (operation, arguments, span) -> apply(operation, arguments, span.widened(slackNanos)));
+  }
+
+  /** What a MERGE did depends on the earlier ones and on the cutoffs, so all must be recorded. */
+  void settle() {
+    unsettledUses.sort(Comparator.comparingLong(use -> use.span.sentNanos()));
+    for (Use use : unsettledUses) {
+      devices.merge(use.account, use.device, use.tsSeconds, use.span);
+      users.merge(use.device, use.account, use.tsSeconds, use.span);
+    }
+    unsettledUses.clear();
   }
 
   interface WriteConsumer<E extends Exception> {
@@ -64,6 +80,10 @@ public final class Model {
   }
 
   void apply(Operation operation, long[] arguments, Span span) {
+    if (operation == Operation.EXPIRE) {
+      expiries.add(arguments[0], span);
+      return;
+    }
     long account = graph.accountOf(arguments[0]);
     switch (operation) {
       case ADD_TRANSFER -> {
@@ -73,11 +93,8 @@ public final class Model {
       case SET_FLAGGED -> flags.set(account, arguments[1] == 1, span);
       case DELETE_TRANSFER ->
           transfers.delete(account, graph.accountOf(arguments[1]), arguments[2], span);
-      case USE_DEVICE -> {
-        long device = graph.deviceOf(arguments[1]);
-        devices.merge(account, device, arguments[2], span);
-        users.merge(device, account, arguments[2], span);
-      }
+      case USE_DEVICE ->
+          unsettledUses.add(new Use(account, graph.deviceOf(arguments[1]), arguments[2], span));
       case SET_RISK -> {} // No traversal reads it.
       default -> throw new IllegalArgumentException(operation + " is not a write");
     }

@@ -1,5 +1,7 @@
 package keystone.bench.check;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The smallest or the largest graph that a read may have seen. The read had to see the writes
  * acknowledged before it was sent, and could not see those sent after it was answered. Of the
@@ -8,6 +10,7 @@ package keystone.bench.check;
 final class View {
   private final Span read;
   private final boolean largest;
+  private Expiries.@Nullable Known expired;
   private boolean metConcurrentWrite;
 
   private View(Span read, boolean largest) {
@@ -25,6 +28,14 @@ final class View {
 
   boolean applies(long sentNanos, long acknowledgedNanos, boolean deletion) {
     return mustSee(acknowledgedNanos) || (maySee(sentNanos) && settleDoubt() != deletion);
+  }
+
+  /** A view is of one model, so it asks only once. */
+  Expiries.Known expired(Expiries expiries) {
+    if (expired == null) {
+      expired = expiries.during(read);
+    }
+    return expired;
   }
 
   boolean mustSee(long acknowledgedNanos) {

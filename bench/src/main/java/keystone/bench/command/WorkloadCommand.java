@@ -64,6 +64,9 @@ abstract class WorkloadCommand implements Callable<Integer> {
   static final class Churning extends WorkloadCommand {
     @Mixin Churn churn;
 
+    @Option(names = "--no-expiry", description = "Keep the edges that are over 365 days old.")
+    boolean noExpiry;
+
     Churning() {
       super(WorkloadName.RECENT);
     }
@@ -71,6 +74,23 @@ abstract class WorkloadCommand implements Callable<Integer> {
     @Override
     void prepare() {
       churn.prepare(servers, tiers);
+    }
+
+    @Override
+    void connect(BoltTarget cluster, Runner runner) {
+      if (noExpiry) {
+        return;
+      }
+      try {
+        cluster
+            .client(administrator())
+            .run("CALL keystone.retentions() YIELD unit RETURN count(*)");
+        runner.expireOldEdges();
+      } catch (IOException e) {
+        report.line(
+            "Nothing will expire, since "
+                + String.valueOf(e.getMessage()).lines().findFirst().orElse(""));
+      }
     }
 
     @Override

@@ -83,7 +83,8 @@ public final class ExecutorTimer {
     Statements others = Statements.of("executor");
     List<Form> forms = new ArrayList<>();
     for (Operation operation : Operation.ALL) {
-      if (!operation.writes() && !Operation.TRAVERSALS.contains(operation)) {
+      if (operation == Operation.EXPIRE
+          || (!operation.writes() && !Operation.TRAVERSALS.contains(operation))) {
         continue;
       }
       forms.add(form(operation.label(), product));

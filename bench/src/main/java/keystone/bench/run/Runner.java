@@ -93,6 +93,13 @@ public final class Runner implements Closeable {
         new LoadGenerator(endpoint, pools * settings.threads(), pools * settings.connections());
   }
 
+  /** Has later trials expire old edges, if this is the first of the load generators. */
+  public void expireOldEdges() {
+    if (settings.place().index() == 0) {
+      workload.expireOldEdges();
+    }
+  }
+
   public void awaitOtherGenerators() throws IOException {
     fleet.awaitAll();
   }

@@ -16,7 +16,9 @@ public enum Operation {
   USE_DEVICE("id device ts"),
   SET_RISK("id risk"),
   DELETE_TRANSFER("id payee ts"),
-  SET_FLAGGED("id flagged");
+  SET_FLAGGED("id flagged"),
+  /** Only Keystone has it, so it stays last. */
+  EXPIRE("before");
 
   public static final int MAX_PARAMETERS = 4;
   public static final List<Operation> ALL = List.of(values());

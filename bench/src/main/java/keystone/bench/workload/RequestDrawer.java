@@ -14,6 +14,8 @@ final class RequestDrawer {
   /** The ranks are dealt anew this often, so that no few accounts decide a run's result. */
   private static final int RESHUFFLE_SECONDS = 3;
 
+  private static final int EXPIRY_PERIOD_SECONDS = 5;
+
   /** With locality, one write in so many changes whether an account is flagged. */
   private static final int WRITES_PER_FLAG = 1_000;
 
@@ -37,6 +39,7 @@ final class RequestDrawer {
   private int shuffle = -1;
   private long dueNanos;
   private int tsSeconds;
+  private double nextExpirySeconds = Double.POSITIVE_INFINITY;
 
   /** All threads share {@code rankSeed}, so that they agree on which accounts are hot. */
   RequestDrawer(
@@ -50,6 +53,11 @@ final class RequestDrawer {
     this.random = new SplittableRandom(ownSeed);
     this.zipf = new Zipf(spec.activeAccounts());
     this.accountsByRank = new Permutation(spec.activeAccounts(), rankSeed);
+  }
+
+  /** Makes this the one schedule that also expires the edges which are over a year old. */
+  void expireOldEdges() {
+    nextExpirySeconds = 0;
   }
 
   Schedule draw(double perSecond, int seconds) {
@@ -67,6 +75,11 @@ final class RequestDrawer {
     double now = random.nextExponential() / perSecond;
     while (now < seconds && !schedule.isFull()) {
       advanceTo(now);
+      if (now >= nextExpirySeconds) {
+        add(schedule, Traffic.WRITES, Operation.EXPIRE, since(Period.YEAR));
+        nextExpirySeconds += EXPIRY_PERIOD_SECONDS;
+        continue;
+      }
       double pick =
           leastPick + random.nextDouble(1 + mix.writesPerTraversal() + mix.coldPerTraversal());
       if (pick < 1) {

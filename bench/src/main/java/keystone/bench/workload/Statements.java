@@ -50,6 +50,7 @@ public final class Statements {
   /** Every operation's statement, at the operation's ordinal. */
   public List<Statement> all() {
     return Operation.ALL.stream()
+        .filter(each -> each != Operation.EXPIRE || texts.containsKey(each.label()))
         .map(each -> new Statement(text(each.label()), each.parameters(), each.writes()))
         .toList();
   }

@@ -17,6 +17,7 @@ public final class Workload {
   private final long seed;
   private final long drawSeed;
   private final int generators;
+  private boolean expires;
   private int elapsedSeconds;
   private int graphSeconds = Period.END_SECONDS;
 
@@ -33,6 +34,11 @@ public final class Workload {
     this.graph = graph;
     this.drawSeed = generator == 0 ? ~seed : Seeds.derive(seed, -generator);
     this.seed = seed;
+  }
+
+  /** From now on its runs expire the edges that the graph's clock leaves a year behind. */
+  public void expireOldEdges() {
+    expires = true;
   }
 
   /** Starts again, so that the same runs draw the same requests. */
@@ -78,8 +84,12 @@ public final class Workload {
 
   private RequestDrawer drawer(Mix mix, double traversalsPerSecond, int thread) {
     long own = Seeds.derive(Seeds.derive(drawSeed, elapsedSeconds), thread);
-    return new RequestDrawer(
-        graph, mix, seed, own, elapsedSeconds, clock(mix, traversalsPerSecond));
+    RequestDrawer drawer =
+        new RequestDrawer(graph, mix, seed, own, elapsedSeconds, clock(mix, traversalsPerSecond));
+    if (expires && thread == 0) {
+      drawer.expireOldEdges();
+    }
+    return drawer;
   }
 
   private GraphClock clock(Mix mix, double traversalsPerSecond) {

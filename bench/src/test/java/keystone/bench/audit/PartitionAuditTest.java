@@ -12,6 +12,9 @@ import keystone.blob.MemoryBlobStore;
 import keystone.blob.Priority;
 import keystone.model.Direction;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Cutoffs;
+import keystone.model.catalog.Expiry;
+import keystone.model.catalog.Tokens;
 import keystone.runtime.Fiber;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
@@ -37,6 +40,7 @@ class PartitionAuditTest {
   private final SimProcess process = simulation.newProcess("audit");
   private final MemoryBlobStore blobs = new MemoryBlobStore(Runnable::run);
   private final List<SegmentRef> segments = new ArrayList<>();
+  private Catalog catalog = Catalog.EMPTY;
   private int objects;
 
   @Test
@@ -64,6 +68,19 @@ class PartitionAuditTest {
   }
 
   @Test
+  void whatHasExpiredMayBeDroppedAtOneEndFirst() {
+    segments.add(withEdge(5, 6));
+    expireBefore(6);
+    assertThat(audit().problems()).singleElement().asString().contains("halves");
+
+    expireBefore(7);
+    segments.add(withTombstone(OUT));
+    segments.add(withTombstone(OUT));
+    assertThat(audit().problems()).isEmpty();
+    assertThat(audit().outgoing()).isZero();
+  }
+
+  @Test
   void anIndexOfOtherValuesIsFound() {
     SegmentRef rows = withRow(1);
     segments.add(rows.withIndexFiles(List.of(indexOf(rows))));
@@ -73,6 +90,14 @@ class PartitionAuditTest {
     segments.add(withRow(2).withIndexFiles(List.of(indexOf(rows))));
     assertThat(audit().problems()).singleElement().asString().contains("differs from the rows");
     assertThat(audit().vertices()).isEqualTo(1);
+  }
+
+  private void expireBefore(long time) {
+    Cutoffs cutoffs = Cutoffs.NONE.raisedTo(new Expiry(TYPE, PROPERTY, time, Expiry.NEVER), 1);
+    List<Catalog.TimeProperty> times =
+        List.of(new Catalog.TimeProperty(TYPE, PROPERTY).with(null, cutoffs));
+    catalog =
+        new Catalog(1, 0, Tokens.EMPTY, Tokens.EMPTY, Tokens.EMPTY, List.of(), times, List.of());
   }
 
   private SegmentRef withEdge(long valueOut, long valueIn) {
@@ -115,7 +140,7 @@ class PartitionAuditTest {
   private Tally audit() {
     Tally tally = new Tally(1);
     Manifest manifest = new Manifest(1, segments);
-    read(stored -> new PartitionAudit(stored, Catalog.EMPTY, 0, tally).run(manifest));
+    read(stored -> new PartitionAudit(stored, catalog, 0, tally).run(manifest));
     return tally;
   }
 

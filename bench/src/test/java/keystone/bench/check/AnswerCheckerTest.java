@@ -113,6 +113,27 @@ class AnswerCheckerTest {
     assertThat(check(run).wrong() > 0).isEqualTo(lostValue >= 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void followsEdgesThatAllExpireAndAreMergedAgainAndCatchesALostCutoff(boolean lost) {
+    graph = new FraudGraph(new GraphSpec(0.001, 8, true, 3));
+    database = new PlainDatabase(graph);
+    workload = new Workload(graph, 3);
+    workload.expireOldEdges();
+    overlap = 40;
+    Schedule run =
+        play(
+            workload.next(new Mix(10, 0.5, Set.copyOf(Operation.ALL)), 25, 120, 1).getFirst(),
+            (schedule, request, done) -> {
+              if (lost && schedule.operation(request) == Operation.EXPIRE) {
+                schedule.answered(request, done, LongList.of());
+              } else {
+                honestly(schedule, request, done);
+              }
+            });
+    assertThat(check(run).wrong() > 0).isEqualTo(lost);
+  }
+
   @Test
   void remembersTheOrderOfFlagChangesFromOneInvocationToTheNext(@TempDir Path folder)
       throws IOException {

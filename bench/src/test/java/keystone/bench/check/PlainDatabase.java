@@ -98,6 +98,10 @@ final class PlainDatabase {
         }
       }
       case SET_FLAGGED -> flags.put(id, second == 1);
+      case EXPIRE ->
+          Stream.of(transfers, usesByAccount, usesByDevice)
+              .flatMap(lists -> lists.values().stream())
+              .forEach(list -> list.removeIf(edge -> edge.ts < id));
       case SET_RISK -> {}
     }
     return LongList.of();

@@ -49,6 +49,7 @@ public final class Checker implements Consumer<Event> {
   private final GaugeCheck gauges;
   private final LotCheck lots;
   private final ClaimCheck claims;
+  private final LeaseCheck leases;
   private final Map<Long, Open> open = new HashMap<>();
   private final Map<Integer, GroupHistory> live = new HashMap<>();
   private final Map<Integer, UUID> finished = new HashMap<>();
@@ -62,6 +63,7 @@ public final class Checker implements Consumer<Event> {
     this.census = new CensusCheck(verdict);
     this.lots = new LotCheck(verdict);
     this.claims = new ClaimCheck(verdict);
+    this.leases = new LeaseCheck(verdict);
     this.gauges = new GaugeCheck(verdict);
   }
 
@@ -121,6 +123,9 @@ public final class Checker implements Consumer<Event> {
     if (operation instanceof Operation.LotChange change) {
       lots.sent(change);
     }
+    if (operation instanceof Operation.OnLeases onLeases) {
+      leases.sent(id, onLeases);
+    }
     BitSet listed =
         switch (operation) {
           case Operation.Census _ -> census.floor();
@@ -164,6 +169,7 @@ public final class Checker implements Consumer<Event> {
           lots.counted(stock.lots(), rows, request.listed());
         }
       }
+      case Operation.OnLeases onLeases -> leases.ended(onLeases, reply);
       case Operation.Schema _, Operation.OpenLot _ -> {}
     }
   }

@@ -10,7 +10,8 @@ import keystone.verify.record.Operation;
 import keystone.verify.record.Operation.Audit;
 
 /**
- * Draws the operations on gauges, the claims, the long reads and the copies. Any thread may call.
+ * Draws the operations on gauges, the claims, the leases, the long reads and the copies. Any thread
+ * may call.
  */
 final class Auditor {
   private static final int BANKS_IN_A_READING = 8;
@@ -19,6 +20,7 @@ final class Auditor {
   private final SplittableRandom random;
   private final Generator generator;
   private long claims;
+  private int leases;
 
   Auditor(long seed, Generator generator) {
     this.random = new SplittableRandom(~seed);
@@ -31,6 +33,15 @@ final class Auditor {
       return new Operation.Turn((int) (Math.pow(random.nextDouble(), 4) * Gauges.BANKS));
     }
     return new Audit(Audit.Way.AT_ONCE, List.of(), someBanks(), 0);
+  }
+
+  /** A cutoff spares the newest hundred or so, which is long enough for some to be flushed. */
+  synchronized Operation nextOnLeases() {
+    int draw = random.nextInt(100);
+    if (draw < 2) {
+      return new Operation.Expire(leases - random.nextInt(50, 200));
+    }
+    return draw < 15 ? new Operation.ListLeases() : new Operation.Lease(leases++);
   }
 
   synchronized Claim nextClaim() {

@@ -71,6 +71,16 @@ final class Exchange {
           parameters.put("lots", stock.lots());
           results.put(Step.STOCK, autoCommit(session, Statements.STOCK));
         }
+        case Operation.Lease lease -> {
+          parameters.put("serial", lease.serial());
+          autoCommit(session, LeaseStatements.LEASE);
+        }
+        case Operation.Expire expire -> {
+          parameters.put("before", expire.before());
+          autoCommit(session, LeaseStatements.EXPIRE);
+        }
+        case Operation.ListLeases _ ->
+            results.put(Step.LEASES, autoCommit(session, LeaseStatements.LIST));
         case Operation.Import _ -> throw new AssertionError("an import is no transaction");
       }
       return new Event.Reply(id, askedToCommit ? Outcome.DONE : Outcome.NOT_APPLIED, "", results);

@@ -29,6 +29,7 @@ public final class Workload {
   private static final Duration BETWEEN_READINGS = Duration.ofMillis(15);
   private static final Duration BETWEEN_COPIES = Duration.ofSeconds(10);
   private static final Duration BETWEEN_STOCKS = Duration.ofMillis(40);
+  private static final Duration BETWEEN_LEASES = Duration.ofMillis(50);
   private static final Duration BETWEEN_CLAIMS = Duration.ofMillis(80);
   private static final int CLAIMANTS_PER_PROXY = 2;
   private static final int WRITES_FOR_PROGRESS = 5;
@@ -78,6 +79,7 @@ public final class Workload {
     for (int i = 0; i < proxies.count(); i++) {
       int proxy = i;
       spawn(() -> repeat(proxy, auditor::nextOnGauges, BETWEEN_READINGS));
+      spawn(() -> repeat(proxy, auditor::nextOnLeases, BETWEEN_LEASES));
       for (int rival = 0; rival < CLAIMANTS_PER_PROXY; rival++) {
         spawn(() -> repeat(proxy, auditor::nextClaim, BETWEEN_CLAIMS));
       }

@@ -68,6 +68,8 @@ public sealed interface Event {
     GAUGES,
     GAUGES_AFTER,
     STOCK,
+    /** Rows of a way of reading (out, in, scanned) and a serial, and last of 3 and the degree. */
+    LEASES,
     /** An answer that may come from an index or the hub, to be compared with the scan. */
     SOUGHT,
     SCANNED,

@@ -19,7 +19,10 @@ import java.util.List;
   @JsonSubTypes.Type(Operation.OpenLot.class),
   @JsonSubTypes.Type(Operation.Import.class),
   @JsonSubTypes.Type(Operation.DropLot.class),
-  @JsonSubTypes.Type(Operation.Stock.class)
+  @JsonSubTypes.Type(Operation.Stock.class),
+  @JsonSubTypes.Type(Operation.Lease.class),
+  @JsonSubTypes.Type(Operation.Expire.class),
+  @JsonSubTypes.Type(Operation.ListLeases.class)
 })
 public sealed interface Operation
     permits Write,
@@ -33,7 +36,8 @@ public sealed interface Operation
         Operation.Schema,
         Operation.OpenLot,
         Operation.LotChange,
-        Operation.Stock {
+        Operation.Stock,
+        Operation.OnLeases {
 
   /** Sends a keyed write again, after it was acknowledged or its outcome was unknown. */
   record Repeat(Write write) implements Operation {}
@@ -90,6 +94,16 @@ public sealed interface Operation
 
   /** Deletes a lot's vertex with its edges. */
   record DropLot(int lot) implements LotChange {}
+
+  /** About the edges that expire. Each has a serial number for its time. */
+  sealed interface OnLeases extends Operation {}
+
+  record Lease(int serial) implements OnLeases {}
+
+  record Expire(int before) implements OnLeases {}
+
+  /** Lists them by each of their ends and by a scan, and counts them, in one statement. */
+  record ListLeases() implements OnLeases {}
 
   /** Counts the vertices and edges of some lots. */
   record Stock(List<Integer> lots) implements Operation {}

@@ -22,6 +22,7 @@ public enum Promise {
   LONG_READ("a long read sees at its end what it saw at its start"),
   COPY("a finished export or backup loads into a new cluster, and can be read there"),
   IMPORT("an import shows whole or not at all, as it said, and leaves no edge without its end"),
+  EXPIRY("edges expire at one cutoff, neither early nor late, however they are read"),
   INDEX("an index answers as a scan does"),
   ERRORS("every error is retryable, or says that the outcome is unknown"),
   SEAMLESS("rolling restarts and moves cause no error"),
