@@ -70,7 +70,7 @@ class LabelsTest {
     cluster.query("MATCH (s:Shop) REMOVE s:Shop");
     cluster.query(key);
     assertThatThrownBy(() -> cluster.query("MATCH (c:Client) SET c:Shop"))
-        .hasMessageContaining("has a key");
+        .hasMessageContaining("has a constraint");
     Path more = Files.writeString(files.path().resolve("more.csv"), "id\n9\n");
     Keystone.Outcome refused = cluster.run("import", "--nodes", "Client:Shop=" + more);
     assertThat(refused.err()).contains("Shop as a second label");

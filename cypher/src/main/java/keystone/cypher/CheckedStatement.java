@@ -1,5 +1,6 @@
 package keystone.cypher;
 
+import java.util.List;
 import java.util.Set;
 import keystone.cypher.ast.Positions;
 import keystone.cypher.ast.Statement;
@@ -8,6 +9,7 @@ import keystone.cypher.ast.Statement;
  * A statement whose variables are all defined and used as their types allow. Immutable.
  *
  * @param parameters the names of the parameters that it uses
+ * @param nameParameters those of them that give labels or types
  * @param writes whether it can change the graph or the catalog
  * @param batches whether it has a {@code CALL { } IN TRANSACTIONS}
  * @param positions for errors that the planner finds
@@ -17,6 +19,7 @@ public record CheckedStatement(
     Set<Optimisation> disabled,
     Statement statement,
     Set<String> parameters,
+    List<String> nameParameters,
     boolean writes,
     boolean batches,
     Positions positions) {}

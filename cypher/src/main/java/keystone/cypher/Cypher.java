@@ -1,5 +1,7 @@
 package keystone.cypher;
 
+import java.util.List;
+import java.util.Map;
 import keystone.cypher.ast.Query;
 import keystone.cypher.ast.Statement;
 import keystone.cypher.check.Checker;
@@ -16,7 +18,12 @@ public final class Cypher {
    * @throws KeystoneException with a position, if the text is invalid, unsupported or too large
    */
   public static CheckedStatement compile(String text) {
-    Parsed parsed = StatementParser.parse(text);
+    return compile(text, Map.of());
+  }
+
+  /** The same, with the labels or types that each of its name parameters gives. */
+  public static CheckedStatement compile(String text, Map<String, List<String>> names) {
+    Parsed parsed = StatementParser.parse(text, names);
     Statement statement = parsed.statement();
     boolean writes = true;
     boolean batches = false;
@@ -31,6 +38,7 @@ public final class Cypher {
         parsed.disabled(),
         statement,
         parsed.parameters(),
+        parsed.nameParameters(),
         writes,
         batches,
         parsed.positions());

@@ -37,7 +37,7 @@ class CompileTest {
           MATCH (a) CALL { RETURN a.x AS y } RETURN y     @ SYNTAX @ `a` not defined
           RETURN 9223372036854775808                      @ SYNTAX @ too large
           CALL db.nothing()                               @ PROCEDURE_NOT_FOUND @ db.nothing
-          CREATE (n) SET n:$('A')                         @ UNSUPPORTED @ label is not supported yet (line 1, column 17
+          CREATE (n) SET n:$('A')                         @ UNSUPPORTED @ parameter, is not supported yet (line 1, column 20
           LOAD CSV FROM 'x' AS r RETURN r                 @ UNSUPPORTED @ keystone import
           INSERT (:A)                                     @ UNSUPPORTED @ insert clause
           CREATE DATABASE d                               @ UNSUPPORTED @ create database
@@ -128,7 +128,7 @@ class CompileTest {
     assertThat(
             Cypher.compile("CREATE CONSTRAINT k IF NOT EXISTS FOR (a:A) REQUIRE a.id IS KEY")
                 .statement())
-        .isEqualTo(new SchemaCommand.CreateKey("k", true, "A", "id"));
+        .isEqualTo(new SchemaCommand.CreateConstraint("k", true, "A", List.of("id"), true));
     assertThat(Cypher.compile("CREATE INDEX FOR ()-[t:T]-() ON (t.a, t.b)").statement())
         .isEqualTo(new SchemaCommand.CreateIndex(null, false, true, "T", List.of("a", "b")));
     assertThat(Cypher.compile("DROP INDEX `my index` IF EXISTS").statement())

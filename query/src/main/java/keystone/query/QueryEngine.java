@@ -2,6 +2,8 @@ package keystone.query;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.List;
+import java.util.Map;
 import keystone.cypher.CheckedStatement;
 import keystone.cypher.Cypher;
 import keystone.cypher.Mode;
@@ -13,11 +15,16 @@ import keystone.model.catalog.Catalog;
 /** Turns text into plans, and remembers them. Thread-safe; one serves a whole process. */
 public final class QueryEngine {
   private static final long CACHE_BYTES = 64L << 20;
-  private final Cache<String, PreparedStatement> cache =
+
+  /** A text, with the labels and types that its parameters give. */
+  private record Variant(String text, Map<String, List<String>> names) {}
+
+  // By text, or by variant.
+  private final Cache<Object, PreparedStatement> cache =
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .maximumWeight(CACHE_BYTES)
-          .<String, PreparedStatement>weigher((text, _) -> sizeBytes(text))
+          .<Object, PreparedStatement>weigher((key, _) -> sizeBytes(key.toString()))
           .build();
 
   /**
@@ -30,8 +37,19 @@ public final class QueryEngine {
     // Two threads may both plan a new text, but neither waits for the other.
     PreparedStatement prepared = cache.getIfPresent(text);
     if (prepared == null) {
-      prepared = compile(text, catalog);
+      prepared = compile(text, Map.of(), catalog);
       cache.put(text, prepared);
+    }
+    return prepared;
+  }
+
+  /** As {@link #prepare}, once it is known which labels and types its parameters give. */
+  PreparedStatement variant(String text, Map<String, List<String>> names, Catalog catalog) {
+    Variant key = new Variant(text, names);
+    PreparedStatement prepared = cache.getIfPresent(key);
+    if (prepared == null) {
+      prepared = compile(text, names, catalog);
+      cache.put(key, prepared);
     }
     return prepared;
   }
@@ -41,10 +59,16 @@ public final class QueryEngine {
     return 4096 + 48 * text.length();
   }
 
-  private static PreparedStatement compile(String text, Catalog catalog) {
+  private PreparedStatement compile(String text, Map<String, List<String>> names, Catalog catalog) {
     try {
-      CheckedStatement checked = Cypher.compile(text);
+      CheckedStatement checked = Cypher.compile(text, names);
       return switch (checked.statement()) {
+        case Query query when names.isEmpty() && !checked.nameParameters().isEmpty() ->
+            new DynamicNamesStatement(
+                this,
+                text,
+                checked.nameParameters(),
+                new QueryStatement(checked, query, catalog, sizeBytes(text)));
         case Query query -> new QueryStatement(checked, query, catalog, sizeBytes(text));
         case SchemaCommand command when checked.mode() == Mode.RUN -> new SchemaStatement(command);
         case SchemaCommand _ ->

@@ -109,7 +109,7 @@ final class QueryStatement implements PreparedStatement {
     return plan;
   }
 
-  private static void checkGiven(List<String> needed, Map<String, ?> given) {
+  static void checkGiven(List<String> needed, Map<String, ?> given) {
     for (String name : needed) {
       if (!given.containsKey(name)) {
         String missing =

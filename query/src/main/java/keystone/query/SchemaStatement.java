@@ -29,8 +29,8 @@ record SchemaStatement(SchemaCommand command) implements PreparedStatement {
     }
     Counter counter =
         switch (command) {
-          case SchemaCommand.CreateKey _ -> Counter.CONSTRAINTS_ADDED;
-          case SchemaCommand.DropKey _ -> Counter.CONSTRAINTS_REMOVED;
+          case SchemaCommand.CreateConstraint _ -> Counter.CONSTRAINTS_ADDED;
+          case SchemaCommand.DropConstraint _ -> Counter.CONSTRAINTS_REMOVED;
           case SchemaCommand.CreateIndex _ -> Counter.INDEXES_ADDED;
           case SchemaCommand.DropIndex _ -> Counter.INDEXES_REMOVED;
         };

@@ -1,6 +1,7 @@
 package keystone.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Collections;
 import java.util.List;
@@ -179,6 +180,45 @@ final class FraudQueriesTest {
     assertThat(((ResultNode) outcome.rows().getFirst().getFirst()).properties())
         .isEqualTo(Map.of("id", 10L, "flagged", true));
     assertThat(outcome.graph().rounds()).isEqualTo(1);
+  }
+
+  @Test
+  void labelsAndTypesMayComeFromParameters() {
+    MemoryDatabase own = new MemoryDatabase(1);
+    own.run("CREATE CONSTRAINT FOR (a:Account) REQUIRE a.id IS UNIQUE");
+    Map<String, Object> names =
+        Map.of("both", List.of("Mule", "Account"), "none", List.of(), "type", "T");
+    own.run(
+        "CREATE (a:$($both) {id: 1})-[:$($type)]->(b:$($none)) SET b:$($type), a:$($none)", names);
+    String lookup =
+        "MATCH (a:$($l) {id: 1})-[:$($type)]->(b:$any($l)|T) RETURN labels(a), labels(b)";
+
+    Outcome found = own.run(lookup, Map.of("l", "Account", "type", "T"));
+
+    assertThat(found.rows()).containsExactly(List.of(List.of("Account", "Mule"), List.of("T")));
+    assertThat(found.graph().reads()).noneMatch(ReadSpec::isScan);
+    assertThat(own.run(lookup, Map.of("l", "Other", "type", "T")).rows()).isEmpty();
+    assertThat(own.run("MATCH (n:$($none)) RETURN n:$any($none)", names).rows())
+        .containsExactly(List.of(false), List.of(false));
+    assertThatThrownBy(() -> own.run(lookup, Map.of("l", 1L, "type", "T")))
+        .hasMessageContaining("as a label");
+  }
+
+  @Test
+  void secondLabelsCostOnlyTheHopsThatNameThem() {
+    MemoryDatabase marked = new MemoryDatabase(1);
+    marked.run("CREATE CONSTRAINT FOR (a:Account) REQUIRE a.id IS UNIQUE");
+    marked.run(
+        "CREATE (a:Account {id: 1})-[:T]->(:Account:Mule {id: 2}), (a)-[:T]->(:Account {id: 3})");
+
+    Outcome plain = marked.run("MATCH (:Account {id: 1})-[:T]->(b:Account) RETURN b.id");
+    Outcome mules = marked.run("MATCH (:Account {id: 1})-[:T]->(b:Mule) RETURN b.id");
+
+    assertThat(plain.graph().reads()).hasSize(1);
+    assertThat(mules.rows()).containsExactly(List.of(2L));
+    assertThat(mules.graph().reads())
+        .extracting(read -> read.filters().size())
+        .containsExactly(0, 1);
   }
 
   @Test

@@ -93,6 +93,7 @@ record VertexSink(
             : all.contains(space) ? space : names.identifying(all);
     String file = layout.cells().file().name();
     labels.check(identifying, layout.keyProperty(), file);
+    labels.checkGetsVertices(identifying, file);
     int token = names.label(identifying);
     List<String> seconds = all.stream().filter(label -> !label.equals(identifying)).toList();
     seconds.forEach(label -> labels.checkSecond(label, file));

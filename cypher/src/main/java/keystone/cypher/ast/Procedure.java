@@ -10,6 +10,54 @@ public enum Procedure {
   PROPERTY_KEYS("db.propertyKeys", 0, 0, "propertyKey"),
   PING("db.ping", 0, 0, "success"),
   COMPONENTS("dbms.components", 0, 0, "name", "versions", "edition"),
+  INFO("db.info", 0, 0, "id", "name", "creationDate"),
+  NODE_TYPE_PROPERTIES(
+      "db.schema.nodeTypeProperties",
+      0,
+      0,
+      "nodeType",
+      "nodeLabels",
+      "propertyName",
+      "propertyTypes",
+      "mandatory"),
+  REL_TYPE_PROPERTIES(
+      "db.schema.relTypeProperties", 0, 0, "relType", "propertyName", "propertyTypes", "mandatory"),
+  SHOW_CURRENT_USER("dbms.showCurrentUser", 0, 0, "username", "roles", "flags"),
+  /** What {@code SHOW CURRENT USER} calls. */
+  CURRENT_USER("keystone.currentUser", 0, 0, "user", "roles"),
+  /** What {@code SHOW DATABASES} calls. */
+  DATABASES(
+      "keystone.databases",
+      0,
+      0,
+      "name",
+      "type",
+      "aliases",
+      "access",
+      "currentStatus",
+      "default",
+      "home"),
+  /** What {@code SHOW PROCEDURES} calls. */
+  PROCEDURES(
+      "keystone.procedures",
+      0,
+      0,
+      "name",
+      "description",
+      "signature",
+      "argumentDescription",
+      "returnDescription"),
+  /** What {@code SHOW FUNCTIONS} calls. */
+  FUNCTIONS(
+      "keystone.functions",
+      0,
+      0,
+      "name",
+      "description",
+      "signature",
+      "argumentDescription",
+      "returnDescription",
+      "aggregating"),
   /** Takes a timeout in seconds, 300 by default. */
   AWAIT_INDEXES("db.awaitIndexes", 0, 1),
   /** Takes an index's name, and a timeout in seconds, 300 by default. */
@@ -119,6 +167,10 @@ public enum Procedure {
 
   public String cypherName() {
     return cypherName;
+  }
+
+  public int maxArguments() {
+    return maxArguments;
   }
 
   /** Whether it can be called with this many arguments. */

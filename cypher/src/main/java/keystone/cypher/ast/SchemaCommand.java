@@ -6,12 +6,21 @@ import org.jspecify.annotations.Nullable;
 /** A statement that changes the catalog. */
 public sealed interface SchemaCommand extends Statement {
 
-  /** {@code CREATE CONSTRAINT FOR (n:Label) REQUIRE n.property IS UNIQUE}, or {@code IS KEY}. */
-  record CreateKey(@Nullable String name, boolean ifNotExists, String label, String property)
+  /**
+   * {@code CREATE CONSTRAINT FOR (n:Label) REQUIRE n.property IS UNIQUE}.
+   *
+   * @param required whether it says {@code IS KEY}, so that every vertex must have the properties
+   */
+  record CreateConstraint(
+      @Nullable String name,
+      boolean ifNotExists,
+      String label,
+      List<String> properties,
+      boolean required)
       implements SchemaCommand {}
 
   /** {@code DROP CONSTRAINT name}. */
-  record DropKey(String name, boolean ifExists) implements SchemaCommand {}
+  record DropConstraint(String name, boolean ifExists) implements SchemaCommand {}
 
   /** {@code CREATE [RANGE] INDEX}, on a label's vertices or a type's edges. */
   record CreateIndex(

@@ -1,6 +1,5 @@
 package keystone.cypher.parse;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import keystone.cypher.aggregate.AggregateFunction;
@@ -21,27 +20,16 @@ import keystone.cypher.ast.Expression.Variable;
 import keystone.cypher.ast.Expression.When;
 import keystone.cypher.ast.Expressions;
 import keystone.cypher.ast.Procedure;
-import keystone.cypher.ast.Projection;
 import keystone.cypher.ast.UnaryOperator;
 import keystone.cypher.function.ScalarFunction;
 import keystone.cypher.function.Signature;
 import org.antlr.v4.runtime.tree.ParseTree;
-import org.jspecify.annotations.Nullable;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.CallClauseContext;
-import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ComposableCommandClausesContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.FunctionInvocationContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.FunctionNameContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ProcedureNameContext;
-import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowCommandYieldWhereContext;
-import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowConstraintAllContext;
-import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowConstraintCommandContext;
-import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowIndexCommandContext;
-import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowTransactionsContext;
-import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.StringsOrExpressionContext;
-import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.TerminateTransactionsContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.TrimFunctionContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.VariableContext;
-import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.YieldClauseContext;
 
 /** Converts calls of functions and procedures, and finds what they name. */
 final class CallConverter {
@@ -163,105 +151,10 @@ final class CallConverter {
         conversion.clauses().where(context.whereClause()));
   }
 
-  private Clause.Yield yielded(List<VariableContext> columnAndAlias) {
+  Clause.Yield yielded(List<VariableContext> columnAndAlias) {
     return conversion.at(
         columnAndAlias.getFirst(),
         new Clause.Yield(
             conversion.name(columnAndAlias.getFirst()), conversion.name(columnAndAlias.getLast())));
-  }
-
-  /** SHOW or TERMINATE: a call, a WITH for its options, and a RETURN if it is last. */
-  List<Clause> show(ComposableCommandClausesContext context, boolean last) {
-    if (context.terminateCommand() != null) {
-      TerminateTransactionsContext terminate = context.terminateCommand().terminateTransactions();
-      return show(
-          Procedure.TERMINATE_TRANSACTIONS,
-          ids(terminate.stringsOrExpression()),
-          terminate.showCommandYieldWhere(),
-          last);
-    }
-    ParseTree command = context.composableShowCommandClauses().getChild(1);
-    return switch (command) {
-      case ShowIndexCommandContext indexes
-          when indexes.showIndexType() == null
-              || indexes.showIndexType().ALL() != null
-              || indexes.showIndexType().RANGE() != null ->
-          show(
-              Procedure.INDEXES, List.of(), indexes.showIndexesEnd().showCommandYieldWhere(), last);
-      case ShowConstraintAllContext constraints ->
-          show(
-              Procedure.CONSTRAINTS,
-              List.of(),
-              constraints.showConstraintsEnd().showCommandYieldWhere(),
-              last);
-      case ShowTransactionsContext transactions ->
-          show(
-              Procedure.TRANSACTIONS,
-              ids(transactions.namesAndClauses().stringsOrExpression()),
-              transactions.namesAndClauses().showCommandYieldWhere(),
-              last);
-      case ShowIndexCommandContext _, ShowConstraintCommandContext _ ->
-          throw conversion.unsupported(command, "SHOW for one kind of index or constraint");
-      default -> throw conversion.unsupported(command);
-    };
-  }
-
-  /** The transaction ids that a command names, as its procedure's arguments. */
-  private List<Expression> ids(@Nullable StringsOrExpressionContext ids) {
-    if (ids == null) {
-      return List.of();
-    }
-    if (ids.expression() != null) {
-      return List.of(conversion.expression(ids.expression()));
-    }
-    return List.of(
-        new Expression.ListLiteral(
-            ids.stringList().stringLiteral().stream()
-                .<Expression>map(id -> new Literal(Literals.string(conversion, id)))
-                .toList()));
-  }
-
-  private List<Clause> show(
-      Procedure procedure,
-      List<Expression> arguments,
-      @Nullable ShowCommandYieldWhereContext options,
-      boolean last) {
-    YieldClauseContext yield = options == null ? null : options.yieldClause();
-    List<Clause.Yield> yields =
-        yield == null || yield.TIMES() != null
-            ? Clause.Yield.all(procedure)
-            : yield.yieldItem().stream().map(item -> yielded(item.variable())).toList();
-    Projection all = Projection.of(yields.stream().map(Clause.Yield::variable).toList());
-    ClauseConverter clauses = conversion.clauses();
-    List<Clause> steps = new ArrayList<>();
-    steps.add(
-        new Clause.CallProcedure(
-            procedure,
-            arguments,
-            yields,
-            options == null ? null : clauses.where(options.whereClause())));
-    if (yield != null) {
-      Projection projection =
-          new Projection(
-              false,
-              false,
-              all.items(),
-              clauses.orderBy(yield.orderBy()),
-              count(yield.yieldSkip()),
-              count(yield.yieldLimit()));
-      steps.add(new Clause.With(projection, clauses.where(yield.whereClause())));
-    }
-    if (last) {
-      steps.add(new Clause.Return(all));
-    }
-    return steps;
-  }
-
-  private @Nullable Expression count(@Nullable ParseTree skipOrLimit) {
-    if (skipOrLimit == null) {
-      return null;
-    }
-    ParseTree number = skipOrLimit.getChild(1);
-    return conversion.at(number, new Literal((long) Literals.bound(conversion, number)));
   }
 }

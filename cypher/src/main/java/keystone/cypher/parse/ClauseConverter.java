@@ -84,7 +84,7 @@ final class ClauseConverter {
       conversion.step(rule);
       switch (rule) {
         case ComposableCommandClausesContext show ->
-            new CallConverter(conversion)
+            new ShowConverter(conversion)
                 .show(show, last)
                 .forEach(clause -> clauses.add(conversion.at(rule, clause)));
         case FinishClauseContext _ when !last ->
@@ -97,7 +97,7 @@ final class ClauseConverter {
     return List.copyOf(clauses);
   }
 
-  private Clause clause(ParseTree rule) {
+  Clause clause(ParseTree rule) {
     return switch (rule) {
       case MatchClauseContext match -> {
         conversion.refuse(match.searchClause());

@@ -4,7 +4,9 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Positions;
@@ -22,13 +24,16 @@ final class Conversion {
   final Set<String> parameters = new LinkedHashSet<>();
   final Set<Expression> barePatterns = Collections.newSetFromMap(new IdentityHashMap<>());
 
+  final Set<String> nameParameters = new LinkedHashSet<>();
   private final Positions positions;
+  private final Map<String, List<String>> givenNames;
   private final Set<String> propertyNames = new HashSet<>();
   private int height;
   private int steps;
   private int hiddenNames;
 
-  Conversion(Positions positions) {
+  Conversion(Positions positions, Map<String, List<String>> givenNames) {
+    this.givenNames = givenNames;
     this.positions = positions;
   }
 
@@ -134,6 +139,19 @@ final class Conversion {
       throw invalid(context, "'' is not a valid token name: it cannot be empty");
     }
     return name;
+  }
+
+  /**
+   * The labels or types that {@code $($parameter)} stands for: a placeholder, until it is given.
+   */
+  List<String> dynamicNames(Cypher25Parser.ExpressionContext context) {
+    if (!(expression(context) instanceof Expression.Parameter(String parameter))) {
+      throw unsupported(context, "A label or type that is computed, and not a parameter,");
+    }
+    nameParameters.add(parameter);
+    List<String> names = givenNames.getOrDefault(parameter, List.of(parameter));
+    names.forEach(_ -> step(context));
+    return names;
   }
 
   /** A function's or a procedure's name, with its dots. */

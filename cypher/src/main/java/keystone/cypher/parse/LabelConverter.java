@@ -3,6 +3,8 @@ package keystone.cypher.parse;
 import java.util.List;
 import keystone.cypher.ast.LabelExpression;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.AnyLabelContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.DynamicAnyAllExpressionContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.DynamicLabelContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.LabelExpression2Context;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.LabelExpression3Context;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.LabelExpression4Context;
@@ -34,8 +36,22 @@ final class LabelConverter {
           case LabelNameContext name -> new LabelExpression.Name(conversion.tokenName(name));
           case AnyLabelContext _ -> new LabelExpression.Wildcard();
           case ParenthesizedLabelExpressionContext inner -> convert(inner.labelExpression4());
-          default -> throw conversion.unsupported(context, "A dynamic label or type");
+          case DynamicLabelContext dynamic -> dynamic(dynamic.dynamicAnyAllExpression());
+          default -> throw conversion.unsupported(context);
         };
     return context.EXCLAMATION_MARK().size() % 2 == 0 ? operand : new LabelExpression.Not(operand);
+  }
+
+  private LabelExpression dynamic(DynamicAnyAllExpressionContext context) {
+    List<LabelExpression> parts =
+        conversion.dynamicNames(context.expression()).stream()
+            .<LabelExpression>map(LabelExpression.Name::new)
+            .toList();
+    if (parts.size() == 1) {
+      return parts.getFirst();
+    }
+    return context.ANY() != null
+        ? new LabelExpression.AnyOf(parts)
+        : new LabelExpression.AllOf(parts);
   }
 }

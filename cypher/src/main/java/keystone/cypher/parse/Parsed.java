@@ -1,5 +1,6 @@
 package keystone.cypher.parse;
 
+import java.util.List;
 import java.util.Set;
 import keystone.cypher.Mode;
 import keystone.cypher.Optimisation;
@@ -18,5 +19,6 @@ public record Parsed(
     Set<Optimisation> disabled,
     Statement statement,
     Set<String> parameters,
+    List<String> nameParameters,
     Positions positions,
     Set<Expression> barePatterns) {}

@@ -43,10 +43,11 @@ final class SchemaConverter {
     return conversion.at(
         context,
         switch (object) {
-          case CreateConstraintContext constraint -> createKey(constraint);
+          case CreateConstraintContext constraint -> createConstraint(constraint);
           case CreateIndexContext index -> createIndex(index);
           case DropConstraintContext drop ->
-              new SchemaCommand.DropKey(name(drop.commandNameExpression()), drop.IF() != null);
+              new SchemaCommand.DropConstraint(
+                  name(drop.commandNameExpression()), drop.IF() != null);
           case DropIndexContext drop ->
               new SchemaCommand.DropIndex(name(drop.commandNameExpression()), drop.IF() != null);
           default ->
@@ -57,7 +58,7 @@ final class SchemaConverter {
         });
   }
 
-  private SchemaCommand createKey(CreateConstraintContext context) {
+  private SchemaCommand createConstraint(CreateConstraintContext context) {
     conversion.refuse(context.commandOptions());
     CommandNodePatternContext node = context.commandNodePattern();
     ConstraintTypeContext type = context.constraintType();
@@ -69,14 +70,12 @@ final class SchemaConverter {
     }
     List<String> properties =
         properties(node.variable(), type.getRuleContext(PropertyListContext.class, 0));
-    if (properties.size() > 1) {
-      throw conversion.unsupported(type, "A key of several properties");
-    }
-    return new SchemaCommand.CreateKey(
+    return new SchemaCommand.CreateConstraint(
         optionalName(context.commandNameExpression()),
         context.IF() != null,
         conversion.tokenName(node.labelType().symbolicNameString()),
-        properties.getFirst());
+        properties,
+        type instanceof ConstraintKeyContext);
   }
 
   private SchemaCommand createIndex(CreateIndexContext context) {

@@ -2,7 +2,9 @@ package keystone.cypher.parse;
 
 import java.util.Collections;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import keystone.cypher.Mode;
 import keystone.cypher.Optimisation;
@@ -18,6 +20,7 @@ import org.antlr.v4.runtime.TokenStream;
 import org.antlr.v4.runtime.atn.PredictionMode;
 import org.antlr.v4.runtime.misc.ParseCancellationException;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Lexer;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowAdminCommandContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.StatementContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.StatementsContext;
 
@@ -29,7 +32,7 @@ public final class StatementParser {
   private StatementParser() {}
 
   /** The statement's tree, or a {@link KeystoneException} that says where the text goes wrong. */
-  public static Parsed parse(String text) {
+  public static Parsed parse(String text, Map<String, List<String>> names) {
     if (text.length() > Limits.TEXT_CHARS) {
       throw Limits.exceeded("characters", Limits.TEXT_CHARS, "; pass large values as parameters");
     }
@@ -41,24 +44,31 @@ public final class StatementParser {
     Mode mode = readOptions(tokens, disabled, positions);
     StatementsContext tree = parseTree(tokens, positions);
 
-    Conversion conversion = new Conversion(positions);
+    Conversion conversion = new Conversion(positions, names);
     if (tree.statement().size() > 1) {
       throw conversion.invalid(
           tree.statement(1),
           "Expected exactly one statement per query but got: " + tree.statement().size());
     }
-    StatementContext only = tree.statement(0);
-    Statement statement =
-        only.command() != null
-            ? new SchemaConverter(conversion).command(only.command())
-            : conversion.clauses().query(only.queryWithLocalDefinitions());
+    Statement statement = convert(tree.statement(0), conversion);
     return new Parsed(
         mode,
         Collections.unmodifiableSet(disabled),
         statement,
         Collections.unmodifiableSet(conversion.parameters),
+        List.copyOf(conversion.nameParameters),
         positions,
         conversion.barePatterns);
+  }
+
+  private static Statement convert(StatementContext context, Conversion conversion) {
+    if (context.command() == null) {
+      return conversion.clauses().query(context.queryWithLocalDefinitions());
+    }
+    ShowAdminCommandContext show = context.command().showAdminCommand();
+    return show != null && show.showCurrentUser() != null
+        ? new ShowConverter(conversion).currentUser(show.showCurrentUser())
+        : new SchemaConverter(conversion).command(context.command());
   }
 
   /** Consumes EXPLAIN, PROFILE and {@code CYPHER 25 runtime=x}, which the grammar lacks. */

@@ -20,6 +20,8 @@ import org.antlr.v4.runtime.tree.ParseTree;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.AddPropContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.CreateClauseContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.DeleteClauseContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.DynamicExpressionContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.DynamicLabelTypeContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.Expression2Context;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ExpressionContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.LabelTypeContext;
@@ -37,7 +39,6 @@ import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.SetLabelsContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.SetLabelsIsContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.SetPropContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.SetPropsContext;
-import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.SymbolicNameStringContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.VariableContext;
 
 /** Converts the clauses that write. */
@@ -146,13 +147,15 @@ final class WriteConverter {
   private Assignment labels(VariableContext target, ParserRuleContext list, boolean present) {
     List<String> names = new ArrayList<>();
     for (ParserRuleContext item : list.getRuleContexts(ParserRuleContext.class)) {
-      names.add(
-          conversion.tokenName(
-              switch (item) {
-                case LabelTypeContext label -> label.symbolicNameString();
-                case SymbolicNameStringContext name -> name;
-                default -> throw conversion.unsupported(item, "A dynamic label");
-              }));
+      names.addAll(
+          switch (item) {
+            case LabelTypeContext label ->
+                List.of(conversion.tokenName(label.symbolicNameString()));
+            case DynamicLabelTypeContext dynamic ->
+                conversion.dynamicNames(dynamic.dynamicExpression().expression());
+            case DynamicExpressionContext dynamic -> conversion.dynamicNames(dynamic.expression());
+            default -> List.of(conversion.tokenName(item));
+          });
     }
     return new Assignment.SetLabels(
         new AtomConverter(conversion).convert(target), List.copyOf(names), present);

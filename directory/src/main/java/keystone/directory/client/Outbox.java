@@ -99,6 +99,7 @@ final class Outbox {
     for (Submitted submitted : commands) {
       boolean needsFence =
           submitted.command instanceof SessionCommand.DeclareKey
+              || submitted.command instanceof SessionCommand.DeclareUnique
               || submitted.command instanceof SessionCommand.DropKey;
       if (needsFence && !known) {
         submitted.done.accept(

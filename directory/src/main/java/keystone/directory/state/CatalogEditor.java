@@ -133,7 +133,7 @@ final class CatalogEditor {
   }
 
   void declareKey(long fenceSession, Catalog.Key key) {
-    requireFence(fenceSession, key.label());
+    requireFenceWithCarriers(fenceSession, key.label());
     for (Catalog.Key other : keys) {
       if (other.label() == key.label()) {
         throw new KeystoneException(
@@ -145,9 +145,6 @@ final class CatalogEditor {
                 + "'");
       }
     }
-    // The proxy has also found that no vertex has it as a second label.
-    LabelMarks.giving(labels.name(key.label()), labels, properties)
-        .forEach(mark -> requireFence(fenceSession, mark.carrier()));
     requireFreeName(key.name());
     keys.add(key);
   }
@@ -161,7 +158,16 @@ final class CatalogEditor {
     return times;
   }
 
+  void declareUnique(int id, SessionCommand.DeclareUnique unique) {
+    requireFenceWithCarriers(unique.fenceSession(), unique.index().labelOrType());
+    addIndex(id, unique.index(), true);
+  }
+
   void createIndex(int id, SessionCommand.CreateIndex index) {
+    addIndex(id, index, false);
+  }
+
+  private void addIndex(int id, SessionCommand.CreateIndex index, boolean unique) {
     requireFreeName(index.name());
     for (Catalog.Index other : indexes) {
       if (other.onEdges() == index.onEdges()
@@ -178,7 +184,14 @@ final class CatalogEditor {
     }
     indexes.add(
         new Catalog.Index(
-            id, index.name(), index.onEdges(), index.labelOrType(), index.properties(), 0));
+            id,
+            index.name(),
+            index.onEdges(),
+            index.labelOrType(),
+            index.properties(),
+            0,
+            null,
+            unique));
   }
 
   /**
@@ -190,6 +203,7 @@ final class CatalogEditor {
       int label = labels.token(mark.label());
       for (Catalog.Index whole : List.copyOf(indexes)) {
         if (whole.onEdges()
+            || whole.unique()
             || whole.labelOrType() != label
             || label == mark.carrier()
             || LabelMarks.isMark(properties.name(whole.properties().getFirst()))) {
@@ -326,6 +340,13 @@ final class CatalogEditor {
           ErrorCode.UNAVAILABLE,
           "The proxy's session expired, or the label came into use, during the schema change");
     }
+  }
+
+  /** The proxy has also found that no vertex has the label as a second one. */
+  private void requireFenceWithCarriers(long session, int label) {
+    requireFence(session, label);
+    LabelMarks.giving(labels.name(label), labels, properties)
+        .forEach(mark -> requireFence(session, mark.carrier()));
   }
 
   private static boolean overlap(int[] some, int[] others) {

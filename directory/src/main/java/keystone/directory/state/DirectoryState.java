@@ -282,6 +282,10 @@ public final class DirectoryState {
           value = ++lastIndexId;
           extendIndexes();
         }
+        case SessionCommand.DeclareUnique unique -> {
+          edit(editor -> editor.declareUnique(lastIndexId + 1, unique));
+          value = ++lastIndexId;
+        }
         case SessionCommand.DropIndex(String name) -> {
           value =
               catalog.indexes().stream()

@@ -99,6 +99,7 @@ public record Catalog(
    * @param populationPercent the share of partitions that have built it; 100 only once all have
    * @param common what nearly all of the vertices have, if commits list those that get another
    *     value
+   * @param unique whether it is also a constraint: no two vertices have all the same values
    */
   public record Index(
       int id,
@@ -107,10 +108,11 @@ public record Catalog(
       int labelOrType,
       List<Integer> properties,
       int populationPercent,
-      @Nullable CommonValue common) {
+      @Nullable CommonValue common,
+      boolean unique) {
     private static final int FORMAT = 2;
 
-    /** An index with no common value. */
+    /** An index with no common value, and no constraint. */
     public Index(
         int id,
         String name,
@@ -118,15 +120,16 @@ public record Catalog(
         int labelOrType,
         List<Integer> properties,
         int populationPercent) {
-      this(id, name, onEdges, labelOrType, properties, populationPercent, null);
+      this(id, name, onEdges, labelOrType, properties, populationPercent, null, false);
     }
 
     public Index withProgress(int percent) {
-      return new Index(id, name, onEdges, labelOrType, properties, percent, common);
+      return new Index(id, name, onEdges, labelOrType, properties, percent, common, unique);
     }
 
     public Index withCommon(@Nullable CommonValue value) {
-      return new Index(id, name, onEdges, labelOrType, properties, populationPercent, value);
+      return new Index(
+          id, name, onEdges, labelOrType, properties, populationPercent, value, unique);
     }
 
     public boolean canHaveCommonValue() {
@@ -151,7 +154,8 @@ public record Catalog(
           in.readVarInt(),
           List.copyOf(in.readList(ByteReader::readVarInt)),
           in.readVarInt(),
-          format == 1 ? null : in.readOptional(CommonValue::read));
+          format == 1 ? null : in.readOptional(CommonValue::read),
+          format > 1 && in.readBoolean());
     }
 
     public void write(ByteWriter out) {
@@ -164,6 +168,7 @@ public record Catalog(
       out.writeList(properties, (property, to) -> to.writeVarInt(property));
       out.writeVarInt(populationPercent);
       out.writeOptional(common, CommonValue::write);
+      out.writeBoolean(unique);
     }
   }
 
@@ -250,6 +255,11 @@ public record Catalog(
               first.withProgress(Math.min(first.populationPercent, later.populationPercent)));
     }
     return List.copyOf(byName.values());
+  }
+
+  /** The label's unique constraints, besides its key. */
+  public List<Index> uniqueIndexes(int label) {
+    return indexes.stream().filter(index -> index.unique && index.labelOrType == label).toList();
   }
 
   /** The label's key constraint, or null if its vertices get generated keys. */

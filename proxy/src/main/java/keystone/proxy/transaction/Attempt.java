@@ -361,6 +361,11 @@ final class Attempt implements Graph {
   }
 
   @Override
+  public String userName() {
+    return identity.user();
+  }
+
+  @Override
   public Users users() {
     requireUpToDate();
     return new UserChanges(identity, lane.latestCatalog(), lane.shared.workers(), this::change);

@@ -21,7 +21,9 @@ final class CatalogLimits {
   static void check(SessionCommand command, Catalog catalog) {
     switch (command) {
       case SessionCommand.MakeTokens names -> names.admitTo(catalog);
-      case SessionCommand.DeclareKey _, SessionCommand.CreateIndex _ ->
+      case SessionCommand.DeclareKey _,
+          SessionCommand.DeclareUnique _,
+          SessionCommand.CreateIndex _ ->
           requireRoom(command, catalog);
       case SessionCommand.ReplaceUser change when change.user() != null ->
           requireRoom(command, catalog);

@@ -1,6 +1,7 @@
 package keystone.proxy.transaction;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import keystone.cypher.ast.SchemaCommand;
 import keystone.model.ErrorCode;
@@ -31,54 +32,69 @@ final class SchemaChanges {
   /** Returns false if IF EXISTS or IF NOT EXISTS left nothing to do. */
   boolean apply(SchemaCommand command) {
     return switch (command) {
-      case SchemaCommand.CreateKey create -> createKey(create);
-      case SchemaCommand.DropKey drop -> dropKey(drop);
+      case SchemaCommand.CreateConstraint create -> create(create);
+      case SchemaCommand.DropConstraint drop -> drop(drop);
       case SchemaCommand.CreateIndex create -> new IndexChanges(administration).create(create);
       case SchemaCommand.DropIndex drop -> new IndexChanges(administration).drop(drop);
     };
   }
 
-  private boolean createKey(SchemaCommand.CreateKey create) {
+  /** A label's first constraint on one property is its key. Any other is a unique index. */
+  private boolean create(SchemaCommand.CreateConstraint create) {
     Catalog catalog =
-        administration.createTokens(List.of(create.label()), List.of(), List.of(create.property()));
-    Catalog.Key key =
-        new Catalog.Key(
-            create.name() == null ? create.label() + "_" + create.property() : create.name(),
-            catalog.labels().token(create.label()),
-            catalog.properties().token(create.property()));
-    if (existsAlready(create, key, catalog)) {
+        administration.createTokens(List.of(create.label()), List.of(), create.properties());
+    int label = catalog.labels().token(create.label());
+    List<Integer> properties =
+        create.properties().stream().map(catalog.properties()::token).toList();
+    String name =
+        Objects.requireNonNullElse(
+            create.name(), create.label() + "_" + String.join("_", create.properties()));
+    if (existsAlready(create, name, properties, catalog)) {
       return false;
     }
     List<LabelMarks.Mark> marks =
         LabelMarks.giving(create.label(), catalog.labels(), catalog.properties());
     int[] closed =
-        IntStream.concat(
-                IntStream.of(key.label()), marks.stream().mapToInt(LabelMarks.Mark::carrier))
+        IntStream.concat(IntStream.of(label), marks.stream().mapToInt(LabelMarks.Mark::carrier))
             .toArray();
     Catalog.Fence fence = administration.closeNames(closed, new int[0]);
     try {
-      if (existsAlready(create, key, administration.catalog())) {
+      Catalog fenced = administration.catalog();
+      if (existsAlready(create, name, properties, fenced)) {
         return false;
       }
-      if (!isEmpty(key.label()) || !marks.stream().allMatch(this::isUnused)) {
+      boolean isKey = properties.size() == 1 && fenced.key(label) == null;
+      if (create.required() && !isKey) {
+        throw KeystoneException.unsupported(
+            "IS KEY on several properties, or beside a label's key (IS UNIQUE works),");
+      }
+      if (!isEmpty(label) || !marks.stream().allMatch(this::isUnused)) {
         throw new KeystoneException(
             ErrorCode.CONSTRAINT_CREATION_FAILED,
             "The label "
                 + create.label()
-                + " already has vertices. A key decides where they are stored, so it must be"
-                + " declared before the first is created");
+                + " already has vertices. A constraint must be declared before the first is created");
       }
-      administration.declareKey(fence, key);
+      if (isKey) {
+        administration.declareKey(fence, new Catalog.Key(name, label, properties.getFirst()));
+      } else {
+        administration.change(
+            new SessionCommand.DeclareUnique(
+                fence.session(), new SessionCommand.CreateIndex(name, false, label, properties)));
+      }
       return true;
     } finally {
       administration.reopen(fence);
     }
   }
 
-  private boolean dropKey(SchemaCommand.DropKey drop) {
-    Catalog.Key key = named(administration.catalog(), drop.name());
+  private boolean drop(SchemaCommand.DropConstraint drop) {
+    Catalog catalog = administration.catalog();
+    Catalog.Key key = named(catalog, drop.name());
     if (key == null) {
-      return absent(drop);
+      return (IndexChanges.isConstraint(drop.name(), catalog)
+              && administration.change(new SessionCommand.DropIndex(drop.name())).value() != 0)
+          || absent(drop);
     }
     Catalog.Fence fence = administration.closeNames(new int[] {key.label()}, new int[0]);
     try {
@@ -117,24 +133,28 @@ final class SchemaChanges {
   }
 
   private static boolean existsAlready(
-      SchemaCommand.CreateKey create, Catalog.Key key, Catalog catalog) {
-    Catalog.Key ofLabel = catalog.key(key.label());
-    Catalog.Key same =
-        ofLabel != null && ofLabel.property() == key.property()
-            ? ofLabel
-            : named(catalog, key.name());
-    if (same != null && !create.ifNotExists()) {
+      SchemaCommand.CreateConstraint create,
+      String name,
+      List<Integer> properties,
+      Catalog catalog) {
+    int label = catalog.labels().token(create.label());
+    boolean same =
+        properties.equals(List.of(catalog.keyProperty(label)))
+            || catalog.uniqueIndexes(label).stream()
+                .anyMatch(index -> index.properties().equals(properties));
+    // Two generated names may be alike, as for a_b and (a, b), and that must not pass for existing.
+    boolean namesake =
+        create.name() != null
+            && (named(catalog, name) != null || IndexChanges.isConstraint(name, catalog));
+    if ((same || namesake) && !create.ifNotExists()) {
       throw new KeystoneException(
-          ErrorCode.SCHEMA_RULE_EXISTS, "The constraint " + same.name() + " already exists");
+          ErrorCode.SCHEMA_RULE_EXISTS,
+          "The constraint " + name + ", or one like it, already exists");
     }
-    if (same == null && ofLabel != null) {
-      throw KeystoneException.unsupported(
-          "A second unique property of the label " + create.label() + ", beside its key,");
-    }
-    return same != null;
+    return same || namesake;
   }
 
-  private static boolean absent(SchemaCommand.DropKey drop) {
+  private static boolean absent(SchemaCommand.DropConstraint drop) {
     if (!drop.ifExists()) {
       throw new KeystoneException(
           ErrorCode.CONSTRAINT_DROP_FAILED, "There is no constraint named " + drop.name());

@@ -31,6 +31,7 @@ public final class Mutations {
   private final Execution execution;
   private final Entities entities;
   private final WriteSet writes;
+  private final UniqueValues unique;
   private final long[] counts = new long[COUNTERS.length];
   // For each vertex deleted while it had edges, how many of its edge halves are left.
   private final Map<VertexId, Long> halvesLeft = new LinkedHashMap<>();
@@ -43,6 +44,7 @@ public final class Mutations {
     this.execution = execution;
     this.entities = execution.entities();
     this.writes = execution.graph().writes();
+    this.unique = new UniqueValues(execution);
   }
 
   /** Lets expressions read a vertex that {@link #createVertex} is about to be called for. */
@@ -86,6 +88,8 @@ public final class Mutations {
     writes.forget(standIn);
     announceVertex(vertex, row);
     entities.keyGiven(standIn, vertex);
+    unique.forget(standIn);
+    unique.note(vertex, row);
     writes.putVertex(vertex, row);
     for (EdgeValue old : edges) {
       EdgeValue edge = replacements.edge(old, replacements.count());
@@ -100,6 +104,7 @@ public final class Mutations {
       marks += isMark(row.keyAt(i)) ? 1 : 0;
     }
     writes.putVertex(vertex, row);
+    unique.note(vertex, row);
     boolean keyed = execution.catalog().key(vertex.label()) != null && !entities.isKeyless(vertex);
     count(Counter.NODES_CREATED, 1);
     count(Counter.LABELS_ADDED, marks + (vertex.label() == Catalog.UNLABELLED ? 0 : 1));
@@ -137,6 +142,7 @@ public final class Mutations {
     }
     writes.patchVertex(vertex, stored);
     entities.patched(vertex, stored);
+    unique.note(vertex, stored);
     count(Counter.PROPERTIES_SET, stored.size());
   }
 
@@ -160,7 +166,7 @@ public final class Mutations {
     PropertyMap patch = PropertyMap.EMPTY;
     for (String label : labels) {
       if (entities.labels(vertex).contains(label) != present) {
-        LabelMarks.requireNoKey(label, execution.catalog());
+        LabelMarks.requireUnconstrained(label, execution.catalog());
         patch =
             patch.with(markToken(carrier, label), present == label.equals(carrier) ? null : true);
       }
@@ -219,6 +225,7 @@ public final class Mutations {
           "Cannot delete a node that still has relationships. Delete them in the same statement,"
               + " or use DETACH DELETE.");
     }
+    unique.check();
     Map<Counter, Long> counters = new EnumMap<>(Counter.class);
     for (Counter counter : COUNTERS) {
       if (counts[counter.ordinal()] != 0) {

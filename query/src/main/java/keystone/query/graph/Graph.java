@@ -110,6 +110,11 @@ public interface Graph {
     throw KeystoneException.unsupported("Managing teams here");
   }
 
+  /** The name that the client signed in with. Empty if there are no users. */
+  default String userName() {
+    return "";
+  }
+
   default Users users() {
     throw KeystoneException.unsupported("Managing users");
   }

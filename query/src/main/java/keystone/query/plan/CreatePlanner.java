@@ -90,13 +90,13 @@ final class CreatePlanner {
       return builder.vertex(name).slot();
     }
     PathPattern.Node node = pattern.nodes().get(index);
-    List<String> names = node.labels() == null ? List.of("") : node.labels().names();
+    List<String> names = Patterns.labelsToCreate(node);
     String identifying = LabelMarks.identifying(names, context.catalog);
     int label = context.labelToWrite(identifying);
     PropertyMap marks = PropertyMap.EMPTY;
     for (String other : names) {
       if (!other.equals(identifying)) {
-        LabelMarks.requireNoKey(other, context.catalog);
+        LabelMarks.requireUnconstrained(other, context.catalog);
         marks = marks.with(context.propertyToWrite(LabelMarks.name(identifying, other)), true);
       }
     }

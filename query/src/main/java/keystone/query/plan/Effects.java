@@ -161,7 +161,7 @@ final class Effects {
         case Assignment.SetLabels change -> {
           labelChanges.add(change);
           change.labels().stream()
-              .filter(label -> !LabelMarks.hasKey(label, context.catalog))
+              .filter(label -> !LabelMarks.isConstrained(label, context.catalog))
               .forEach(label -> changed.add(new Part(Kind.LABEL, label)));
         }
         case Assignment.SetComputed one -> {
@@ -278,8 +278,7 @@ final class Effects {
     for (PathPattern.Node node : pattern.nodes()) {
       add(node.properties());
       if (isNew(node)) {
-        (node.labels() == null ? List.of("") : node.labels().names())
-            .forEach(label -> created.add(new Part(Kind.VERTEX, label)));
+        Patterns.labelsToCreate(node).forEach(label -> created.add(new Part(Kind.VERTEX, label)));
       }
     }
     for (PathPattern.Link link : pattern.links()) {

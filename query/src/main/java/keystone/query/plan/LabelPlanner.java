@@ -68,7 +68,7 @@ final class LabelPlanner {
   }
 
   private void noteMark(int carrier, String label) {
-    if (!LabelMarks.hasKey(label, catalog)) {
+    if (!LabelMarks.isConstrained(label, catalog)) {
       carriers.computeIfAbsent(label, _ -> new BitSet()).set(carrier);
     }
   }
@@ -89,8 +89,8 @@ final class LabelPlanner {
         passing.must.andNot(carriersOf(name));
         yield passing;
       }
-      case LabelExpression.AllOf(var parts) -> joined(parts, BitSet::and);
-      case LabelExpression.AnyOf(var parts) -> joined(parts, BitSet::or);
+      case LabelExpression.AllOf(var parts) -> joined(parts, true);
+      case LabelExpression.AnyOf(var parts) -> joined(parts, false);
       case LabelExpression.Not(var operand) -> {
         Passing inner = passing(operand);
         inner.may.flip(0, labelCount);
@@ -117,7 +117,7 @@ final class LabelPlanner {
     if (tests.isEmpty()) {
       return ReadSpec.ANY_LABEL;
     }
-    BitSet may = joined(tests, BitSet::and).may;
+    BitSet may = joined(tests, true).may;
     return may.isEmpty()
         ? Catalog.UNKNOWN
         : may.cardinality() == 1 ? may.nextSetBit(0) : ReadSpec.ANY_LABEL;
@@ -172,9 +172,12 @@ final class LabelPlanner {
     return test == null ? null : new Expression.Unary(UnaryOperator.NOT, test);
   }
 
-  private Passing joined(List<LabelExpression> parts, BiConsumer<BitSet, BitSet> operator) {
-    Passing all = passing(parts.getFirst());
-    for (LabelExpression part : parts.subList(1, parts.size())) {
+  private Passing joined(List<LabelExpression> parts, boolean allOf) {
+    BiConsumer<BitSet, BitSet> operator = allOf ? BitSet::and : BitSet::or;
+    Passing all = new Passing(new BitSet(), new BitSet());
+    all.may.set(0, labelCount, allOf);
+    all.must.set(0, labelCount, allOf);
+    for (LabelExpression part : parts) {
       Passing next = passing(part);
       operator.accept(all.may, next.may);
       operator.accept(all.must, next.must);

@@ -61,6 +61,12 @@ final class Patterns {
         .toList();
   }
 
+  /** The labels of a node that is created, or the empty name that stands for having none. */
+  static List<String> labelsToCreate(PathPattern.Node node) {
+    List<String> names = node.labels() == null ? List.of() : node.labels().names();
+    return names.isEmpty() ? List.of("") : names;
+  }
+
   /** The entries of a pattern's property map. */
   static Map<String, Expression> entries(@Nullable Expression properties) {
     return switch (properties) {

@@ -29,7 +29,7 @@ final class IndexProcedures {
         index.onEdges() ? "RELATIONSHIP" : "NODE",
         List.of((index.onEdges() ? catalog.types() : catalog.labels()).name(index.labelOrType())),
         index.properties().stream().map(catalog.properties()::name).toList(),
-        null);
+        index.unique() ? index.name() : null);
   }
 
   /**

@@ -1,5 +1,6 @@
 package keystone.query.procedure;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -8,6 +9,7 @@ import java.util.function.Function;
 import keystone.cypher.ast.Procedure;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
+import keystone.model.catalog.NameLimits;
 import keystone.model.catalog.Team;
 import keystone.model.catalog.Tokens;
 import keystone.model.catalog.User;
@@ -19,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class Procedures {
   /** The version of Neo4j whose protocol is spoken. Tools choose their features by it. */
   private static final String COMPATIBLE_VERSION = "5.26.0";
+
+  private static final String DATABASE = "neo4j";
 
   private Procedures() {}
 
@@ -39,7 +43,25 @@ final class Procedures {
                           .toList()));
       case RELATIONSHIP_TYPES -> names(catalog.types());
       case PROPERTY_KEYS -> names(catalog.properties());
-      case CONSTRAINTS -> rows(catalog.keys(), key -> constraint(key, catalog));
+      case INFO -> List.of(Arrays.<@Nullable Object>asList(null, DATABASE, null));
+      case DATABASES ->
+          List.of(
+              List.of(
+                  DATABASE,
+                  "standard",
+                  List.of("keystone", "system"),
+                  "read-write",
+                  "online",
+                  true,
+                  true));
+      case CURRENT_USER -> List.of(List.of(execution.graph().userName(), roles(execution)));
+      case SHOW_CURRENT_USER ->
+          List.of(List.of(execution.graph().userName(), roles(execution), List.of()));
+      case PROCEDURES -> Signatures.ofProcedures();
+      case FUNCTIONS -> Signatures.ofFunctions();
+      case NODE_TYPE_PROPERTIES -> SchemaSurvey.ofVertices(execution);
+      case REL_TYPE_PROPERTIES -> SchemaSurvey.ofEdges(execution);
+      case CONSTRAINTS -> constraints(catalog);
       case TIME_PROPERTIES ->
           rows(
               catalog.timeProperties(),
@@ -99,14 +121,37 @@ final class Procedures {
     };
   }
 
-  private static List<?> constraint(Catalog.Key key, Catalog catalog) {
-    return List.of(
-        (long) key.label(),
-        key.name(),
-        "NODE_KEY",
-        "NODE",
-        List.of(catalog.labels().name(key.label())),
-        List.of(catalog.properties().name(key.property())));
+  private static List<String> roles(Execution execution) {
+    User user = execution.catalog().user(execution.graph().userName());
+    return user == null ? List.of() : List.of(user.role().name().toLowerCase(Locale.ROOT));
+  }
+
+  private static List<List<?>> constraints(Catalog catalog) {
+    List<List<?>> all = new ArrayList<>();
+    for (Catalog.Key key : catalog.keys()) {
+      all.add(
+          List.of(
+              (long) key.label(),
+              key.name(),
+              "NODE_KEY",
+              "NODE",
+              List.of(catalog.labels().name(key.label())),
+              List.of(catalog.properties().name(key.property()))));
+    }
+    for (Catalog.Index index : catalog.indexes()) {
+      if (index.unique()) {
+        // A key's id is its label's token.
+        all.add(
+            List.of(
+                (long) NameLimits.MAX_NAMES + index.id(),
+                index.name(),
+                "UNIQUENESS",
+                "NODE",
+                List.of(catalog.labels().name(index.labelOrType())),
+                index.properties().stream().map(catalog.properties()::name).toList()));
+      }
+    }
+    return all;
   }
 
   /**

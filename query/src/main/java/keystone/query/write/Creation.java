@@ -21,6 +21,7 @@ import keystone.query.batch.Batch;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Execution;
+import keystone.query.execution.HeldNames;
 import keystone.query.graph.Guess;
 import keystone.query.graph.Read;
 import keystone.query.graph.WriteSet;
@@ -155,7 +156,7 @@ final class Creation {
     }
     vertices.forEach((vertex, properties) -> {
       if (reason != Reason.CREATE && !isKeyed(vertex)) {
-        writes.holdName(MergeNames.of(vertex.label(), properties, execution.catalog()));
+        writes.holdName(HeldNames.of(vertex.label(), properties, execution.catalog()));
       }
       execution.mutations().createVertex(vertex, properties);
     });

@@ -31,16 +31,16 @@ final class MemorySchema {
   }
 
   boolean change(SchemaCommand command) {
-    if (!(command instanceof SchemaCommand.CreateKey key)) {
+    if (!(command instanceof SchemaCommand.CreateConstraint key)) {
       throw KeystoneException.unsupported("This command, in memory,");
     }
-    createTokens(List.of(key.label()), List.of(), List.of(key.property()));
+    createTokens(List.of(key.label()), List.of(), key.properties());
     int label = catalog.labels().token(key.label());
     if (catalog.key(label) != null) {
       return false;
     }
     String name = Objects.requireNonNullElse(key.name(), key.label() + "_key");
-    keys.add(new Catalog.Key(name, label, catalog.properties().token(key.property())));
+    keys.add(new Catalog.Key(name, label, catalog.properties().token(key.properties().getFirst())));
     publish();
     return true;
   }

@@ -161,13 +161,35 @@ public sealed interface SessionCommand {
    */
   record CreateIndex(String name, boolean onEdges, int labelOrType, List<Integer> properties)
       implements SessionCommand {
+    static CreateIndex read(ByteReader in) {
+      return new CreateIndex(
+          in.readString(),
+          in.readBoolean(),
+          in.readVarInt(),
+          List.copyOf(in.readList(ByteReader::readVarInt)));
+    }
+
     @Override
     public void write(ByteWriter out) {
       out.writeByte(7);
+      writeDefinition(out);
+    }
+
+    private void writeDefinition(ByteWriter out) {
       out.writeString(name);
       out.writeBoolean(onEdges);
       out.writeVarInt(labelOrType);
       out.writeList(properties, (property, to) -> to.writeVarInt(property));
+    }
+  }
+
+  /** Creates an index that is also a unique constraint, on a label found empty behind a fence. */
+  record DeclareUnique(long fenceSession, CreateIndex index) implements SessionCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(70);
+      out.writeVarLong(fenceSession);
+      index.writeDefinition(out);
     }
   }
 
@@ -270,12 +292,8 @@ public sealed interface SessionCommand {
               in.readVarLong(), new Catalog.Key(in.readString(), in.readVarInt(), in.readVarInt()));
       case 5 -> new DropKey(in.readVarLong(), in.readVarInt());
       case 6 -> new SetTimeProperty(in.readVarInt(), in.readVarInt(), in.readVarLong());
-      case 7 ->
-          new CreateIndex(
-              in.readString(),
-              in.readBoolean(),
-              in.readVarInt(),
-              List.copyOf(in.readList(ByteReader::readVarInt)));
+      case 7 -> CreateIndex.read(in);
+      case 70 -> new DeclareUnique(in.readVarLong(), CreateIndex.read(in));
       case 8 -> new DropIndex(in.readString());
       case 12 -> new ReplaceTeam(Team.read(in), in.readOptional(Team::read));
       case 9 ->

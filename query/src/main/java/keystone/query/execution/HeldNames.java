@@ -1,4 +1,4 @@
-package keystone.query.write;
+package keystone.query.execution;
 
 import java.util.Arrays;
 import java.util.List;
@@ -11,13 +11,14 @@ import keystone.model.catalog.LabelMarks;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The name that a MERGE holds when it creates a vertex that has no key. Equal properties give equal
- * names in every process, so two such merges conflict. A collision only causes a needless replay.
+ * The name that a MERGE holds when it creates a vertex that has no key, or a writer of unique
+ * values. Equal properties give equal names in every process, so two such writers conflict. A
+ * collision only causes a needless replay.
  */
-final class MergeNames {
-  private MergeNames() {}
+public final class HeldNames {
+  private HeldNames() {}
 
-  static VertexId of(int label, PropertyMap row, Catalog catalog) {
+  public static VertexId of(int label, PropertyMap row, Catalog catalog) {
     StringJoiner text = new StringJoiner(",");
     for (int i = 0; i < row.size(); i++) {
       if (!LabelMarks.isMark(catalog.properties().name(row.keyAt(i)))) {
@@ -37,7 +38,7 @@ final class MergeNames {
     return switch (value) {
       case Number number -> Double.toString(number.doubleValue() + 0.0);
       case byte[] bytes -> Arrays.toString(bytes);
-      case List<?> list -> list.stream().map(MergeNames::canonical).toList().toString();
+      case List<?> list -> list.stream().map(HeldNames::canonical).toList().toString();
       case null, default -> String.valueOf(value);
     };
   }

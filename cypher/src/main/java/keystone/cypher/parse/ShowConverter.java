@@ -1,0 +1,165 @@
+package keystone.cypher.parse;
+
+import java.util.ArrayList;
+import java.util.List;
+import keystone.cypher.ast.Clause;
+import keystone.cypher.ast.Expression;
+import keystone.cypher.ast.Expression.Literal;
+import keystone.cypher.ast.Procedure;
+import keystone.cypher.ast.Projection;
+import keystone.cypher.ast.Query;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.tree.ParseTree;
+import org.jspecify.annotations.Nullable;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ComposableCommandClausesContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ReturnClauseContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowCommandYieldContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowConstraintAllContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowConstraintCommandContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowCurrentUserContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowDatabaseContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowFunctionsContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowIndexCommandContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowProceduresContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowTransactionsContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.StringsOrExpressionContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.TerminateTransactionsContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.WhereClauseContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.YieldClauseContext;
+
+/** Converts SHOW and TERMINATE into calls of the procedures that do their work. */
+final class ShowConverter {
+  private final Conversion conversion;
+
+  ShowConverter(Conversion conversion) {
+    this.conversion = conversion;
+  }
+
+  /** SHOW or TERMINATE: a call, a WITH for its options, and a RETURN if it is last. */
+  List<Clause> show(ComposableCommandClausesContext context, boolean last) {
+    if (context.terminateCommand() != null) {
+      TerminateTransactionsContext terminate = context.terminateCommand().terminateTransactions();
+      return show(
+          Procedure.TERMINATE_TRANSACTIONS,
+          ids(terminate.stringsOrExpression()),
+          terminate.showCommandYieldWhere(),
+          last);
+    }
+    ParseTree command = context.composableShowCommandClauses().getChild(1);
+    return switch (command) {
+      case ShowIndexCommandContext indexes
+          when indexes.showIndexType() == null
+              || indexes.showIndexType().ALL() != null
+              || indexes.showIndexType().RANGE() != null ->
+          show(
+              Procedure.INDEXES, List.of(), indexes.showIndexesEnd().showCommandYieldWhere(), last);
+      case ShowConstraintAllContext constraints ->
+          show(
+              Procedure.CONSTRAINTS,
+              List.of(),
+              constraints.showConstraintsEnd().showCommandYieldWhere(),
+              last);
+      case ShowTransactionsContext transactions ->
+          show(
+              Procedure.TRANSACTIONS,
+              ids(transactions.namesAndClauses().stringsOrExpression()),
+              transactions.namesAndClauses().showCommandYieldWhere(),
+              last);
+      case ShowProceduresContext procedures ->
+          show(Procedure.PROCEDURES, List.of(), procedures.showCommandYieldWhere(), last);
+      case ShowFunctionsContext functions
+          when functions.showFunctionsType() == null
+              || functions.showFunctionsType().USER() == null ->
+          show(Procedure.FUNCTIONS, List.of(), functions.showCommandYieldWhere(), last);
+      case ShowDatabaseContext databases when databases.symbolicAliasNameOrParameter() == null ->
+          show(Procedure.DATABASES, List.of(), databases.showCommandYieldWhere(), last);
+      case ShowIndexCommandContext _, ShowConstraintCommandContext _ ->
+          throw conversion.unsupported(command, "SHOW for one kind of index or constraint");
+      default -> throw conversion.unsupported(command);
+    };
+  }
+
+  /** {@code SHOW CURRENT USER}, which the grammar has among the commands, as a whole query. */
+  Query currentUser(ShowCurrentUserContext context) {
+    ShowCommandYieldContext options = context.showCommandYield();
+    ReturnClauseContext result = options == null ? null : options.returnClause();
+    List<Clause> steps = show(Procedure.CURRENT_USER, List.of(), options, result == null);
+    if (result != null) {
+      steps.add(conversion.clauses().clause(result));
+    }
+    return new Query.Single(List.copyOf(steps));
+  }
+
+  /** The transaction ids that a command names, as its procedure's arguments. */
+  private List<Expression> ids(@Nullable StringsOrExpressionContext ids) {
+    if (ids == null) {
+      return List.of();
+    }
+    if (ids.expression() != null) {
+      return List.of(conversion.expression(ids.expression()));
+    }
+    return List.of(
+        new Expression.ListLiteral(
+            ids.stringList().stringLiteral().stream()
+                .<Expression>map(id -> new Literal(Literals.string(conversion, id)))
+                .toList()));
+  }
+
+  private List<Clause> show(
+      Procedure procedure,
+      List<Expression> arguments,
+      @Nullable ParserRuleContext options,
+      boolean last) {
+    YieldClauseContext yield =
+        options == null ? null : options.getRuleContext(YieldClauseContext.class, 0);
+    List<Clause.Yield> yields =
+        yield == null || yield.TIMES() != null
+            ? Clause.Yield.all(procedure)
+            : yield.yieldItem().stream()
+                .map(item -> new CallConverter(conversion).yielded(item.variable()))
+                .toList();
+    Projection all = Projection.of(yields.stream().map(Clause.Yield::variable).toList());
+    ClauseConverter clauses = conversion.clauses();
+    List<Clause> steps = new ArrayList<>();
+    steps.add(
+        new Clause.CallProcedure(
+            procedure,
+            arguments,
+            yields.stream()
+                .map(Clause.Yield::column)
+                .distinct()
+                .map(column -> new Clause.Yield(column, column))
+                .toList(),
+            options == null
+                ? null
+                : clauses.where(options.getRuleContext(WhereClauseContext.class, 0))));
+    if (yield != null) {
+      // Its ORDER BY and WHERE see a renamed column under both names.
+      Projection projection =
+          new Projection(
+              false,
+              false,
+              yields.stream()
+                  .map(item ->
+                      new Projection.Item(
+                          new Expression.Variable(item.column()), item.variable(), true))
+                  .toList(),
+              clauses.orderBy(yield.orderBy()),
+              count(yield.yieldSkip()),
+              count(yield.yieldLimit()));
+      steps.add(new Clause.With(projection, clauses.where(yield.whereClause())));
+    }
+    if (last) {
+      steps.add(new Clause.Return(all));
+    }
+    return steps;
+  }
+
+  private @Nullable Expression count(@Nullable ParseTree skipOrLimit) {
+    if (skipOrLimit == null) {
+      return null;
+    }
+    ParseTree number = skipOrLimit.getChild(1);
+    return conversion.at(number, new Literal((long) Literals.bound(conversion, number)));
+  }
+}

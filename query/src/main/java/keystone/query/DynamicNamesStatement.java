@@ -1,0 +1,92 @@
+package keystone.query;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import keystone.model.catalog.NameLimits;
+import keystone.query.batch.Columns;
+import keystone.query.graph.Graph;
+import keystone.query.result.RowSink;
+import keystone.query.result.Summary;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query with labels or types from parameters, as in {@code (n:$($labels))}. Each run takes the
+ * plan for the same text with those names written in, so keys and indexes are used as usual.
+ *
+ * @param shape the statement with placeholders for those names
+ */
+record DynamicNamesStatement(
+    QueryEngine engine, String text, List<String> nameParameters, PreparedStatement shape)
+    implements PreparedStatement {
+  /** A variant is planned on the statement's own thread, where this takes about 4 ms. */
+  private static final int MAX_TEXT_CHARS = 8192;
+
+  private static final int MAX_NAMES = 256;
+
+  DynamicNamesStatement {
+    if (text.length() > MAX_TEXT_CHARS) {
+      throw new KeystoneException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "A statement with labels or types from parameters may have at most "
+              + MAX_TEXT_CHARS
+              + " characters");
+    }
+  }
+
+  @Override
+  public Kind kind() {
+    return shape.kind();
+  }
+
+  @Override
+  public List<String> columns() {
+    return shape.columns();
+  }
+
+  @Override
+  public boolean writesInBatches() {
+    return shape.writesInBatches();
+  }
+
+  @Override
+  public int sizeBytes() {
+    return shape.sizeBytes();
+  }
+
+  @Override
+  public Summary run(
+      Graph graph, Map<String, ? extends @Nullable Object> parameters, RowSink sink) {
+    QueryStatement.checkGiven(nameParameters, parameters);
+    Map<String, List<String>> names = new HashMap<>();
+    nameParameters.forEach(parameter -> names.put(parameter, namesIn(parameters.get(parameter))));
+    return engine.variant(text, names, graph.catalog()).run(graph, parameters, sink);
+  }
+
+  private static List<String> namesIn(@Nullable Object value) {
+    List<?> given = value instanceof List<?> list ? list : Collections.singletonList(value);
+    if (given.size() > MAX_NAMES) {
+      throw new KeystoneException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "A parameter may give at most " + MAX_NAMES + " labels or types");
+    }
+    return given.stream().map(DynamicNamesStatement::name).distinct().toList();
+  }
+
+  private static String name(@Nullable Object value) {
+    if (!(value instanceof String name)) {
+      throw Columns.mismatch("a string or a list of strings, as a label or a type", value);
+    }
+    if (name.isEmpty() || name.length() > NameLimits.MAX_CHARS || name.indexOf('\0') >= 0) {
+      throw new KeystoneException(
+          ErrorCode.ARGUMENT,
+          "A label or a type has 1 to "
+              + NameLimits.MAX_CHARS
+              + " characters, and no null character");
+    }
+    return name;
+  }
+}
