@@ -29,7 +29,7 @@ final class Campaign {
   /** How many generated statements one seed compares. */
   static final int STATEMENTS_PER_SEED =
       UPDATES
-          * (3
+          * (4
               + QUERIES_PER_UPDATE
               + CORNERS_PER_UPDATE
               + SEQUENCES_PER_UPDATE
@@ -101,7 +101,8 @@ final class Campaign {
           .limit(LABEL_QUERIES_PER_UPDATE)
           .forEach(query -> compareRead(seed, query));
       compareUndone(seed, labels.creation());
-      for (Probe update : List.of(updates.generate(), labels.update())) {
+      for (Probe update :
+          List.of(updates.generate(), labels.update(), RandomBatches.generate(more.fork()))) {
         compare("seed " + seed, update);
         if (!compare("seed " + seed + ", after " + update.text(), WHOLE_GRAPH)) {
           return;
