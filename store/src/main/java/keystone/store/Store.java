@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
@@ -98,10 +99,22 @@ public final class Store {
    * not need this, so the future completes normally even if loading failed.
    */
   public CompletableFuture<Void> warm(int partition, Manifest manifest) {
+    return warm(partition, manifest, Set.of());
+  }
+
+  /** The same, but only for the objects that the manifest would add to a partition. */
+  public CompletableFuture<Void> warmAdded(Partition partition, Manifest manifest) {
+    return warm(partition.id(), manifest, Set.copyOf(partition.manifest().objectNames()));
+  }
+
+  private CompletableFuture<Void> warm(int partition, Manifest manifest, Set<String> skipped) {
     return CompletableFuture.allOf(
         manifest.segments().stream()
-            .flatMap(ref -> Layer.of(tiers, partition, ref, null).objects().stream())
-            .map(object -> tiers.warm(object, List.of()))
+            .map(ref -> Layer.of(tiers, partition, ref, null))
+            .flatMap(layer ->
+                layer.objects().stream()
+                    .filter(object -> !skipped.contains(object.name()))
+                    .map(object -> tiers.warm(object, List.of(), !layer.segment().isYoung())))
             .toArray(CompletableFuture<?>[]::new));
   }
 

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import keystone.blob.BlobStore;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
+import keystone.blob.cache.CachingBlobStore;
 import keystone.model.Direction;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
@@ -130,6 +131,37 @@ class TiersTest {
 
     assertThat(restarted.tierOf(test.partition)).isEqualTo(Tier.RESIDENT);
     assertThat(requireNonNull(reader.read(task)).rows().size()).isEqualTo(50 * DEGREE);
+  }
+
+  @Test
+  void aFlushAndItsSwitchDoNotWaitForTheDiskCacheToFill() {
+    TestStore test = loaded(300_000);
+    CachingBlobStore plain = CachingBlobStore.none(test.blobs);
+    BlobStore filling =
+        (BlobStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {CachingBlobStore.class},
+                (_, method, arguments) ->
+                    method.getName().equals("keep")
+                        ? new CompletableFuture<>()
+                        : method.invoke(plain, arguments));
+    Manifest manifest = test.partition.manifest();
+    test.store = new Store(filling, test.settings, test.process);
+    test.partition = test.store.newPartition(0, 1);
+    test.partition.install(manifest);
+    test.catalog =
+        TestStore.catalogWith(
+            List.of(), List.of(new Catalog.Index(1, "i", false, 0, List.of(TIME), 100)));
+    PropertyMap row = new PropertyMap(new int[] {TIME}, new Object[] {7L});
+    test.commit(List.of(new Change.PutVertex(VertexId.of(0, VERTICES), row)));
+
+    Manifest next = requireNonNull(test.await(test.startFlush(test.version)).applyTo(manifest));
+    CompletableFuture<Void> warmed = test.store.warmAdded(test.partition, next);
+    test.settle();
+
+    assertThat(next.objectNames()).anyMatch(name -> name.endsWith(".idx"));
+    assertThat(warmed).isCompleted();
   }
 
   @Test

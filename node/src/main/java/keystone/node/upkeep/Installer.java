@@ -64,7 +64,7 @@ public final class Installer {
   private void warm(Replica replica, Warming started) {
     warming.put(replica.partition(), started);
     node.store()
-        .warm(replica.partition(), started.manifest.manifest())
+        .warmAdded(started.copy.data(), started.manifest.manifest())
         .whenComplete((_, _) ->
             node.loop()
                 .execute(() -> {

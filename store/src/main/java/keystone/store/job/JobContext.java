@@ -92,7 +92,7 @@ public final class JobContext {
     SegmentRef ref = output.writer.finish().at(version, hiding);
     written.add(ref.name());
     Segment segment = tiers.segment(partition, ref);
-    Fiber.await(tiers.warm(segment, output.sink.keptSlabs()));
+    Fiber.await(tiers.warm(segment, output.sink.keptSlabs(), !segment.isYoung()));
     sinks.remove(output.sink);
     return List.of(IndexJob.withFiles(this, ref, segment));
   }
@@ -101,7 +101,11 @@ public final class JobContext {
   void finished(SegmentRef.IndexFile file, BlobSink sink) {
     if (!file.isEmpty()) {
       written.add(file.name());
-      Fiber.await(tiers.warm(IndexObject.of(tiers, partition, file), sink.keptSlabs()));
+      Fiber.await(
+          tiers.warm(
+              IndexObject.of(tiers, partition, file),
+              sink.keptSlabs(),
+              priority == Priority.BACKGROUND));
     }
     sinks.remove(sink);
   }

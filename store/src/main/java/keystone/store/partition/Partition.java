@@ -299,7 +299,7 @@ public final class Partition implements AutoCloseable {
     Layer layer = Layer.of(tools.tiers, id, ref, pendingIn);
     for (StoredObject object : layer.objects()) {
       if (!object.isOpen()) {
-        tools.tiers.warm(object, List.of());
+        tools.tiers.warm(object, List.of(), false);
       }
     }
     return layer;

@@ -72,7 +72,7 @@ final class ObjectLoader {
     }
     CompletableFuture<Void> done = new CompletableFuture<>();
     Runnable task = () -> footers.offer(object, footerOf(object, written, urgency));
-    submit(true, () -> attempt(object, done, task));
+    submit(true, written, () -> attempt(object, done, task));
     return done;
   }
 
@@ -82,7 +82,7 @@ final class ObjectLoader {
     Load load = new Load(object, written, receiver);
     loads.put(object, load);
     load.done.thenRun(() -> loads.remove(object, load));
-    submit(!written.isEmpty(), load);
+    submit(false, written, load);
     return load.done;
   }
 
@@ -162,8 +162,13 @@ final class ObjectLoader {
     done.complete(null);
   }
 
-  private void submit(boolean urgent, Runnable task) {
+  private void submit(boolean urgent, List<byte[]> written, Runnable task) {
     unfinished.incrementAndGet();
+    if (!written.isEmpty()) {
+      // It reads nothing, and a job is waiting, so it does not queue behind those that do.
+      worker.execute(task);
+      return;
+    }
     worker.execute(() -> {
       if (urgent) {
         queue.addFirst(task);

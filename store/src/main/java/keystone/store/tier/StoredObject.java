@@ -70,7 +70,7 @@ public abstract class StoredObject {
   }
 
   /** Whether the object is likely to be read far more than its share. */
-  final boolean isYoung() {
+  public final boolean isYoung() {
     return age() == Age.FRESH || age() == Age.RECENT;
   }
 

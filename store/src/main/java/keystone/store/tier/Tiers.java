@@ -159,8 +159,11 @@ public final class Tiers {
    * fails: an object that could not be loaded is read on demand.
    *
    * @param written all of the object's slabs if the caller has just written it, or nothing
+   * @param awaitsDisk whether to wait for its copy on disk too. Nothing that a flush makes may:
+   *     copies are made in turn, and writes would stop until an empty cache had filled
    */
-  public synchronized CompletableFuture<Void> warm(StoredObject object, List<byte[]> written) {
+  public synchronized CompletableFuture<Void> warm(
+      StoredObject object, List<byte[]> written, boolean awaitsDisk) {
     if (object.loading) {
       return loader.whenLoaded(object);
     }
@@ -179,8 +182,7 @@ public final class Tiers {
       return opened;
     }
     CompletableFuture<Void> onDisk = disk.keep(object);
-    // A flush is waiting for a young segment, and must not wait behind background copying.
-    return object.isYoung() ? opened : CompletableFuture.allOf(opened, onDisk);
+    return awaitsDisk ? CompletableFuture.allOf(opened, onDisk) : opened;
   }
 
   /**
