@@ -22,6 +22,7 @@ import keystone.sim.Scenario;
 import keystone.sim.check.Observer;
 import keystone.sim.cluster.Machine;
 import keystone.sim.cluster.SimCluster;
+import keystone.simkit.SimNetwork.Uplink;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
 import keystone.wire.Address;
@@ -97,6 +98,13 @@ final class CalmCluster {
             return work.apply(transaction);
           }
         });
+  }
+
+  /** Makes every message take this much longer. */
+  void delayMessages(Duration delay) {
+    for (Machine machine : cluster.machines()) {
+      simulation.network().setUplink(machine.name(), new Uplink(delay.toNanos(), 0));
+    }
   }
 
   /** Cuts a storage node off from everything but proxy 1. */
