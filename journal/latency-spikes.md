@@ -84,6 +84,17 @@ single stall of 50 ms at the moment of the failover: the directory was running n
 | Every 400 µs, the fiber left asleep meanwhile, and resends to new primaries spread over several sweeps | 35, 55 ms |
 | That, and plain loops in the directory: 7 to 10 ms for 1,024 partitions | 22 to 28 ms |
 
+`Backlog` is now gone. Benching cut the wait for a paused node from about 900 ms to between 100 and 200, so the crowd is a fraction of what it was, and flow
+control sends it in batches. We paused one of three nodes for 3 s under `fraud` at 9,000 traversals a second (size 0.5, servers on 7 cores, at `e3dd6ca`):
+
+| | Slowest write, and traversals' p99 in the worst second, ms |
+|---|---|
+| With `Backlog`; the last two runs without early reads | 131, 53; 196, 102; 128, 47; 97, 34 |
+| Without it | 131, 58; 148, 81; 198, 113 |
+
+The traversals' tail follows the length of the stall either way. For equal stalls it is about a tenth longer without `Backlog`, which is less than the runs
+differ by. That does not pay for three time constants and a delay of up to 300 ms on writes that are late already. It was not measured near the peak.
+
 A killed node was noticed after 300 ms, in case its connection had only broken. A live node now calls again at once, so 50 ms will do. The
 longest pause in writes went from about 400 ms to 200.
 

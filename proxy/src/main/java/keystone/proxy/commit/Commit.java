@@ -27,7 +27,6 @@ public final class Commit {
   Phase phase = Phase.PREPARING;
   int unanswered;
   boolean metFullNode;
-  long sentAtNanos;
   long decidedAtNanos;
   @Nullable KeystoneException refusal;
   @Nullable CommitOutcome outcome;

@@ -54,7 +54,6 @@ public final class Committer {
   private final DirectoryAccess directory;
   private final Primaries primaries;
   private final Sweeper sweeper;
-  private final Backlog backlog;
   private final Map<TransactionId, Commit> open = new LinkedHashMap<>();
 
   public Committer(Loop loop, Network network, DirectoryAccess directory) {
@@ -62,7 +61,6 @@ public final class Committer {
     this.directory = directory;
     this.primaries =
         new Primaries(new CoreLinks(loop, network, this::receive, this::sweep), directory);
-    this.backlog = new Backlog(loop);
     this.sweeper = new Sweeper(loop, SWEEP_NANOS, this::sweep);
   }
 
@@ -137,9 +135,9 @@ public final class Committer {
   }
 
   private void prepare(Commit commit) {
-    commit.sentAtNanos = loop.nowNanos();
+    long nowNanos = loop.nowNanos();
     for (Participant participant : commit.participants) {
-      primaries.send(participant, commit.sentAtNanos);
+      primaries.send(participant, nowNanos);
     }
     if (!commit.lifeline.tryAwaitCluster(() -> commit.unanswered == 0 || commit.refusal != null)) {
       throw commit.metFullNode
@@ -242,10 +240,7 @@ public final class Committer {
                   ErrorCode.LIMIT_EXCEEDED,
                   "The transaction's writes would take over half of a storage node's memory for unflushed writes. Nothing was applied; split it, or raise --memory");
     }
-    long delayNanos = commit.unanswered == 0 ? backlog.delayNanos(commit.sentAtNanos) : 0;
-    if (delayNanos > 0) {
-      loop.schedule(delayNanos, commit.lifeline::wake);
-    } else if (commit.unanswered == 0 || commit.refusal != null) {
+    if (commit.unanswered == 0 || commit.refusal != null) {
       commit.lifeline.wake();
     }
   }
@@ -270,22 +265,15 @@ public final class Committer {
     long nowNanos = loop.nowNanos();
     open.values().removeIf(commit -> isLeftToPrimaries(commit, nowNanos));
     List<Commit> unsendable = new ArrayList<>(0);
-    int redirectsLeft = Backlog.redirectsASweep(open.size());
     for (Commit commit : open.values()) {
-      boolean redirected = false;
       for (Participant participant : commit.participants) {
         if (participant.tooLarge && commit.phase == Phase.PREPARING) {
           commit.refusal = tooLarge();
           unsendable.add(commit);
         } else if (!participant.answered) {
-          boolean moved = primaries.hasNewPrimary(participant);
-          redirected |= moved;
-          if (!moved || redirectsLeft > 0) {
-            primaries.resendIfDue(participant, nowNanos);
-          }
+          primaries.resendIfDue(participant, nowNanos);
         }
       }
-      redirectsLeft -= redirected ? 1 : 0;
     }
     unsendable.forEach(commit -> commit.lifeline.wake());
     return !open.isEmpty();

@@ -53,10 +53,6 @@ final class Primaries {
     directory.refresh();
   }
 
-  boolean hasNewPrimary(Participant participant) {
-    return directory.routing().term(participant.partition) != participant.term;
-  }
-
   void resendIfDue(Participant participant, long nowNanos) {
     Routing routing = directory.routing();
     CoreLink link = link(routing, participant.partition);
