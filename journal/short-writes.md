@@ -31,6 +31,28 @@ Holes found while building it:
 | The newest known version may name placements that the read path has not been given | The write is then not short |
 | A second statement after a short one would read at the old version | The first is replayed at the version that confirmed it |
 
+## The check beside the prepare, or inside it
+
+The design sends the existence reads beside the prepares. [checks-beside-prepares.patch](checks-beside-prepares.patch), against `e3dd6ca`, does that. We kept the
+check inside the prepare.
+
+| A transfer | Round trips in a row | Messages to and from storage | Writes' p50, ms | Their p99 | CPU a traversal, µs |
+|---|---|---|---|---|---|
+| Not short | 7 | 12 | 15.5, 12.5, 12.3 | 40, 26, 29 | 775, 759, 767 |
+| Check beside | 5 | 12 | 12.8, 10.5, 10.2 | 36, 22, 26 | 770, 766, 758 |
+| **Check inside** | 5 | 8 | 11.6, 10.4, 9.8 | 27, 26, 21 | 775, 784, 754 |
+
+Round trips are `RoundTripTest`'s, plus the client's and the one among the directory's members, and all have T4. `ShortWriteTest` counts the 8 messages; the 12 are
+reasoned, for two ends on different nodes. The times are of `fraud` at size 0.5 and 7,000 traversals a second, with the servers on 7 cores of one machine. The three
+variants ran side by side, three times, on new seeds and taking the cores in turn.
+
+We had expected the design's ceiling of 9% less CPU, and saw none. With three storage nodes the two reads are often one request, in a packet that is going anyway, and
+the primary still makes the lookup. The choice rests on the count, which should matter where each message is a packet of its own; we have not measured that. Its price is that a
+cold lookup has only the primary to turn to, and runs on its core loop.
+
+By the same count, a `MERGE` of a vertex and its edge takes 6 round trips if the vertex is new and 7 if not, where it took 8 and 9. An increment, or deleting the
+edge between two known vertices, takes 6 where it took 7.
+
 ## Explicit transactions
 
 `executeQuery` sends its statement, waits for the summary, and then sends COMMIT, so the proxy cannot know that the statement is the only one. It remembers
@@ -48,6 +70,17 @@ The loser of a race had been told `nodesCreated: 1`, so its replay differed, it 
 
 The last costs one more prepare in a transaction that goes on after its `MERGE` has created something. A bound on wasted changes keeps a loader of a thousand
 such statements from paying each time. The same mechanism makes `SET c._lock = null` a lock that rivals wait for.
+
+We measured sign-ups through the JavaScript driver's `executeWrite`: 32 sessions, two proxies, 4,000 transactions, and half of them sharing a new device with seven
+others. It is one run each, in a closed loop on a busy machine, so only the counts are firm. Every count of vertices and edges was right.
+
+| Statements in a sign-up | Retried by the driver, without W11 and W12 | With them | p50, p99 without, ms | With |
+|---|---|---|---|---|
+| One | 344 | 0 | 13, 1,183 | 38, 123 |
+| Three | 353 | 0 | 14, 1,196 | 57, 115 |
+| Three, on cold JVMs | 496 | 1 | 28, 1,258 | 89, 369 |
+
+The median rises. Rivals now wait in turn, and no session sleeps, so all 32 are busy; we did not separate the two.
 
 ## Broken rules
 

@@ -72,6 +72,21 @@ class OutlierTest {
   }
 
   @Test
+  void aReadThatHasStartedEarlyWaitsForTheOutliersOfItsVersion() {
+    cluster.run(0, "MATCH (a:Account {id: 1}) CREATE (:Device {id: 1})<-[:USED]-(a)");
+    learn(FLAGS);
+    cluster.losesTicks = true;
+    cluster.run(0, "MATCH (a:Account {id: 1}) SET a.flagged = true");
+    // One short list, which an early read can have whole.
+    String one = "MATCH (:Device {id: 1})<-[:USED]-(b:Account) RETURN b.flagged";
+    CompletableFuture<String> seen =
+        cluster.start(1, transaction -> CalmCluster.autoCommit(transaction, one, Map.of()));
+    cluster.simulation.runFor(Duration.ofMillis(100));
+    cluster.losesTicks = false;
+    assertThat(cluster.await(seen)).isEqualTo("[true]");
+  }
+
+  @Test
   void anAbsentVertexIsNotGivenTheCommonValue() {
     learn(FLAGS);
     assertThat(cluster.run(1, "MATCH (a:Account {id: 9999}) RETURN a.flagged")).isEmpty();
