@@ -10,6 +10,7 @@ import keystone.directory.client.CommitOutcome;
 import keystone.model.TransactionId;
 import keystone.proxy.waiting.Lifeline;
 import keystone.runtime.Loop;
+import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.SessionCommand;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,10 @@ public final class DirectoryAccess {
 
   public Routing routing() {
     return hub.routing();
+  }
+
+  public ClusterImage latestImage() {
+    return hub.latestImage();
   }
 
   public long sessionId() {

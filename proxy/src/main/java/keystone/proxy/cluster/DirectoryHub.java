@@ -9,6 +9,7 @@ import keystone.directory.client.ReadVersion;
 import keystone.runtime.Loop;
 import keystone.wire.Address;
 import keystone.wire.Network;
+import keystone.wire.directory.ClusterImage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,11 @@ public final class DirectoryHub {
   /** At least as new as every snapshot and command result handed out. Any thread may call. */
   public Routing routing() {
     return routing;
+  }
+
+  /** As of the latest tick, whether or not anyone asked for its version. Any thread may call. */
+  ClusterImage latestImage() {
+    return session.latest().image();
   }
 
   /** The session's id, or that of the last one while a new one opens. Any thread may call. */

@@ -136,7 +136,7 @@ public final class Administration implements Transactor, AutoCloseable {
 
   /** The latest routing that the process has heard of. */
   public ClusterImage image() {
-    return lane.directory.routing().image();
+    return lane.directory.latestImage();
   }
 
   /**

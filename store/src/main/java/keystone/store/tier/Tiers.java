@@ -212,7 +212,7 @@ public final class Tiers {
    * then has the disk cache overwrite all that it has dropped. Call it on a fiber of the worker.
    */
   public CompletableFuture<Void> scrub() {
-    for (List<StoredObject> unused = stillUnused(allObjects());
+    for (List<StoredObject> unused = hurryUnused();
         !unused.isEmpty();
         unused = stillUnused(unused)) {
       Fiber.sleep(TimeUnit.MILLISECONDS.toNanos(100));
@@ -223,6 +223,14 @@ public final class Tiers {
 
   private synchronized List<StoredObject> allObjects() {
     return List.copyOf(objects.values());
+  }
+
+  /** Leaves them long enough for a manifest that is on its way. */
+  private synchronized List<StoredObject> hurryUnused() {
+    List<StoredObject> unused = stillUnused(allObjects());
+    unused.forEach(
+        object -> object.idleRounds = Math.max(object.idleRounds, UNUSED_ROUNDS - PURGE_ROUNDS));
+    return unused;
   }
 
   private synchronized List<StoredObject> stillUnused(List<StoredObject> some) {
