@@ -1,5 +1,7 @@
 package keystone.bench.command;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -17,6 +19,8 @@ import keystone.bench.host.Folders;
 import keystone.bench.host.Programs;
 import keystone.bench.system.KeystoneCluster;
 import keystone.bench.system.Neo4jServer;
+import keystone.bench.run.CpuMeter;
+import keystone.bench.system.ServerProcess;
 import org.neo4j.driver.AuthTokens;
 import org.neo4j.driver.Driver;
 import org.neo4j.driver.GraphDatabase;
@@ -90,7 +94,7 @@ final class FinBenchCommand implements Callable<Integer> {
           Driver theirs = connect(neo4j.uri());
           Session onKeystone = ours.session();
           Session onNeo4j = theirs.session()) {
-        return compare(onKeystone, onNeo4j) == 0 ? 0 : 1;
+        return compare(new Side(onKeystone, keystone.processes()), new Side(onNeo4j, neo4j.processes())) == 0 ? 0 : 1;
       }
     }
   }
@@ -109,20 +113,39 @@ final class FinBenchCommand implements Callable<Integer> {
     Folders.delete(csv);
   }
 
+  /** A database, and the CPU that it has taken for its timed passes. */
+  private static final class Side {
+    final Session session;
+    final List<ServerProcess> processes;
+    double cpuSeconds;
+
+    Side(Session session, List<ServerProcess> processes) {
+      this.session = session;
+      this.processes = processes;
+    }
+
+    ReadTimer.Pass time(ReadTimer timer) {
+      CpuMeter meter = new CpuMeter(processes);
+      ReadTimer.Pass pass = timer.time(session);
+      meter.busyCores(SECONDS.toNanos(1)).values().forEach(seconds -> cpuSeconds += seconds);
+      return pass;
+    }
+  }
+
   /** Prints a line for each read, and returns how many answers differed. */
-  private long compare(Session keystone, Session neo4j) throws IOException {
+  private long compare(Side keystone, Side neo4j) throws IOException {
     List<FinBenchRead> reads = FinBenchRead.all();
     List<ReadTimer> timers =
-        reads.stream().map(read -> new ReadTimer(read, neo4j, queries)).toList();
+        reads.stream().map(read -> new ReadTimer(read, neo4j.session, queries)).toList();
     for (int pass = 0; pass < warmups; pass++) {
-      timers.forEach(timer -> List.of(keystone, neo4j).forEach(timer::warmUp));
+      timers.forEach(timer -> List.of(keystone.session, neo4j.session).forEach(timer::warmUp));
     }
     System.out.println(
         "read          Keystone p50, p99 (ms)   Neo4j p50, p99 (ms)   answers that differ");
     long different = 0;
     for (int i = 0; i < reads.size(); i++) {
-      ReadTimer.Pass ours = timers.get(i).time(keystone);
-      ReadTimer.Pass theirs = timers.get(i).time(neo4j);
+      ReadTimer.Pass ours = keystone.time(timers.get(i));
+      ReadTimer.Pass theirs = neo4j.time(timers.get(i));
       long wrong =
           IntStream.range(0, ours.answers().size())
               .filter(query -> !ours.answers().get(query).equals(theirs.answers().get(query)))
@@ -139,6 +162,12 @@ final class FinBenchCommand implements Callable<Integer> {
           ours.answers().size());
       different += wrong;
     }
+    double asked = (double) reads.size() * queries;
+    System.out.printf(
+        Locale.ROOT,
+        "CPU a read: Keystone %.2f ms, Neo4j %.2f ms%n",
+        1000 * keystone.cpuSeconds / asked,
+        1000 * neo4j.cpuSeconds / asked);
     return different;
   }
 

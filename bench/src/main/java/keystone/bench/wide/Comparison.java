@@ -77,7 +77,7 @@ public final class Comparison {
         FIRST_RATE, rate -> play(rate, PROBE_SECONDS).neo4j.interactive().withinLimit());
   }
 
-  /** Prints each request's latency at half of Neo4j's peak rate, and then CPU at that peak. */
+  /** Prints each request's latency at half of Neo4j's peak rate, and CPU at a quarter and at all. */
   public void report(double peakRate, double seconds) {
     Pair half = play(peakRate / 2, seconds);
     print(
@@ -95,12 +95,17 @@ public final class Comparison {
           theirs.text(99),
           ours.millis(50) - theirs.millis(50));
     }
-    Pair peak = play(peakRate, seconds);
+    reportCpu(peakRate / 4, seconds);
+    reportCpu(peakRate, seconds);
+  }
+
+  private void reportCpu(double rate, double seconds) {
+    Pair pair = play(rate, seconds);
     print(
         "At %,.0f a second, Keystone takes %.2f of Neo4j's CPU: %s",
-        peakRate,
-        peak.keystone.allCores() / peak.neo4j.allCores(),
-        peak.keystone.cores.entrySet().stream()
+        rate,
+        pair.keystone.allCores() / pair.neo4j.allCores(),
+        pair.keystone.cores.entrySet().stream()
             .map(role -> String.format(Locale.ROOT, "%s %.2f", role.getKey(), role.getValue()))
             .collect(Collectors.joining(", ")));
   }
