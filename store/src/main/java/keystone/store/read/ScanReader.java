@@ -59,6 +59,7 @@ final class ScanReader implements TargetReader {
   private final RowEmitter emitter;
   private final VertexKey vertex = new VertexKey();
   private final Chunk chunk = new Chunk();
+  private final Predicate<Entry> mayMakeAMatch = this::mayMakeAMatch;
 
   // The step in hand.
   private HashRange range = new HashRange(0, 0);
@@ -114,10 +115,7 @@ final class ScanReader implements TargetReader {
   public @Nullable Position step(
       Partition partition, PartitionView view, int target, @Nullable Position start) {
     ahead = null;
-    IndexCutoff cutoff = best.cutoff((candidate, _, _, value) -> stillHas(view, candidate, value));
-    if (cutoff != null && withinCutoff != null) {
-      cutoff.narrow(withinCutoff);
-    }
+    IndexCutoff cutoff = withinCutoff == null ? null : findCutoff(view, withinCutoff);
     int wantedBefore = context.fetches.wantedCount();
     SourcePlanner.Plan plan = planner.plan(view, cutoff);
     if (context.fetches.wantedCount() > wantedBefore) {
@@ -136,8 +134,10 @@ final class ScanReader implements TargetReader {
     chosen = null;
     if (givesCandidates || plan.usesIndex() || plan.sources().isEmpty()) {
       Sought sought = label == ReadSpec.ANY_LABEL ? null : planner.sought(cutoff);
-      collectChanged(partition, view, sought, this::mayMakeAMatch);
-      plan.sources().forEach(source -> propose(source, cutoff, chosen()));
+      collectChanged(partition, view, sought, mayMakeAMatch);
+      for (Source source : plan.sources()) {
+        propose(source, cutoff, chosen());
+      }
       if (chosen != null && givesCandidates) {
         emitted = emitter.keys(chosen.vertices());
       } else if (chosen != null) {
@@ -150,6 +150,14 @@ final class ScanReader implements TargetReader {
     return range.isLast() || emitted >= wanted
         ? null
         : Position.atHash(range.to() + 1, before + emitted);
+  }
+
+  private @Nullable IndexCutoff findCutoff(PartitionView view, Condition toNarrow) {
+    IndexCutoff cutoff = best.cutoff((candidate, _, _, value) -> stillHas(view, candidate, value));
+    if (cutoff != null) {
+      cutoff.narrow(toNarrow);
+    }
+    return cutoff;
   }
 
   private void readLayers(Partition partition, PartitionView view, List<Source> sources) {
