@@ -71,3 +71,30 @@ peak, but at a light load it does. [rest-between-turns.patch](rest-between-turns
 
 It is not kept. Each hop's reply waits out the gap, so by arithmetic a lone client's traversal would go from 0.7 ms to over 2, and the CPU that it saves is CPU that
 nobody was asking for. It is the next step for anyone who pays for idle cores.
+
+## What a traversal costs now
+
+`fraud` at size 0.5 and 7,000 a second, with its 0.75 writes a traversal, through one proxy of two loops, on the same busy machine. Packets are from `ss -ti`,
+sleeps from `/proc`, and bytes from async-profiler.
+
+| | CPU, µs | In the kernel | Sleeps | Packets sent |
+|---|---|---|---|---|
+| The proxy's loops | 210 | 72 | 0.34 | 1.83 to clients, 0.55 of reads, 0.78 of writes, 0.34 to the directory |
+| Read loops | 131 | 21 | 0.75 | 0.53 |
+| Core loops | 168 | 55 | 1.30 | 1.34 |
+| Log threads | 85 | 69 | 1.90 | |
+| The directory | 101 | 44 | 1.44 | 0.55 |
+
+A warm read on the first loop now crosses two threads, the proxy's and a read loop, besides the directory's for its version. The proxy allocates 53 KB a traversal,
+mostly the executor's columns, and collects it in under 1% of its time. So allocation and copying were left alone: encoding requests and decoding replies are under 4%
+of its profile together, and sending packets is 28%. More than half of the cluster's CPU at this rate is on the write path.
+
+Three small things were tried on the read path:
+
+| Change | Result |
+|---|---|
+| Test three of a Bloom filter's probes at once, to save mispredicted branches in the outlier filter (5% of the proxy) | Nothing: 5.4% against 5.3. It was waiting for memory |
+| Touch the filter's words for all of a hop's vertices first | 5.2% to 3.4, which is half a percent of the cluster. Not kept, but worth trying again on a filter of a gigabyte |
+| Netty's pooled allocator in place of its adaptive one | Within 1% |
+
+In `bench wide`'s `identity`, storage nodes' read loops take as much as the proxy, and a third of that is index lookups that visit all 1,024 partitions.

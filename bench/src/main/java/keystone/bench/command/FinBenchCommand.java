@@ -17,9 +17,9 @@ import keystone.bench.finbench.ScaledSnapshot;
 import keystone.bench.host.Cores;
 import keystone.bench.host.Folders;
 import keystone.bench.host.Programs;
+import keystone.bench.run.CpuMeter;
 import keystone.bench.system.KeystoneCluster;
 import keystone.bench.system.Neo4jServer;
-import keystone.bench.run.CpuMeter;
 import keystone.bench.system.ServerProcess;
 import org.neo4j.driver.AuthTokens;
 import org.neo4j.driver.Driver;
@@ -94,7 +94,12 @@ final class FinBenchCommand implements Callable<Integer> {
           Driver theirs = connect(neo4j.uri());
           Session onKeystone = ours.session();
           Session onNeo4j = theirs.session()) {
-        return compare(new Side(onKeystone, keystone.processes()), new Side(onNeo4j, neo4j.processes())) == 0 ? 0 : 1;
+        return compare(
+                    new Side(onKeystone, keystone.processes()),
+                    new Side(onNeo4j, neo4j.processes()))
+                == 0
+            ? 0
+            : 1;
       }
     }
   }

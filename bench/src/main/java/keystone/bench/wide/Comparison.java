@@ -77,7 +77,9 @@ public final class Comparison {
         FIRST_RATE, rate -> play(rate, PROBE_SECONDS).neo4j.interactive().withinLimit());
   }
 
-  /** Prints each request's latency at half of Neo4j's peak rate, and CPU at a quarter and at all. */
+  /**
+   * Prints each request's latency at half of Neo4j's peak rate, and CPU at a quarter and at all.
+   */
   public void report(double peakRate, double seconds) {
     Pair half = play(peakRate / 2, seconds);
     print(
