@@ -193,6 +193,7 @@ final class SlowNodes {
 
   /** Takes a backup out of one primary's sets, where they can spare it. */
   private void separate(NodeInfo primary, NodeInfo backup) {
+    LOG.info("Node {} goes on without {}, which it finds late", primary.name(), backup.name());
     for (Placement placement : state.image().placements()) {
       CopyId copy =
           placement.primary().node() == primary.id() ? placement.copyOn(backup.id()) : null;
