@@ -32,6 +32,7 @@ public final class WriteAheadLog {
   private final Disk disk;
   private final Executor diskExecutor;
   private final int fileBytes;
+  private final SyncBudget budget;
   private final Consumer<Exception> onFailure;
 
   private WalFile file;
@@ -45,7 +46,7 @@ public final class WriteAheadLog {
   private Batch open = new Batch();
   private Batch writing = new Batch();
   private boolean syncing;
-  private boolean syncAgain;
+  private boolean syncWanted;
   private boolean syncAtEndOfTurn;
   private boolean lazySyncDue;
   private @Nullable PeerHealth health;
@@ -70,6 +71,7 @@ public final class WriteAheadLog {
     this.disk = disk;
     this.diskExecutor = diskExecutor;
     this.fileBytes = fileBytes;
+    this.budget = new SyncBudget(loop.nowNanos());
     this.onFailure = onFailure;
     this.firstFile = recovered.firstFile();
     this.previousEndBytes = recovered.lastEnd();
@@ -107,33 +109,32 @@ public final class WriteAheadLog {
   public void syncLater() {
     if (!lazySyncDue && open.hasEntries()) {
       lazySyncDue = true;
-      long frame = syncCount + (syncing ? 1 : 0);
+      long frame = openFrame();
       loop.schedule(LAZY_SYNC_NANOS, () -> syncLazily(frame));
     }
   }
 
   private void syncLazily(long frame) {
     lazySyncDue = false;
-    if (frame == syncCount + (syncing ? 1 : 0)) {
+    if (frame == openFrame()) {
       sync();
     } else {
       syncLater();
     }
   }
 
-  /** Starts making everything written so far durable, or does so when the running sync ends. */
+  /** Starts making everything written so far durable, once the disk and the budget allow. */
   public void sync() {
-    if (stopped || !open.hasEntries()) {
+    if (stopped || syncWanted || !open.hasEntries()) {
       return;
     }
-    if (health != null && !syncAgain) {
+    syncWanted = true;
+    if (health != null) {
       // The wait for a running sync counts, as it does in a peer's answer.
-      health.sent(syncCount + (syncing ? 1 : 0), loop.nowNanos());
+      health.sent(openFrame(), loop.nowNanos());
     }
-    if (syncing) {
-      syncAgain = true;
-    } else {
-      startSync();
+    if (!syncing) {
+      startWithinBudget();
     }
   }
 
@@ -142,12 +143,29 @@ public final class WriteAheadLog {
     open.probed = true;
   }
 
+  /** The number of the sync that will carry what is written now. */
+  private long openFrame() {
+    return syncCount + (syncing ? 1 : 0);
+  }
+
+  private void startWithinBudget() {
+    long waitNanos = budget.reserve(loop.nowNanos());
+    if (waitNanos > 0) {
+      loop.schedule(waitNanos, this::startSync);
+    } else {
+      startSync();
+    }
+  }
+
   private void startSync() {
+    if (stopped) {
+      return;
+    }
     Batch batch = open;
     open = writing;
     writing = batch;
     syncing = true;
-    syncAgain = false;
+    syncWanted = false;
     int frameBytes = batch.frame.size();
     WalFile finished = rollIfFull(frameBytes);
     WalFile target = file;
@@ -268,8 +286,8 @@ public final class WriteAheadLog {
     }
     writing.reset();
     syncing = false;
-    if (syncAgain) {
-      startSync();
+    if (syncWanted) {
+      startWithinBudget();
     }
   }
 
