@@ -1,6 +1,10 @@
 CREATE CONSTRAINT FOR (p:Person) REQUIRE p.id IS UNIQUE;
 UNWIND range(0, 1999) AS id CREATE (:Person {id: id, name: 'p' + toString(id), score: id / 7.0, active: id % 2 = 0});
-UNWIND range(0, 3999) AS n MATCH (a:Person {id: n % 2000}), (b:Person {id: n * 7 % 1999}) CREATE (a)-[:KNOWS {since: n}]->(b);
+// In parts, since the nodes have so little memory that they would refuse it whole.
+UNWIND range(0, 999) AS n MATCH (a:Person {id: n % 2000}), (b:Person {id: n * 7 % 1999}) CREATE (a)-[:KNOWS {since: n}]->(b);
+UNWIND range(1000, 1999) AS n MATCH (a:Person {id: n % 2000}), (b:Person {id: n * 7 % 1999}) CREATE (a)-[:KNOWS {since: n}]->(b);
+UNWIND range(2000, 2999) AS n MATCH (a:Person {id: n % 2000}), (b:Person {id: n * 7 % 1999}) CREATE (a)-[:KNOWS {since: n}]->(b);
+UNWIND range(3000, 3999) AS n MATCH (a:Person {id: n % 2000}), (b:Person {id: n * 7 % 1999}) CREATE (a)-[:KNOWS {since: n}]->(b);
 MATCH (a:Person {id: 1}) MERGE (t:Tag {name: 'new'}) MERGE (a)-[e:HAS]->(t) ON CREATE SET e.at = datetime() RETURN a, e, t;
 MATCH (a:Person {id: 2}) SET a.score = a.score + 1;
 MATCH (a:Person {id: 3}) DETACH DELETE a;
