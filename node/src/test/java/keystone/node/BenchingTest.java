@@ -189,6 +189,28 @@ final class BenchingTest {
   }
 
   @Test
+  void onlyALastingFaultMovesPrimariesToANodeThatIsStillWarming() {
+    cluster = new SimCluster(5, 3, 6);
+    ledger = new Ledger(cluster);
+    ledger.write(200);
+    cluster.runFor(2_000);
+    Machine slow = cluster.primaryOf(0);
+    Machine cold =
+        cluster.machineOf(Objects.requireNonNull(cluster.image().placement(0).successor()));
+    cold.blobsReachable = false;
+    cold.restart();
+    cluster.runFor(7_000);
+    ledger.keepWriting(4);
+    cluster.runFor(100);
+
+    setLate(slow, true);
+    cluster.runFor(250);
+    assertThat(cluster.primaryOf(0)).isSameAs(slow);
+    cluster.runFor(300);
+    assertThat(benched()).containsExactly(slow.name);
+  }
+
+  @Test
   void aMoveThatIsWarmingOutlivesTheBenchingOfAMember() {
     cluster = new SimCluster(5, 4, 1);
     ledger = new Ledger(cluster);

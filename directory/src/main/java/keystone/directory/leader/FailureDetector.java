@@ -100,6 +100,10 @@ final class FailureDetector {
     state.image().nodes().forEach(node -> watch(node).patience.excuse(stallNanos));
   }
 
+  boolean isWarming(NodeInfo node) {
+    return watch(node).phase == Heartbeat.Phase.WARMING;
+  }
+
   /** Whether every node that counts as alive has been heard by this leader. */
   boolean allHeard() {
     return state.image().nodes().stream().allMatch(node -> !node.alive() || watch(node).heard);

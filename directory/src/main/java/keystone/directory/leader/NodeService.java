@@ -62,7 +62,7 @@ final class NodeService {
     this.leader = loop.random().nextLong();
     this.balancer = balancer;
     this.detector = detector;
-    slowNodes = new SlowNodes(loop, state, rounds);
+    slowNodes = new SlowNodes(loop, state, rounds, detector::isWarming);
     reports = new CopyReports(loop, state, rounds);
 
     expired = new ExpiredSessions(state, rounds);

@@ -9,9 +9,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
 import keystone.runtime.Loop;
+import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.Complaint;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.NodeInfo;
@@ -108,6 +110,7 @@ final class SlowNodes {
   private final Loop loop;
   private final DirectoryState state;
   private final Rounds rounds;
+  private final Predicate<NodeInfo> isWarming;
   private final Map<Integer, Case> cases = new HashMap<>();
 
   /** The links that were blamed since the last check. */
@@ -118,7 +121,8 @@ final class SlowNodes {
   /** The median node's noise, as of the last check. */
   private double usualWeight;
 
-  SlowNodes(Loop loop, DirectoryState state, Rounds rounds) {
+  SlowNodes(Loop loop, DirectoryState state, Rounds rounds, Predicate<NodeInfo> isWarming) {
+    this.isWarming = isWarming;
     this.loop = loop;
     this.state = state;
     this.rounds = rounds;
@@ -174,11 +178,23 @@ final class SlowNodes {
   private void judge(NodeInfo node, boolean proven) {
     long now = loop.nowNanos();
     Case known = caseOf(node);
-    if (standsOut(known) && (known.isBenched() || (proven && hasRoomFor(node)))) {
+    boolean lasting = now - known.firstNanos >= LASTING_NANOS;
+    if (standsOut(known)
+        && (known.isBenched()
+            || (proven && hasRoomFor(node) && (lasting || !hasColdSuccessor(node))))) {
       known.hold.extend(now);
       known.noise = now - known.firstNanos < RECENT_NANOS ? known.noise : 0;
       propose(node, known, known.cause(now));
     }
+  }
+
+  /** Reads follow the primary, and a cold one would cost more than a single stall does. */
+  private boolean hasColdSuccessor(NodeInfo node) {
+    ClusterImage image = state.image();
+    return image.placements().stream()
+        .filter(placement -> placement.primary().node() == node.id())
+        .map(Placement::successor)
+        .anyMatch(next -> next != null && isWarming.test(image.node(next.node())));
   }
 
   /** Whether two nodes of its zone are benched, which bears out a complaint of a third. */
