@@ -1,5 +1,7 @@
 package keystone.acceptance.stored;
 
+import java.util.concurrent.CompletableFuture;
+import keystone.acceptance.Keystone;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -44,7 +46,12 @@ final class ErasureTest {
           .anyMatch(file -> file.contains("/cache/"))
           .anyMatch(file -> file.contains("/wal-"));
 
-      cluster.run("admin erase").succeeded();
+      cluster.kill("storage-1"::equals);
+      CompletableFuture<Keystone.Outcome> erase = CompletableFuture.supplyAsync(() -> cluster.run("admin erase", "--timeout", "3m"));
+      // It waits for the dead node, and partitions move meanwhile.
+      cluster.run("up", "--storage", 4).succeeded();
+      cluster.run("admin drain", "storage-1").succeeded();
+      erase.join().succeeded();
 
       assertThat(filesWith(SECRET, cluster.folder())).isEmpty();
       cluster.run("backup", "--to", backups.resolve("after")).succeeded();

@@ -1,5 +1,7 @@
 package keystone.acceptance.stored;
 
+import java.nio.file.Files;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,6 +27,24 @@ final class StoredClusterTest {
       assertThat(
               cluster.run("backup", "--to", cluster.folder().resolve("backups")).succeeded().err())
           .doesNotContain("damaged", "Passing over");
+    }
+  }
+
+  @Test
+  void itsSegmentsAreRewrittenInTheBackground(@TempDir Path backups) throws IOException {
+    try (TestCluster cluster = TestCluster.reopen(StoredFiles::unpack);
+        StoredGraph graph = new StoredGraph(cluster)) {
+      do {
+        cluster.run("backup", "--to", backups, "--keep", 1).succeeded();
+      } while (hasReleasedObject(backups));
+      graph.assertWhole(StoredFiles.ROUNDS_IN_SEGMENTS + 1);
+    }
+  }
+
+  /** The names of that release's objects start with the cluster's id, and later ones do not. */
+  private static boolean hasReleasedObject(Path backups) throws IOException {
+    try (Stream<Path> files = Files.list(backups.resolve("keystone-objects"))) {
+      return files.anyMatch(file -> file.getFileName().toString().matches("[0-9a-f]{16}\\+.*"));
     }
   }
 
