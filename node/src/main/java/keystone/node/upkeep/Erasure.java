@@ -111,7 +111,7 @@ public final class Erasure {
         agent.node(),
         obstacle,
         asked.scrubbed,
-        IntStream.of(request.toSweep()).filter(asked.swept::get).toArray());
+        asked.swept.stream().toArray());
   }
 
   private String obstacle(Progress asked) {

@@ -11,7 +11,7 @@ import keystone.wire.Message;
  * @param node -1 if it has not registered yet
  * @param obstacle what keeps its copies from counting as purged, or empty
  * @param scrubbed whether its log and disk cache hold nothing from before that
- * @param swept those of the partitions asked for whose folders hold nothing from before that
+ * @param swept the partitions whose folders it has swept since, whether or not it still leads them
  */
 public record ErasureReport(long version, int node, String obstacle, boolean scrubbed, int[] swept)
     implements Message {
