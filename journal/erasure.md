@@ -47,3 +47,8 @@ searches every file of a real cluster and of a new backup. Half of the simulator
 
 The test of the default time found a fault at once: nodes never scrubbed, because each waited for all partitions to have two live copies, and a node's image is
 current only for its own.
+
+The first run on real processes never returned, though every simulated one had. The command's routing moved only when it took a new version, so it went on asking
+nodes that no longer led; the simulated poll had been handed the directory's own image. `backup` had the same fault. Then a sweep counted only at the partition's
+current primary, so moves kept restarting it. With both mended, the command took 56 s beside `churn` (size 0.5, four nodes, 600 traversals a second, one node
+killed and restarted, one run on a busy machine). No request failed, and none of 58,516 checked answers was wrong.

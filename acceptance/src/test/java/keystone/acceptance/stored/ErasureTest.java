@@ -1,7 +1,5 @@
 package keystone.acceptance.stored;
 
-import java.util.concurrent.CompletableFuture;
-import keystone.acceptance.Keystone;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,7 +10,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import keystone.acceptance.Keystone;
 import keystone.acceptance.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -47,7 +47,8 @@ final class ErasureTest {
           .anyMatch(file -> file.contains("/wal-"));
 
       cluster.kill("storage-1"::equals);
-      CompletableFuture<Keystone.Outcome> erase = CompletableFuture.supplyAsync(() -> cluster.run("admin erase", "--timeout", "3m"));
+      CompletableFuture<Keystone.Outcome> erase =
+          CompletableFuture.supplyAsync(() -> cluster.run("admin erase", "--timeout", "3m"));
       // It waits for the dead node, and partitions move meanwhile.
       cluster.run("up", "--storage", 4).succeeded();
       cluster.run("admin drain", "storage-1").succeeded();

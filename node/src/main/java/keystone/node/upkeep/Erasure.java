@@ -107,11 +107,7 @@ public final class Erasure {
           .forEach(partition -> startSweep(asked, partition));
     }
     return new ErasureReport(
-        asked.version,
-        agent.node(),
-        obstacle,
-        asked.scrubbed,
-        asked.swept.stream().toArray());
+        asked.version, agent.node(), obstacle, asked.scrubbed, asked.swept.stream().toArray());
   }
 
   private String obstacle(Progress asked) {
