@@ -40,6 +40,7 @@ final class SegmentCursor implements Pages {
   private final LinkedHashMap<Integer, CompletableFuture<byte[]>> slabs =
       new LinkedHashMap<>(16, 0.75f, true);
   private int block = -1;
+  private long blockOffset;
   private byte[] blockData = {};
   private int position;
   private int blockEnd;
@@ -60,12 +61,11 @@ final class SegmentCursor implements Pages {
       if (++block == footer.blocks().count()) {
         return false;
       }
-      if (block > 0) {
-        // A block's long lists lie between it and the block before, so nothing earlier is needed.
-        long passed = footer.blocks().get(block - 1).offset() / Page.SLAB_BYTES;
-        slabs.keySet().removeIf(slab -> slab < passed);
-      }
+      // A block's long lists lie between it and the block before, so nothing earlier is needed.
+      long passed = blockOffset / Page.SLAB_BYTES;
+      slabs.keySet().removeIf(slab -> slab < passed);
       BlockIndex.Block next = footer.blocks().get(block);
+      blockOffset = next.offset();
       ByteReader page = page(next.offset(), next.sizeBytes());
       blockData = page.array();
       position = page.position();

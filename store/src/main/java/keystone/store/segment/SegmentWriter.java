@@ -22,7 +22,7 @@ import keystone.store.page.PageWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Streams a segment to a sink. It holds one group of one list at a time, eight bytes for each
+ * Streams a segment to a sink. It holds one group of one list at a time, up to 16 bytes for each
  * vertex, and up to 16 MB for {@link PairFilters}. For one thread.
  *
  * <p>Give the vertices in {@link VertexKey#ORDER}. For each, give its row first, if it has one
