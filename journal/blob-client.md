@@ -42,3 +42,6 @@ they are asked on another thread, and a GET reads the last answer from a field.
 
 Names now begin with the partition's low hex digits. A hash of the whole name would spread better, but sweeps list a partition's folder, and would then need 256 listings.
 Imports get one digit for the same reason: every session that ends costs each node a listing for each prefix. None of this was measured against S3, only reasoned from its documentation.
+
+One way to the metadata service was left. For a profile that names a role and no region, the SDK builds its own client of the token service, and asks its default chain
+for a region. The process now sets the SDK's region first, unless the user has.

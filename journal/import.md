@@ -123,3 +123,9 @@ The zone in `datetime{timezone:...}` was dropped because options were checked on
 
 Export still writes `=1+1` as it is. A leading quote would come back as data, and moving such text to an `encoded` column would hide every phone number and negative amount held
 as text from other readers of the files. `query --format csv` is the output for people.
+
+## Long rows
+
+The memory budget was divided among the threads on the assumption that a row is small. So 100 rows of 3 MB ran a heap of 512 MB out on 26 threads. Capping the threads by the
+longest row allowed would have slowed every import. Instead a chunk waits for room by its length, and the steps that hold a bucket run on as many threads as the largest bucket allows.
+That heap then loaded 30 rows of 15 MB, and an export of 900 MB with a hub of long edges and 2,000 sparse columns. Export and backup had passed on the same data unchanged.

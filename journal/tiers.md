@@ -198,7 +198,7 @@ A second attempt on that gap measured each idea's ceiling first.
 The time that was saved probably went to waking more often. A node's profile is flat: 41% in the read loop, 25% in the
 disk's thread, of which half is the kernel, and 16% for writes. A traversal missed 16 times in these
 runs, so 70% of the rate in memory would be all that the disk can do. What might still pay is to submit
-reads from the read loop itself, which would spare two hand-offs for each hop.
+reads from the read loop itself, which would spare two hand-offs for each hop. [That and aligned blocks were built later](cheap-misses.md), and did pay.
 
 ## Churn
 
