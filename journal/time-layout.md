@@ -38,6 +38,8 @@ Flushes are no larger than before. Their size is the room for unflushed writes o
 Each segment's reference counts its rows and tombstones, so a primary knows without any read when a fifth is dead. That alone missed the queue: its
 deletes sat in memory, and a tenth of a partition can be one list that every read walks. So unflushed deletes count, and readers count the dead rows that they
 pass over. A purge starts once they have spent as much as it would cost. The emptied queue now takes 5 ms (one run of the reported case, on a local cluster).
+Deleting 2 million edges of 4 million there took the stored size from 80.5 MB to 48.9 within 15 s, and the bucket followed 30 s later. Meanwhile the bucket
+held 268 MB, since a long delete crosses the fifth several times and each replaced copy waits out its grace.
 
 The first purge wrote all old edges to one segment, which undid the layout just where deletes are common. It now keeps an output for each slice, in one pass.
 Rewriting one slice at a time was rejected: a tombstone and its row must go in the same manifest, or degrees are wrong.
@@ -53,6 +55,9 @@ A reference holds nine quantiles of each type's times. Bounds alone would not do
 Slices also hold the rows of idle vertices and the edges of other types, so few can be dropped unread. Most are read once, and only their survivors are uploaded.
 
 A merge uses the cutoffs of its manifest's version, since readers may be that old. An idle partition's version never moves, so it is given an empty flush.
+
+In one local run of 140 s, at 10,000 edges a second with a retention of 50 s, the stored size stayed between 9.8 and 11.1 MB once the first edges had expired.
+Both directions agreed with the writer's count at all 14 checks. The bucket, which also holds 30 s of replaced objects, was still rising, from 30 to 36 MB.
 
 ## Jobs that fail, and writers that fill a node
 
