@@ -74,6 +74,8 @@ shares of primaries. The two changes were not measured apart.
 
 ## Pacing, and the price of waiting for all
 
+[write-cost.md](write-cost.md) has what replaced this gap, and [benching.md](benching.md) what became of the wait for a slow replica.
+
 A round sends one batch to each peer and starts one sync. Its gap grew with the rate of records ([now of transactions](wide-workloads.md#small-writes-behind-large-ones)), to 3 ms at most. We compared that with no
 gap, and compared waiting for all three replicas with waiting for any two. The last is unsafe here, and was a three-line change in a scratch
 copy. One 15-second run each, at 12,000 `add_transfer` writes a second, on two machines:

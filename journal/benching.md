@@ -1,0 +1,74 @@
+# Writes beside a slow node
+
+## The problem
+
+A write waits for every in-sync replica. The design measured what that costs on 12 machines: one that was 60 ms late took writes' p99 from 33 to 213 ms,
+and one slow disk took it to 2.2 s. [protocol.md](../docs/protocol.md#slow-nodes) has the rules that came of it. Every figure here is from the
+simulator, where work takes no time and a round trip takes 2.5 ms, unless it says otherwise.
+
+## Three designs
+
+| | |
+|---|---|
+| Quick removal | The slow node leaves its sets, is only probed, and joins again when it is well |
+| Benching | The same, but it is sent every record meanwhile |
+| Any two replicas | A prepare is done when two of three have it. This is only that design's ceiling for slow backups, with benching kept for primaries |
+
+All three share the detection. These are 12 nodes, 192 partitions and 2,000 writes a second, with each fault held for 8 s. A cell is the worst second's
+p99 in ms, from the best of four seeds to the worst. [benching-alternatives.patch](benching-alternatives.patch) has the two that lost, behind
+`-DquickRemoval=true` and `-DanyTwo=true`.
+
+| Fault | Benching | Quick removal | Any two replicas |
+|---|---|---|---|
+| None: p99 before the fault | 22 | 22 | 19 |
+| 60 ms late | 28 to 35 | 29 to 36 | 20 to 22 |
+| Slow disk | 30 to 41 | 30 to 40 | 20 to 21 |
+| Stands still | 26 to 37 | 29 to 39 | 21 to 22 |
+| 2% loss | 26 to 48 | 27 to 58 | A replica was told to drop a replicated record |
+| Paused | 25 to 36 | 30 to 39 | Not run |
+| Times that the lossy node was taken out | 1 or 2 | 2 to 4 | |
+| Seconds from the end of the loss to three copies, at most | 1.1 | 4.0 | |
+
+Quick removal hides a slow node as well as benching does. It loses on faults that show only under traffic: ten probes a second rarely meet a lost
+packet, so the node is let back and fails again. The trial has no cold data, so it does not show benching's other gain, that the node stays warm.
+
+**Prepares on any two replicas are not needed.** Benching hides a slow primary: over the whole fault, p99 is the quiet one. The ceiling is 3 ms when
+quiet, and about 13 ms in the second of the onset. For that, every read would have to ask two replicas; the shortcut broke within seconds without it.
+
+## A node that loses packets
+
+The simulator holds a connection up for 200 ms after half of its losses. At first that made a worst second of 112 to 167 ms on 24 nodes, for two reasons.
+
+- **The lossy node blamed its peers.** Its lost append looks to it like a late backup, and after two of those an innocent node was benched.
+- **One stalled link is enough.** It has one witness, whose word took 300 ms, and it holds up about 13 of a second's 1,000 writes.
+
+| Tried, on eight seeds | Worst second, ms |
+|---|---|
+| Count a complaint that nobody seconds against its author | 41 to 178 |
+| Part the two ends of a late link | 36 to 151 |
+| Both (P10b) | 23 to 93 |
+
+Parting had a flaw of its own: the backup caught up at once, was waited for again, and was added just as it was benched. A joiner is now waited for
+only once it answers in time.
+
+## A zone that is cut off
+
+Nearly every write meets the zone, so the first second shows the whole time to detect. At 500 writes a second the last of eight nodes waited for a second
+witness, and the worst of twelve seeds was 115 ms. A proxy also relayed through backups in the lost zone, and then waited 250 ms to send again. With one
+witness enough in a zone that is failing, and the direct path tried again as soon as it answers, the seeds range from 51 to 83 ms. What is left is the
+margin of 25 ms, a directory entry and a new term. A smaller margin would bench nodes for every collection.
+
+## Who is not slow
+
+- **Disks that are all slow** kept some node benched in most seeds. An answer there takes one to four syncs, and the median was of latest round trips,
+  of probes that needed no sync, and of the node's own disk timed without its queue. All three now measure the same thing, and the median uses a mean of
+  recent round trips. No node was benched at the end of 24 such runs.
+- **Complaints about one fault** counted as the cluster's noise, and delayed the next benching. A fault that lasts a second now clears its node's noise.
+- **A busy machine.** With all eight real processes and the load on two cores that other work shared, a node was benched three times in 80 s, for 0.7
+  to 0.8 s each.
+
+## What is open
+
+A single stall of 40 ms benches a node as a lasting fault does, since they look alike at the onset. It is back in half a second, but its primaries return
+only after five more, and at the balancer's pace. Where its successor was still warming after a restart, that had reads refused for 14 s, so such a
+node is now benched only for a fault that lasts. What these needless benchings cost a warm cluster under `churn` has not been measured.
