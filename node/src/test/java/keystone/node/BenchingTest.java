@@ -52,6 +52,23 @@ final class BenchingTest {
   }
 
   @Test
+  void afterASingleStallANodeSoonLeadsAgain() {
+    Machine slow = cluster.primaryOf(0);
+    ledger.keepWriting(4);
+    cluster.runFor(6_000);
+
+    slow.process.pause();
+    cluster.runFor(100);
+    slow.process.resume();
+    assertThat(cluster.primaryOf(0)).isNotSameAs(slow);
+
+    cluster.runFor(2_000);
+    assertThat(cluster.primaryOf(0)).isSameAs(slow);
+    ledger.stopWriting();
+    ledger.checkAll();
+  }
+
+  @Test
   void aSlowDiskIsNamedAndStaysOutWithNoWrites() {
     Machine slow = cluster.primaryOf(0);
     ledger.write(10);

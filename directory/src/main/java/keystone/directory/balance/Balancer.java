@@ -38,6 +38,9 @@ public final class Balancer {
   /** A node takes back its primaries only after it has had time to warm up. */
   private static final long LEAD_AFTER_NANOS = SECONDS.toNanos(5);
 
+  /** A node that was benched for less had one stall, and is warmer than those that lead for it. */
+  private static final long SINGLE_STALL_NANOS = SECONDS.toNanos(1);
+
   private static final long DISTRUST_NANOS = SECONDS.toNanos(30);
   private static final long IDLE_PLAN_NANOS = SECONDS.toNanos(1);
 
@@ -181,7 +184,15 @@ public final class Balancer {
         || spell.incarnation != node.incarnation()
         || spell.alive != node.alive()
         || spell.reluctant != reluctant) {
-      spell = new Spell(node.incarnation(), node.alive(), reluctant, now);
+      boolean stalledOnce =
+          spell != null
+              && spell.incarnation == node.incarnation()
+              && spell.alive
+              && spell.reluctant
+              && node.alive()
+              && now - spell.sinceNanos < SINGLE_STALL_NANOS;
+      long sinceNanos = stalledOnce ? now - LEAD_AFTER_NANOS : now;
+      spell = new Spell(node.incarnation(), node.alive(), reluctant, sinceNanos);
       spells.put(node.id(), spell);
     }
     long ageNanos = now - spell.sinceNanos;
