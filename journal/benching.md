@@ -47,6 +47,12 @@ The simulator holds a connection up for 200 ms after half of its losses. At firs
 | Count a complaint that nobody seconds against its author | 41 to 178 |
 | Part the two ends of a late link | 36 to 151 |
 | Both (P10b) | 23 to 93 |
+| As built, with the cure below, and faults of 8 s in place of 6 | 20 to 42 |
+
+At 500 writes a second, an innocent peer was still benched in three ways: two losses on one link passed for a lasting fault, one link passed for two
+witnesses, and a node's own complaints made its case a lasting one. With those mended, only the lossy node was benched in twelve seeds. Eleven had a worst
+second of 19 to 59 ms. **One had 111, which misses the aim of 100**, so `TrialTest` has no lossy case yet. A lossy node's complaints are lost too,
+and a set that has parted with one backup cannot spare the other.
 
 Parting had a flaw of its own: the backup caught up at once, was waited for again, and was added just as it was benched. A joiner is now waited for
 only once it answers in time.
@@ -69,6 +75,7 @@ margin of 25 ms, a directory entry and a new term. A smaller margin would bench 
 
 ## What is open
 
-A single stall of 40 ms benches a node as a lasting fault does, since they look alike at the onset. It is back in half a second, but its primaries return
-only after five more, and at the balancer's pace. Where its successor was still warming after a restart, that had reads refused for 14 s, so such a
+A single stall of 40 ms benches a node as a lasting fault does, since they look alike at the onset. On 12 real machines with no fault injected, some
+node was benched about every ten seconds. Its primaries used to return five seconds after it did, and now start back at once, at the balancer's pace.
+Where a successor was still warming after a restart, one such benching had reads refused for 14 s, so such a
 node is now benched only for a fault that lasts. What these needless benchings cost a warm cluster under `churn` has not been measured.

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import keystone.directory.client.NodeAgent;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
 import keystone.runtime.Loop;
@@ -37,8 +38,11 @@ final class SlowNodes {
   /** Complaints this close together are taken to have one cause. */
   private static final long RECENT_NANOS = SECONDS.toNanos(1);
 
-  /** One node's word is taken once it has complained for this long, with no longer gap. */
+  /** One node's word is taken once it has complained for this long without a break. */
   private static final long LASTING_NANOS = MILLISECONDS.toNanos(300);
+
+  /** A node that stays slow is probed and complained of at every heartbeat, if not sooner. */
+  private static final long BREAK_NANOS = 3 * NodeAgent.HEARTBEAT_NANOS / 2;
 
   /** Under load, a node that is slow draws a second node's complaint within this of the first. */
   private static final long SECONDING_NANOS = MILLISECONDS.toNanos(20);
@@ -56,7 +60,12 @@ final class SlowNodes {
     final int incarnation;
     final Hold hold;
     String lastWitness = "";
+    String lastZone = "";
+
+    // The ends of the latest unbroken run of complaints.
     long firstNanos;
+    long accusedAtNanos;
+
     long lastNanos;
     double weight;
 
@@ -74,6 +83,8 @@ final class SlowNodes {
       verdict = node.slowness();
       hold = new Hold(nowNanos);
       lastNanos = nowNanos;
+      accusedAtNanos = nowNanos - BREAK_NANOS;
+      firstNanos = accusedAtNanos;
       if (node.isBenched()) {
         hold.extend(nowNanos);
       }
@@ -83,17 +94,37 @@ final class SlowNodes {
       return StrictMath.exp((double) (lastNanos - nowNanos) / MEMORY_NANOS);
     }
 
-    /** Counts a complaint, and returns whether an earlier one bears it out. */
-    boolean add(String witness, long nowNanos) {
+    /**
+     * Counts a late link, and returns whether an earlier one bears it out.
+     *
+     * @param witness the link's other end
+     * @param zone unless it is empty, links into this zone don't bear each other out
+     */
+    boolean add(String witness, String zone, long nowNanos) {
       long gapNanos = nowNanos - lastNanos;
       boolean any = !lastWitness.isEmpty();
-      boolean seconded = any && !witness.equals(lastWitness) && gapNanos < RECENT_NANOS;
-      firstNanos = any && gapNanos < LASTING_NANOS ? firstNanos : nowNanos;
+      boolean seconded =
+          any
+              && !witness.equals(lastWitness)
+              && (zone.isEmpty() || !zone.equals(lastZone))
+              && gapNanos < RECENT_NANOS;
       weight = weight * fading(nowNanos) + 1;
       noise *= fading(nowNanos);
       lastWitness = witness;
+      lastZone = zone;
       lastNanos = nowNanos;
-      return seconded || nowNanos - firstNanos >= LASTING_NANOS;
+      return seconded;
+    }
+
+    /** Counts a complaint, and returns whether it is borne out or has lasted. */
+    boolean accuse(String witness, long nowNanos) {
+      firstNanos = nowNanos - accusedAtNanos < BREAK_NANOS ? firstNanos : nowNanos;
+      accusedAtNanos = nowNanos;
+      return add(witness, "", nowNanos) || hasLasted();
+    }
+
+    boolean hasLasted() {
+      return accusedAtNanos - firstNanos >= LASTING_NANOS;
     }
 
     Slowness cause(long nowNanos) {
@@ -149,7 +180,7 @@ final class SlowNodes {
     boolean proven = false;
     if (complaint.slowness() != Slowness.STALLS) {
       proven =
-          known.add(witness.name(), now) || own || (!known.isBenched() && isInFailingZone(node));
+          known.accuse(witness.name(), now) || own || (!known.isBenched() && isInFailingZone(node));
       known.noise += known.isBenched() ? 0 : 1;
     }
     judge(node, proven);
@@ -168,7 +199,7 @@ final class SlowNodes {
   private void blameLink(NodeInfo witness, NodeInfo accused) {
     if (blamedLinks.add(List.of(witness.id(), accused.id()))) {
       String zone = accused.profile().zone();
-      judge(witness, caseOf(witness).add(zone.isEmpty() ? accused.name() : zone, loop.nowNanos()));
+      judge(witness, caseOf(witness).add(accused.name(), zone, loop.nowNanos()));
       if (!caseOf(witness).isBenched()) {
         separate(witness, accused);
       }
@@ -178,12 +209,11 @@ final class SlowNodes {
   private void judge(NodeInfo node, boolean proven) {
     long now = loop.nowNanos();
     Case known = caseOf(node);
-    boolean lasting = now - known.firstNanos >= LASTING_NANOS;
     if (standsOut(known)
         && (known.isBenched()
-            || (proven && hasRoomFor(node) && (lasting || !hasColdSuccessor(node))))) {
+            || (proven && hasRoomFor(node) && (known.hasLasted() || !hasColdSuccessor(node))))) {
       known.hold.extend(now);
-      known.noise = now - known.firstNanos < RECENT_NANOS ? known.noise : 0;
+      known.noise = known.accusedAtNanos - known.firstNanos < RECENT_NANOS ? known.noise : 0;
       propose(node, known, known.cause(now));
     }
   }
