@@ -76,9 +76,9 @@ public final class DirectoryCore implements Receiver {
     rollCall = new RollCall(network, members, position, this::report);
     confirmations = new Confirmations(loop, rollCall, log::leadingTerm);
     departure = new Departure(loop, rollCall, log);
-    succession = new Succession(loop, rollCall, log, electionTimeout);
     clock = new QuorumClock(loop, rollCall);
     slowMembers = new SlowMembers(loop, rollCall, log);
+    succession = new Succession(loop, rollCall, log, electionTimeout, slowMembers);
   }
 
   /**

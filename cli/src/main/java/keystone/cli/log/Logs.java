@@ -39,6 +39,7 @@ public final class Logs extends ContextAwareBase implements Configurator {
           .setLevel(level.isGreaterOrEqual(Level.INFO) ? level : Level.INFO);
       logs.getLogger("com.alipay")
           .setLevel(level.isGreaterOrEqual(Level.WARN) ? level : Level.WARN);
+      logs.addTurboFilter(new RaftRetries());
       write(logs, new LogLines(format, role));
     }
   }

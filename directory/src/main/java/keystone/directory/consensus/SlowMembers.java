@@ -1,9 +1,7 @@
 package keystone.directory.consensus;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -21,8 +19,10 @@ import keystone.wire.health.PeerHealth;
 public final class SlowMembers implements RollCall.Listener {
   private static final long ROUND_NANOS = MILLISECONDS.toNanos(100);
   private static final long MARGIN_NANOS = MILLISECONDS.toNanos(25);
-  private static final long STALL_MEMORY_NANOS = SECONDS.toNanos(3);
-  private static final int STALLS = 3;
+  private static final int REMEMBERED_ROUNDS = 32;
+
+  /** So many late rounds are overlooked, since a collection or two is no starvation. */
+  private static final int HICCUPS = 2;
 
   private final Loop loop;
   private final RollCall rollCall;
@@ -31,8 +31,11 @@ public final class SlowMembers implements RollCall.Listener {
   /** By position. This member's own is never sent anything. */
   private final List<PeerHealth> health = new ArrayList<>();
 
-  /** When the latest few rounds that began late did so. */
-  private final ArrayDeque<Long> stallsAtNanos = new ArrayDeque<>();
+  /** How late the latest rounds began, as a ring. */
+  private final long[] delaysNanos = new long[REMEMBERED_ROUNDS];
+
+  private int nextDelay;
+  private long ownDelayNanos;
 
   public SlowMembers(Loop loop, RollCall rollCall, ReplicatedLog log) {
     this.loop = loop;
@@ -50,10 +53,13 @@ public final class SlowMembers implements RollCall.Listener {
     round(loop.nowNanos());
   }
 
-  /** Whether this process has lately stood still several times. */
+  /** How long this process has lately had to wait to be run, more than a couple of times. */
+  long ownDelayNanos() {
+    return ownDelayNanos;
+  }
+
   public boolean hasStalled() {
-    return stallsAtNanos.size() == STALLS
-        && loop.nowNanos() - stallsAtNanos.getFirst() < STALL_MEMORY_NANOS;
+    return ownDelayNanos > MARGIN_NANOS;
   }
 
   /** Each member's, by position. One that cannot be reached is absent, and not slow. */
@@ -98,12 +104,9 @@ public final class SlowMembers implements RollCall.Listener {
   /** The gaps vary, so that the rounds cannot keep step with a member's stalls. */
   private void round(long dueNanos) {
     long now = loop.nowNanos();
-    if (now - dueNanos > MARGIN_NANOS) {
-      stallsAtNanos.add(now);
-      if (stallsAtNanos.size() > STALLS) {
-        stallsAtNanos.remove();
-      }
-    }
+    delaysNanos[nextDelay] = Math.max(0, now - dueNanos);
+    nextDelay = (nextDelay + 1) % REMEMBERED_ROUNDS;
+    ownDelayNanos = Arrays.stream(delaysNanos).sorted().toArray()[REMEMBERED_ROUNDS - 1 - HICCUPS];
     long number = rollCall.ask();
     rollCall.others().forEach(other -> health.get(other.position).sent(number, now));
     long gapNanos = ROUND_NANOS / 2 + loop.random().nextLong(ROUND_NANOS / 2);

@@ -28,6 +28,12 @@ public final class Succession implements RollCall.Listener {
   /** 15 ms on a sound cluster, which is about what an election and its first entry take. */
   private static final int MARGINS_PER_TIMEOUT = 10;
 
+  /**
+   * A follower that waits for a core most likely shares its machine or its trouble with the leader,
+   * which has much more to do between one answer and the next.
+   */
+  private static final int OWN_DELAYS_ALLOWED = 8;
+
   private static final int PROBES_PER_MARGIN = 3;
 
   /** By then the election timeout has taken over. */
@@ -37,6 +43,7 @@ public final class Succession implements RollCall.Listener {
   private final RollCall rollCall;
   private final ReplicatedLog log;
   private final ElectionTimeout timeout;
+  private final SlowMembers slowMembers;
   private int leader = ReplicatedLog.NOBODY;
   private @Nullable Watch watch;
   private long leaderSinceNanos;
@@ -47,7 +54,8 @@ public final class Succession implements RollCall.Listener {
   /** One spell of probing. What earlier ones found is stale, so each has its own measure. */
   private final class Watch {
     final long term = log.term();
-    final long marginNanos = MILLISECONDS.toNanos(timeout.millis()) / MARGINS_PER_TIMEOUT;
+    final long marginNanos = MILLISECONDS.toNanos(timeout.millis()) / MARGINS_PER_TIMEOUT
+ + OWN_DELAYS_ALLOWED * slowMembers.ownDelayNanos();
     final HealthMonitor monitor = new HealthMonitor(loop, marginNanos, Succession.this::judge);
     final Map<Integer, PeerHealth> health = new TreeMap<>();
     final BitSet accusers = new BitSet();
@@ -61,7 +69,8 @@ public final class Succession implements RollCall.Listener {
     }
   }
 
-  public Succession(Loop loop, RollCall rollCall, ReplicatedLog log, ElectionTimeout timeout) {
+  public Succession(Loop loop, RollCall rollCall, ReplicatedLog log, ElectionTimeout timeout, SlowMembers slowMembers) {
+    this.slowMembers = slowMembers;
     this.loop = loop;
     this.rollCall = rollCall;
     this.log = log;
