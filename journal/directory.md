@@ -50,7 +50,7 @@ Ticks became quicker, but the directory did not become cheaper. By thread, a ver
 | Option | Why not |
 |---|---|
 | Our own Raft on the loop, with four wake-ups an entry | It might save 0.3 cores, for owning elections and log repair |
-| The proxy asks the leader and a follower at once, saving a round trip | Worth about 0.1 ms on one machine and 1 ms between them. It puts Raft's terms in the proxy |
+| The proxy asks the leader and a follower at once, saving a round trip | Worth about 0.1 ms on one machine and 1 ms between them. It puts Raft's terms in the proxy. It was [built later](slow-leader.md) |
 | A leader lease | It trusts clocks |
 
 JRaft's transport, log storage and timers are replaced through its own extension points. That removed RocksDB, Hessian and a second Netty.

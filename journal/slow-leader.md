@@ -1,0 +1,49 @@
+# A slow leader, and a version in one round trip
+
+## The problem
+
+The design came with one measurement: with the directory's leader sending everything 60 ms late, on 12 storage machines, traversals went from 22 ms at p99 to
+1,700 ms, and stayed there. The leader was never silent, so Raft's timeout never ran out. Every version also crossed its late link twice, once to a follower and
+once back to the proxy. The other figures here were measured for this entry, on one shared 32-core machine, in one run each.
+
+## Who notices
+
+| Option | Why, or why not |
+|---|---|
+| A shorter election timeout | It does not see a leader that is late but never silent, and JRaft derives its lease and its heartbeats from the same number |
+| The leader sends something every few milliseconds, as the design had it | A stream that is 60 ms late has a gap only at its onset, and an idle cluster would pay for hundreds of wake-ups a second. Not built |
+| A proxy says that its tick is late, and the followers then probe | Built. It costs nothing until someone is waiting. A follower judges the leader beside the other follower, with the same `HealthMonitor` as reads and writes, so a cluster that is slow everywhere keeps its leader |
+
+JRaft stayed. Its `TimeoutNow` message skips both the timeout and the pre-vote, and a member can send it to itself. Three things made an election longer than it
+needed to be. The term file was replaced by a rename with two syncs, and is now overwritten with one. Followers had no open connection to each other. And after a
+restart of all members the last to adopt the log took a higher term than the rest, and deposed the first leader.
+
+A leader's slow disk needs no election. JRaft commits on the two followers' syncs and applies from memory, so nothing waits for it.
+
+## False elections
+
+The first version replaced three leaders in 0.2 s while a cluster warmed up on five cores. Each new leader had a backlog and had never run a leader's code, so it
+was late at once, and the doubling of the timeout came too late for a member that had seen only one loss. A new leader is now spared for one election timeout.
+
+With every server on two cores, which other work used too, there were still four elections in the first 65 s, for delays of 16 to 41 ms, and none in the 85 s after.
+On such a machine the followers wait for a core as well, and they can measure that: each notes how late its own timer fires. Adding eight times the third longest of
+its last 32 delays to the margin left one election in 130 s, when load began and the leader took over 109 ms. A run on five cores still had two, both in its warm-up. The factor was the first that we tried. A quiet
+machine adds next to nothing, and two pauses of the collector are overlooked.
+
+## One round trip
+
+The first design turned down asking a follower from the proxy, because it saved 0.1 ms on one machine and put Raft's terms in the proxy. Between machines it saves a
+whole round trip of every query. The proof is the same as for the leader's own roll call: a member raises its term before it votes, so a quorum that was asked after
+the query arrived, and is not past the leader's term, rules out a later leader.
+
+With one tick in flight, a query that just missed one waited for two round trips. Ticks and log entries now overlap once one has been out for 1 to 2 ms, which does
+not happen on loopback.
+
+## What the simulator missed
+
+Three broken variants of T4 all passed 100 seeds at first. The model of Raft made a cut-off leader step down just as its successor was elected, and no fault left a
+proxy talking only to the old one. With a fault that does, and a leader that stays unaware for 3 s, all three fail within 200 seeds.
+
+The extra random draws also moved `RewindTest` onto a hole in T8. A log from before the first placement names no node that holds data, so "most of them have spoken"
+was true at once. It was adopted, served a new proxy, and that proxy then refuted the good folder. Such a log now waits for the nodes that it has registered, or for
+those that the other members' logs name.
