@@ -30,6 +30,10 @@ On such a machine the followers wait for a core as well, and they can measure th
 its last 32 delays to the margin left one election in 130 s, when load began and the leader took over 109 ms. A run on five cores still had two, both in its warm-up. The factor was the first that we tried. A quiet
 machine adds next to nothing, and two pauses of the collector are overlooked.
 
+Those runs had no start-up cache, which turned out to matter more. In one of them a member that had never led won in 42 ms, and then its loop stood still for 160 ms,
+which we put down to loading a leader's classes. JRaft deposed it for that, and writes paused for 491 ms. With the cache, whose rehearsal includes a leader, a run on
+five cores had no false election, first terms began after 20 and 29 ms, and later ones after 9 to 12.
+
 ## One round trip
 
 The first design turned down asking a follower from the proxy, because it saved 0.1 ms on one machine and put Raft's terms in the proxy. Between machines it saves a

@@ -54,8 +54,9 @@ public final class Succession implements RollCall.Listener {
   /** One spell of probing. What earlier ones found is stale, so each has its own measure. */
   private final class Watch {
     final long term = log.term();
-    final long marginNanos = MILLISECONDS.toNanos(timeout.millis()) / MARGINS_PER_TIMEOUT
- + OWN_DELAYS_ALLOWED * slowMembers.ownDelayNanos();
+    final long marginNanos =
+        MILLISECONDS.toNanos(timeout.millis()) / MARGINS_PER_TIMEOUT
+            + OWN_DELAYS_ALLOWED * slowMembers.ownDelayNanos();
     final HealthMonitor monitor = new HealthMonitor(loop, marginNanos, Succession.this::judge);
     final Map<Integer, PeerHealth> health = new TreeMap<>();
     final BitSet accusers = new BitSet();
@@ -69,7 +70,12 @@ public final class Succession implements RollCall.Listener {
     }
   }
 
-  public Succession(Loop loop, RollCall rollCall, ReplicatedLog log, ElectionTimeout timeout, SlowMembers slowMembers) {
+  public Succession(
+      Loop loop,
+      RollCall rollCall,
+      ReplicatedLog log,
+      ElectionTimeout timeout,
+      SlowMembers slowMembers) {
     this.slowMembers = slowMembers;
     this.loop = loop;
     this.rollCall = rollCall;
