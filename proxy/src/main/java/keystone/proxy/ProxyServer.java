@@ -50,9 +50,10 @@ public final class ProxyServer implements Server, Monitored {
   private static final int DOOR_CLOSED = Integer.MIN_VALUE / 2;
 
   /** Up to six storage nodes, at two addresses each, every loop has its own connections. */
-  private static final int FEW_ADDRESSES = Integer.getInteger("flow.few", 12);
+  private static final int FEW_ADDRESSES = 12;
 
-  private static final int LOOPS_PER_IO_THREAD = Integer.getInteger("flow.loops", 4);
+  /** Fewer threads have larger turns, and so wake less often. */
+  private static final int LOOPS_PER_IO_THREAD = 8;
 
   private final List<NettyLoop> ioLoops = new ArrayList<>();
   private final List<NettyLoop> loops = new ArrayList<>();

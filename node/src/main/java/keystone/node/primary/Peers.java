@@ -18,7 +18,7 @@ final class Peers {
   private final Network network;
   private final HealthMonitor monitor;
   private final Receiver replies;
-  private final Window window = new Window(0, 1);
+  private final Window window = new Window();
   private final List<PeerNode> byNode = new ArrayList<>();
 
   Peers(Loop loop, Network network, HealthMonitor monitor, Receiver replies) {

@@ -40,14 +40,16 @@ class FlowControlTest {
   }
 
   @Test
-  void aQuietSenderHoldsNothingBackHoweverManyPeersItHas() {
+  void aQuietSenderHoldsBackOnlyWhatFollowsAnUnansweredBatch() {
     connect(200, 3);
     offer(2000, 1);
     forget();
 
     offer(1000, 2);
 
-    assertThat(heldNanos).hasSize(2000).allMatch(nanos -> nanos < 300_000);
+    assertThat(heldNanos).hasSize(2000).allMatch(nanos -> nanos < MILLISECONDS.toNanos(4));
+    // Each peer gets a message every 100 ms, so 3% find another on its way.
+    assertThat(heldNanos).filteredOn(nanos -> nanos >= 300_000).hasSizeLessThan(100);
   }
 
   @Test

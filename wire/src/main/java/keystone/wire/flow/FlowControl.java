@@ -26,13 +26,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class FlowControl {
   private static final Logger LOG = LoggerFactory.getLogger(FlowControl.class);
-  private static final int SHARED_BATCHES = 32;
-  private static final int BATCHES_PER_PEER = 4;
   private static final long SWEEP_NANOS = MILLISECONDS.toNanos(1);
 
   private final Loop loop;
   private final Network network;
-  private final Window window = new Window(SHARED_BATCHES, BATCHES_PER_PEER);
+  private final Window window = new Window();
   private final Map<Address, Line> lines = new ConcurrentHashMap<>();
   private final AtomicInteger lastLink = new AtomicInteger();
   private final List<Line> waiting = new ArrayList<>();

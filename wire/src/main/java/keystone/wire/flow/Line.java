@@ -153,12 +153,12 @@ final class Line implements Receiver {
     ends.values().forEach(End::broke);
   }
 
-  /** A message that no client waits for is worth a packet only while packets are plentiful. */
+  /** A message that no client waits for is worth a packet of its own only to an idle sender. */
   private boolean hasRoom(long nowNanos) {
     return connection.backlogBytes() < MAX_UNSENT_BYTES
         && (urgent
             ? account.hasRoom(nowNanos)
-            : window.hasSharedRoom(nowNanos) || nowNanos - gatheringSinceNanos >= Peer.LAZY_NANOS);
+            : window.isQuiet(nowNanos) || nowNanos - gatheringSinceNanos >= Peer.LAZY_NANOS);
   }
 
   private synchronized void discard() {

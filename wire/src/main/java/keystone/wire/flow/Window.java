@@ -7,9 +7,9 @@ import java.util.ArrayDeque;
 /**
  * Which of one sender's peers may be sent another batch.
  *
- * <p>Each peer may always have one in flight, and more only while the sender has few in flight
- * altogether. So a quiet sender holds nothing back, and a busy one with many peers sends each of
- * them one batch for each round trip. If packets are dear, round trips lengthen, and batches grow.
+ * <p>Each peer may have one in flight. So a quiet sender holds nothing back, and a busy one sends
+ * each peer one batch for each round trip. If packets are dear, round trips lengthen, and batches
+ * grow.
  *
  * <p>A batch is in flight until a reply shows that it was taken up, or for twice the usual round
  * trip. It may have been lost, and TCP repairs a loss quickly only if another packet follows.
@@ -19,21 +19,14 @@ public final class Window {
   private static final long LONGEST_TRIP_NANOS = MILLISECONDS.toNanos(10);
   private static final int TRIP_STEP_DIVISOR = 128;
 
+  /** Batches that were given up on are remembered, since their replies show the round trip. */
+  private static final int MAX_UNTAKEN = 3;
+
   private final ArrayDeque<Flight> flights = new ArrayDeque<>();
-  private final int sharedBatches;
-  private final int batchesPerPeer;
   private int inFlight;
 
   /** The lower quartile, since the reply to a write waits for its replicas too. */
   private long usualTripNanos = LEAST_TRIP_NANOS;
-
-  /**
-   * A peer may have {@code batchesPerPeer} while fewer than {@code sharedBatches} are in flight.
-   */
-  public Window(int sharedBatches, int batchesPerPeer) {
-    this.sharedBatches = sharedBatches;
-    this.batchesPerPeer = batchesPerPeer;
-  }
 
   private static final class Flight {
     final Account account;
@@ -50,16 +43,16 @@ public final class Window {
 
   /** One peer's batches. */
   public final class Account {
-    private final ArrayDeque<Flight> untaken = new ArrayDeque<>(batchesPerPeer);
+    private final ArrayDeque<Flight> untaken = new ArrayDeque<>(MAX_UNTAKEN);
     private int own;
 
     public boolean hasRoom(long nowNanos) {
-      return hasSharedRoom(nowNanos) ? own < batchesPerPeer : own == 0;
+      return isQuiet(nowNanos) || own == 0;
     }
 
     public void sent(long batch, long nowNanos) {
       Flight flight = new Flight(this, batch, nowNanos);
-      if (untaken.size() > 2 * batchesPerPeer) {
+      if (untaken.size() == MAX_UNTAKEN) {
         release(untaken.remove());
       }
       untaken.add(flight);
@@ -83,13 +76,14 @@ public final class Window {
     }
   }
 
-  boolean hasSharedRoom(long nowNanos) {
+  /** Whether no peer has a batch in flight. */
+  boolean isQuiet(long nowNanos) {
     while (!flights.isEmpty()
         && (!flights.getFirst().counted
             || nowNanos - flights.getFirst().sentAtNanos >= 2 * usualTripNanos)) {
       release(flights.remove());
     }
-    return inFlight < sharedBatches;
+    return inFlight == 0;
   }
 
   private void release(Flight flight) {
