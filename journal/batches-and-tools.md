@@ -42,3 +42,22 @@ They are enforced with parts that were there. The constraint is an index with a 
 holds their name as a `MERGE` without a key does, so of two racing writers the later conflicts, is replayed, and finds the first. It is declared behind a
 fence on an empty label, as a key is, so there is no build to race. The lookup asks every partition. Entries partitioned by value would cure that, and a build beside
 writes would lift the rule about empty labels; neither is built.
+
+## Measured
+
+One run on a busy 32-core machine, with three storage nodes of 512 MiB and 64 partitions, through the JavaScript driver. No peer was timed.
+
+| Statement, in batches of 1,000 | 2,000 vertices | 200,000 |
+|---|---|---|
+| Create keyed vertices | 58 ms | 2.3 s |
+| The same, with a second unique property | 83 ms | 4.1 s |
+| Give each three edges | 89 ms | 5.8 s |
+| Add a label to a tenth of them | 51 ms | 0.3 s |
+| `DETACH DELETE` them all | 90 ms | 7.8 s |
+
+At the larger size, the median of 300 single statements was 6.0 ms to create a vertex and 8.9 ms with a second unique property; 1.3 ms for two hops to an identifying label,
+and 2.4 ms to a second one.
+
+Twelve clients then raced for unique values, toggled labels and read them back, and wrote in batches, while two storage nodes and a directory member were killed and restarted in turn.
+10,363 values were each won once, 17,762 label changes were each seen by the next read, and 1,457 batched statements were each applied whole. No statement failed part of the way, so
+that run did not test the count in the error.

@@ -95,3 +95,32 @@ seed and its text. Neo4j's answer to that form must equal Keystone's to the orig
 The test fails if an entry goes unused. Excuses by the other runtime had no limit, so a fault of ours that it shared
 could have passed any number of times; they are now capped at one in 5,000 statements, and so at none in the short run.
 Other seeds will show new cases of the same faults, about one in 4,500 statements, and each needs its entry.
+
+## Wrong answers that the generator missed
+
+Release 0.1.0 passed those 100,000 statements and still had about ten kinds of wrong answer, such as an overdraft guard in a `FOREACH` that ended at -50. Most were
+an optimisation applied outside its bounds. The generator's writes had been made independent of the order of rows on purpose, so it could not see them.
+
+- Each of the 15 optimisations can now be turned off (`CYPHER disable=...`), and each generated query also runs with all, or a random half, of them off. That needs no
+  outside oracle, and it covers shapes where Neo4j is wrong.
+- `RandomSequence` makes statements whose rows come in a fixed order and read what earlier rows wrote. `RandomCorners` makes the other shapes that had failed.
+
+The guess was that Neo4j would be the oracle for such writes as it stands. On seeds 1000 to 1015 it differed on 28 statements that both ran, while Keystone agreed with its own plain
+plans on all. Of the 14 that were read, most were clauses that Neo4j lets overlap when two variables hold one vertex: after `SET (CASE ... END).c = i REMOVE b.c` the property
+was still there. It also runs a `SET` of two targets item by item, makes an edge before it works out the edge's properties, repeats matches of a bound list, and refuses subqueries in a
+`MERGE`. It is now asked with `updateStrategy=eager`, and those forms are put to it in other words.
+
+| Seeds | Generator | Statements | Keystone wrong | Neo4j's runtimes disagree | Neo4j wrong in both |
+|---|---|---|---|---|---|
+| 1000 to 1011 | with these shapes | 8,880 | 0 | 0 | 0 |
+| 2000 to 2015 | and second labels | 13,760 | 0 | 2 | 2 |
+| 3000 to 3019 | and batches | 17,600 | 0 | 1 | 4 |
+
+Five of the six are the failed `OPTIONAL MATCH p = (a)` again. The other is new: `MATCH p = (a)-[]->(b) RETURN count(b.n)` counts the nulls too, though `size(collect(b.n))` does not.
+Each has a restatement, and the last four were run again with it. Seeds 100 to 299 have not been run with the larger generator.
+
+## Time that grew faster than the job
+
+A regular expression's limit counted characters read, so backtracking that read none, as in 40 optional groups against `''`, was never stopped. It now counts every step.
+`IN` walked its list for a null, for a list that was not a constant, and always on storage nodes, which made `UNWIND ... MERGE` on an indexed property quadratic: 18 s
+for 40,000 rows in release 0.1.0, as it was reported. With the list hashed, 4,000 rows took 0.12 s and 40,000 took 1.1 s (one run, on a busy machine).
