@@ -57,6 +57,10 @@ and a set that has parted with one backup cannot spare the other.
 Parting had a flaw of its own: the backup caught up at once, was waited for again, and was added just as it was benched. A joiner is now waited for
 only once it answers in time.
 
+On 12 real machines, parting then ran away. Three faults of 20 s each had one second with a writes' p99 of 130 to 279 ms, in which 20 to 30 links between
+healthy nodes were parted and up to four such nodes were benched. Whether that caused the second or only followed a stall of the hosts is not known. Links are
+now left alone while more than two nodes, and more than one in eight, are complained of. That has been tested only in simulation.
+
 ## A zone that is cut off
 
 Nearly every write meets the zone, so the first second shows the whole time to detect. At 500 writes a second the last of eight nodes waited for a second

@@ -228,6 +228,34 @@ final class BenchingTest {
   }
 
   @Test
+  void aStallOfSeveralNodesTogetherPartsNoLinks() {
+    cluster = newCluster(12, 48);
+    ledger = new Ledger(cluster);
+    ledger.keepWriting(200);
+    cluster.runFor(300);
+    // They share no partition, so that each is complained of.
+    List<Machine> stalled = new ArrayList<>();
+    for (Machine machine : cluster.machines) {
+      if (cluster.image().placements().stream()
+          .filter(placement -> placement.involves(info(machine).id()))
+          .noneMatch(placement ->
+              stalled.stream().anyMatch(other -> placement.involves(info(other).id())))) {
+        stalled.add(machine);
+      }
+    }
+    assertThat(stalled).hasSizeGreaterThan(2);
+
+    stalled.forEach(machine -> machine.process.pause());
+    cluster.runFor(150);
+
+    assertThat(benched()).hasSize(1);
+    assertThat(cluster.image().placements())
+        .filteredOn(placement ->
+            placement.targets().stream().noneMatch(node -> cluster.image().node(node).isBenched()))
+        .allMatch(placement -> placement.inSync().size() == 3);
+  }
+
+  @Test
   void aMoveThatIsWarmingOutlivesTheBenchingOfAMember() {
     cluster = new SimCluster(5, 4, 1);
     ledger = new Ledger(cluster);

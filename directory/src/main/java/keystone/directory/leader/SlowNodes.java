@@ -55,6 +55,9 @@ final class SlowNodes {
    */
   private static final int STANDING_OUT = 4;
 
+  /** Links are blamed while at most one node in this many is accused, or the two ends of one. */
+  private static final int NODES_PER_ACCUSED_ONE = 8;
+
   /** What is known against one process. */
   private static final class Case {
     final int incarnation;
@@ -197,13 +200,24 @@ final class SlowNodes {
    * another, so each counts against it too. A zone may fail as a whole, so its nodes count as one.
    */
   private void blameLink(NodeInfo witness, NodeInfo accused) {
-    if (blamedLinks.add(List.of(witness.id(), accused.id()))) {
+    if (blamedLinks.add(List.of(witness.id(), accused.id())) && !areManyAccused()) {
       String zone = accused.profile().zone();
       judge(witness, caseOf(witness).add(accused.name(), zone, loop.nowNanos()));
       if (!caseOf(witness).isBenched()) {
         separate(witness, accused);
       }
     }
+  }
+
+  /** Many late links have a cause in common, and a new epoch on each would only add to it. */
+  private boolean areManyAccused() {
+    List<NodeInfo> nodes = state.image().nodes();
+    long accused =
+        nodes.stream()
+            .map(this::caseOf)
+            .filter(known -> loop.nowNanos() - known.accusedAtNanos < BREAK_NANOS)
+            .count();
+    return accused > Math.max(2, nodes.size() / NODES_PER_ACCUSED_ONE);
   }
 
   private void judge(NodeInfo node, boolean proven) {
