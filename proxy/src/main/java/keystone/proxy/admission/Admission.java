@@ -50,7 +50,7 @@ public final class Admission {
   private final ConcurrencyLimit concurrency;
 
   /** It stands while not even a team that has no queue gets a place at once. */
-  private final Backlog common;
+  private final OverloadDetector common;
 
   private boolean crowded;
   private int running;
@@ -65,22 +65,22 @@ public final class Admission {
     this.maxRunning = maxRunning;
     this.concurrency = new ConcurrencyLimit(maxRunning);
     this.backoff = new RefusalBackoff(loop.nowNanos());
-    this.common = new Backlog(loop.nowNanos());
+    this.common = new OverloadDetector(loop.nowNanos());
     this.sweeper = new Sweeper(loop, SWEEP_NANOS, this::sweep);
     ledger.addLoop();
   }
 
   /** Starts to meter a transaction of the calling fiber. */
-  public Tab open(String teamName, Lifeline lifeline) {
+  public TransactionMeter open(String teamName, Lifeline lifeline) {
     ledger.refresh();
     Team team = teams.get(teamName);
     if (team == null) {
       team = new Team(ledger.account(teamName));
       teams.put(teamName, team);
     }
-    Tab tab = new Tab(loop, ledger, team, lifeline);
-    lifeline.setMeter(tab);
-    return tab;
+    TransactionMeter meter = new TransactionMeter(loop, ledger, team, lifeline);
+    lifeline.setMeter(meter);
+    return meter;
   }
 
   /** How long a connection that was just refused must rest. */
@@ -146,19 +146,19 @@ public final class Admission {
   /** One team's places and queue. It is among the waiting teams exactly while it has a queue. */
   final class Team {
     final TeamAccount account;
-    final Pacer pacer;
+    final DebtQueue debtQueue;
     double usualCpuNanos = FIRST_GUESS_NANOS;
     double usualColdReads;
 
     private final ArrayDeque<Ticket> queue = new ArrayDeque<>(1);
-    private final Backlog own = new Backlog(loop.nowNanos());
+    private final OverloadDetector own = new OverloadDetector(loop.nowNanos());
     private int places;
     private double workPerShare;
     private long turn;
 
     private Team(TeamAccount account) {
       this.account = account;
-      this.pacer = new Pacer(loop, account, backoff);
+      this.debtQueue = new DebtQueue(loop, account, backoff);
     }
 
     void noteStep(long waitedNanos) {

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
-import keystone.proxy.admission.Tab;
+import keystone.proxy.admission.TransactionMeter;
 import keystone.proxy.cluster.DirectoryAccess;
 import keystone.proxy.cluster.Snapshot;
 import keystone.proxy.cluster.Unconfirmed;
@@ -31,7 +31,7 @@ public final class EarlyReads {
 
   private final ReadRouter router;
   private final Snapshot known;
-  private final Tab tab;
+  private final TransactionMeter meter;
   private final List<Hop> kept = new ArrayList<>(2);
   private DirectoryAccess.@Nullable Request request;
   private @Nullable List<HopRead> rechecks;
@@ -39,11 +39,12 @@ public final class EarlyReads {
   private int targetCount;
 
   /** Takes over the request for R. */
-  public EarlyReads(ReadRouter router, Snapshot known, DirectoryAccess.Request request, Tab tab) {
+  public EarlyReads(
+      ReadRouter router, Snapshot known, DirectoryAccess.Request request, TransactionMeter meter) {
     this.router = router;
     this.known = known;
     this.request = request;
-    this.tab = tab;
+    this.meter = meter;
   }
 
   /** V. */
@@ -79,10 +80,10 @@ public final class EarlyReads {
   /** Hands R to the caller, to release. */
   Snapshot awaitSnapshot() {
     DirectoryAccess.Request awaited = requireNonNull(request);
-    boolean gaveUpPlace = !awaited.hasArrived() && tab.stop();
+    boolean gaveUpPlace = !awaited.hasArrived() && meter.stop();
     Snapshot current = awaited.await();
     if (gaveUpPlace) {
-      tab.start();
+      meter.start();
     }
     if (current.catalog().version() != known.catalog().version()) {
       throw new Unconfirmed();

@@ -28,7 +28,7 @@ import keystone.proxy.access.Rights;
 import keystone.proxy.access.TeamChanges;
 import keystone.proxy.access.UserChanges;
 import keystone.proxy.admission.MemoryBudget;
-import keystone.proxy.admission.Tab;
+import keystone.proxy.admission.TransactionMeter;
 import keystone.proxy.cluster.Snapshot;
 import keystone.proxy.cluster.StaleSnapshot;
 import keystone.proxy.cluster.Unconfirmed;
@@ -107,7 +107,9 @@ final class Attempt implements Graph {
     this.inputs = inputs;
     this.view = new ReadView(snapshot, lifeline, onColdRead);
     this.memory =
-        lane.shared.memory().open(lifeline.meter() instanceof Tab tab ? tab.account() : null);
+        lane.shared
+            .memory()
+            .open(lifeline.meter() instanceof TransactionMeter meter ? meter.account() : null);
     view.chargeRepliesTo(memory);
     this.catalog = snapshot.catalog();
     inputs.rewind();

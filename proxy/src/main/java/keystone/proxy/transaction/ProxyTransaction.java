@@ -19,7 +19,7 @@ import keystone.model.catalog.User;
 import keystone.model.change.Change;
 import keystone.proxy.access.Identity;
 import keystone.proxy.access.Rights;
-import keystone.proxy.admission.Tab;
+import keystone.proxy.admission.TransactionMeter;
 import keystone.proxy.cluster.DirectoryAccess;
 import keystone.proxy.cluster.Snapshot;
 import keystone.proxy.cluster.StaleSnapshot;
@@ -55,7 +55,7 @@ final class ProxyTransaction implements Transaction {
   private final TransactionOptions options;
   private final Identity identity;
   private final Lifeline lifeline;
-  private final Tab tab;
+  private final TransactionMeter meter;
   private final Inputs inputs;
   private final @Nullable IdempotencyKey idempotencyKey;
   private final long number;
@@ -88,7 +88,7 @@ final class ProxyTransaction implements Transaction {
             : options.timeoutMillis();
     this.lifeline = lane.watchdog.watch(timeoutMillis, this::releaseAll);
     this.pending = new PendingWrites(lane, lifeline);
-    this.tab = lane.admission.open(identity.team(), lifeline);
+    this.meter = lane.admission.open(identity.team(), lifeline);
     this.number = lane.transactions.add(this);
   }
 
@@ -225,11 +225,11 @@ final class ProxyTransaction implements Transaction {
 
   @Override
   public void awaitClient(BooleanSupplier ready) {
-    boolean wasRunning = tab.stop();
-    tab.excuseStep();
+    boolean wasRunning = meter.stop();
+    meter.excuseStep();
     lifeline.await(ready);
     if (wasRunning) {
-      tab.start();
+      meter.start();
     }
   }
 
@@ -247,7 +247,7 @@ final class ProxyTransaction implements Transaction {
       closed = true;
       releaseAll();
       attempt = null;
-      tab.close();
+      meter.close();
       lane.watchdog.forget(lifeline);
       lane.transactions.remove(number);
       long nanos = lane.loop.nowNanos() - lifeline.startNanos();
@@ -348,14 +348,14 @@ final class ProxyTransaction implements Transaction {
   /** Does some work on the current attempt, or on as many new ones as it takes. */
   private <T> T untilItHolds(Supplier<T> work) {
     Retries retries = null;
-    tab.beginStep();
+    meter.beginStep();
     try {
       while (true) {
         try {
           lifeline.check();
           return work.get();
         } catch (StaleSnapshot failure) {
-          tab.stop();
+          meter.stop();
           if (!(failure instanceof Unconfirmed)) {
             cancelNextSnapshot();
           }
@@ -372,7 +372,7 @@ final class ProxyTransaction implements Transaction {
         }
       }
     } finally {
-      tab.endStep();
+      meter.endStep();
       queueAt(Contention.NONE);
     }
   }
@@ -387,10 +387,10 @@ final class ProxyTransaction implements Transaction {
     }
     startsEarly = false;
     requestSnapshot();
-    tab.start();
+    meter.start();
     Snapshot known = lane.directory.newestKnown();
     if (known == null) {
-      tab.stop();
+      meter.stop();
     }
     return known;
   }
@@ -402,7 +402,7 @@ final class ProxyTransaction implements Transaction {
       return body.apply(current(), sink);
     }
     Attempt early = begin(known, false);
-    early.view().startEarly(new EarlyReads(lane.reads, known, requestSnapshot(), tab));
+    early.view().startEarly(new EarlyReads(lane.reads, known, requestSnapshot(), meter));
     nextSnapshot = null;
     HeldRows rows = new HeldRows(sink, early, false);
     try {
@@ -474,7 +474,7 @@ final class ProxyTransaction implements Transaction {
   }
 
   private Attempt begin(Snapshot snapshot, boolean isShort) {
-    Attempt fresh = new Attempt(lane, snapshot, lifeline, inputs, identity, tab::noteColdRead);
+    Attempt fresh = new Attempt(lane, snapshot, lifeline, inputs, identity, meter::noteColdRead);
     attempt = fresh;
     if (isShort) {
       fresh.makeShort();
@@ -483,7 +483,7 @@ final class ProxyTransaction implements Transaction {
       fresh.view().willOnlyRead();
     }
     Administration.requireFormed(snapshot);
-    tab.start();
+    meter.start();
     if (idempotencyKey != null) {
       Rights.of(identity, snapshot.catalog()).require(User.Role.WRITE, "write");
       idempotencyKey.requireUnused(fresh);
@@ -498,18 +498,18 @@ final class ProxyTransaction implements Transaction {
       Map<String, @Nullable Object> parameters,
       long startMillis,
       RowSink sink) {
-    tab.start();
+    meter.start();
     return current.run(statement, parameters, startMillis, sink);
   }
 
   /** Returns false if there are none. */
   private boolean prepareWrites(Attempt current) {
-    tab.stop();
+    meter.stop();
     List<Change> changes = current.finalChanges(idempotencyKey);
     if (changes.isEmpty()) {
       return false;
     }
-    tab.addChanges(changes.size());
+    meter.addChanges(changes.size());
     Fences.pass(current.writes(), current.snapshot().catalog(), null, lane, lifeline);
     // One that holds locks is what the line is waiting for.
     if (turn == null && history.isReplayable() && !pending.exist()) {
@@ -535,7 +535,7 @@ final class ProxyTransaction implements Transaction {
     if (turn == null && element != Contention.NONE) {
       turn = lane.shared.contention().awaitTurn(element, lane.loop, lifeline);
     }
-    tab.setHoldsOthersUp(turn != null);
+    meter.setHoldsOthersUp(turn != null);
   }
 
   private void releaseAll() {
@@ -574,12 +574,12 @@ final class ProxyTransaction implements Transaction {
     @Override
     public <T> T standAside(Supplier<T> work) {
       history.lose();
-      tab.stop();
-      tab.excuseStep();
+      meter.stop();
+      meter.excuseStep();
       try {
         return work.get();
       } finally {
-        tab.start();
+        meter.start();
       }
     }
 
@@ -588,7 +588,7 @@ final class ProxyTransaction implements Transaction {
       Snapshot snapshot = lane.directory.awaitSnapshot(lifeline);
       version = snapshot.version();
       Attempt latest =
-          new Attempt(lane, snapshot, lifeline, new Inputs(lane), identity, tab::noteColdRead);
+          new Attempt(lane, snapshot, lifeline, new Inputs(lane), identity, meter::noteColdRead);
       latest.view().willOnlyRead();
       return latest;
     }

@@ -47,7 +47,7 @@ class PacingTest {
   @Test
   void oneLongStatementIsSlowedAndNotRefused() {
     lane.define(1, new Team(1, "a", 100, 100, 0, 0));
-    lane.start("a", (tab, lifeline) -> work(tab, lifeline, 1000, 1000));
+    lane.start("a", (meter, lifeline) -> work(meter, lifeline, 1000, 1000));
     lane.simulation.runFor(Duration.ofSeconds(20));
     assertThat(lane.latenciesOf("a").getFirst()).isBetween(8500L, 9500L);
     assertThat(lane.ledger.usage().getFirst().cpuNanos()).isEqualTo(1_000_000_000);
@@ -59,10 +59,10 @@ class PacingTest {
     lane.define(1, new Team(1, "a", 100, 100, 0, 0));
     lane.start(
         "a",
-        (tab, lifeline) -> {
+        (meter, lifeline) -> {
           for (int read = 0; read < 1000; read++) {
-            tab.noteColdRead();
-            work(tab, lifeline, 1, 1000);
+            meter.noteColdRead();
+            work(meter, lifeline, 1, 1000);
           }
         });
     lane.simulation.runFor(Duration.ofSeconds(20));
@@ -71,7 +71,7 @@ class PacingTest {
 
   @Test
   void aNewQuotaBindsAStatementThatIsRunning() {
-    lane.start("a", (tab, lifeline) -> work(tab, lifeline, 1000, 1000));
+    lane.start("a", (meter, lifeline) -> work(meter, lifeline, 1000, 1000));
     lane.simulation.runFor(Duration.ofMillis(400));
     lane.define(1, new Team(1, "a", 100, 100, 0, 0));
     lane.simulation.runFor(Duration.ofSeconds(20));
@@ -83,9 +83,9 @@ class PacingTest {
     lane.define(1, new Team(1, "a", 100, 100, 0, 0));
     lane.start(
         "a",
-        (tab, lifeline) -> {
-          tab.setHoldsOthersUp(true);
-          work(tab, lifeline, 200, 1000);
+        (meter, lifeline) -> {
+          meter.setHoldsOthersUp(true);
+          work(meter, lifeline, 200, 1000);
         });
     lane.simulation.runFor(Duration.ofMillis(201));
     lane.start("a", 0, 0);
@@ -125,9 +125,9 @@ class PacingTest {
           boolean small = ticks++ % 2 == 0;
           lane.start(
               small ? "team" + ticks % 400 : "big",
-              (tab, lifeline) -> {
-                tab.addRemoteWork(small ? 100_000 : 8_000_000, 0);
-                tab.stop();
+              (meter, lifeline) -> {
+                meter.addRemoteWork(small ? 100_000 : 8_000_000, 0);
+                meter.stop();
                 long nowNanos = lane.loop.nowNanos();
                 if (nowNanos > stallNanos && nowNanos < overNanos) {
                   lifeline.sleep(Math.min(overNanos - nowNanos, MILLISECONDS.toNanos(40)));
@@ -146,13 +146,13 @@ class PacingTest {
     Runnable flood =
         () -> {
           if (ticks++ % 5 == 0) {
-            lane.start("flood", (tab, lifeline) -> work(tab, lifeline, 8, 5000));
+            lane.start("flood", (meter, lifeline) -> work(meter, lifeline, 8, 5000));
           }
         };
     Runnable both =
         () -> {
           flood.run();
-          lane.start("team" + ticks % 900, (tab, lifeline) -> work(tab, lifeline, 2, 250));
+          lane.start("team" + ticks % 900, (meter, lifeline) -> work(meter, lifeline, 2, 250));
         };
     lane.eachMillisecond(5000, flood);
     lane.eachMillisecond(5000, both);
@@ -169,9 +169,9 @@ class PacingTest {
   void aFloodIsHeldBackUntilTheOthersAreFastAgain() {
     Runnable offer =
         () -> {
-          lane.start("team" + ticks % 900, (tab, lifeline) -> work(tab, lifeline, 2, 250));
+          lane.start("team" + ticks % 900, (meter, lifeline) -> work(meter, lifeline, 2, 250));
           if (ticks++ % 5 == 0) {
-            lane.start("flood", (tab, lifeline) -> work(tab, lifeline, 8, 5000));
+            lane.start("flood", (meter, lifeline) -> work(meter, lifeline, 8, 5000));
           }
         };
     lane.eachMillisecond(2000, offer);
@@ -190,13 +190,13 @@ class PacingTest {
         .containsExactly("flood");
   }
 
-  private void work(Tab tab, Lifeline lifeline, int reads, long microsEach) {
+  private void work(TransactionMeter meter, Lifeline lifeline, int reads, long microsEach) {
     for (int read = 0; read < reads; read++) {
       long nowNanos = lane.loop.nowNanos();
       coreFreeAtNanos = nowNanos + Math.max(0, coreFreeAtNanos - nowNanos) + 1000 * microsEach;
       lifeline.sleep(coreFreeAtNanos - nowNanos);
-      tab.addRemoteWork(1000 * microsEach, 0);
-      tab.pace(lane.loop.nowNanos());
+      meter.addRemoteWork(1000 * microsEach, 0);
+      meter.pace(lane.loop.nowNanos());
     }
   }
 }

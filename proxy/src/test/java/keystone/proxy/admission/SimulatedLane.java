@@ -55,28 +55,28 @@ final class SimulatedLane {
   void start(String team, long workMicros, int coldReads) {
     start(
         team,
-        (tab, lifeline) -> {
+        (meter, lifeline) -> {
           lifeline.sleep(MILLISECONDS.toNanos(10));
-          tab.addRemoteWork(1000 * workMicros, coldReads);
+          meter.addRemoteWork(1000 * workMicros, coldReads);
         });
   }
 
-  void start(String team, BiConsumer<Tab, Lifeline> work) {
+  void start(String team, BiConsumer<TransactionMeter, Lifeline> work) {
     Fiber.start(
         loop,
         () -> {
           Lifeline lifeline = watchdog.watch(0, () -> {});
-          Tab tab = admission.open(team, lifeline);
+          TransactionMeter meter = admission.open(team, lifeline);
           try {
-            tab.beginStep();
-            tab.start();
-            work.accept(tab, lifeline);
-            tab.endStep();
+            meter.beginStep();
+            meter.start();
+            work.accept(meter, lifeline);
+            meter.endStep();
             answers.add(new Answer(team, (loop.nowNanos() - lifeline.startNanos()) / 1_000_000));
           } catch (KeystoneException e) {
             refusals.add(new Refusal(team, e));
           }
-          tab.close();
+          meter.close();
           watchdog.forget(lifeline);
         });
   }

@@ -13,7 +13,7 @@ import keystone.runtime.Loop;
  * Where one team's transactions wait, on one loop, while the team is in debt. Only the first in
  * line watches the account. Work under way has a line of its own, and is never refused.
  */
-final class Pacer {
+final class DebtQueue {
   private static final long MIN_NAP_NANOS = MICROSECONDS.toNanos(500);
 
   /** The rate may change meanwhile. */
@@ -24,16 +24,16 @@ final class Pacer {
 
   private final Loop loop;
   private final TeamAccount account;
-  private final Backlog backlog;
+  private final OverloadDetector overload;
   private final RefusalBackoff backoff;
   private final ArrayDeque<Lifeline> underWay = new ArrayDeque<>(1);
   private final ArrayDeque<Lifeline> fresh = new ArrayDeque<>(1);
 
-  Pacer(Loop loop, TeamAccount account, RefusalBackoff backoff) {
+  DebtQueue(Loop loop, TeamAccount account, RefusalBackoff backoff) {
     this.backoff = backoff;
     this.loop = loop;
     this.account = account;
-    this.backlog = new Backlog(loop.nowNanos());
+    this.overload = new OverloadDetector(loop.nowNanos());
   }
 
   /** Pays for work in advance if the team can, and nobody is waiting. */
@@ -48,8 +48,8 @@ final class Pacer {
     long sinceNanos = loop.nowNanos();
     ArrayDeque<Lifeline> line = isNew ? fresh : underWay;
     if (isNew && fresh.isEmpty()) {
-      backlog.began(sinceNanos);
-    } else if (isNew && backlog.isOverload(sinceNanos)) {
+      overload.began(sinceNanos);
+    } else if (isNew && overload.isOverload(sinceNanos)) {
       throw refusal();
     }
     line.add(lifeline);
@@ -65,7 +65,7 @@ final class Pacer {
           return;
         }
         account.waits.increment();
-        if (isNew && nowNanos - sinceNanos >= Backlog.STANDING_NANOS) {
+        if (isNew && nowNanos - sinceNanos >= OverloadDetector.STANDING_NANOS) {
           throw refusal();
         }
         lifeline.sleep(Math.clamp(waitNanos, MIN_NAP_NANOS, MAX_NAP_NANOS));
@@ -80,7 +80,7 @@ final class Pacer {
 
   private KeystoneException refusal() {
     long nowNanos = loop.nowNanos();
-    backlog.refused(nowNanos);
+    overload.refused(nowNanos);
     backoff.noteOverShare();
     account.refusals.increment();
     return new KeystoneException(

@@ -13,7 +13,7 @@ import keystone.runtime.Loop;
  * <p>A limited team pays in advance what its transactions have lately cost, so that they start
  * evenly and then run undisturbed. One that costs more pays as it goes, in instalments.
  */
-public final class Tab implements Meter {
+public final class TransactionMeter implements Meter {
   private static final double INSTALMENT_NANOS = 2e6;
   private static final double MIN_ADVANCE_NANOS = 1e6;
   private static final double COLD_DEPOSIT_NANOS = 5e6;
@@ -48,7 +48,7 @@ public final class Tab implements Meter {
   private boolean admitted;
   private boolean running;
 
-  Tab(Loop loop, TeamLedger ledger, Admission.Team team, Lifeline lifeline) {
+  TransactionMeter(Loop loop, TeamLedger ledger, Admission.Team team, Lifeline lifeline) {
     this.loop = loop;
     this.ledger = ledger;
     this.team = team;
@@ -196,10 +196,10 @@ public final class Tab implements Meter {
   }
 
   private void prepay(double nanos, double reads, long nowNanos) {
-    if (!team.pacer.tryToPay(nanos, reads, nowNanos)) {
+    if (!team.debtQueue.tryToPay(nanos, reads, nowNanos)) {
       stepExcused = true;
       boolean wasRunning = stop();
-      team.pacer.awaitAndPay(lifeline, nanos, reads, !admitted);
+      team.debtQueue.awaitAndPay(lifeline, nanos, reads, !admitted);
       if (wasRunning) {
         start();
       }

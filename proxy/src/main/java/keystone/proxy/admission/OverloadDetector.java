@@ -7,7 +7,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * election. A queue that stands is an overload, which lasts until nothing has been refused for a
  * while.
  */
-final class Backlog {
+final class OverloadDetector {
   static final long STANDING_NANOS = MILLISECONDS.toNanos(1500);
   private static final long CALM_NANOS = MILLISECONDS.toNanos(500);
 
@@ -25,7 +25,7 @@ final class Backlog {
   private boolean growing;
   private long lastRefusalNanos;
 
-  Backlog(long nowNanos) {
+  OverloadDetector(long nowNanos) {
     sinceNanos = nowNanos;
     lastRefusalNanos = nowNanos - CALM_NANOS;
   }
