@@ -32,6 +32,7 @@ public final class Mutations {
   private final Entities entities;
   private final WriteSet writes;
   private final UniqueValues unique;
+  private final ExpiredWrites expired;
   private final long[] counts = new long[COUNTERS.length];
   // For each vertex deleted while it had edges, how many of its edge halves are left.
   private final Map<VertexId, Long> halvesLeft = new LinkedHashMap<>();
@@ -45,6 +46,7 @@ public final class Mutations {
     this.entities = execution.entities();
     this.writes = execution.graph().writes();
     this.unique = new UniqueValues(execution);
+    this.expired = new ExpiredWrites(execution);
   }
 
   /** Lets expressions read a vertex that {@link #createVertex} is about to be called for. */
@@ -94,6 +96,7 @@ public final class Mutations {
     for (EdgeValue old : edges) {
       EdgeValue edge = replacements.edge(old, replacements.count());
       writes.addEdge(edge.start(), edge.type(), edge.end(), edge.id(), entities.row(edge));
+      expired.note(edge, entities.row(edge));
     }
   }
 
@@ -116,6 +119,7 @@ public final class Mutations {
       throw Entities.deleted("node");
     }
     writes.addEdge(edge.start(), edge.type(), edge.end(), edge.id(), edge.properties());
+    expired.note(edge, edge.properties());
     noteIfKeyless(edge.start(), edge);
     noteIfKeyless(edge.end(), edge);
     count(Counter.RELATIONSHIPS_CREATED, 1);
@@ -156,6 +160,7 @@ public final class Mutations {
     PropertyMap after = before.patched(changes);
     writes.replaceEdge(edge.start(), edge.type(), edge.end(), edge.id(), after);
     entities.changed(edge, after);
+    expired.note(edge, after);
     count(Counter.PROPERTIES_SET, changes.size());
   }
 
@@ -196,6 +201,7 @@ public final class Mutations {
    */
   public void delete(VertexId vertex, long halves) {
     if (entities.markDeleted(vertex)) {
+      expired.takeAt(vertex).forEach(this::delete);
       writes.deleteVertex(vertex);
       if (halves > 0) {
         halvesLeft.put(vertex, halves);
@@ -207,6 +213,7 @@ public final class Mutations {
   /** Has a vertex and all its edges deleted after the statement commits. */
   public void deleteInStages(VertexId vertex) {
     if (entities.markDeleted(vertex)) {
+      expired.takeAt(vertex).forEach(this::delete);
       execution.graph().deleteInStages(vertex);
       count(Counter.NODES_DELETED, 1);
     }

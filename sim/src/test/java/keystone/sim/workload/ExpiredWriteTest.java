@@ -1,0 +1,55 @@
+package keystone.sim.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A statement can still name an edge that it wrote with an expired time, and no read finds. */
+final class ExpiredWriteTest {
+  private static final String EXPIRE = "MATCH (a:A {id: 1})-[e {n: 1}]->() SET e.ts = 1 WITH a, e ";
+  private static final String STATE =
+      "MATCH (b:A {id: 2}) RETURN COUNT { (b)<--() }, COUNT { (:A) }";
+
+  private final CalmCluster cluster = new CalmCluster(4);
+
+  @BeforeEach
+  void load() {
+    cluster.run(0, "CREATE CONSTRAINT FOR (n:A) REQUIRE n.id IS UNIQUE");
+    cluster.run(0, "CREATE (:A {id: 1})-[:T {ts: 100, n: 1}]->(:A {id: 2})");
+    cluster.run(0, "CALL keystone.expireBefore('T', 'ts', 10)");
+  }
+
+  @Test
+  void deletingItDoesNotStandForDeletingALiveEdge() {
+    cluster.run(0, "MATCH (a:A {id: 1}), (b:A {id: 2}) CREATE (a)-[:T {ts: 100}]->(b)");
+    assertThatThrownBy(() -> cluster.run(0, EXPIRE + "DELETE a WITH e DELETE e"))
+        .hasMessageContaining("still has relationships");
+    assertThat(cluster.run(1, STATE)).isEqualTo("[2, 2]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        EXPIRE + "DELETE a",
+        EXPIRE + "DETACH DELETE a",
+        "MATCH (b:A {id: 2}) CREATE (a:A {id: 3})-[e:T {ts: 1}]->(b) WITH a, e DELETE a",
+        "MATCH (b:A {id: 2}) CREATE (a:A)-[e:T {ts: 1}]->(b) SET a.id = 3 WITH a, e DELETE a"
+      })
+  void itCannotComeBackOnceAnEndIsDeleted(String deletion) {
+    assertThatThrownBy(() -> cluster.run(0, deletion + " WITH e SET e.ts = 200"))
+        .hasMessageContaining("has been deleted");
+    assertThat(cluster.run(1, STATE)).isEqualTo("[1, 2]");
+  }
+
+  @Test
+  void itHoldsItsEndsOnlyIfItHasComeBack() {
+    assertThatThrownBy(() -> cluster.run(0, EXPIRE + "SET e.ts = 200 WITH a DELETE a"))
+        .hasMessageContaining("still has relationships");
+    cluster.run(0, EXPIRE + "DELETE a");
+    assertThat(cluster.run(1, STATE)).isEqualTo("[0, 1]");
+  }
+}
