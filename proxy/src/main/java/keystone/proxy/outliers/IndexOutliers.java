@@ -60,8 +60,15 @@ final class IndexOutliers {
     }
   }
 
-  /** Replaces both filters in one step, so that no outlier passes between them. */
+  /**
+   * Replaces both filters in one step, so that no outlier passes between them. A read that waits
+   * for its version may still hold the old one, which hears of no more outliers.
+   */
   synchronized void setFilters(@Nullable OutlierFilter inUse, @Nullable OutlierFilter building) {
+    OutlierFilter old = current;
+    if (old != null && !old.equals(inUse)) {
+      old.invalidate();
+    }
     current = inUse;
     next = building;
   }

@@ -33,4 +33,23 @@ class IndexOutliersTest {
     outliers.setFilters(filter, null);
     assertThat(outliers.filterFor(FALSE, 10)).isNull();
   }
+
+  /** An early read picks its filter, waits for its version, and then asks whether it is valid. */
+  @Test
+  void aFilterThatIsReplacedWhileAReadWaitsNoLongerAnswers() {
+    OutlierFilter rebuilt = new OutlierFilter(FALSE, 100);
+    filter.markBuilt(1);
+    outliers.setFilters(filter, null);
+    outliers.setFilters(filter, rebuilt);
+    assertThat(outliers.filterFor(FALSE, 5)).isSameAs(filter);
+
+    rebuilt.markBuilt(4);
+    outliers.setFilters(rebuilt, null);
+    outliers.add(new Outliers(1, new long[] {42}));
+
+    assertThat(filter.mayContain(42)).isFalse();
+    assertThat(filter.isValid()).isFalse();
+    assertThat(outliers.filterFor(FALSE, 5)).isSameAs(rebuilt);
+    assertThat(rebuilt.mayContain(42)).isTrue();
+  }
 }
