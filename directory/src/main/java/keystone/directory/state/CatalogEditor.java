@@ -41,7 +41,7 @@ final class CatalogEditor {
   private final List<Catalog.Index> indexes;
   private final List<User> users;
   private final List<Team> teams;
-  private boolean declaredValue;
+  private boolean addedRule;
 
   CatalogEditor(Catalog old, long version) {
     this.old = old;
@@ -58,11 +58,11 @@ final class CatalogEditor {
   }
 
   /**
-   * The new catalog, or the old one if nothing changed. Fences, keys and common values invalidate
+   * The new catalog, or the old one if nothing changed. Fences, constraints and common values invalidate
    * planned writes.
    */
   Catalog result() {
-    boolean fenced = declaredValue || !keys.equals(old.keys()) || !fences.equals(old.fences());
+    boolean fenced = addedRule || !keys.equals(old.keys()) || !fences.equals(old.fences());
     Catalog edited = stamped(old.version(), old.fenceVersion());
     return edited.equals(old) ? old : stamped(version, fenced ? version : old.fenceVersion());
   }
@@ -161,6 +161,7 @@ final class CatalogEditor {
   void declareUnique(int id, SessionCommand.DeclareUnique unique) {
     requireFenceWithCarriers(unique.fenceSession(), unique.index().labelOrType());
     addIndex(id, unique.index(), true);
+    addedRule = true;
   }
 
   void createIndex(int id, SessionCommand.CreateIndex index) {
@@ -317,7 +318,7 @@ final class CatalogEditor {
         index.id() == id && index.canHaveCommonValue() && (common == null || index.common() == null)
             ? index.withCommon(common)
             : index);
-    declaredValue = common != null && !indexes.equals(old.indexes());
+    addedRule = common != null && !indexes.equals(old.indexes());
   }
 
   private void requireFreeName(String name) {
