@@ -78,7 +78,6 @@ final class RewindTest {
     startMembers(StoredLog.EMPTY, StoredLog.EMPTY, StoredLog.EMPTY);
     cluster.runMillis(1_000);
     startNodes();
-    cluster.runMillis(200);
 
     assertThat(cluster.standstill().reason()).contains("belongs to an existing cluster");
     assertThat(cluster.nodes()).allMatch(node -> node.failure == null);

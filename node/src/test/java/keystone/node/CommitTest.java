@@ -11,6 +11,7 @@ import keystone.model.TransactionId;
 import keystone.model.VertexId;
 import keystone.model.change.Change;
 import keystone.model.column.VertexColumn;
+import keystone.node.SimCluster.Machine;
 import keystone.wire.directory.CopyId;
 import keystone.wire.storage.Append;
 import keystone.wire.storage.Outcome;
@@ -45,6 +46,22 @@ final class CommitTest {
     cluster.simulation.network().setTap((_, _, _) -> true);
     assertThat(writer.await(vote)).isEqualTo(Status.PREPARED);
     assertThat(cluster.image().placement(0).epoch()).isEqualTo(1);
+  }
+
+  /** P2 stands under P10b: a complaint ends the wait only by taking the replica out of the set. */
+  @Test
+  void aPrepareThatAReplicaLacksIsAnsweredOnlyOnceThatHasLeftTheSet() {
+    Machine backup = cluster.backupOf(0, 0);
+    cluster
+        .simulation
+        .network()
+        .setTap((_, to, sent) -> !(to.equals(backup.name) && sent instanceof Append));
+
+    assertThat(writer.await(writer.prepare(prepare))).isEqualTo(Status.PREPARED);
+
+    assertThat(cluster.image().placement(0).inSync().stream().map(cluster::machineOf))
+        .hasSize(2)
+        .doesNotContain(backup);
   }
 
   @Test

@@ -78,6 +78,41 @@ final class RaceTest {
     ledger.checkAll();
   }
 
+  /** P5: a complaint may end that wait, but only by an epoch that voids the request. */
+  @Test
+  void aJoinerThatIsComplainedOfIsNotAddedByItsLateRequest() {
+    List<Message> held = new ArrayList<>();
+    cluster
+        .simulation
+        .network()
+        .setTap((_, to, sent) -> {
+          if (asksToAdd(sent)) {
+            held.add(sent);
+            return false;
+          }
+          return held.isEmpty()
+              || !to.equals(joiner.name)
+              || !(sent instanceof Append || sent instanceof JoinOffer);
+        });
+    startMove();
+    cluster.simulation.runUntil(() -> !held.isEmpty(), SimCluster.PATIENCE);
+    long askedIn = cluster.image().placement(0).epoch();
+
+    assertThat(ledger.client.await(ledger.startWrite())).isPositive();
+    assertThat(cluster.image().placement(0).epoch()).isGreaterThan(askedIn);
+
+    cluster
+        .simulation
+        .network()
+        .setTap((_, to, sent) ->
+            !to.equals(joiner.name) || !(sent instanceof Append || sent instanceof JoinOffer));
+    deliver(SimCluster.DIRECTORY.getFirst(), held.getFirst());
+    assertThat(cluster.image().placement(0).inSync().stream().map(cluster::machineOf))
+        .doesNotContain(joiner);
+    cluster.simulation.network().setTap((_, _, _) -> true);
+    ledger.checkAll();
+  }
+
   /** P5: taking a new copy id now would disown the one in the in-sync set. */
   @Test
   void anOfferThatIsRepeatedAfterItsJoinChangesNothing() {

@@ -77,7 +77,7 @@ class TimeLayoutTest {
         youngRows += layer.ref().contents().rows();
       }
     }
-    assertThat(youngRows).isBetween(WINDOW, WINDOW * 9 / 5);
+    assertThat(youngRows).isBetween(WINDOW, WINDOW * 8 / 5);
     assertThat(latestOld).isBetween(START, START + ids - WINDOW);
   }
 

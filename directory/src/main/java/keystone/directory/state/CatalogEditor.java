@@ -58,8 +58,8 @@ final class CatalogEditor {
   }
 
   /**
-   * The new catalog, or the old one if nothing changed. Fences, constraints and common values invalidate
-   * planned writes.
+   * The new catalog, or the old one if nothing changed. Fences, constraints and common values
+   * invalidate planned writes.
    */
   Catalog result() {
     boolean fenced = addedRule || !keys.equals(old.keys()) || !fences.equals(old.fences());
