@@ -79,6 +79,20 @@ class OutlierScanTest {
     }
   }
 
+  /** Its outliers may have been listed before the filter began to listen (R11c). */
+  @Test
+  void givesAnOutlierThatIsStillPending() {
+    TestStore test = new TestStore(StoreSettings.withMemory(0));
+    test.catalog = INDEXED;
+    VertexId vertex = VertexId.of(0, 1);
+    test.commit(List.of(change(vertex, false, false)));
+    test.flush();
+    assertThat(scan(test, false)).isEmpty();
+
+    test.partition.prepare(test.newId(), List.of(change(vertex, true, true)));
+    assertThat(scan(test, false)).containsExactly(vertex.hash());
+  }
+
   @Test
   void readsLittleOfColdDataAndGivesLittleElse() {
     TestStore test = new TestStore(StoreSettings.withMemory(0));
