@@ -45,3 +45,26 @@ Going on from the backup's next id repeats the ids of the writes that were lost,
 then repeat each other. A random start would collide by chance, and be too large for JavaScript. So the start is a line that rises with the clock, at 2^24 ids a second: 56 times the
 target's write rate. This is the one place where a clock is trusted, and the maximum with the backup's own counter keeps a wrong clock from ever corrupting the graph. By reasoning, a chunk that
 mixes edges from before and after a restore spends about 3 bytes more on each id; that was not measured.
+
+## Measurements of release 0.1.0
+
+At size 1 (18 million edges, 1,024 partitions), with four storage nodes, the local blob service and the command all on 6 cores of an AMD EPYC virtual machine. Each
+is one run, with the folder on the same disk. The load is `fraud` at 6,000 traversals and 4,500 writes a second.
+
+| | Took | Copied | Worst second's p99: traversals, writes |
+|---|---|---|---|
+| Full, at rest | 7.3 s | 474 MiB | |
+| Full, under load | 8.2 s | 481 MiB | 18 ms, 33 ms |
+| Incremental, a minute later | 7.0 s | 19 MiB of 491 | 12 ms, 25 ms |
+| Restore into five nodes | 1.7 s | 494 MiB | |
+
+Without a backup, that p99 is about 3 ms and 8 ms. The copying takes 1 to 2 s of a full backup, so it runs at 250 MiB a second or more.
+
+```sh
+./keystone bench fraud --dir /tmp/fraud --up='--storage 4 --memory 800m' --rate 6000 --seconds 100 --timeline --server-cores 0-5 --load-cores 6-7 \
+  --at '20:run:taskset -c 0-5 ./keystone backup --dir $DIR --to /tmp/backups' --at '80:run:taskset -c 0-5 ./keystone backup --dir $DIR --to /tmp/backups'
+```
+
+In another run, a backup and an export were started at rest, and then kept paused for all but a few milliseconds in every few seconds. For the next 160 s the cluster took that load, moved
+2% of its partitions at a time, and had one node killed, one paused, and the directory's leader killed. Both then finished. The export, and an export of the restored backup, had
+exactly the 20 million rows of an export taken beforehand.

@@ -12,7 +12,7 @@ The first sign came from import: 1.8 s of a 3.5 s run went on uploading 1,024 se
 
 The second client is about 350 lines on Netty: a pool of connections, a signer, and three requests.
 It runs on the scheduler's own thread. The SDK is kept runnable as `keystone bench blob-client
---sdk`, and [the figures](../docs/blob-service.md#the-clients-cost) are in the docs.
+--sdk`, and the figures are [below](#measurements-of-release-010).
 
 We had guessed that the SDK would cost about 300 µs for a GET. Once fully compiled it costs 62, four
 times ours and less bad than feared. What decides it is how long that takes: the SDK's first 10,000
@@ -45,3 +45,15 @@ Imports get one digit for the same reason: every session that ends costs each no
 
 One way to the metadata service was left. For a profile that names a role and no region, the SDK builds its own client of the token service, and asks its default chain
 for a region. The process now sets the SDK's region first, unless the user has.
+
+## Measurements of release 0.1.0
+
+| Client CPU for each | Ours | The SDK |
+|---|---|---|
+| Start-up and the first PUT | 250 ms | 820 ms |
+| The first 1,024 PUTs of 256 KiB | 0.67 ms | 3.0 ms |
+| The first 10,000 GETs of 8 KiB | 87 µs | 749 µs |
+| A GET after 210,000 others | 16 µs | 62 µs |
+
+These are from `keystone bench blob-client --endpoint URL [--sdk]`, with 32 requests in flight, on
+four AMD EPYC cores of a virtual machine. They count the whole process, compiling included.

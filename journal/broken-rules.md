@@ -76,3 +76,8 @@ Apart from [those six runs](verification.md), four changes were put into the rea
 | X1 an edge does not guard its ends | 3 | `NO_GHOST` |
 | X2 pending writes do not conflict | 6 | `NO_LOST_UPDATE`, `ATOMIC` |
 | R4 pending transactions are ignored | 10 | `ATOMIC`, `EXACT_EDGES` |
+
+## The sweep before release 0.1.0
+
+Seeds 1 to 10,000 passed at `7f92a7b`, with 313,308 faults, 4.3 million commits and 6.9 million answers checked. They took 70 to 90 minutes of
+processor time.

@@ -1,7 +1,7 @@
 # The directory: ticks, decisions and a thousand nodes
 
 Figures are from `keystone bench directory`, which runs three real members against stand-in nodes and proxies, unless they are said to have
-come with the design. The current ones are in [docs/directory.md](../docs/directory.md).
+come with the design. Those of release 0.1.0 are [at the end](#measurements-of-release-010).
 
 ## A reply carries every unfinished decision
 
@@ -116,3 +116,33 @@ moves at all. It was not found.
 
 The balancer's tests found that moves which ended between two looks were not counted, and that the cluster called itself balanced while new nodes
 were still too fresh to be given primaries.
+
+## Measurements of release 0.1.0
+
+All over loopback, on one 8-core AMD EPYC virtual machine.
+
+`keystone bench directory` runs three real members against stand-in nodes and proxies, which use the real clients and wire protocol but
+hold no data. There are 16,384 partitions. Every version is checked to hold the commits acknowledged before it was asked for.
+
+| Nodes, proxies | Versions, commits a second | Their ticks a second | A version's tick: p50, p99 | A commit's | Cores: leader, each follower | Pause if the leader is killed |
+|---|---|---|---|---|---|---|
+| 3, 1 | idle | 5 | | | 0.04, 0.02 | |
+| 3, 1 | 1,000, 430 | 765, 393 | 0.2, 0.4 ms | 0.7, 1.2 ms | 0.28, 0.14 | 84 ms |
+| 3, 1 | 52,000, 22,000 | 473, 243 | 0.3, 0.7 ms | 1.2, 2.2 ms | 0.30, 0.15 | 151 ms |
+| 1,000, 100 | 700,000, 300,000 | 38,700, 24,400 | 0.5, 1.1 ms | 1.3, 3.5 ms | 1.39, 0.22 | 176 ms |
+
+In the last row the three members share four cores, the 1,100 stand-ins share the other four, and the leader sends 50 MB/s. An earlier run
+had p99s of 1.4 and 4.4 ms. With the gap between ticks, a query there waits 2.1 ms for its version at the median, and 5.4 ms at p99.
+
+```sh
+KEYSTONE_JAVA_OPTIONS='-Xms24g -Xmx24g -Xmn8g -XX:+UseParallelGC -XX:+AlwaysTenure' ./keystone bench directory --nodes 1000 \
+  --proxies 100 --reads 400000 --writes 300000 --threads 2 --warmup 40 --seconds 60 --lose 50 --add 100 --kill-leader \
+  --member-options='-Xmx1g -Xmn256m' --server-cores 0-3 --load-cores 4-7
+```
+
+| At 1,000 nodes, under that load | |
+|---|---|
+| 50 nodes of one zone fall silent | Every partition takes writes again after 0.6 s (two runs). Until all is balanced again, the ticks' p99s are 3.3 and 6.1 ms |
+| Their repair | 15.5 s, with stand-in joins of 0.5 s. No node took in more than one 2 GiB copy at a time. Stand-ins move no bytes, so this tests the directory's limit and not [a node's blob share](../docs/tiers.md) |
+| 100 nodes are added | 4,620 moves, 0.99 times their even share, in 97 s. The p99s are 8 and 16 ms, with the stand-ins' own collector pausing them for 2% of that time |
+| The leader, after 341,000 entries | 5 MB of log and snapshots; 1.1 GB resident, with a heap of 1 GiB |

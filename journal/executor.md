@@ -87,3 +87,18 @@ messages and lookups.
 - A shortest path picks the side to extend by its number of vertices, not their degrees.
 - A shortest path whose predicate needs the whole path lists paths by length, which can take exponential time.
 - Sums and groups are made at the proxy; only counts are made at the data.
+
+## Measurements of release 0.1.0
+
+`keystone bench executor` replays recorded answers on one thread, so it times the executor and the decoding of replies and nothing
+else. Graph of size 1, 2,000 uniformly drawn accounts, median of 31 passes, AMD EPYC:
+
+| Statement of the [benchmark](../docs/benchmarks.md) | µs | Garbage, KB | Reads | Vertices asked |
+|---|---|---|---|---|
+| Shared devices | 15.4 | 52 | 3 | 301 |
+| Top payees | 4.6 | 11 | 2 | 8 |
+| Reach in time order | 15.5 | 48 | 3 | 118 |
+| Rings | 9.5 | 32 | 4 | 17 |
+| Add a transfer | 1.2 | 3.5 | 2, in one round | 2 |
+| Merge a device and its edge | 2.2 | 7.7 | 3 | 3 |
+| Set a property | 0.7 | 2.3 | 1 | 1 |

@@ -3,7 +3,7 @@
 The aim: with 900 teams at 60% of the peak, one more floods the cluster with heavy and cold queries, and
 the others keep a p99 of 50 ms and see no refusal. Every figure here was measured, with `bench teams`
 and `bench cold-teams` on 8-core VMs (6 cores for all servers), in single runs. The flood has 300
-connections that resend at once. [docs/teams.md](../docs/teams.md) has the rules and the current figures.
+connections that resend at once. [docs/teams.md](../docs/teams.md) has the rules, and the release's figures are [at the end](#measurements-of-release-010).
 
 ## Why queues were not enough
 
@@ -130,3 +130,46 @@ for its quota. It now runs on, into debt.
 - Within a held-back team, two long statements on a thread keep its short ones out.
 - Primaries take commits in order of arrival. Only the proxy's pacing stands between a team's large
   writes and everyone else's.
+
+## Measurements of release 0.1.0
+
+```sh
+./keystone bench teams --peak --server-cores 0-5 --load-cores 6-7      # --skewed, --teams N, --flood KIND,...
+./keystone bench cold-teams --size 6 --peak --probe 0 --rate 17000 --server-cores 0-5 --load-cores 6-7
+./keystone bench overload --peak --server-cores 0-3 --load-cores 4-7   # --times N, --teams N
+```
+
+These are single runs, at size 1 unless stated, on 8 cores of AMD EPYC virtual machines. No checked answer was wrong.
+`teams` spreads `fraud` over 900 teams with 2,700 connections, whose peak was 20,700 traversals a second, and offers
+12,400. One more team then keeps 300 connections busy with scans, deep traversals, large collections, computation and
+large writes: the first flood that those processes meet. `cold-teams` does the same to `recent`, with 15% of the graph in memory.
+
+| The other teams | p99 of traversals, writes | Refused |
+|---|---|---|
+| No flood, 30 s | 6, 15 ms | 0 |
+| Flood, 30 s | 21, 30 ms; 34 for traversals in the worst second | 0 |
+| Flood, 40 teams, without the [start-up cache](../docs/operations.md#the-keystone-command), 8 s, two runs | 28, 38 and 22, 31 ms | 0 |
+| `cold-teams`, 3,000 a second, 60 s | 27, 47 ms | 0 |
+| `cold-teams` at size 6, 6,800 a second: 60% of the peak that the same run found, 60 s | 27, 33 ms | 0 |
+| `cold-teams` at size 6, 10,300 a second: 60% of another run's peak, 60 s | 34, 48 ms | 0 |
+| **The same rate, with the flood and the load both starting on an idle proxy**, 60 s | 122, 191 ms, from a first second of 0.6 s | 0 |
+
+The row in bold misses the aim of 50 ms. A proxy that has found no team active has no ceiling until its next look, 100 ms later, which lets a whole flood in. The peak of
+`cold-teams` falls as writes [outgrow the window's memory](../docs/tiers.md#limits), from 17,100 to 11,300 in these two searches. At size 1 a node has only
+6 MB for unflushed writes: at 4,000 a second, with 100 teams, the flood's slow transactions filled that, and the writes' p99 was 121 ms.
+
+`overload` offers three times the peak for 60 s over 8,000 connections, and then 60% of it. A request that finds
+no free connection within 5 ms is dropped. These runs had the servers on 4 cores and offered 36,000 traversals a second. A like
+machine's peak was 12,400.
+
+| | One team | 200 teams |
+|---|---|---|
+| Traversals served a second | 12,300 | 14,200 |
+| p99 of what was served, from its intended start | 49.7 ms | **59 ms** |
+| Requests refused a second | 7,600 | 7,400 |
+| Requests a second that found no connection | 33,800 | 30,800 |
+
+Many teams miss the aim of 50 ms. With 900, on a slower machine and over 30 s, it was 94 ms. Shorter runs are worse, since an overload's first
+1.5 s are its slowest. Refusals end within about 0.3 s of the overload, and p99 is under 30 ms in the second after it.
+
+In another such run, the proxy's resident memory went from 1.0 to 1.1 GB.

@@ -129,3 +129,25 @@ as text from other readers of the files. `query --format csv` is the output for 
 The memory budget was divided among the threads on the assumption that a row is small. So 100 rows of 3 MB ran a heap of 512 MB out on 26 threads. Capping the threads by the
 longest row allowed would have slowed every import. Instead a chunk waits for room by its length, and the steps that hold a bucket run on as many threads as the largest bucket allows.
 That heap then loaded 30 rows of 15 MB, and an export of 900 MB with a hub of long edges and 2,000 sparse columns. Export and backup had passed on the same data unchanged.
+
+## Measurements of release 0.1.0
+
+The benchmark's graph, on a virtual machine with 8 AMD EPYC cores that also runs the whole cluster of
+three storage nodes. `keystone bench generate --size 1 --out D` writes the files and prints the flags.
+
+Times include the JVM's start and exit. There are 1,024 partitions.
+
+| | CSV | Time | Stored |
+|---|---|---|---|
+| Import of 1.6 million vertices and 18 million edges | 0.8 GB | 4.4 s (4.3 to 5.2) | 472 MiB |
+| The same files into PostgreSQL, with its indexes | | 9.3 s (8.9 to 9.9) | 2.5 GiB |
+| Import of 8 million vertices and 90 million edges | 3.8 GB | 31 s | 2.3 GiB |
+| Import of two plain files: 1 million text keys, and 6 million skewed edges in no order | 0.5 GB | 6.1 s, and 4.7 s in a second run with a heap of 512 MB | 616 MiB |
+| Export of the first graph | | 7.9 s | |
+
+The first two rows are medians of five alternating runs of `keystone bench fraud --system keystone,postgres`, on new
+seeds. The others are single runs.
+
+Four 2-core machines loaded 54 million edges (2.3 GB) together in 29 s, with 22 to 35 s of CPU each. One of them alone took
+31 s, with 54 s of CPU. Nearly half of the 29 s went on passing rows through a single `keystone blob`, at about 500 MB/s. So
+parts help when one machine lacks the disk for the spill, or when the blob store is faster than that.

@@ -86,3 +86,47 @@ planning each lookup's text, and a share of starting the shell that sent 1,000 o
 - At 1,000 nodes every lookup waits for the slowest, and costs 1,000 messages. A property that is looked up constantly is better modelled
   as a keyed vertex with an edge.
 - The throttle's rate is fixed, and does not follow how much room the node has.
+
+## Measurements of release 0.1.0
+
+`keystone bench indexes` imports edgeless `Card {id, serial}` vertices, both values scattered over 40 bits, builds an index on `serial`, and
+then makes lookups one at a time through the official driver, checking each. Three storage nodes and every other role share 8 cores of an
+AMD EPYC, unless noted.
+
+**Building**, with `--vertices 100000000`. Keystone's CPU counts all processes, so also the uploads and the other replicas' loading. The
+peers (`--system postgres,neo4j`) keep one copy, and had one run each.
+
+| System | Seconds | Entries a second | For each second of CPU |
+|---|---|---|---|
+| Keystone, in new processes | 11.0 | 9.1 million | 1.4 million |
+| Keystone, again | 7.2 | 14.0 million | 2.7 million |
+| PostgreSQL 18, `CREATE INDEX CONCURRENTLY` with 4 workers | 38.9 | 2.6 million | Not measured |
+| Neo4j Community 2026.08, in a new process | 67.8 | 1.5 million | 0.7 million |
+
+A file costs about 10 ms of CPU however small it is, so 20 million entries in 16,384 partitions took 87 s (on shared, busy cores).
+
+**Building beside queries.** One cluster held the `fraud` graph at size 1 and 50 million cards, on 6 cores of an 8-core virtual machine. `bench
+fraud` offered 3,700 traversals a second, 60% of that machine's peak, and `--at 20:run:...` created the index after 20 quiet seconds. The
+build then did about 0.65 million entries a second. Each second's p99 for traversals, in milliseconds:
+
+| Run | Quiet: median, worst | Building: median, worst |
+|---|---|---|
+| The first build in these processes | 18.4, 45 | 19.2, 118 |
+| The second | 17.9, 56 | 17.0, 30 |
+
+No request failed. The quiet median on this machine varies from 12 to 18 ms between runs, so a rise of up to half could hide in that noise.
+
+**Lookups**, in milliseconds:
+
+| Cluster | Lookup | p50 | p99 | Blob reads |
+|---|---|---|---|---|
+| 100 million, 1,024 partitions, on an 8-core virtual machine, partly in the disk cache | Equal | 1.1 | 1.7 | 0 |
+| | A range of about 10 | 3.2 | 9.1 | 0 |
+| | The next 10 in order, mostly spent reading the disk | 44 | 58 | 0 |
+| 20 million, 16,384 partitions, none resident (`--up='--memory 200m'`), disk cache | Equal | 7.1 | 13.9 | 0 |
+| | Equal, with no match | 4.6 | 9.8 | 0 |
+| The same with no disk cache and `--blob-latency 25ms,120ms`, on shared, busy cores | Equal | 80 | 196 | 2.24 |
+| | Equal, with no match | 17 | 110 | 0.17 |
+
+A match needs two reads, the index's page and the vertex, so about 0.2 are wasted on the other 16,383 partitions. With 20 million, the disk
+cache's files were in the operating system's page cache. Each figure comes from 200 to 3,000 lookups.

@@ -1,7 +1,6 @@
 # What broke at two billion vertices
 
-The largest graph before this had 146 million edges on one machine. Every figure here was measured, on virtual machines; the final ones are in
-[docs/large-graph.md](../docs/large-graph.md). A rehearsal at a tenth of the size, with the same data on each node, found the first two faults.
+The largest graph before this had 146 million edges on one machine. Every figure here was measured, on virtual machines; the final ones are [at the end](#the-run-on-release-010). A rehearsal at a tenth of the size, with the same data on each node, found the first two faults.
 Most of the others needed 39 nodes.
 
 ## Making the graph
@@ -66,3 +65,110 @@ Through Cypher, every half would cross the network to a proxy. A join of the two
 digests need neither, and any machine can add up any partition from the blob store, so the check took 137 and 151 s. It applies tombstones with its own
 code, since a check that shared the merge's logic would share its mistakes. It cannot see an edge that is missing at both ends. The checked
 traversals are there for that.
+
+## The run on release 0.1.0
+
+The benchmark's `recent` graph at size 1,250, on 79 virtual machines: 2 billion vertices and 22.6 billion edges in 16,384 partitions, with one
+vertex of 50 million edges. No answer was wrong.
+
+While partitions move, nodes restart cold and an index is built, **the highest rate that held p99 ≤ 50 ms was 3,000 traversals and 2,250 writes a
+second**. Traversals alone stayed within it at 10,000, where writes did not. With none of those failures, 12,000 held for 15 s. These are 0.75% to
+3% of the 400,000 that [the capacity page](../docs/capacity.md) plans for.
+
+### The cluster
+
+| Role | Machines | Cores each | |
+|---|---|---|---|
+| Storage | 39, in 3 zones | 4 | `--memory 2600m --disk-cache 21g --threads 1`. Memory is 14.8% of the stored graph. The cache bypasses the page cache, and holds the 18 GB that a node serves, but not its other copies |
+| Proxy | 8 | 6 | `--threads 2`. Each machine also runs a load generator and a blob service |
+| Directory | 3 | 2 | |
+| Blob service | 28 more | 1 | All 36 have a latency of 25 ms median and 120 ms p99, and a cap of 100 MiB/s each |
+
+The last machine ran the commands. The processors are AMD EPYC on shared hosts, and there is no TLS. The network is tunnelled in software, which
+takes about twice as much CPU as Keystone does, and under load some node stalls for 0.2 to 1 s every ten seconds or so. The storage and proxy machines were on average
+less than 40% busy, so latency set every limit here, and not cores.
+
+### Loading
+
+`bench load` computes each partition's segments from the seed, with no files, and attaches them all in [one import](../docs/import.md). Run it once on
+each of any number of machines. It needs about 0.8 µs of CPU an edge, and a heap of 5 GiB for a hub of 50 million.
+
+```sh
+G='--size 1250 --hub 50000000 --seed 40419'
+C="--directory $DIRECTORY --blob-endpoint $BLOB_SERVICES"
+keystone bench load --workload recent $G $C --part $I --parts 47
+```
+
+| On 204 cores, with no injected latency | |
+|---|---|
+| Generating, uploading and attaching | 166 s, of which 7 s to attach 32,768 segments |
+| Stored | 716.7 GB, or 31.7 bytes an edge. Generated edge ids are wider than an import's |
+| Loading the windows and filling every disk cache | 3.5 minutes |
+
+### Under load
+
+A traversal meets 55 vertices and 160 edges, against 69 and 164 at size 2. There are three writes for four traversals, and one cold traversal for
+a hundred, of 200 vertices and 1,350 edges.
+
+```sh
+keystone bench recent $G --attach $PROXY --dir state --generators 8 --generator $I --meet $FIRST:7800 \
+    --rate 10000 --seconds 120 --timeline
+keystone admin churn 2.2 --directory $DIRECTORY
+keystone query --address $PROXY 'CREATE INDEX risk FOR (a:Account) ON (a.risk)'
+```
+
+In the runs with **all three failures**, 320 to 360 partitions are moving throughout, and an index is being built over all 1.25 billion accounts.
+Devices have no property to index. Half-way through, two nodes of one zone are killed and restarted with empty disk caches, which makes 840
+primaries and 2,500 copies cold.
+
+| Run | Traversals a second | p50 | p99 | Writes' p99 | Worst second's p99: traversals, writes | Refused | Checked |
+|---|---|---|---|---|---|---|---|
+| Quiet, 15 s | 12,000 | 16 ms | 29 ms | 38 ms | 37, 48 ms | 0 | 182,000 |
+| Quiet, 15 s | 20,000 | 18 ms | 42 ms | **270 ms** | 244, 387 ms | 0 | 303,000 |
+| All three, 120 s | 3,000 | 8.6 ms | 41 ms | 46 ms | 229, 416 ms | 0 | 365,000 |
+| All three, 120 s | 6,000 | 12 ms | 46 ms | **56 ms** | 492, 481 ms | 0 | 728,000 |
+| All three, 120 s | 10,000 | 17 ms | 47 ms | **64 ms** | 1.6% refused, 811 ms | 177 traversals, 21 cold ones, no write | 1,210,000 |
+
+Each is one run, and figures in bold miss the target of 50 ms. The quiet runs are from a slightly earlier build, with one load generator on a
+machine of its own and 13.7% of memory. At 3,000 a second the moves and the backfill began 8 s into the run. The restart itself refused nothing in
+any of the three, and its worst second had a p99 of 124 to 163 ms. The refusals and the worst seconds came at other moments, when a node stalled.
+Cold traversals had a p99 of about 170 ms.
+
+| Busy cores | Storage | Proxies | Directory | Blob services | The same machines' tunnels and kernels | Keystone's CPU for a traversal |
+|---|---|---|---|---|---|---|
+| Quiet, 12,000 | 14.7 | 3.6 | 0.6 | 0.3 | 35 | 1.6 ms |
+| Quiet, 20,000 | 21.2 | 4.6 | 0.7 | 0.9 | 49 | 1.3 ms |
+| All three, 10,000 | 17.4 | 4.3 | 0.5 | 2.8 | 48 | 2.2 ms |
+
+With all three, nodes read 1.6 GB/s from the blob store in 9,000 GETs a second, mostly to warm moves. The backfill did 13 to 17% of its work
+during a run. With the load and the latency off, it did nearly all the rest in 30 s, and was ready 216 and 236 s after its creation. The index
+takes 7.1 GB.
+
+### The audit
+
+`bench audit` pins a version, and reads every object of it from the blob store. It is run on many machines as `bench load` is, and exits with 1 if
+anything is wrong.
+
+| It checks that | How |
+|---|---|
+| Both halves of every edge that has not expired agree | Each half has a 64-bit digest of its id, type, ends and properties. For each partition, the digests of the edges that start there must have the same sum in both directions |
+| Every vertex index equals a scan | The digests of each file's entries must have the same sum as those of its segment's rows |
+| Queries agree with that scan | With `--attach`, it asks for the count and the sum of ids of the accounts with some risks |
+| Nothing is misplaced | Every vertex is in its own partition, and every tombstone hides one half |
+
+```sh
+keystone bench audit $C --part $I --parts 47 --attach $PROXY --lookups 10
+```
+
+After the run at 3,000 a second, and all the writes, moves and restarts before it, 47 machines read 724.0 GB in 151 s, with no injected latency.
+**Nothing was wrong.** They found 2,000,297,345 vertices, 22,623,861,683 halves in each direction and 1,250,297,793 index entries. Ten lookups of
+1.25 million accounts each took 0.2 to 2.8 s, and equalled the scan; two of them were first refused twice. An audit after the run at 10,000 also
+found nothing wrong in the stored graph.
+
+### Limits
+
+- Only the next replica in line has a partition's recent window in memory, and only the primary has it on disk. When a primary stalls, reads of old
+  edges go to the blob store.
+- A lookup that matches over a million cold rows can be refused as retryable, and succeed when sent again.
+- No run was long enough for a merge to reach an old segment, or for a backfill to end under load. None was made without the disk cache.
+- The workload reads the hub's edges only where a traversal or a delete happens on them. [supernodes.md](../docs/supernodes.md) measures such a vertex.

@@ -101,3 +101,14 @@ A transaction within that limit, but larger than a storage node's room for unflu
 worse one: for its 20 s its pending prepares kept the node full, so nobody could write. A node that stays full for 2 s now looks for one transaction that holds half of the
 room, and refuses that one for good. Refusing at once took 1 s, but would fail a stage of a large delete that a flush was about to make room for. The proxy could refuse it before sending anything, but would need every node's budget, and would
 also refuse the many that fit because the bound is soft.
+
+## Measurements of release 0.1.0
+
+Measured with `keystone bench fraud --size 0.3`, in single short runs:
+
+| Run | Result |
+|---|---|
+| `--rate 50000 --connections 3072`, on 6 cores of an 8-core VM, about three times its peak | 16,000 traversals a second were served, against 15,100 with few connections and no refusals. Their p99 from sending was 121 ms. Refusals are paced, so most of the excess waited at the client |
+
+When clients of two proxies increment the same 16 vertices and one proxy is killed, the slowest write
+through the other takes about 0.6 s.

@@ -43,4 +43,4 @@ measured.
 
 ## At full size
 
-[The backup page](../docs/backup.md#figures) has the run: an export stalled for 160 s through writes, moves, kills and an election equalled one taken at rest.
+[The entry on backups](backup.md#measurements-of-release-010) has the run: an export stalled for 160 s through writes, moves, kills and an election equalled one taken at rest.

@@ -140,3 +140,25 @@ read thread, much of it waking and being woken. Submitting a round's disk reads 
 | A limit's cutoff is one row short | 51 |
 | A shared write ignores a pending exclusive one | 47 |
 | A degree skips a segment by its bounds | 0; `LongListTest` now has the case |
+
+## Measurements of release 0.1.0
+
+`keystone bench store` loads the `fraud` graph at size 1 into one store of 1,024 partitions, and reads uniformly drawn accounts on one
+thread. An expansion reads an account's 15 transfers and returns those of the last 180 days. The figures are processor time, the median
+of five passes, on an otherwise idle 8-core virtual machine, with
+`KEYSTONE_JAVA_OPTIONS='-Xmx5g -XX:+UseG1GC -XX:+UseCompactObjectHeaders -XX:+UseTransparentHugePages'`.
+
+| ns for each vertex | Expand, 50 to a message | Fetch, 50 | Expand, 4 | Fetch, 4 |
+|---|---|---|---|---|
+| As imported | 366 | 175 | 465 | 225 |
+| With 250,000 unflushed edges | 444 | 169 | 582 | 227 |
+| After 12 such flushes, and as many unflushed | 725 | 321 | 913 | 377 |
+
+| For each edge, both halves | |
+|---|---|
+| Stored after `keystone import`, vertices included (`keystone bench fraud`) | 27.4 bytes |
+| To check, prepare and commit in one store | 1.0 µs |
+| Flushes and merges, over 13 flushes | 5.2 µs and 256 bytes written |
+
+With `--memory 64m` and 480 MiB stored on each node, after an overloaded `fraud` run, a node's live heap was 75 MiB. Its resident set had
+peaked at 1.5 GiB, because the collector uses all of the heap that it is given: 1.5 times the budget plus 1 GiB.

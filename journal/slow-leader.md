@@ -51,3 +51,25 @@ proxy talking only to the old one. With a fault that does, and a leader that sta
 The extra random draws also moved `RewindTest` onto a hole in T8. A log from before the first placement names no node that holds data, so "most of them have spoken"
 was true at once. It was adopted, served a new proxy, and that proxy then refuted the good folder. Such a log now waits for the nodes that it has registered, or for
 those that the other members' logs name.
+
+## The faults on one machine
+
+`fraud` at size 0.02 and 1,500 traversals a second, with all servers on five cores of a busy 32-core machine. One run, with each fault held for 8 s, no refusal and no wrong answer.
+
+| The leader | p99 over those seconds: traversals, writes, ms | In the worst second |
+|---|---|---|
+| Is well | 11, 21 | 17, 22 |
+| Sends everything 60 ms late, and its successor has never led | 27, 41 | 64, 80 |
+| The same, with a successor that has | 12, 19 | 40, 49 |
+| Stands still for 60 ms in every 80 | 19, 26 | 82, 85 |
+| Is paused | 9, 18 | 37, 53 |
+| Is killed | | 43, 56 |
+| Loses 2% of its packets | 8, 17 | 21, 24 |
+| Takes 60 ms longer to sync | 8, 18 | 11, 21 |
+
+```sh
+./keystone bench fraud --size 0.02 --rate 1500 --warmup 25 --seconds 100 --partitions 48 --server-cores 0-4 --load-cores 5 --at 5-13:late:leader \
+  --at 25-33:stall:leader --at 45-53:pause:leader --at 56-64:lossy:leader --at 66-74:slow_disk:leader --at 78-86:late:leader --at 94:kill:leader
+```
+
+Without the start-up cache, a member's first term begins with loading classes, and has paused writes for up to 0.5 s.

@@ -56,3 +56,11 @@ The main job comes first, and the restart is still inside its 10 s. C1's thresho
 Proxies and storage nodes [resolve their classes](fair-shares.md#the-first-flood) before they serve. Side by side on two cores each, a
 restart took 5.9 to 7.5 s with that and 5.7 to 6.9 s without. With no start-up cache it took 9.4 to 10.7 s, against 8.4 to 10.2. Doing it
 in the background would save nothing on two cores, and doing it later would undo compiled code under load.
+
+## Measurements of release 0.1.0
+
+| Cluster | Machine | `up` returns after |
+|---|---|---|
+| New and empty, 16,384 partitions. It then idles at 6% of a core a storage node | 8 cores | 3.2 s |
+| 10,000 vertices in 1,024 partitions, after `kill -9` of every process | 2 cores | 5.9 to 7.5 s in three runs; 6.6 to 8.2 s on a slower machine |
+| The same, without the start-up cache | 2 cores | 9.4 to 10.7 s; 12.5 to 14.2 s |

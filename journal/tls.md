@@ -40,3 +40,15 @@ are not kept.
 Processor time is well inside the target. The peak is inside it in two pairs of three, but the search moves
 in steps of 7%, one stall ends it, and the plain peak itself varied by a quarter on the same machine. TLS also
 takes longer to warm up: in the minute after a 75 s warm-up, the runs at 18,000 missed 50 ms three times of three, and without TLS never.
+
+## Measurements of release 0.1.0
+
+`keystone bench fraud --tls` turns on TLS both for clients and between processes, with the JDK's own engine. At size 1, with all servers on
+6 cores of an AMD EPYC virtual machine:
+
+| | No TLS | TLS |
+|---|---|---|
+| Processor time a traversal, at 18,000 a second (four pairs of runs) | 233-251 µs | 246-276 µs, or 6-10% more |
+| Peak, in 12 s runs (three pairs) | 22,400, 24,000, 30,000 | 22,400, 22,400, 24,500 |
+
+A cluster with TLS also needs a minute or two longer under load before its latency settles.

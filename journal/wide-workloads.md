@@ -98,3 +98,39 @@ storage node's.
 - Warming up at the peak rate buried both systems for most of a minute. It now rises in steps.
 - One search put Neo4j's peak for `identity` at 678 a second, probably because it was still compiling. The published run uses given rates.
 - One machine slowed until Neo4j could not hold a tenth of its earlier peak, and was given up. A peak is only good for the run that found it.
+
+## FinBench's reads on release 0.1.0
+
+`bench/src/main/resources/keystone/bench/finbench/reads.cypher` holds LDBC FinBench's six simple and twelve
+complex reads, written from its specification without the optional truncation. This is not an audited FinBench run.
+The command copies the example snapshot 100 times, to 1.4 million vertices and 11.8 million edges, and joins the
+copies. It then sends both servers the same queries, one at a time through the Java driver, and compares every answer.
+
+```sh
+./keystone bench finbench --snapshot $KEYSTONE_TEST_DATA/finbench-example/snapshot --dir /tmp/finbench \
+    --queries 200 --warmups 4 --server-cores 0-7
+```
+
+Milliseconds, on 8 cores of a busy AMD EPYC machine. Keystone has three replicas and 1,024 partitions, and Neo4j
+Community 2026.08.1 has one copy. All 3,600 answers were equal.
+
+| Read | Keystone median | p99 | Neo4j median | p99 |
+|---|---|---|---|---|
+| simple-1 | 0.9 | 2.2 | 0.8 | 1.6 |
+| simple-2 | 1.5 | 3.6 | 0.9 | 1.6 |
+| simple-3 | 1.1 | 1.9 | 0.9 | 2.4 |
+| simple-4 | 1.1 | 2.3 | 0.9 | 2.0 |
+| simple-5 | 0.9 | 1.9 | 0.6 | 1.2 |
+| simple-6 | 1.1 | 2.5 | 1.1 | 3.0 |
+| complex-1 | 2.3 | 3.7 | 1.2 | 2.4 |
+| complex-2 | 2.8 | 4.6 | 3.6 | 9.6 |
+| complex-3 | 2.6 | 8.3 | 1.7 | 17.3 |
+| complex-4 | 1.0 | 1.9 | 0.7 | 1.8 |
+| complex-5 | 1.6 | 3.1 | 2.1 | 7.0 |
+| complex-6 | 1.1 | 1.5 | 1.8 | 2.8 |
+| complex-7 | 0.9 | 1.9 | 0.8 | 1.4 |
+| complex-8 | 2.9 | 10.2 | 7.4 | 37.0 |
+| complex-9 | 1.2 | 2.0 | 0.7 | 1.3 |
+| complex-10 | 0.8 | 1.4 | 0.5 | 0.8 |
+| complex-11 | 0.9 | 1.6 | 0.6 | 1.6 |
+| complex-12 | 1.0 | 1.7 | 0.7 | 1.1 |

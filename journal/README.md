@@ -1,0 +1,122 @@
+# The journal
+
+Each entry records one design decision: the problem, the options that were tried, the wrong guesses, and the reason for the choice. Entries
+describe the code as it was when they were written, and also keep past measurements. [The manual](../README.md#documentation) describes the
+product as it is now.
+
+## Background
+
+| Entry | Subject |
+|---|---|
+| [prior-art](prior-art.md) | What production systems do, and what Keystone took from them |
+| [how-others-failed](how-others-failed.md) | Other stores' reported failures, and the tests that would catch them here |
+| [ids-and-fences](ids-and-fences.md) | Three departures from the first design |
+
+## Transactions
+
+| Entry | Subject |
+|---|---|
+| [commit-protocol](commit-protocol.md) | Persisting a write first, and then publishing it |
+| [replay](replay.md) | Replaying the loser of a conflict in the proxy |
+| [lost-updates](lost-updates.md) | How release 0.1.0 lost updates, and which writes may run concurrently |
+| [short-writes](short-writes.md) | Writes in fewer round trips, and `MERGE`s that wait for each other |
+| [early-reads](early-reads.md) | Reads that start before their version arrives |
+| [pins](pins.md) | How a long read keeps its version |
+
+## Replication and slow machines
+
+| Entry | Subject |
+|---|---|
+| [replication](replication.md) | The write-ahead log, replication and recovery |
+| [write-cost](write-cost.md) | What a write costs the storage nodes |
+| [replica-sets](replica-sets.md) | Keeping a node's peers few |
+| [peer-health](peer-health.md) | One measure of whether a peer is late or slow |
+| [benching](benching.md) | Keeping writes fast beside a slow node |
+| [read-routing](read-routing.md) | Choosing a replica, and hedging reads |
+| [graceful-shutdown](graceful-shutdown.md) | Stopping a process without an error |
+
+## The directory
+
+| Entry | Subject |
+|---|---|
+| [directory](directory.md) | Ticks, commit decisions and the balancer at 1,000 nodes |
+| [directory-restarts](directory-restarts.md) | Readmitting a member whose disk may be old |
+| [slow-leader](slow-leader.md) | Replacing a slow leader, and getting a version in one round trip |
+
+## Storage
+
+| Entry | Subject |
+|---|---|
+| [segment-format](segment-format.md) | The segment format and the read path |
+| [time-layout](time-layout.md) | Laying segments out by time, and the merge policies that were compared |
+| [tiers](tiers.md) | What memory should hold, and surviving a storm of cold reads |
+| [cheap-misses](cheap-misses.md) | Making reads from the disk cache cheaper |
+| [cold-collapse](cold-collapse.md) | A collapse under sustained writes with most data cold |
+| [value-cache](value-cache.md) | A cache of single properties |
+| [indexes](indexes.md) | Index files for each segment, so that a build has nothing to race |
+| [supernodes](supernodes.md) | A vertex with 50 million edges, end to end |
+| [expiry](expiry.md) | Expiring edges without a write for each |
+| [erasure](erasure.md) | Bounding how long deleted data survives |
+| [blob-client](blob-client.md) | A small S3 client beside the AWS SDK |
+| [bucket-claim](bucket-claim.md) | Proving that a bucket belongs to the cluster |
+
+## Cypher
+
+| Entry | Subject |
+|---|---|
+| [cypher-front-end](cypher-front-end.md) | The grammar, its limits, and the comparison with Neo4j |
+| [executor](executor.md) | The executor, and what each optimisation is worth |
+| [fibers](fibers.md) | How a query waits without blocking a thread |
+| [common-values](common-values.md) | Not fetching a property that is nearly always the same |
+| [labels](labels.md) | Several labels on a vertex |
+| [vertex-ids](vertex-ids.md) | Vertex ids that JavaScript holds exactly |
+| [batches-and-tools](batches-and-tools.md) | `CALL { } IN TRANSACTIONS`, and what Neo4j's tools need |
+
+## Load and CPU
+
+| Entry | Subject |
+|---|---|
+| [overload](overload.md) | Telling a burst from an overload, and refusing cheaply |
+| [fair-shares](fair-shares.md) | Sharing the cluster among teams by work |
+| [flow-control](flow-control.md) | One batch in flight to each peer |
+| [active-loops](active-loops.md) | Running a proxy on as few loops as its load needs |
+| [turn-pacing](turn-pacing.md) | Holding busy loops back, which gained nothing |
+| [collector](collector.md) | The garbage collector, and what limited the peak |
+| [latency-spikes](latency-spikes.md) | Where spikes of latency came from |
+| [start-up](start-up.md) | Restarting eight JVMs on two cores |
+| [tls](tls.md) | The cost of TLS |
+
+## Operations
+
+| Entry | Subject |
+|---|---|
+| [import](import.md) | Building segments directly from files |
+| [shared-import](shared-import.md) | One import from several machines |
+| [backup](backup.md) | Backing up objects instead of rows |
+| [monitoring](monitoring.md) | Metrics, logs and the status page |
+
+## Testing and measuring
+
+| Entry | Subject |
+|---|---|
+| [broken-rules](broken-rules.md) | Breaking protocol rules to show that the simulator notices |
+| [verification](verification.md) | Checking clients' histories from outside |
+| [benchmark](benchmark.md) | Building a fair benchmark, and tuning the peers |
+| [baseline](baseline.md) | The first complete version, and later ones measured against it |
+| [wide-workloads](wide-workloads.md) | What three more workloads found |
+| [scaling-out](scaling-out.md) | Why packets limit a wide cluster |
+| [large-graph](large-graph.md) | What broke at two billion vertices |
+
+## Designs that lost
+
+To run one, check out its commit and `git apply` the patch. Its entry has the flags and the results.
+
+| Patch | Commit | Holds | Entry |
+|---|---|---|---|
+| [benching-alternatives.patch](benching-alternatives.patch) | `df036f0` | Removing a slow replica quickly, and waiting for any two replicas | [benching](benching.md) |
+| [cheap-misses.patch](cheap-misses.patch) | `3af253c` | Two more changes to the cold read path | [cheap-misses](cheap-misses.md) |
+| [checks-beside-prepares.patch](checks-beside-prepares.patch) | `e3dd6ca` | Checking that vertices exist by separate reads, beside the prepares | [short-writes](short-writes.md) |
+| [flow-variants.patch](flow-variants.patch) | `9357c51` | Other limits on batches in flight, with a switch between them | [flow-control](flow-control.md) |
+| [rest-between-turns.patch](rest-between-turns.patch) | `0de5c14` | A pause between a loop's turns | [active-loops](active-loops.md) |
+
+Others can be run from today's code: `keystone bench tier-designs`, `bench merge-policies` and `bench blob-client --sdk`.
