@@ -106,6 +106,7 @@ product as it is now.
 | [wide-workloads](wide-workloads.md) | What three more workloads found |
 | [scaling-out](scaling-out.md) | Why packets limit a wide cluster |
 | [large-graph](large-graph.md) | What broke at two billion vertices |
+| [capacity](capacity.md) | The estimate for 1,000 nodes, from release 0.1.0's costs |
 
 ## Designs that lost
 
@@ -113,7 +114,7 @@ To run one, check out its commit and `git apply` the patch. Its entry has the fl
 
 | Patch | Commit | Holds | Entry |
 |---|---|---|---|
-| [benching-alternatives.patch](benching-alternatives.patch) | `df036f0` | Removing a slow replica quickly, and waiting for any two replicas | [benching](benching.md) |
+| [benching-alternatives.patch](benching-alternatives.patch) | `df036f0` | Removing a slow replica outright, and waiting for any two replicas | [benching](benching.md) |
 | [cheap-misses.patch](cheap-misses.patch) | `3af253c` | Two more changes to the cold read path | [cheap-misses](cheap-misses.md) |
 | [checks-beside-prepares.patch](checks-beside-prepares.patch) | `e3dd6ca` | Checking that vertices exist by separate reads, beside the prepares | [short-writes](short-writes.md) |
 | [flow-variants.patch](flow-variants.patch) | `9357c51` | Other limits on batches in flight, with a switch between them | [flow-control](flow-control.md) |
