@@ -120,4 +120,5 @@ To run one, check out its commit and `git apply` the patch. Its entry has the fl
 | [flow-variants.patch](flow-variants.patch) | `9357c51` | Other limits on batches in flight, with a switch between them | [flow-control](flow-control.md) |
 | [rest-between-turns.patch](rest-between-turns.patch) | `0de5c14` | A pause between a loop's turns | [active-loops](active-loops.md) |
 
-Others can be run from today's code: `keystone bench tier-designs`, `bench merge-policies` and `bench blob-client --sdk`.
+Others run from today's code, as commands of `keystone bench`: `tier-designs`, `merge-policies`, `list-encoding`, `off-heap`, `waiting`
+and `blob-client --sdk`.
