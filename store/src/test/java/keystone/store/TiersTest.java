@@ -282,6 +282,27 @@ class TiersTest {
   }
 
   @Test
+  void aNewFooterIsKeptThoughTheWindowHasFilledMemory() {
+    TestStore test = loaded(1_500_000);
+    test.catalog = TestStore.catalogWith(List.of(new Catalog.TimeProperty(0, TIME, 1)), List.of());
+    test.mergeWhileDue();
+    maintain(test);
+    maintain(test);
+    TierStatus before = test.store.status();
+    long usedBytes = before.footerBytes() + before.residentBytes();
+    test.store.borrow((long) (usedBytes / 0.95) + 64 - before.budgetBytes());
+    maintain(test);
+    assertThat(test.store.status().residentBytes()).isEqualTo(before.residentBytes()).isPositive();
+
+    importVertices(test, VERTICES, VERTICES + 2000);
+    assertThat(count(test.read(ALL_EDGES, vertices(VERTICES, VERTICES + 1)))).isEqualTo(DEGREE);
+    long coldReads = test.store.status().coldReads();
+
+    assertThat(count(test.read(ALL_EDGES, vertices(VERTICES + 1, VERTICES + 2)))).isEqualTo(DEGREE);
+    assertThat(test.store.status().coldReads() - coldReads).as("the block alone").isEqualTo(1);
+  }
+
+  @Test
   void ofTheStandbysOnlyTheSuccessorKeepsItsWindow() {
     TestStore test = loaded(1_500_000);
     test.catalog = TestStore.catalogWith(List.of(new Catalog.TimeProperty(0, TIME, 1)), List.of());
@@ -419,8 +440,14 @@ class TiersTest {
 
   private static TestStore loaded(long memoryBytes, int vertices) {
     TestStore test = new TestStore(StoreSettings.withMemory(memoryBytes));
+    importVertices(test, 0, vertices);
+    maintain(test);
+    return test;
+  }
+
+  private static void importVertices(TestStore test, int from, int to) {
     List<VertexId> sorted =
-        LongStream.range(0, vertices)
+        LongStream.range(from, to)
             .mapToObj(key -> VertexId.of(0, key))
             .sorted(VertexKey.ORDER)
             .toList();
@@ -435,8 +462,6 @@ class TiersTest {
         }
       }
     });
-    maintain(test);
-    return test;
   }
 
   private static void maintain(TestStore test) {

@@ -41,7 +41,8 @@ public final class Tiers {
   private static final double LEAST_CACHE_SHARE = 0.05;
 
   /**
-   * A merge's output may take this much beyond the budget, until the next plan drops its inputs.
+   * What comes between two plans may take this much beyond the budget: a merge's output, until its
+   * inputs are dropped, and a footer, which every read would otherwise fetch again.
    */
   private static final double BORROWED_SHARE = 0.1;
 
@@ -325,7 +326,8 @@ public final class Tiers {
         object.heat.footerEvicted();
       }
     }
-    footers.setLimit(plan.footerLimitBytes((long) (budgetBytes * (1 - LEAST_CACHE_SHARE))));
+    footers.setLimit(
+        plan.footerLimitBytes((long) (budgetBytes * (1 + BORROWED_SHARE - LEAST_CACHE_SHARE))));
     residentBytes = 0;
     for (StoredObject object : objects.values()) {
       residentBytes += object.slabs() != null || object.loading ? object.residentBytes() : 0;
