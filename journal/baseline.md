@@ -167,3 +167,85 @@ cores, the proxy 1.99 and the directory 0.27.
 | | | The log | 5% |
 
 Nothing else is over 3%. No one cost is large enough that removing it would double the rate.
+
+## The figures of release 0.1.0
+
+### Peak rate
+
+The highest rate held for 60 s with p99 ≤ 50 ms, for traversals and for writes, at size 1 (18 million edges, all in memory). A and B are two
+machines of the same kind, with the same build and seed. The peers are PostgreSQL 18 and Neo4j Community 2026.08.1.
+
+| | A: Keystone | PostgreSQL | Neo4j | B: Keystone | PostgreSQL |
+|---|---|---|---|---|---|
+| **Traversals a second** | **10,605** | 8,722 | 4,683 | **14,890** | 9,347 |
+| Seconds of CPU that the host withheld in the search | 91.2 | 1.4 | 1.0 | 1.4 | 0.5 |
+| Writes a second | 7,970 | 6,556 | 3,513 | 11,171 | 7,021 |
+| Traversals a second for each of the 8 cores | 1,326 | 1,090 | 585 | 1,861 | 1,168 |
+| Traversals' p50, ms | 7.8 | 0.6 | 1.0 | 5.4 | 0.5 |
+| Traversals' p99 | 31.1 | 39.9 | 29.6 | 18.0 | 6.4 |
+| Writes' p99 | 48.6 | 41.5 | 34.6 | 30.8 | 7.5 |
+| Busy cores | 6.25 | 5.50 | 5.89 | 6.64 | 5.32 |
+| CPU for a traversal and its share of writes, µs | 589 | 631 | 1,257 | 447 | 569 |
+| Edges that a traversal meets | 1,070 | 1,073 | 1,087 | 1,275 | 1,121 |
+| Traversals checked in the search; none was wrong | 926,906 | 716,267 | 431,394 | 3,058,395 | 866,746 |
+| Lowest rate that failed | 11,355 | 9,346 | 5,000 | 15,926 | 10,000 |
+| Seconds to load the CSV files | 12.5 | 15.0 | 36.9 | 9.0 | 17.9 |
+| Stored bytes an edge, vertices included, for one copy | 27.4 | 148.8 | 93.1 | 27.4 | 148.8 |
+
+**The host decides much of a peak.** It was busy during Keystone's search on A, which is why B was run, and Keystone's two peaks differ by 40%.
+Each column is one search, in steps of 7%, and one stall can fail a step: PostgreSQL's 10,000 on B failed with two cores idle, and on another seed
+it has held 11,240. The graph grows during a search, so a longer one ends with longer traversals. This page has every
+step, and the searches of other commits, whose ratios to PostgreSQL were 1.1 and 1.4.
+
+### CPU by role
+
+Busy cores, summed over the processes of each role.
+
+| Machine | Size | Traversals a second | Storage (3) | Proxy (1) | Directory (3) | Blob service | CPU a traversal | Edges met | p50 | p99 | Writes' p99 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| B | 1 | 14,890, its peak | 3.64 | 2.53 | 0.44 | 0.03 | 447 µs | 1,275 | 5.4 ms | 18.0 ms | 30.8 ms |
+| A | 1 | 7,953, the median run of three | 2.57 | 2.26 | 0.62 | 0.03 | 690 µs | 1,007 | 2.3 ms | 6.5 ms | 16.1 ms |
+| A | 1 | 5,299, half of its peak | 2.57 | 2.03 | 0.85 | 0.03 | 1,035 µs | 1,229 | 2.0 ms | 5.6 ms | 12.5 ms |
+| C | 1 | 10,016 | 2.50 | 2.30 | 0.50 | 0.03 | 532 µs | 1,089 | 2.2 ms | 5.9 ms | 16.0 ms |
+| C | 10 | 10,011 | 2.72 | 2.24 | 0.49 | 0.11 | 556 µs | 1,029 | 2.3 ms | 7.4 ms | 17.9 ms |
+
+A traversal costs less at a higher rate because messages, log writes and directory rounds are shared by more of them. At the peak,
+latency gives out before the cores are full. Size 10 has 180 million edges, and loads in 90 s.
+
+### Repeating it
+
+```sh
+export KEYSTONE_JAVA_OPTIONS=-Xmx24g
+cores='--server-cores 0-7 --load-cores 8-11'
+
+run="./keystone bench fraud --seed 91733 $cores"   # A and B
+$run --system keystone --peak --probe 0 --rate 13000
+$run --system postgres --peak --probe 0 --rate 10000
+$run --system neo4j    --peak --probe 0 --rate 5000
+$run --rate 8000 --warmup 27 --seconds 15
+$run --rate 5306 --seconds 30
+
+run="./keystone bench fraud --seed 90417 $cores"   # C. Its peaks: as above, from 20000, 9800 and 5500
+$run --rate 6227 --sweep 1245,3113,6227,8718,10586,12455,14323,16191   # the peers: --seconds 5, and the same shares of their peaks
+for size in 1 10; do $run --size $size --rate 10000 --warmup 45 --seconds 30 --up='--memory 10g'; done
+```
+
+Each machine was a 32-core AMD EPYC (family 25) virtual machine that ran nothing else, on a shared host. Every server process shared cores 0-7, and
+the load generator had four others. Keystone had its default settings: 1,024 partitions, with fsync on. A and B ran commit `0303f84`, and C the
+slightly earlier `7d15671`. CPU withheld is the time that the machine's cores waited for the host's, as the host measured it. It was at most 1.4 s in
+every run but Keystone's search on A, and its search and sweep on C (3.1 s).
+
+## After early reads, short writes and fewer loops
+
+Commit `79dacab1`, seed 51407, family 25. [docs/performance.md](../docs/performance.md) has the table. These are the steps, with the traversals' and the writes' p99.
+
+| System | Probes of 6 s | Runs of 60 s |
+|---|---|---|
+| Keystone | 12,000: 18 / 31 ms. 18,000 missed, then 49 / 60 ms. 14,697: 31 / 44 ms. 16,265: 42 / 58 and 43 / 55 ms | **14,697: 34 / 47 ms**. 15,726: 50 / 60 ms |
+| PostgreSQL | | 9,300: 7 / 9 ms. **9,951: 18 / 19 ms**. 10,648 missed |
+| Neo4j | | 4,700 and 4,393 missed. 4,105: 68 / 76 ms. 3,837 missed. **3,586: 10 / 11 ms** |
+
+The peak did not move: the release held 14,890 at 447 µs on its quiet machine, and this commit 14,670 at 481. Those are single searches on different machines and seeds,
+so the difference means nothing, but no gain of the size that was wanted can hide in it. The search now ends with 7.1 of 8 cores busy, and on the writes' p99. Fewer
+round trips matter little over loopback, and [fewer loops](active-loops.md) cannot help a proxy that needs them all. What remains is the proxy at 192 µs a traversal
+and storage at 251, much of it [the kernel's, and the write path's](active-loops.md#what-a-traversal-costs-now).

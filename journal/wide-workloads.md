@@ -134,3 +134,56 @@ Community 2026.08.1 has one copy. All 3,600 answers were equal.
 | complex-10 | 0.8 | 1.4 | 0.5 | 0.8 |
 | complex-11 | 0.9 | 1.6 | 0.6 | 1.6 |
 | complex-12 | 1.0 | 1.7 | 0.7 | 1.1 |
+
+## The figures of release 0.1.0
+
+
+Single runs with `--peak 7700,6300,7700 --seconds 20 --warmup 21`, on 8 cores of an AMD EPYC virtual machine (family 26): the servers on 5 and the driver
+on 3, against Neo4j Community 2026.08.1. The small bank has 20,000 customers and 0.6 million edges (seed 44), and the large 500,000 and 16 million (seed 43).
+The two ran side by side, and shared a disk. The rates are typical of Neo4j's peaks in separate searches. Of 1.6 million answers, 0.6% differed beside
+concurrent writes, and no read differed when asked again.
+
+**Medians at half of Neo4j's peak**, in milliseconds. Bold misses the target.
+
+| Workload | Request | Small: Keystone | Neo4j | Large: Keystone | Neo4j |
+|---|---|---|---|---|---|
+| `identity` | `profile` | 1.2 | 0.6 | 1.6 | 0.6 |
+| | `shared_identifiers` | 1.2 | 0.6 | 1.6 | 0.6 |
+| | `identity_cluster` | 1.5 | 0.6 | 2.0 | 0.6 |
+| | `email_check` | 1.6 | 0.7 | 1.9 | 0.6 |
+| | `name_and_birth` | 1.5 | 0.6 | 2.0 | 0.6 |
+| | `by_document` | 1.7 | 0.6 | 2.4 | 0.6 |
+| | `onboard` (writes) | **4.9** | 2.3 | **6.7** | 2.3 |
+| | `record_logins` (writes) | 6.2 | 5.6 | 7.7 | 5.7 |
+| `payments` | `card_velocity` | 1.2 | 0.8 | 1.1 | 0.7 |
+| | `statement` | 1.6 | 0.9 | 1.5 | 0.8 |
+| | `payment_features` | 1.9 | 0.9 | 1.8 | 0.8 |
+| | `merchant_feed` | 2.0 | 2.5 | 1.9 | 2.3 |
+| | `by_reference` | 2.0 | 0.8 | 1.9 | 0.7 |
+| | `common_merchant` | 1.5 | 1.4 | 1.4 | 1.3 |
+| | `authorise` (writes) | **5.4** | 2.8 | **5.3** | 2.4 |
+| | `settle_batch` (writes) | 6.0 | 6.1 | 6.0 | 6.2 |
+| `laundering` | `follow_the_money` | 1.4 | 0.9 | 2.4 | 1.1 |
+| | `degrees_apart` | 1.7 | 0.8 | **3.9** | 1.4 |
+| | `how_connected` | 2.1 | 1.0 | 3.4 | 1.4 |
+| | `beneficial_owners` | 1.9 | 0.7 | **3.6** | 0.9 |
+| | `sanctions_exposure` | 1.7 | 0.8 | 2.9 | 1.0 |
+| | `counterparties` | 1.7 | 0.8 | **3.2** | 0.9 |
+| | `neighbourhood` | 1.5 | 0.8 | 2.4 | 0.9 |
+| | `work_queue` | 2.3 | 0.7 | **4.3** | 0.8 |
+| | `transfer` (writes) | 3.2 | 1.5 | **4.8** | 1.8 |
+| | `open_case` (writes) | **5.1** | 2.7 | **8.0** | 3.2 |
+
+**CPU at Neo4j's peak**, in cores, all of Keystone's roles counted. The target of half is missed everywhere.
+
+| Workload | Bank | Requests a second | Keystone | Neo4j | Ratio | Keystone's p99, ms | Neo4j's |
+|---|---|---|---|---|---|---|---|
+| `identity` | Small | 7,700 | 4.3 | 3.8 | 1.15 | 161 | 504 |
+| | Large | 7,700 | 4.2 | 3.8 | 1.12 | 295, with 3,008 refusals | 24 |
+| `payments` | Small | 6,300 | 3.9 | 4.2 | 0.92 | 75 | 45 |
+| | Large | 6,300 | 3.9 | 4.5 | 0.86 | 49 | 123 |
+| `laundering` | Small | 7,700 | 4.0 | 3.9 | 1.01 | 72 | 46 |
+| | Large | 7,700 | 4.3 | 4.5 | 0.95 | 918, with 33,811 refusals | 490 |
+
+CPU time is divided by the planned length of the run, so a system that falls behind can exceed its 5 cores. Keystone keeps most of its cores busy at half of
+this rate, so other work on the machine costs it more than it costs Neo4j: on a busy one, small `identity`'s reads took twice as long.
