@@ -202,7 +202,7 @@ reads from the read loop itself, which would spare two hand-offs for each hop. [
 
 ## Churn
 
-The goal was 70% of the quiet rate in memory, and `churn` holds 47% with the disk cache ([the figures](../docs/tiers.md#figures)). At 15,000
+The goal was 70% of the quiet rate in memory, and `churn` holds 47% with the disk cache ([the figures](#measurements-of-release-010)). At 15,000
 traversals a second a node's profile is flat: 39% in the read loop, 27% for writes and replication, 13% for the disk cache, 6% each for blob
 requests and for flushes and merges, and 5% for the log. Moves and the index build are no peak in it. The rest of the gap is the
 fourth node, hops that go to every node, and the blob service on the same cores. With no disk cache, writes stay at 50 to 58 ms from 10,000 to 18,000
@@ -217,3 +217,63 @@ Earlier, besides the cold replicas above, two things failed.
 - The first second of each run had a median of 34 to 77 ms, which alone failed the minute. The index
   was created in the gap before the load began, so its build ran unpaced into the first requests. A node
   now counts as busy for 10 s after its last burst of reads.
+
+## Measurements of release 0.1.0
+
+These predate the disk's priorities and key pages. Each is one run, of 60 s unless stated, on an AMD EPYC virtual machine with a shared host, with three replicas and three writes for four traversals. All
+nodes together have memory for 15% of one copy, and the blob store has a cap of 100 MiB/s. Every answer was checked, and none was wrong.
+Figures in bold miss the target of 50 ms.
+
+### Beside the rate in memory
+
+The aim is 70% of the quiet rate with everything in memory. **No cold workload reaches it.**
+
+| Size 6, all servers on 8 cores | Traversals a second | Of the peak in memory | Their p99 | Writes' p99 | GETs a traversal |
+|---|---|---|---|---|---|
+| `recent`, in memory, its peak | 32,000 | | 22 ms | 35 ms | |
+| `recent`, no disk cache | 10,000 | 31% | 11 ms | 42 ms | 1.2 |
+| | 13,000 | 41% | 22 ms | **50.2 ms** | 1.2 |
+| | 18,000 | 56% | 25 ms | **54 ms** | 1.0 |
+| The same with a cap of 400 MiB/s | 22,400 | 70% | **108 ms** | **125 ms** | 1.1 |
+| `churn` | 15,000 | 47% | 24 ms | 38 ms | 0.05 |
+| | 19,000 | 59% | **130 ms** | **149 ms** | 0.05 |
+| `churn`, no disk cache | 10,000 | 31% | 26 ms | **58 ms** | 1.2 |
+| | 12,000 | 37% | 23 ms | **52 ms** | 1.2 |
+
+| All servers on 6 cores | Traversals a second | Of the peak in memory | Their p99 | Writes' p99 |
+|---|---|---|---|---|
+| `recent` at size 6, in memory, its peak | 21,400 | | 15 ms | 27 ms |
+| `churn` at size 6, no disk cache | 6,000 | 28% | 17 ms | 45 ms |
+| `fraud` at size 4, in memory, its peak | 15,000 | | 28 ms | 42 ms |
+| `fraud` at size 4, with the disk cache, its peak | 3,300 | 22% | 41 ms | 33 ms |
+
+```sh
+cores='--server-cores 0-7 --load-cores 8-11 --size 6'
+./keystone bench recent --up=--memory=4400m --no-disk-cache --peak --probe 0 --warmup 60 --rate 32000 $cores
+./keystone bench recent --memory-percent 15 --no-disk-cache --warmup 45 --rate 18000 $cores
+./keystone bench churn --warmup 45 --rate 15000 $cores
+./keystone bench fraud --memory-percent 15 --peak --probe 0 --warmup 45 --rate 4000 --size 4 --server-cores 0-5 --load-cores 6-7
+```
+
+- The processors run out first. A hop asks every node and not one, `churn` has a fourth node, and the blob service takes up to a core of
+  the same eight. `fraud` also reads the disk 16 times a traversal.
+- With no disk cache, a write that needs old data waits for a blob, which leaves its p99 about 10 ms for everything else. The stream of
+  whole-history queries, 1% of the traversals, makes most of the GETs, and up to a fifth of it was refused.
+- In `churn`, the oldest move was never seen over 4 s. Index builds took up to 74 s at size 6, and 44 s at size 1 and 4,000 traversals a second.
+- A write costs 0.02 PUTs in `recent` and 0.04 to 0.05 in `churn`, and 250 to 430 bytes: 9 to 16 times what an edge takes to store.
+
+### Storms
+
+The graph is `--size 8.1 --partitions 500 --blob-mib 38`: 146 million edges in 4.0 GiB, so a partition has 8 MiB and the whole is 104 s of
+the cap. The servers have 6 cores. Each node has 188 MiB, and its process peaked at 1.6 GiB. Warm traffic is 2,000 traversals a second.
+
+| | Warm p99: traversals, writes | Warm refused | Cold answered | First, slowest | Cap used | p99 in the 10 s after |
+|---|---|---|---|---|---|---|
+| `storm`: 300 cold traversals a second, 30 s | 6.0, 38 ms | 0 | 37% | 0.07, 1.4 s | 97%; 81% for those answered | 2.4, 32 ms |
+| `storm --restart --storm-rate 20` | 4.4, 19 ms | 0 | All | 0.10, 0.28 s | 73%, mostly to refill | 2.5, 16 ms |
+| The same with `--up=--disk-cache=2g`, too small for standbys | **120**, **80 ms** | 0 | 98% | 0.34, 0.87 s | 84% | 3.2, 10 ms |
+
+The other cold traversals were refused as retryable, and none timed out. By itself, one meets 194 vertices and takes 114 GETs and 459 KiB, which
+is under 0.1% of the partitions that it touches. Its median is 153 ms, for three or four rounds of reads.
+
+A label scan of 5.7 GiB that is all in the disk caches takes 5 s on 6 cores.
