@@ -1,6 +1,6 @@
 # Scaling out: it is the packets
 
-All figures are measured, on the machines of [docs/scaling.md](../docs/scaling.md), and most are one run. Settings were compared by
+All figures are measured, on the machines [described below](#the-machines), and most are one run. Settings were compared by
 changing them every 10 to 15 s in a running cluster; a slice's p99 is that of its median second. Storage nodes had 2 cores. Proxies had 8
 cores in the first rounds and 4 later.
 
@@ -76,3 +76,46 @@ An answer is right if it lies between the writes acknowledged before it was sent
 clock. Giving each generator its own part of the graph would have avoided that, but then no read would meet another proxy's write. So clocks
 are bounded by causality, with 200 exchanges before and after a run, and foreign writes are widened by the bound. At 48 nodes 98% of answers
 still had only one right value. Swapping and checking takes about half as long as the run.
+
+## Measurements of release 0.1.0
+
+Every process had its own AMD EPYC virtual machine, with default settings but `--memory 1500m` and fixed heaps. There were 1,024 partitions,
+all in memory. For each 6 storage nodes of 2
+cores there was one proxy of 4 cores, and 9 million edges. The directory's three members had 2 cores each, and are counted. A rate is held if
+traversals and writes both have p99 ≤ 50 ms for 30 s. None of 13 million answers was wrong.
+
+| Storage nodes | 6 | 12 | 24 | 48 |
+|---|---|---|---|---|
+| Cores | 22 | 38 | 70 | 134 |
+| **Traversals a second** | **13,700** | **24,200** | **23,400** | **40,000** |
+| For each core | 622 | 638 | 334 | 299 |
+| The same, without the directory's cores | 856 | 757 | 365 | 313 |
+| Traversals' p50, p99, in ms | 18, 35 | 20, 34 | 19, 40 | 18, 37 |
+| Writes' p99, in ms | 47 | 42 | 48 | 47 |
+| A second search, on a slightly later build | 11,800 | under 18,700 | under 26,200 | under 39,300 |
+
+Three of the second searches were stopped before they found a rate that held. Take a peak as good to about 25%: near it, p99 hardly depends
+on the rate, and one stall fails a run. At 24 nodes, 32,700 a second missed by 0.7 ms and four lower rates then missed by more. At 48 nodes,
+48,000 a second had p99s of 49 and 60 ms.
+
+### Where the work goes
+
+For one traversal and its 0.75 writes, at the peaks above. The figure in brackets is for the whole machine, and includes the network's tunnel.
+
+| Storage nodes | 6 | 12 | 24 | 48 |
+|---|---|---|---|---|
+| Storage CPU, µs | 181 (383) | 157 (318) | 305 (758) | 329 (909) |
+| Proxy CPU, µs | 92 (174) | 104 (196) | 169 (353) | 188 (420) |
+| Directory CPU, µs | 33 (61) | 21 (43) | 22 (57) | 14 (38) |
+| Packets sent: storage, proxy, directory | 2.3, 3.3, 0.2 | 1.8, 2.5, 0.2 | 4.9, 3.6, 0.4 | 7.0, 4.8, 0.3 |
+| KB sent: storage, proxy, directory | 3.8, 1.8, 0.02 | 3.7, 1.9, 0.03 | 4.0, 2.2, 0.07 | 4.0, 2.4, 0.11 |
+| Busy cores of a storage machine, least and most | 0.7, 1.2 | 0.5, 0.8 | 0.5, 1.1 | 0.6, 1.1 |
+
+Bytes hardly grow with the cluster, and packets do. Latency ends each search, with about half of the cores idle.
+
+### The machines
+
+Their traffic passed through tunnels in user space. An idle round trip took 0.7 to 1.1 ms, a packet cost its two ends roughly 55 µs, and a
+machine's round trips grew to several milliseconds beyond about 30,000 packets a second each way. A real network should be kinder to wide
+clusters, but none was measured. A fixed loop took from 61 to 82 ms on these machines, with a median of 69. Their hosts were shared, and other
+large runs were under way.
