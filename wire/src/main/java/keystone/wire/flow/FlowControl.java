@@ -136,7 +136,10 @@ public final class FlowControl {
       SharedLink(Address address, Receiver receiver) {
         this.address = address;
         this.receiver = receiver;
-        line = lines.computeIfAbsent(address, _ -> new Line(loop, network, window, address));
+        line =
+            lines.computeIfAbsent(
+                address,
+                _ -> new Line(loop, network, window, address, ready -> offer(List.of(ready))));
       }
 
       @Override

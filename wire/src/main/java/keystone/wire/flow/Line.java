@@ -3,6 +3,7 @@ package keystone.wire.flow;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
@@ -34,6 +35,10 @@ final class Line implements Receiver {
   private final Window window;
   private final Window.Account account;
   private final Network.Link connection;
+
+  /** Sends what there is room for, and has the line looked at again if anything is left. */
+  private final Consumer<Line> offer;
+
   private final Map<Integer, End> ends = new ConcurrentHashMap<>();
   private long lastBatch;
   private long gatheringSinceNanos;
@@ -59,7 +64,8 @@ final class Line implements Receiver {
     void broke();
   }
 
-  Line(Loop loop, Network network, Window window, Address address) {
+  Line(Loop loop, Network network, Window window, Address address, Consumer<Line> offer) {
+    this.offer = offer;
     this.loop = loop;
     this.window = window;
     this.account = window.new Account();
@@ -99,7 +105,9 @@ final class Line implements Receiver {
     return gathering.size() + fullBytes + unsentBytes;
   }
 
-  /** Sends what there is room for, and returns whether to look again shortly. */
+  /**
+   * Sends what there is room for. If it returns true the caller must look again: nobody else will.
+   */
   synchronized boolean sendIfRoom(long nowNanos) {
     if (fullBytes > Peer.MAX_BACKLOG_BYTES && full.size() > 1) {
       LOG.warn("Dropping the connection to {}, which is too far behind", connection.address());
@@ -138,7 +146,7 @@ final class Line implements Receiver {
     if (account.isNews(takenBatch)) {
       account.taken(takenBatch, loop.nowNanos());
       if (blocked) {
-        loop.atEndOfTurn(() -> sendIfRoom(loop.nowNanos()));
+        loop.atEndOfTurn(() -> offer.accept(this));
       }
     }
     End end = ends.get(body.readVarInt());
