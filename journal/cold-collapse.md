@@ -74,3 +74,10 @@ object, and that run's audits, which read every object of the current version.
 When a disk cache could not hold all three copies, standbys had none. A survivor of three nodes has half as many windows again, which did not fit in its
 memory, and 7,698 warm traversals were refused in 20 s while its disk filled. The next in line now keeps its young segments on any disk. The same run
 refused none, though its p99 was 120 ms.
+
+## A second collapse: footers with no room
+
+On 12 storage machines, cutting off a zone got 15 to 40% of traversals refused, and in one run the cluster did not recover after the cut ended. Cold reads went from 25 MB/s to 9 GB/s,
+at about 250 KB each where 4 to 10 are usual. Each survivor served 24 partitions in place of 16, their windows filled its memory, and the limit on footers was then exactly what the
+last plan had chosen. So each new segment's footer was refused until the next plan, and every read of that partition fetched it again. Footers may now borrow beyond the budget until the
+next plan, as a merge's output does. In the same test, cold reads then stayed near 60 MB/s and nothing was refused during the cut.

@@ -40,6 +40,20 @@ to 19.2 cores. The tails in those runs were set by stalls that came with every v
 
 [flow-variants.patch](flow-variants.patch), against 9357c51, has the losers and the switch.
 
+## A line that stuck
+
+With one batch in flight, "no room" became common, and exposed a bug that had been there from the start. After a reply, a line tried to send and ignored the
+answer, so it could be left marked as waiting but on no list. If the batch in flight then drew no reply, as a lone `CancelRead` does not, that proxy never sent to that node
+again. Hedges hid it until all three replicas of a partition were stuck. The independent check found it, as reads that waited 20 s with no fault in force. The simulator
+could not, since it gives each event a turn of its own. The table above was measured with the bug present.
+
+## Stalls that are still there
+
+With no fault, on 12 nodes and two proxies sharing 28 cores at 12,000 a second, three or four seconds in thirty have a p99 of 45 to 130 ms for traversals, where the others have 7 to 40.
+Release 0.1.0's worst second in runs of 5 s was 25 to 53 ms, with medians half as long again. I suspected needless benching, and was wrong: with benching off, three runs had the same bad seconds
+as three with it on. They are seconds 3, 8 and 20 in all six runs, and the seed fixes the requests, so particular requests cause them. Whole-history traversals of a hub are the likely ones. They delay
+writes as much as reads, which points at something that the two share in the proxy: a loop, now that `ActiveLoops` packs connections, or the one I/O thread. That has not been tested.
+
 ## Not built
 
 - **Relays for groups of nodes** (the design's R10). By the design's simulation they pay from about 200 nodes on a tunnelled network, and no cluster of that width was at hand to compare
