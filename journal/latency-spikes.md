@@ -3,7 +3,7 @@
 `fraud` had spikes of 0.2 to 0.9 s with and without faults, moves doubled its p99, and a returning node brought seconds of refusals. We had
 guessed at fsync stalls, log recycling and Raft snapshots. None of them showed up. Every figure here was measured on 8-core virtual machines,
 with all servers on 6 cores, mostly in single runs. One machine's CPU a traversal varied by a third within minutes, so small differences mean
-nothing. The current figures are in [docs/failures.md](../docs/failures.md).
+nothing. The release's figures are [at the end](#faults-and-moves-on-release-010).
 
 The method that found everything was one table with a row for each second: the latencies, each kind of thread's CPU from `/proc`, system time, and
 every safepoint over 12 ms. Each run paused, resumed, killed and restarted a node, and killed the leader, at 8,800 traversals a second.
@@ -118,3 +118,81 @@ oldest waited for the whole queue to drain. It now applies only while the queue 
 | The same, on the slower machine | Over 24 s, with no progress; `up` took 15.5 s | About 28 s, with the backlog falling; `up` took 11.6 |
 
 What remains is eight JVMs compiling at once, and the backlog of an open-loop load.
+
+## Faults and moves on release 0.1.0
+
+Measured with `fraud` at size 1, every answer checked and none wrong. All servers shared 6 cores of an 8-core AMD EPYC virtual machine. Its host was
+shared too, and the same build's CPU a traversal varied by a third between runs, so every run is shown. [errors.md](../docs/errors.md) has the guarantees, and
+[directory.md](../docs/directory.md#failures) the timeouts.
+
+### A process fails
+
+Three storage nodes, at commit `5f47c45` and 12,400 traversals a second: 60% of a peak that two searches put at 19,300 and 20,600. Each cell has three
+runs. In the one shown third, the machine was slow throughout: its p50 was 5.3 ms, against 1.9 and 2.2.
+
+| Event | Traversals' p99 in the worst second, ms | Slowest write, ms | Errors |
+|---|---|---|---|
+| Nothing | 6 in a usual second; about 20 in the third run | | None |
+| A storage node is paused | 28, 26, **412** | 897, 872, 897 | None |
+| It resumes | 8, 9, **refusals** | | Retryable refusals for 3 s in the third run |
+| A storage node is killed | 13, 12, 36 | 274, 262, 311 | None |
+| It starts again, on the same cores | 27, 37, **refusals** | 134, 277 | Retryable refusals for 15 s in the third run |
+| The directory's leader is killed | 39, 40, 108 | 60, 68, 150 | None |
+| A storage node is killed at 16,500 a second, 80% of peak | 40, 31, and 26 in a run that was refusing work before the kill | 365, 344, 361 | None from the kill |
+| One of two proxies is killed, at 9,000 a second | | 83, 124, 85 | Only on its own connections: 168, 205, 189 |
+
+```sh
+./keystone bench fraud --rate 12400 --seconds 100 --warmup 27 --connections 10000 --server-cores 0-5 --load-cores 6-7 \
+  --at 10:pause:storage-1 --at 16:resume:storage-1 --at 35:kill:storage-0 --at 41:up --at 65:kill:leader
+```
+
+- New writes are taken again about 0.2 s after a kill and 0.6 s after a pause.
+- A waiting write holds its connection, so a client needs enough for 0.6 s of its writes, or its traversals queue behind them.
+- A starting JVM takes about two cores for a few seconds. Where it shares them with a cluster near its peak, that is an overload.
+
+A [rolling restart](../docs/restarts.md) of every member, storage node and the blob service, at the same rate, had no error. Its worst second was 52 ms and
+its slowest write 180 ms (one run, at `0d04112`).
+
+### Partitions move
+
+Four storage nodes, in alternating runs of 15 s on one cluster. Each figure is traversals' p99 over a run, in ms. There was no error.
+
+| Commit, traversals a second | Quiet, then with 2% of partitions moving |
+|---|---|
+| `d897ffc`, 12,400 (60% of peak) | 6.0, 6.3; 19.5, 7.1; 5.9, 10.1 |
+| `cf4f738`, 6,700 (60% of a slower machine's peak) | 20.1, 18.2; 9.3, 10.1; 13.8, 20.7 |
+| `5f47c45`, 9,000 (peak not measured) | 10.2, 6.8; 7.9, 11.8; 11.8, 10.4 |
+
+With 2% moving, p99 is 1.05 times the quiet run's in the median pair, and within the aim of 1.2 in six pairs of nine; quiet runs differ from each other by
+as much.
+
+Adding or draining a node **misses** that aim. These runs are at 12,400 a second, with the code of `1eb210a`: 40 s from an added node's start, or 18 s from a
+drain's. The new node and the `keystone` command ran on the same six cores. There was no error.
+
+| Event | Quiet, then during | Times | Took |
+|---|---|---|---|
+| From 3 nodes to 4 | 5.2, 9.0 | 1.7 | Over 40 s, since a busy cluster fills a node 2% at a time |
+| From 4 to 5 | 5.9, 9.8 | 1.7 | The same |
+| One of 4 is drained | 5.5, 12.9; 7.2, 9.7 | 2.3, 1.3 | 17.3 s |
+| One of 5 is drained | 7.8, 10.3; 6.3, 11.0 | 1.3, 1.7 | 14.4 s |
+
+The worst second was 30 ms. On busier hosts the ratios reached 2.8. With the fourth node no node has every partition any more, so a traversal costs 10 to
+20% more CPU from then on.
+
+```sh
+run='./keystone bench fraud --dir D --keep --rate 12400 --seconds 15 --connections 2048 --server-cores 0-5 --load-cores 6-7'
+$run --up='--storage 4 --memory 2g'
+./keystone admin churn 2 --dir D/keystone; $run
+./keystone admin churn 0 --dir D/keystone; $run
+$run --at '0:run:./keystone admin drain storage-3 --dir $DIR'
+$run --at '0:run:./keystone up --storage 5 --dir $DIR'
+```
+
+### Everything is killed
+
+At 5,000 traversals a second, offered without a break, just before `0d04112`. One run each, on a faster and a slower machine.
+
+| Partitions | `up` returns after | The backlog is gone after |
+|---|---|---|
+| 1,024 | 3.3 s, 5.4 s | 10 s, 17 s |
+| 16,384 | 6.2 s, 11.6 s | 13 s, over 24 s |
