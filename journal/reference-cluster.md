@@ -95,5 +95,8 @@ On B, with 94a8f516, for 20 s each, just after the zone's return:
 
 ## Not measured
 
+Anything after af200284. The builds from fddf2cf5 until then, which include 0e048a28 and 94a8f516, had a fault by which a proxy's messages to a node could stop for good, and hedged reads hid it.
+How much of their tails and refusals it caused is not known.
+
 The 1,024 partitions, the window of 12%, and 48 nodes against 6. The release was not run on B, nor under faults. A surge of 33,000 a second from 900 teams was run on B,
 but its report was lost with the machines.
