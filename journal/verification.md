@@ -109,3 +109,86 @@ Each fault test that its author changed between `63dbf45` and `3c1cf0e` was revi
 | `BacklogTest` | 300 ms and not 250 | Follows a deliberate change of that limit |
 | `DifferentialTest`, `MutualTlsTest`, the simulator's graceful stop | A cap on excuses; more strangers and ports; one more fault and phase | Stricter |
 | `ImporterTest`, `UpkeepTest`, `AdmissionTest`, `DriversTest`, `LongReadTest`, `PacingTest`, `ReadRouterTest` | New names, helpers or cases; one case left with its feature | As strict |
+
+## The runs for release 0.1.0
+
+These all passed
+at `7f92a7b`, each with `--seconds 720` on a 4-core virtual machine of its own. The first six make 72 minutes of mixed faults, with 460 kills, stops,
+pauses and other actions.
+
+| Flags | Rounds | Requests | Acknowledged writes | Copies checked | Imports loaded |
+|---|---|---|---|---|---|
+| `--seed 501 --imports` | 32 | 440,914 | 205,968 | | 116 of 182 |
+| `--seed 502 --copies --imports` | 28 | 329,464 | 151,033 | 20 | 80 of 117 |
+| `--seed 503 --cold --imports` | 34 | 315,593 | 146,532 | | 100 of 143 |
+| `--seed 504 --cold --copies` | 29 | 278,823 | 135,640 | 18 | |
+| `--seed 505 --partitions 1024 --clients 64 --rate 3000` | 26 | 468,061 | 234,596 | | |
+| `--seed 506 --cold --partitions 256 --clients 600 --rate 6000` | 24 | 1,109,177 | 523,648 | | |
+| `--seed 507 --planned --copies --imports` | 14 | 230,720 | 108,375 | 14 | 45 of 72 |
+| `--seed 508 --clients 300 --rate 4000 --faults kill_leader,pause_leader,stutter,kill,old_disk,empty_disk` | 22 | 528,921 | 281,049 | | |
+
+[The manual's rolling restart](../docs/restarts.md), repeated for 54 restarts on two cores under `--attach --planned --seed 509 --rate 500`, gave no error but
+conflicts in 230,329 requests.
+
+### On separate machines
+
+`verify --attach --imports --seed 510 --seconds 740` passed every check at `7f92a7b`, with 363,271 requests, 171,624 acknowledged writes and 155 imports.
+Eight small virtual machines, with TLS between the servers, held four storage nodes with `--memory 8m`, three of them beside a directory member, two
+proxies, the blob service and the client.
+
+| Fault | Applied to |
+|---|---|
+| Twelve network cuts of 8 to 25 s | Each member's machine; one direction of one machine, out and in; one direction of one pair; two halves; a proxy from the directory; the blob service; a proxy's answers; the importer |
+| Loss, duplication, reordering and delay; a disk held to 15 operations a second | The storage machines; one of them |
+| Pauses of 8 s | Each member's machine; a proxy |
+| Clock jumps of an hour or a day, both ways, with a power loss meanwhile | Storage nodes, directory members, proxies, the blob service |
+| Power loss, which drops unsynced writes | One machine, four times; every server; all that hold data, during a cut |
+| A machine destroyed, and replaced by an empty one | A storage node with a directory member |
+
+A request to a proxy whose machine loses power gets neither an answer nor a reset, so those clients waited for their own 40 s limit.
+
+## The runs after 0.1.0
+
+Two clusters at a time shared 8 cores with other work. Every run that finished passed every check, including the two in which reads hung.
+"Slow" stands for `--faults late,lossy,slow_disk,stall,cut,kill_leader,pause_leader,stutter,kill`.
+
+| Commit | Flags | Seconds | Rounds | Requests | Reads that waited 20 s | Longest recovery, s |
+|---|---|---|---|---|---|---|
+| `79dacab1` | `--seed 9101 --imports` | 420 | 14 | 116,481 | 0 | 24 |
+| | `--seed 9102 --cold --imports --copies` | 360 | 11 | 95,630 | 0 | 61 |
+| | `--seed 9103 --planned --imports` | 240 | 5 | 98,469 | 0 | 48 |
+| | `--seed 9104 --clients 64 --rate 2000`, slow | 240 | 12 | 115,254 | 0 | 22 |
+| `a76eed5f` | `--seed 9105 --imports --clients 64 --rate 2000` | 420 | 8 | 182,762 | **616** | **111** |
+| | `--seed 9106 --clients 100 --rate 3000 --storage 6`, slow and `old_disk,empty_disk,churn` | 420 | 9 | 249,077 | **743** | **96** |
+| `af200284` | The same | 420 | 15 | 270,739 | 0 | 54 |
+| | `--seed 9202 --cold --copies --imports` | 140 | 3 | 35,498 | 0 | 16 |
+
+### An outage that passed
+
+At `a76eed5f`, reads began to hang on one proxy after two to four minutes, and went on doing so with no fault in force. By the end of seed 9106 the cluster served
+about a twentieth of its rate. The cause was [a line that stuck](flow-control.md#a-line-that-stuck). A scripted loop reproduced it: 0 of 600 messages left in a minute before the
+cure, and all 600 after. No stuck line was inspected in a live process, and seed 9201 ran for over four minutes at `94a8f516` with the bug and no hang, so one clean run
+proves less than that script does.
+
+`verify` passed both runs, because the errors were retryable and each client got its five writes within the two minutes. Only the times of recovery gave it
+away. `PROGRESS` should also fail when a request that was sent to a healed cluster waits out its 20 s. That is not built.
+
+### A second recorder
+
+A script that was not kept drove three proxies through the JavaScript driver, with its retries turned off, in auto-commit, `executeQuery` and explicit transactions. It killed,
+paused, slowed and cut processes, and moved partitions. Its checker caught doctored replies about flags, lists, lives, races and expiry.
+
+| Part | What it did | What had to hold |
+|---|---|---|
+| Flags | Changed one of three indexed properties of 50,000 accounts, mostly for the first time, since a filter only grows. Read it at once through another proxy, after a hop. Imported outliers meanwhile | The value is that of a write which may be the latest |
+| Lists | Appended to one or two lists by key, and read three in one to three hops | Every reply is a prefix of the final list, with no stale, torn or forked snapshot |
+| Lives | Took one key through 30 random creations, merges, deletes, labels and unique values, each through another proxy | Each reply has one right value |
+| Races | Four clients merged or created one key, edge or unique value. Others wrote while a constraint was declared | There is one winner, and all agree on it |
+| Expiry | A retention of 15 s | Both directions and degrees agree, and nothing goes early or comes back |
+| Rights | Under TLS, changed a user's rights and tried them at once through another proxy, beside a team that was over its quota | The new rights apply, and only that team is refused for the quota |
+
+It found no wrong answer in 256,135 requests at `79dacab1`, 299,245 at `a76eed5f` and 90,067 at `af200284`. It did not meet the stuck line either.
+
+- Of 8,584 racing `MERGE`s in explicit and managed transactions at `79dacab1`, 19 failed with the retryable `Outdated`. The changelog had said that none would.
+- Under TLS, two requests that were in flight when their proxy was killed got the driver's socket error under the code `ProtocolError`, and not
+  `ServiceUnavailable`. We did not find out why, and three other runs with TLS had none.
