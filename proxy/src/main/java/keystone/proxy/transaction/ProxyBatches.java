@@ -19,18 +19,6 @@ import org.jspecify.annotations.Nullable;
  * of its own, so it is admitted, replayed and committed as any other is.
  */
 final class ProxyBatches implements Batches {
-  /** What the batches need of the statement's own transaction. */
-  interface Parent {
-    /** A transaction of the same user, with the same options. */
-    ProxyTransaction beginBatch();
-
-    /** Does something without counting as running. From then on it cannot be replayed. */
-    <T> T standAside(Supplier<T> work);
-
-    /** A new attempt that only reads. The caller releases it. */
-    Attempt attemptAtNewVersion();
-  }
-
   private record Part(PreparedStatement.Kind kind, Work work) implements PreparedStatement {
     @Override
     public List<String> columns() {
@@ -44,21 +32,21 @@ final class ProxyBatches implements Batches {
     }
   }
 
-  private final Parent parent;
-  private final long startMillis;
+  private final AttemptSeries parent;
+  private final Supplier<ProxyTransaction> beginBatch;
   private @Nullable ProxyTransaction running;
   private String lastId = "";
   private long committed;
 
-  ProxyBatches(Parent parent, long startMillis) {
+  ProxyBatches(AttemptSeries parent, Supplier<ProxyTransaction> beginBatch) {
     this.parent = parent;
-    this.startMillis = startMillis;
+    this.beginBatch = beginBatch;
   }
 
   @Override
   public Map<Counter, Long> commit(Work work) {
     return parent.standAside(() -> {
-      try (ProxyTransaction batch = parent.beginBatch()) {
+      try (ProxyTransaction batch = beginBatch.get()) {
         running = batch;
         lastId = batch.id();
         Summary summary =
@@ -78,14 +66,18 @@ final class ProxyBatches implements Batches {
 
   @Override
   public void readLatest(Consumer<Graph> work) {
-    Attempt latest = parent.standAside(parent::attemptAtNewVersion);
+    Attempt latest = parent.standAside(parent::readerAtNewVersion);
     try {
       Work reading =
           graph -> {
             work.accept(graph);
             return Map.of();
           };
-      latest.run(new Part(PreparedStatement.Kind.READ, reading), Map.of(), startMillis, _ -> {});
+      latest.run(
+          new Part(PreparedStatement.Kind.READ, reading),
+          Map.of(),
+          parent.inputs.startMillis(),
+          _ -> {});
     } finally {
       latest.release();
     }
