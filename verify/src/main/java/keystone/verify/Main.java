@@ -11,6 +11,7 @@ import java.util.concurrent.Callable;
 import java.util.logging.LogManager;
 import keystone.verify.check.Checker;
 import keystone.verify.check.Verdict;
+import keystone.verify.fault.CalmSpell;
 import keystone.verify.fault.Commands;
 import keystone.verify.fault.Copier;
 import keystone.verify.fault.Fault;
@@ -238,8 +239,11 @@ public final class Main implements Callable<Integer> {
       Thread.sleep(Duration.ofSeconds(Math.min(5, seconds)));
       recorder.note(workload.acknowledgedWrites() + " writes");
     }
-    boolean served = workload.awaitProgress(Instant.now().plus(patience()));
-    recorder.observe(Promise.PROGRESS, served, "every client's writes must resume");
+    try (CalmSpell calm = new CalmSpell(recorder)) {
+      boolean served = workload.awaitProgress(Instant.now().plus(patience()));
+      recorder.observe(Promise.PROGRESS, served, "every client's writes must resume");
+      calm.awaitJudgement();
+    }
   }
 
   private void take(Event event) {

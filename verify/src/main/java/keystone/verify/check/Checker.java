@@ -4,11 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static keystone.verify.record.Event.Reply.ALREADY_APPLIED;
 import static keystone.verify.record.Promise.AT_REST;
 import static keystone.verify.record.Promise.COVERAGE;
-import static keystone.verify.record.Promise.ERRORS;
 import static keystone.verify.record.Promise.IDEMPOTENT;
 import static keystone.verify.record.Promise.INDEX;
 import static keystone.verify.record.Promise.LONG_READ;
-import static keystone.verify.record.Promise.SEAMLESS;
 import static keystone.verify.record.Promise.WHOLE;
 
 import java.util.BitSet;
@@ -32,11 +30,6 @@ import keystone.verify.record.Write;
  * change, and only a digest of each that cannot. One thread calls it at a time.
  */
 public final class Checker implements Consumer<Event> {
-  private static final String OUTCOME_UNKNOWN =
-      "Neo.DatabaseError.Transaction.TransactionCommitFailed";
-
-  private static final String CONFLICT = "Neo.TransientError.Transaction.Outdated";
-
   private record Open(
       Operation operation,
       Map<Integer, Floor> floors,
@@ -50,11 +43,11 @@ public final class Checker implements Consumer<Event> {
   private final LotCheck lots;
   private final ClaimCheck claims;
   private final LeaseCheck leases;
+  private final ServiceCheck service;
   private final Map<Long, Open> open = new HashMap<>();
   private final Map<Integer, GroupHistory> live = new HashMap<>();
   private final Map<Integer, UUID> finished = new HashMap<>();
   private final BitSet unread = new BitSet();
-  private boolean onlyPlanned;
   private boolean readingBack;
   private long commits;
 
@@ -65,6 +58,7 @@ public final class Checker implements Consumer<Event> {
     this.claims = new ClaimCheck(verdict);
     this.leases = new LeaseCheck(verdict);
     this.gauges = new GaugeCheck(verdict);
+    this.service = new ServiceCheck(verdict);
   }
 
   @Override
@@ -76,7 +70,9 @@ public final class Checker implements Consumer<Event> {
         verdict.about("cluster");
         verdict.require(seen.promise(), seen.kept(), seen::text);
       }
-      case Event.OnlyPlanned _ -> onlyPlanned = true;
+      case Event.OnlyPlanned _ -> service.onlyPlanned();
+      case Event.Calm _ -> service.calmSecond();
+      case Event.CalmEnded _ -> service.calmEnded();
       case Event.ReadBack _ -> readingBack = true;
       case Event.Note _ -> {}
     }
@@ -93,6 +89,7 @@ public final class Checker implements Consumer<Event> {
   }
 
   private void sent(long id, Operation operation) {
+    service.sent(id, operation);
     List<Integer> groups =
         switch (operation) {
           case Write write -> List.of(write.group());
@@ -139,7 +136,7 @@ public final class Checker implements Consumer<Event> {
     verdict.about("request " + reply.id());
     String way = request.operation() instanceof Operation.Audit audit ? " " + audit.way() : "";
     verdict.tally(request.operation().getClass().getSimpleName() + way + " " + reply.outcome());
-    checkError(request.operation(), reply.error());
+    service.ended(reply);
     request.floors().keySet().forEach(group -> history(group).close());
     switch (request.operation()) {
       case Write write -> wrote(write, request, reply);
@@ -171,29 +168,6 @@ public final class Checker implements Consumer<Event> {
       }
       case Operation.OnLeases onLeases -> leases.ended(onLeases, reply);
       case Operation.Schema _, Operation.OpenLot _ -> {}
-    }
-  }
-
-  /** An error without a server's code is a broken connection, which any fault may cause. */
-  private void checkError(Operation operation, String error) {
-    String code = error.split(":", 2)[0];
-    if (onlyPlanned && !(operation instanceof Operation.Import)) {
-      boolean wrote =
-          operation instanceof Write
-              || operation instanceof Claim
-              || operation instanceof Operation.Repeat
-              || operation instanceof Operation.Turn;
-      boolean conflict = wrote && (code.equals(CONFLICT) || code.equals(ALREADY_APPLIED));
-      verdict.require(SEAMLESS, error.isEmpty() || conflict, () -> operation + ": " + error);
-    }
-    if (!error.isEmpty()) {
-      verdict.tally("error " + code);
-      boolean allowed =
-          !code.startsWith("Neo.")
-              || code.startsWith("Neo.TransientError.")
-              || code.equals(OUTCOME_UNKNOWN)
-              || (code.equals(ALREADY_APPLIED) && operation instanceof Operation.Repeat);
-      verdict.require(ERRORS, allowed, () -> error);
     }
   }
 

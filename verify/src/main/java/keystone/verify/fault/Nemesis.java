@@ -17,6 +17,9 @@ import keystone.verify.record.Recorder;
 
 /** Draws rounds of faults from a seed, and after each demands a whole, serving cluster. */
 public final class Nemesis {
+  /** The other rounds follow at once, so that their faults meet a cluster that is still settling. */
+  private static final int ROUNDS_PER_CALM_SPELL = 4;
+
   private final LocalCluster cluster;
   private final Workload workload;
   private final Recorder recorder;
@@ -38,13 +41,17 @@ public final class Nemesis {
     this.patience = patience;
   }
 
-  /** Runs rounds until the end, or until the cluster fails to recover from one. */
-  public void run(List<Fault> faults, long seed, Instant end)
+  /**
+   * Runs rounds until the end, or until the cluster fails to recover from one. The waits for calm
+   * spells put the end off, so that they take no faults away.
+   */
+  public void run(List<Fault> faults, long seed, Instant plannedEnd)
       throws IOException, InterruptedException {
     Random schedule = new Random(seed);
     Deque<Fault> deck = new ArrayDeque<>();
     Status status = cluster.status();
-    for (int number = 1; Instant.now().isBefore(end); number++) {
+    Instant end = plannedEnd;
+    for (int number = 1; ; number++) {
       recorder.note("round " + number + ", after " + workload.acknowledgedWrites() + " writes");
       Round round =
           new Round(cluster, status, recorder, new SplittableRandom(schedule.nextLong()), oldDisks);
@@ -60,20 +67,31 @@ public final class Nemesis {
       }
       Thread.sleep(schedule.nextInt(schedule.nextInt(10) == 0 ? 15_000 : 2500));
       long versionBefore = status.figure("version");
-      status = recover(round);
-      if (!status.whole() || !demandCaughtUp(status, versionBefore)) {
-        return;
+      Instant healing = Instant.now();
+      Commands.Result up = round.heal();
+      recorder.observe(Promise.PROGRESS, up.ok(), "up said: " + up.output());
+      try (CalmSpell calm = new CalmSpell(recorder)) {
+        status = recover(healing);
+        if (!status.whole() || !demandCaughtUp(status, versionBefore)) {
+          return;
+        }
+        Instant recovered = Instant.now();
+        if (!recovered.isBefore(end)) {
+          demandCaughtUp(status, status.figure("version"));
+          demandMerge(status);
+          calm.awaitJudgement();
+          return;
+        }
+        if (number % ROUNDS_PER_CALM_SPELL == 0) {
+          calm.awaitJudgement();
+          end = end.plus(Duration.between(recovered, Instant.now()));
+        }
       }
     }
-    demandCaughtUp(status, status.figure("version"));
-    demandMerge(status);
   }
 
-  private Status recover(Round round) throws IOException, InterruptedException {
-    Instant start = Instant.now();
+  private Status recover(Instant start) throws IOException, InterruptedException {
     Instant deadline = start.plus(patience);
-    Commands.Result up = round.heal();
-    recorder.observe(Promise.PROGRESS, up.ok(), "up said: " + up.output());
     recorder.observe(
         Promise.PROGRESS, workload.awaitProgress(deadline), "every client's writes must resume");
     Status status = cluster.status();

@@ -16,6 +16,8 @@ import java.util.Map;
   @JsonSubTypes.Type(Event.Note.class),
   @JsonSubTypes.Type(Event.Observation.class),
   @JsonSubTypes.Type(Event.OnlyPlanned.class),
+  @JsonSubTypes.Type(Event.Calm.class),
+  @JsonSubTypes.Type(Event.CalmEnded.class),
   @JsonSubTypes.Type(Event.ReadBack.class)
 })
 public sealed interface Event {
@@ -46,6 +48,17 @@ public sealed interface Event {
 
   /** Nothing will fail in this run, so no request may, except for a conflict. */
   record OnlyPlanned() implements Event {}
+
+  /** Marks each second of a spell in which every request must be served, and promptly. */
+  record Calm() implements Event {
+    /** The first mark comes this long after the last fault was undone. */
+    public static final int SETTLE_SECONDS = 10;
+
+    public static final int ANSWER_SECONDS = 5;
+  }
+
+  /** Faults may follow. */
+  record CalmEnded() implements Event {}
 
   /** The load has stopped. Every group must be read again after this. */
   record ReadBack() implements Event {}

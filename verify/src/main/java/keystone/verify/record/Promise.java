@@ -28,6 +28,7 @@ public enum Promise {
   SEAMLESS("rolling restarts and moves cause no error"),
   NO_CRASH("no process ends unless it is killed"),
   PROGRESS("after healing, every client is served and all copies are restored"),
+  AVAILABLE("from 10 s after healing, every request succeeds within 5 s"),
   COVERAGE("the run did what it set out to, and read everything back");
 
   private final String text;
