@@ -122,6 +122,24 @@ final class BucketTest {
   }
 
   @Test
+  void aNodeThatHasMissedRenewalsBlamesNoOtherCopy() {
+    SimCluster cluster = new SimCluster(4, 4, 2);
+    new Ledger(cluster).write(3);
+    Machine node = cluster.machines.getLast();
+    long serial = cluster.image().claim().serial();
+    cluster.simulation.network().setTap((_, to, _) -> !to.equals(node.process.name()));
+    long leaseMillis = NodeSettings.tiny().bucketLease().toMillis();
+    for (long millis = 0; millis < 6 * leaseMillis; millis += 20) {
+      if (millis >= 4 * leaseMillis) {
+        cluster.simulation.network().setTap((_, _, _) -> true);
+      }
+      cluster.runFor(20);
+      assertThat(cluster.bucketOf(node.node).trouble()).isEmpty();
+    }
+    assertThat(cluster.image().claim().serial()).isGreaterThan(serial + 2);
+  }
+
+  @Test
   void aClusterWhoseBucketIsHandedOverStopsAndStaysStopped() {
     SimCluster cluster = new SimCluster(5, 3, 2);
     new Ledger(cluster).keepWriting(4);

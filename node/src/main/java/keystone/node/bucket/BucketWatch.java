@@ -22,6 +22,15 @@ public final class BucketWatch {
   /** How many times the markers are read in the time that one proof lasts. */
   private static final int CHECKS_A_LEASE = 4;
 
+  /** A node that the directory has not answered for this long may have missed a renewal. */
+  private static final long SILENCE_NANOS = 3 * NodeAgent.HEARTBEAT_NANOS;
+
+  /** By then a directory that answers has brought any renewal that the marker shows. */
+  private static final long DISPUTE_NANOS = 2 * SILENCE_NANOS;
+
+  private static final Standing DISPUTED =
+      new Standing(Kind.UNKNOWN, "the directory has yet to confirm the bucket's marker");
+
   private static final Logger LOG = LoggerFactory.getLogger(BucketWatch.class);
 
   private final Loop loop;
@@ -34,6 +43,8 @@ public final class BucketWatch {
   private @Nullable Steward steward;
   private Standing standing = new Standing(Kind.UNKNOWN, "it has yet to read the bucket's marker");
   private BucketClaim checkedClaim = BucketClaim.NONE;
+  private @Nullable BucketClaim disputedClaim;
+  private long disputedSinceNanos;
   private String logged = "";
   private boolean checking;
   private boolean everProven;
@@ -82,6 +93,9 @@ public final class BucketWatch {
       markers = new Markers(blobs, agent.image().clusterId());
       steward = new Steward(loop, agent, markers, audit, leaseNanos);
     }
+    if (agent.silenceNanos() > SILENCE_NANOS) {
+      disputedClaim = null;
+    }
     BucketClaim claim = agent.image().claim();
     // All nodes hear of a renewal at once, and must not all read one object at that moment.
     boolean news = !claim.equals(checkedClaim) && (steward.holdsOffice() || !permitsWrites());
@@ -97,10 +111,24 @@ public final class BucketWatch {
     markers
         .judge(() -> agent.image().claim(), loop)
         .thenCompose(found -> {
-          take(found, startNanos);
+          take(weigh(found), startNanos);
           return steward.act(found, everProven);
         })
         .whenCompleteAsync((_, _) -> checking = false, loop);
+  }
+
+  /** A marker that is ahead of this node's claim may only show that the node is behind. */
+  private Standing weigh(Standing found) {
+    if (found.kind() != Kind.IN_USE) {
+      disputedClaim = null;
+      return found;
+    }
+    if (!agent.image().claim().equals(disputedClaim)) {
+      disputedClaim = agent.image().claim();
+      disputedSinceNanos = loop.nowNanos();
+    }
+    boolean reported = standing.kind() == Kind.IN_USE;
+    return reported || loop.nowNanos() - disputedSinceNanos >= DISPUTE_NANOS ? found : DISPUTED;
   }
 
   private void take(Standing found, long startNanos) {

@@ -17,7 +17,9 @@ import keystone.verify.record.Recorder;
 
 /** Draws rounds of faults from a seed, and after each demands a whole, serving cluster. */
 public final class Nemesis {
-  /** The other rounds follow at once, so that their faults meet a cluster that is still settling. */
+  /**
+   * The other rounds follow at once, so that their faults meet a cluster that is still settling.
+   */
   private static final int ROUNDS_PER_CALM_SPELL = 4;
 
   private final LocalCluster cluster;
