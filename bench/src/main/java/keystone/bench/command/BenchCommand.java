@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
       BlobClientCommand.class,
       WorkloadCommand.Recent.class,
       WorkloadCommand.Churning.class,
+      SoakCommand.class,
       StormCommand.class,
       TeamsCommand.InMemory.class,
       TeamsCommand.Tiered.class,

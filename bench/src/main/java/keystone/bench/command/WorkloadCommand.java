@@ -61,7 +61,7 @@ abstract class WorkloadCommand implements Callable<Integer> {
   @Command(
       name = "churn",
       description = "The main job: recent, with 85%% cold, 2%% moving and an index being built.")
-  static final class Churning extends WorkloadCommand {
+  static class Churning extends WorkloadCommand {
     @Mixin Churn churn;
 
     @Option(names = "--no-expiry", description = "Keep the edges that are over 365 days old.")
@@ -187,8 +187,7 @@ abstract class WorkloadCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Mix mix = new Mix(writes, cold, Set.copyOf(only.isEmpty() ? Operation.ALL : only), uniform);
-    Trial trial = new Trial(mix, rate, seconds, 1, faults);
+    Trial trial = new Trial(mix(), rate, seconds, 1, faults);
     boolean localCluster =
         servers.attach.isEmpty() && servers.products.equals(List.of(Product.KEYSTONE));
     if (!sweep.isEmpty() && (probeSeconds < 1 || !sweep.stream().allMatch(each -> each > 0))) {
@@ -208,6 +207,10 @@ abstract class WorkloadCommand implements Callable<Integer> {
     report.line("");
     summaries.forEach(report::line);
     return wrongAnswers == 0 ? 0 : 1;
+  }
+
+  Mix mix() {
+    return new Mix(writes, cold, Set.copyOf(only.isEmpty() ? Operation.ALL : only), uniform);
   }
 
   /** Sets the defaults that a variant of the workload has. */
@@ -247,6 +250,9 @@ abstract class WorkloadCommand implements Callable<Integer> {
     return () -> {};
   }
 
+  /** Checks the servers once all work on them has stopped. */
+  void afterwards(Target target) throws IOException {}
+
   private void measure(Product product, Target target, Runner runner, Trial trial)
       throws IOException, InterruptedException {
     if (product == Product.KEYSTONE && target instanceof BoltTarget proxies) {
@@ -266,6 +272,7 @@ abstract class WorkloadCommand implements Callable<Integer> {
         attempt(runner, trial.mix(), "sweep", tried, probeSeconds);
       }
     }
+    afterwards(target);
     Verdict verdict = runner.verdict();
     wrongAnswers += verdict.wrong();
     summaries.add(
@@ -309,6 +316,10 @@ abstract class WorkloadCommand implements Callable<Integer> {
 
   /** Returns the fastest whole run that held or, if none did, the slowest. */
   Result findPeak(Runner runner, Mix mix) throws IOException, InterruptedException {
+    return findPeak(runner, mix, seconds);
+  }
+
+  Result findPeak(Runner runner, Mix mix, int runSeconds) throws IOException, InterruptedException {
     double estimate =
         probeSeconds == 0
             ? rate
@@ -318,7 +329,7 @@ abstract class WorkloadCommand implements Callable<Integer> {
     PeakSearch.confirm(
         estimate,
         tried -> {
-          runs.add(attempt(runner, mix, "run", tried, seconds));
+          runs.add(attempt(runner, mix, "run", tried, runSeconds));
           return runs.getLast().held();
         });
     return runs.reversed().stream().filter(Result::held).findFirst().orElse(runs.getLast());

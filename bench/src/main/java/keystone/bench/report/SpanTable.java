@@ -29,8 +29,7 @@ public record SpanTable(PrintStream out) {
       for (Traffic stream : List.of(Traffic.TRAVERSALS, Traffic.WRITES)) {
         List<Latencies> seconds =
             timings.bySecond(stream).subList(span.fromSeconds, span.toSeconds);
-        Latencies all = new Latencies();
-        seconds.forEach(all::addAll);
+        Latencies all = timings.between(stream, span.fromSeconds, span.toSeconds);
         double worst = seconds.stream().mapToDouble(each -> each.millis(99)).max().orElse(0);
         out.printf(STREAM, all.text(50), all.text(99), Latencies.text(worst, ""), all.failures());
       }

@@ -97,6 +97,13 @@ public final class Timings {
     return byStream.computeIfAbsent(stream, _ -> new Latencies());
   }
 
+  /** The requests that were due from one second of the run up to, and without, another. */
+  public Latencies between(Traffic stream, int fromSeconds, int toSeconds) {
+    Latencies all = new Latencies();
+    bySecond(stream).subList(fromSeconds, toSeconds).forEach(all::addAll);
+    return all;
+  }
+
   /** Only answered requests, and from their sending: the server's part of an overload. */
   Latencies served() {
     return served;

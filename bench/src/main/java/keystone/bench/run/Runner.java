@@ -100,6 +100,10 @@ public final class Runner implements Closeable {
     }
   }
 
+  public Workload workload() {
+    return workload;
+  }
+
   public void awaitOtherGenerators() throws IOException {
     fleet.awaitAll();
   }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import keystone.bench.graph.GraphCsv;
 import keystone.bench.host.Cores;
 import keystone.bench.host.Folders;
@@ -26,6 +27,7 @@ import keystone.bench.load.Endpoint;
 import keystone.bench.load.Login;
 import keystone.bench.load.TlsCodec;
 import keystone.bench.workload.Statement;
+import keystone.blob.s3.S3Settings;
 import keystone.wire.netty.PeerIdentity;
 import keystone.wire.netty.Security;
 
@@ -114,6 +116,23 @@ public final class KeystoneCluster implements BoltTarget {
 
   public InetSocketAddress blobService() throws IOException {
     return Endpoint.address(status("blob").getFirst().path("address").asText());
+  }
+
+  /** Runs {@code bench audit}, with lookups through a proxy, and throws if it fails. */
+  public String audit() throws IOException {
+    return launcher.run(
+        List.of(
+            "bench",
+            "audit",
+            "--directory=" + addresses("directory", ""),
+            "--blob-endpoint=" + addresses("blob", S3Settings.OWN_SCHEME + "://"),
+            "--attach=" + status("proxy").getFirst().path("address").asText()));
+  }
+
+  private String addresses(String role, String prefix) throws IOException {
+    return status(role).stream()
+        .map(process -> prefix + process.path("address").asText())
+        .collect(Collectors.joining(","));
   }
 
   /** The folder of the named process. */

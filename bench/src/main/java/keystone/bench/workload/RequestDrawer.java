@@ -2,6 +2,7 @@ package keystone.bench.workload;
 
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import keystone.bench.graph.EdgeList;
 import keystone.bench.graph.FraudGraph;
 import keystone.bench.graph.GraphSpec;
@@ -25,6 +26,9 @@ final class RequestDrawer {
    */
   private static final double POPULAR_SHARE_OF_USES = 0.3;
 
+  /** By then a write has been answered or given up, so a delete cannot overtake it. */
+  private static final long SETTLED_NANOS = TimeUnit.SECONDS.toNanos(20);
+
   private final FraudGraph graph;
   private final GraphSpec spec;
   private final Mix mix;
@@ -37,6 +41,8 @@ final class RequestDrawer {
   private final LongLinkedOpenHashSet flipped = new LongLinkedOpenHashSet();
   private Permutation accountsByRank;
   private int shuffle = -1;
+  private boolean forYears;
+  private long firstActive;
   private long dueNanos;
   private int tsSeconds;
   private double nextExpirySeconds = Double.POSITIVE_INFINITY;
@@ -58,6 +64,11 @@ final class RequestDrawer {
   /** Makes this the one schedule that also expires the edges which are over a year old. */
   void expireOldEdges() {
     nextExpirySeconds = 0;
+  }
+
+  /** See {@link Workload#runForYears}. */
+  void runForYears() {
+    forYears = true;
   }
 
   Schedule draw(double perSecond, int seconds) {
@@ -87,10 +98,10 @@ final class RequestDrawer {
       } else if (pick < 1 + mix.writesPerTraversal()) {
         addWrite(schedule);
       } else if (random.nextBoolean()) {
-        long dormant = random.nextLong(spec.activeAccounts(), spec.accounts());
+        long dormant = account(random.nextLong(spec.activeAccounts(), spec.accounts()));
         addTraversal(schedule, Traffic.COLD, dormant, false);
       } else {
-        addTraversal(schedule, Traffic.COLD, random.nextLong(spec.activeAccounts()), false);
+        addTraversal(schedule, Traffic.COLD, activeAccount(), false);
       }
       now += random.nextExponential() / perSecond;
     }
@@ -104,6 +115,10 @@ final class RequestDrawer {
     if (clockSeconds / RESHUFFLE_SECONDS != shuffle) {
       shuffle = clockSeconds / RESHUFFLE_SECONDS;
       accountsByRank = new Permutation(spec.activeAccounts(), Seeds.derive(rankSeed, shuffle));
+      if (forYears) {
+        int sinceLoad = clock.at(shuffle * RESHUFFLE_SECONDS - startSeconds) - Period.END_SECONDS;
+        firstActive = Math.max(0, sinceLoad) * spec.accounts() / Period.YEAR.lengthSeconds();
+      }
     }
   }
 
@@ -135,7 +150,7 @@ final class RequestDrawer {
       addFlagChange(schedule);
       return;
     }
-    long account = random.nextLong(amongActive() ? spec.activeAccounts() : spec.accounts());
+    long account = amongActive() ? activeAccount() : random.nextLong(spec.accounts());
     long id = graph.accountId(account);
     int percent = random.nextInt(100);
     if (percent < 80) {
@@ -146,7 +161,7 @@ final class RequestDrawer {
       add(schedule, Traffic.WRITES, Operation.USE_DEVICE, id, graph.deviceId(device()), tsSeconds);
     } else if (percent < 95) {
       add(schedule, Traffic.WRITES, Operation.SET_RISK, id, random.nextInt(FraudGraph.RISK_LEVELS));
-    } else {
+    } else if (!forYears || !addDeletionOfOwn(schedule)) {
       addDeletion(schedule, account);
     }
   }
@@ -177,7 +192,7 @@ final class RequestDrawer {
         }
       }
     }
-    return random.nextLong(spec.activeAccounts());
+    return activeAccount();
   }
 
   /** The far end of one of the listed edges that are in the window, or -1 if none is. */
@@ -203,6 +218,22 @@ final class RequestDrawer {
     }
   }
 
+  /** Deletes a transfer of any age up to a year, unless that is older than this schedule. */
+  private boolean addDeletionOfOwn(Schedule schedule) {
+    double ageNanos = random.nextDouble(Period.YEAR.lengthSeconds()) / clock.speed() * 1e9;
+    long addedNanos = dueNanos - Math.max(SETTLED_NANOS, (long) ageNanos);
+    int request = addedNanos < 0 ? -1 : (int) ((double) addedNanos / dueNanos * schedule.size());
+    while (request >= 0 && schedule.operation(request) != Operation.ADD_TRANSFER) {
+      request--;
+    }
+    if (request >= 0) {
+      long[] transfer = new long[Operation.DELETE_TRANSFER.parameters().size()];
+      schedule.copyArguments(request, transfer);
+      add(schedule, Traffic.WRITES, Operation.DELETE_TRANSFER, transfer);
+    }
+    return request >= 0;
+  }
+
   private long payeeOf(long payer) {
     long payee;
     do {
@@ -226,11 +257,20 @@ final class RequestDrawer {
   }
 
   private long startAccount() {
-    return mix.uniformStarts() ? random.nextLong(spec.activeAccounts()) : hotAccount();
+    return mix.uniformStarts() ? activeAccount() : hotAccount();
   }
 
   private long hotAccount() {
-    return accountsByRank.apply(zipf.next(random));
+    return account(accountsByRank.apply(zipf.next(random)));
+  }
+
+  private long activeAccount() {
+    return account(random.nextLong(spec.activeAccounts()));
+  }
+
+  /** Counts from the first of the active accounts. */
+  private long account(long position) {
+    return (firstActive + position) % spec.accounts();
   }
 
   private void add(Schedule schedule, Traffic stream, Operation operation, long... arguments) {

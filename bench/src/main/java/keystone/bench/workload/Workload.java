@@ -18,6 +18,7 @@ public final class Workload {
   private final long drawSeed;
   private final int generators;
   private boolean expires;
+  private boolean forYears;
   private int elapsedSeconds;
   private int graphSeconds = Period.END_SECONDS;
 
@@ -39,6 +40,20 @@ public final class Workload {
   /** From now on its runs expire the edges that the graph's clock leaves a year behind. */
   public void expireOldEdges() {
     expires = true;
+  }
+
+  /**
+   * Lets later runs outlast the generated history. Every account takes its turn at being active
+   * once a year, or a tenth of them would end up with all the edges. Deletes find the transfers
+   * that the run itself has added.
+   */
+  public void runForYears() {
+    forYears = true;
+  }
+
+  /** How long the writes at a rate take to replace every edge. Needs locality. */
+  public double secondsPerYear(Mix mix, double traversalsPerSecond) {
+    return Period.YEAR.lengthSeconds() / clock(mix, traversalsPerSecond).speed();
   }
 
   /** Starts again, so that the same runs draw the same requests. */
@@ -88,6 +103,9 @@ public final class Workload {
         new RequestDrawer(graph, mix, seed, own, elapsedSeconds, clock(mix, traversalsPerSecond));
     if (expires && thread == 0) {
       drawer.expireOldEdges();
+    }
+    if (forYears) {
+      drawer.runForYears();
     }
     return drawer;
   }
