@@ -34,6 +34,9 @@ public final class Run {
   private static final int MOST_NODES_ROLLED = 5;
   private static final Duration SLOW_SPELL = Duration.ofSeconds(2);
 
+  /** Seeds take these in turn. The longer a turn, the more events share the next. */
+  private static final long[] MAX_TURN_NANOS = {0, 250_000, 1_000_000, 4_000_000};
+
   private final Simulation simulation;
   private final Scenario scenario;
   private final Consumer<String> trace;
@@ -61,6 +64,7 @@ public final class Run {
   private Run(long seed, Consumer<String> trace, boolean traceMessages) {
     simulation = new Simulation(seed);
     scenario = Scenario.draw(simulation.random());
+    simulation.setMaxTurnNanos(MAX_TURN_NANOS[Math.floorMod(seed, MAX_TURN_NANOS.length)]);
     this.trace = text -> trace.accept("%10.4f %s".formatted(simulation.nowNanos() / 1e9, text));
     cluster =
         new SimCluster(simulation, scenario, NodeSettings.tiny(), observer, this::proxyStarted);

@@ -52,7 +52,10 @@ public final class SimNetwork {
 
   private record Listener(SimProcess process, Receiver receiver) {}
 
+  private record Route(SimProcess from, Address to) {}
+
   private final Simulation simulation;
+  private final Map<Route, Long> batchesSent = new HashMap<>();
   private final Map<Address, Listener> listeners = new HashMap<>();
   private final List<Dialled> links = new ArrayList<>();
   private final Set<List<String>> cuts = new HashSet<>();
@@ -112,6 +115,11 @@ public final class SimNetwork {
       }
     }
     links.removeIf(link -> link.process.equals(process));
+  }
+
+  /** How many batches a process has tried to send to an address. */
+  long batchesSent(SimProcess from, Address to) {
+    return batchesSent.getOrDefault(new Route(from, to), 0L);
   }
 
   /** Whether the tap lets a message join a batch, which it will not see inside. */
@@ -190,7 +198,7 @@ public final class SimNetwork {
                   + simulation.random().nextLong(weather.jitterNanos + 1));
       long strayNanos =
           chance(weather.straying) ? simulation.random().nextLong(weather.strayNanos + 1) : 0;
-      simulation.schedule(lastArrivalNanos - now + strayNanos, () -> process.run(delivery));
+      simulation.schedule(lastArrivalNanos - now + strayNanos, () -> process.receive(delivery));
     }
 
     void tellBroken(SimProcess by) {
@@ -215,6 +223,9 @@ public final class SimNetwork {
 
     @Override
     public void send(Message message) {
+      if (message instanceof Batch) {
+        batchesSent.merge(new Route(process, address), 1L, Long::sum);
+      }
       if (other == null) {
         Listener listener = listeners.get(address);
         if (listener == null || !listener.process.isAlive()) {

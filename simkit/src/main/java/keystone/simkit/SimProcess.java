@@ -15,17 +15,26 @@ import keystone.wire.Receiver;
 public final class SimProcess implements Loop, Network {
   private static final long START_EPOCH_MILLIS = 1_700_000_000_000L;
 
+  /** Most turns are far shorter than the longest. */
+  private static final int TURN_HALVINGS = 8;
+
   private final Simulation simulation;
   private final String name;
   private final RandomGenerator random;
   private final long clockOffsetNanos;
   private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>();
   private final List<Runnable> heldWhilePaused = new ArrayList<>();
+  private final ArrayDeque<Runnable> readyInput = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> readyTasks = new ArrayDeque<>();
+  private final long maxTurnNanos;
+  private boolean turnPlanned;
+  private long busyUntilNanos;
   private boolean alive = true;
   private boolean paused;
   private long clockErrorMillis;
 
-  SimProcess(Simulation simulation, String name, RandomGenerator random) {
+  SimProcess(Simulation simulation, String name, RandomGenerator random, long maxTurnNanos) {
+    this.maxTurnNanos = maxTurnNanos;
     this.simulation = simulation;
     this.name = name;
     this.random = random;
@@ -59,6 +68,7 @@ public final class SimProcess implements Loop, Network {
     paused = false;
     heldWhilePaused.forEach(this::execute);
     heldWhilePaused.clear();
+    planTurn();
   }
 
   /** Stands in for one background thread: tasks run in order, each after a random delay. */
@@ -108,7 +118,11 @@ public final class SimProcess implements Loop, Network {
 
   @Override
   public void execute(Runnable task) {
-    simulation.schedule(0, () -> run(task));
+    if (takesTurns()) {
+      run(task);
+    } else {
+      simulation.schedule(0, () -> run(task));
+    }
   }
 
   @Override
@@ -127,10 +141,11 @@ public final class SimProcess implements Loop, Network {
 
   @Override
   public void atEndOfTurn(Runnable task) {
-    if (endOfTurn.isEmpty()) {
+    if (endOfTurn.isEmpty() && !takesTurns()) {
       execute(this::endTurn);
     }
     endOfTurn.add(task);
+    planTurn();
   }
 
   @Override
@@ -148,17 +163,60 @@ public final class SimProcess implements Loop, Network {
     return name;
   }
 
-  void run(Runnable task) {
-    if (alive && paused) {
+  /** Takes what the network has brought. */
+  void receive(Runnable delivery) {
+    run(delivery, readyInput);
+  }
+
+  private void run(Runnable task) {
+    run(task, readyTasks);
+  }
+
+  private void run(Runnable task, ArrayDeque<Runnable> ready) {
+    if (alive && takesTurns()) {
+      ready.add(task);
+      planTurn();
+    } else if (alive && paused) {
       heldWhilePaused.add(task);
     } else if (alive) {
       task.run();
     }
   }
 
+  private boolean takesTurns() {
+    return maxTurnNanos > 0;
+  }
+
+  private void planTurn() {
+    if (takesTurns() && !turnPlanned) {
+      turnPlanned = true;
+      simulation.schedule(busyUntilNanos - simulation.nowNanos(), this::turn);
+    }
+  }
+
+  /** As on a real loop, sockets come first, and whatever falls due meanwhile awaits the next. */
+  private void turn() {
+    if (paused) {
+      turnPlanned = false;
+      return;
+    }
+    drain(readyInput);
+    drain(readyTasks);
+    endTurn();
+    busyUntilNanos = simulation.nowNanos() + (maxTurnNanos >> random.nextInt(TURN_HALVINGS));
+    turnPlanned = false;
+    if (alive && !readyTasks.isEmpty()) {
+      planTurn();
+    }
+  }
+
   private void endTurn() {
-    while (alive && !endOfTurn.isEmpty()) {
-      endOfTurn.remove().run();
+    drain(endOfTurn);
+  }
+
+  private void drain(ArrayDeque<Runnable> tasks) {
+    while (alive && !tasks.isEmpty()) {
+      tasks.remove().run();
     }
   }
 }

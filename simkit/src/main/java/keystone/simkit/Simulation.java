@@ -20,6 +20,7 @@ public final class Simulation {
   private Runnable afterEachStep = () -> {};
   private long nowNanos;
   private long scheduled;
+  private long maxTurnNanos;
 
   private record Event(long atNanos, long order, Runnable task) {}
 
@@ -39,9 +40,17 @@ public final class Simulation {
     return network;
   }
 
+  /**
+   * Makes each turn of the processes that start from now on take up to this long, so that events
+   * gather and share the next. At 0, each event has a turn of its own, which takes no time.
+   */
+  public void setMaxTurnNanos(long nanos) {
+    maxTurnNanos = nanos;
+  }
+
   /** Starts a process. A restart is a new process with the same name, disk and addresses. */
   public SimProcess newProcess(String name) {
-    return new SimProcess(this, name, random.split());
+    return new SimProcess(this, name, random.split(), maxTurnNanos);
   }
 
   public SimDisk newDisk() {
