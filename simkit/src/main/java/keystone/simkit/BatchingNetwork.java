@@ -11,8 +11,8 @@ import keystone.wire.Receiver;
 import keystone.wire.flow.FlowControl;
 
 /**
- * A process's network under flow control, as a proxy's is. The tap still sees each message. It fails
- * the run if a message is held back for long, which retries and hedges would otherwise hide.
+ * A process's network under flow control, as a proxy's is. The tap still sees each message. It
+ * fails the run if a message is held back for long, which retries and hedges would otherwise hide.
  */
 final class BatchingNetwork implements Network {
   private static final long LOOK_NANOS = MILLISECONDS.toNanos(50);

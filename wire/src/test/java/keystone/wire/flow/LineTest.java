@@ -19,7 +19,7 @@ import keystone.wire.storage.CancelRead;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** The simulator gives each event a turn of its own, so this puts several in one by hand. */
+/** Puts a reply, a timer and a send in one turn, which the simulator does only by chance. */
 class LineTest {
   private final ScriptedLoop loop = new ScriptedLoop();
   private final Connection connection = new Connection();
