@@ -16,6 +16,8 @@ import keystone.query.testing.MemoryGraph;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The effects of writes, the holds that they take, and the rounds that batches of them cost. */
 final class WritesTest {
@@ -235,6 +237,29 @@ final class WritesTest {
 
     assertThat(outcome.summary().counters())
         .isEqualTo(Map.of(Counter.NODES_DELETED, 1L, Counter.RELATIONSHIPS_DELETED, 2L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DETACH DELETE a WITH a # RETURN count(*)",
+        "CALL (a) { DETACH DELETE a } IN TRANSACTIONS WITH a # RETURN count(*)",
+        "CALL (a) { DETACH DELETE a } IN TRANSACTIONS CALL (a) { # SET a.risk = 1 RETURN count(*) AS n } IN TRANSACTIONS RETURN n"
+      })
+  void aDeletedVertexMatchesNoLabelAndNoKey(String statement) {
+    for (String match :
+        List.of(
+            "MATCH (a:Account)",
+            "MATCH (a:%)",
+            "MATCH (a {id: 3})",
+            "MATCH (a) WHERE a.id > 2",
+            "WITH a AS b, a MATCH (b:Account)",
+            "WITH a WHERE EXISTS { (a:Account) }")) {
+      database.run("CREATE (:Account {id: 3})");
+      assertThat(database.run("MATCH (a:Account {id: 3}) " + statement.replace("#", match)).rows())
+          .as(match)
+          .containsExactly(List.of(0L));
+    }
   }
 
   @Test

@@ -47,6 +47,9 @@ final class PlanContext {
   /** Whether the statement has one write, a DELETE, and reads nothing after it. */
   final boolean deleteIsOnlyWrite;
 
+  /** Whether a vertex may be deleted, by it or between its batches, once a clause has bound it. */
+  final boolean mayMeetDeleted;
+
   private final Set<Optimisation> disabled;
   private final Query query;
   private final Set<UnknownName> namesRead = new LinkedHashSet<>();
@@ -61,6 +64,7 @@ final class PlanContext {
     this.labels = new LabelPlanner(catalog);
     this.disabled = statement.disabled();
     this.positions = statement.positions();
+    this.mayMeetDeleted = statement.writes() || statement.batches();
     this.parameters = statement.parameters().stream().sorted().toList();
     this.constantCount = parameters.size();
     this.deleteIsOnlyWrite =

@@ -165,6 +165,16 @@ final class Predicates {
     return tests;
   }
 
+  /** Whether an earlier clause bound the node, and it may have been deleted since. */
+  boolean mayBeDeleted(String node) {
+    return builder.context.mayMeetDeleted && !fresh.contains(node);
+  }
+
+  /** Whether some term tests one of the variable's properties. */
+  boolean testsProperty(String variable) {
+    return mentioning(variable).stream().anyMatch(term -> asTest(term, variable) != null);
+  }
+
   /** The tests that storage nodes may be given. */
   List<Test> pushableOn(String variable) {
     return builder.context.uses(Optimisation.PUSHED_FILTERS) ? testsOn(variable) : List.of();
@@ -247,7 +257,7 @@ final class Predicates {
         && builder.scope.get(name)
             instanceof Binding.Vertex(int slot, int label, boolean mayBeNull)) {
       LabelPlanner labels = builder.context.labels;
-      if (mayBeNull || label < 0 || !labels.passing(test).must().get(label)) {
+      if (mayBeNull || mayBeDeleted(name) || label < 0 || !labels.passing(test).must().get(label)) {
         builder.filter(term.expression);
       }
       builder.scope.bind(
