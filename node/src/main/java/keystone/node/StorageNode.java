@@ -290,7 +290,7 @@ public final class StorageNode {
     long lateNanos = now - lastTickNanos - TICK_NANOS;
     lastTickNanos = now;
     if (agent.incarnation() != 0 && agent.image().partitionCount() > 0) {
-      parts.pressure().update(parts.loop().nowNanos());
+      parts.pressure().update();
       membership.tick();
       primaries.tick(lateNanos);
       stragglers.tick(TICK_NANOS);

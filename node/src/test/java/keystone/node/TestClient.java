@@ -95,7 +95,9 @@ final class TestClient {
             prepare,
             () -> primaryAddress(prepare.partition()),
             reply -> {
-              boolean overloaded = reply.status() == PrepareReply.Status.OVERLOADED;
+              boolean overloaded =
+                  reply.status() == PrepareReply.Status.OVERLOADED
+                      || reply.status() == PrepareReply.Status.NO_ROOM;
               overloadedReplies += overloaded ? 1 : 0;
               return !overloaded && reply.status() != PrepareReply.Status.NOT_PRIMARY;
             })

@@ -156,8 +156,8 @@ public final class Store {
    * Whether a partition's share of a transaction, of so many encoded bytes, leaves rows too large.
    */
   public RowSizes.Verdict checkRows(
-      Partition partition, TransactionId id, List<Change> changes, int encodedBytes) {
-    return rowSizes.check(partition, id, changes, encodedBytes);
+      Partition partition, TransactionId id, int part, List<Change> changes, int encodedBytes) {
+    return rowSizes.check(partition, id, part, changes, encodedBytes);
   }
 
   /**

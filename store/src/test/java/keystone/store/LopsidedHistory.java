@@ -222,7 +222,7 @@ final class LopsidedHistory {
     TransactionId id = test.newId();
     RowSizes.Verdict verdict;
     for (int tries = 0;
-        (verdict = test.store.checkRows(test.partition, id, logged, out.size()))
+        (verdict = test.store.checkRows(test.partition, id, 0, logged, out.size()))
             == RowSizes.Verdict.UNKNOWN;
         tries++) {
       assertThat(tries).isLessThan(3);

@@ -36,6 +36,9 @@ public final class Backups {
     if (append.process() != node.replicas().process()) {
       return;
     }
+    if (append.wantsRoom()) {
+      node.pressure().wantRoom();
+    }
     prefetch(append.entries());
     List<AppendReply.Entry> replies = new ArrayList<>(append.entries().size());
     for (Append.Entry entry : append.entries()) {
@@ -57,7 +60,7 @@ public final class Backups {
                     process,
                     number,
                     node.pressure().flushAboveBytes(),
-                    node.pressure().isFull(),
+                    node.pressure().room(),
                     replies)));
     if (append.urgent()) {
       node.wal().syncSoon();

@@ -1,7 +1,9 @@
 package keystone.node.log;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import keystone.model.TransactionId;
@@ -165,21 +167,23 @@ public final class PartitionLog {
   public PartitionLog sealedThrough(long manifestIndex, long manifestVersion) {
     int manifestStart = offsetAfter(manifestIndex - 1);
     int manifestEnd = offsetAfter(manifestIndex);
-    Map<TransactionId, Span> pending = new HashMap<>();
+    Map<TransactionId, List<Span>> pending = new HashMap<>();
     Map<Integer, Span> kept = new TreeMap<>();
     for (Records records = new Records(bytes, 0, manifestStart); records.next(); ) {
       if (records.kind() == RecordKind.PREPARE) {
-        pending.put(TransactionId.read(records.body()), new Span(records.start(), records.end()));
+        pending
+            .computeIfAbsent(TransactionId.read(records.body()), _ -> new ArrayList<>(1))
+            .add(new Span(records.start(), records.end()));
       } else if (records.kind() == RecordKind.OUTCOME) {
         ByteReader body = records.body();
-        Span prepare = pending.remove(TransactionId.read(body));
+        List<Span> prepare = pending.remove(TransactionId.read(body));
         if (prepare != null && body.readVarLong() > manifestVersion) {
-          kept.put(prepare.start, prepare);
+          prepare.forEach(part -> kept.put(part.start, part));
           kept.put(records.start(), new Span(records.start(), records.end()));
         }
       }
     }
-    pending.values().forEach(prepare -> kept.put(prepare.start, prepare));
+    pending.values().forEach(prepare -> prepare.forEach(part -> kept.put(part.start, part)));
     ByteWriter out = new ByteWriter();
     out.writeRaw(bytes, manifestStart, manifestEnd - manifestStart);
     kept.values().forEach(span -> out.writeRaw(bytes, span.start, span.end - span.start));

@@ -10,6 +10,7 @@ import keystone.wire.flow.Window;
 import keystone.wire.health.PeerHealth;
 import keystone.wire.storage.Append;
 import keystone.wire.storage.AppendReply;
+import keystone.wire.storage.Room;
 
 /**
  * Another storage process, as this node's primaries see it: the partitions that wait to send to it,
@@ -40,7 +41,8 @@ final class PeerNode {
   private boolean probeWanted;
   private boolean timedSincePoll;
   private int flushAboveBytes = AppendReply.NO_PRESSURE;
-  private boolean full;
+  private Room room = Room.UNKNOWN;
+  private boolean roomWanted;
 
   private record Turn(Primary primary, Follower follower) {}
 
@@ -81,8 +83,13 @@ final class PeerNode {
     return flushAboveBytes;
   }
 
-  boolean isFull() {
-    return full;
+  Room room() {
+    return room;
+  }
+
+  /** Has the next batch ask the node to flush, and so draws a fresh answer about its room. */
+  void wantRoom() {
+    roomWanted = true;
   }
 
   boolean isCongested() {
@@ -132,7 +139,7 @@ final class PeerNode {
   /** Asks for an answer if one is owed or wanted, or if the last may be keeping writes out. */
   void poll() {
     boolean timed = probeWanted && !timedSincePoll;
-    boolean pressed = flushAboveBytes != AppendReply.NO_PRESSURE || full;
+    boolean pressed = flushAboveBytes != AppendReply.NO_PRESSURE || roomWanted;
     urgent |= timed;
     wanted |= timed || pressed || health.owesAnswer();
     probeWanted = false;
@@ -145,7 +152,7 @@ final class PeerNode {
     health.answered(reply.number(), nowNanos);
     credit.taken(reply.number(), nowNanos);
     flushAboveBytes = reply.flushAboveBytes();
-    full = reply.full();
+    room = reply.room();
   }
 
   void close() {
@@ -162,7 +169,7 @@ final class PeerNode {
         bytes += entry.length();
       }
     }
-    Append append = new Append(process, ++lastNumber, urgent, batch);
+    Append append = new Append(process, ++lastNumber, urgent, roomWanted, batch);
     if (urgent || wanted) {
       link.send(append);
     } else {
@@ -176,6 +183,7 @@ final class PeerNode {
       timedSincePoll = true;
     }
     batch.clear();
+    roomWanted = false;
     wanted = false;
   }
 }

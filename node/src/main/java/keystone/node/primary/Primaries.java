@@ -39,6 +39,7 @@ public final class Primaries {
   private final Joins joins = new Joins(this);
   private final Complaints complaints;
   private final Removals removals = new Removals(this);
+  private final WriteRoom room = new WriteRoom();
   private final Runnable round = this::round;
   // A pass that only loads each partition's state lets the cache misses of a batch overlap.
   private final long[] touched = new long[1];
@@ -121,11 +122,16 @@ public final class Primaries {
     complaints.tick(lateNanos);
 
     joins.beginTick();
-    forEach(primary -> {
-      primary.tick();
-      removals.check(primary);
-      joins.consider(primary);
-    });
+    long ledBytes = 0;
+    for (Primary primary : byPartition) {
+      if (primary != null) {
+        primary.tick();
+        removals.check(primary);
+        joins.consider(primary);
+        ledBytes += primary.copy().memoryBytes();
+      }
+    }
+    room.tick(ledBytes);
     for (int node = 0; node < peers.all().size(); node++) {
       if (image().node(node).alive()) {
         peers.ofNode(node).poll();
@@ -161,6 +167,10 @@ public final class Primaries {
 
   Peers peers() {
     return peers;
+  }
+
+  WriteRoom room() {
+    return room;
   }
 
   Removals removals() {

@@ -15,6 +15,7 @@ import keystone.wire.directory.CopyId;
 import keystone.wire.directory.Placement;
 import keystone.wire.storage.Append;
 import keystone.wire.storage.AppendReply;
+import keystone.wire.storage.Room;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -185,14 +186,30 @@ public final class Primary {
     return waiters.size();
   }
 
-  /** Whether any replica's node has no memory left for more records. */
+  /** Whether writes are being refused for lack of room, here or on another replica's node. */
   public boolean isFull() {
-    boolean full = node.pressure().isFull();
+    return node.pressure().isRoomWanted() || leastRoom().isFull();
+  }
+
+  /** That of the replica's node that has the least free. */
+  Room leastRoom() {
+    Room least = node.pressure().room();
     for (int i = 0; i < backups.size(); i++) {
       PeerNode peer = node.peers().holding(backups.get(i).id());
-      full |= peer != null && peer.isFull();
+      least = peer != null && peer.room().freeBytes() < least.freeBytes() ? peer.room() : least;
     }
-    return full;
+    return least;
+  }
+
+  /** A prepare has found too little room, so every replica's node is to make some. */
+  void wantRoom() {
+    node.pressure().wantRoom();
+    for (Follower backup : backups) {
+      PeerNode peer = node.peers().holding(backup.id());
+      if (peer != null) {
+        peer.wantRoom();
+      }
+    }
   }
 
   List<Follower> backups() {

@@ -11,6 +11,7 @@ import keystone.model.change.Change;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.node.primary.PremiseLookup.Result;
+import keystone.node.replica.Copy;
 import keystone.node.replica.NodeParts;
 import keystone.runtime.Loop;
 import keystone.store.Store;
@@ -22,11 +23,13 @@ import keystone.wire.storage.OutcomeReply;
 import keystone.wire.storage.Prepare;
 import keystone.wire.storage.PrepareReply;
 import keystone.wire.storage.PrepareReply.Status;
+import keystone.wire.storage.Room;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes proxies' prepares and outcomes (W2, W3, W5, W11). Success is answered only once the log is
- * replicated, for a duplicate as much as for the first delivery. Call it on the node's loop only.
+ * Takes proxies' prepares and outcomes (W2, W3, W5, W11, W13). Success is answered only once the
+ * log is replicated, for a duplicate as much as for the first delivery. Call it on the node's loop
+ * only.
  */
 public final class Writes {
   /** While a partition cannot replicate, resent messages must not pile up without end. */
@@ -39,7 +42,6 @@ public final class Writes {
   private final Primaries primaries;
   private final PartitionReader reader;
   private final Store store;
-  private final TransactionSizes sizes;
   private final long maxLogBytes;
   private final long maxUnflushableBytes;
   private final int maxPrepareBytes;
@@ -65,7 +67,7 @@ public final class Writes {
 
     void reply(Status status) {
       int coldReads = lookup == null ? 0 : lookup.coldReads();
-      from.send(new PrepareReply(prepare.partition(), prepare.id(), status, coldReads));
+      from.send(new PrepareReply(prepare, status, coldReads));
     }
   }
 
@@ -73,7 +75,6 @@ public final class Writes {
     this.loop = parts.loop();
     this.primaries = primaries;
     this.store = parts.store();
-    this.sizes = new TransactionSizes(parts.pressure());
     this.reader = store.newReader();
     this.maxPrepareBytes = parts.settings().requestBytes();
     this.maxLogBytes = 4L * parts.settings().partitionLogBytes();
@@ -89,7 +90,7 @@ public final class Writes {
     Primary primary = primaries.get(prepare.partition());
     Request first = cold.isEmpty() ? null : cold.get(new Key(prepare.partition(), prepare.id()));
     if (primary == null) {
-      from.send(new PrepareReply(prepare.partition(), prepare.id(), Status.NOT_PRIMARY));
+      from.send(new PrepareReply(prepare, Status.NOT_PRIMARY, 0));
     } else if (first != null) {
       first.from = from;
     } else {
@@ -100,6 +101,7 @@ public final class Writes {
   public void outcome(Peer from, Outcome outcome) {
     int partition = outcome.partition();
     TransactionId id = outcome.id();
+    primaries.room().ended(id);
     Request abandoned = cold.isEmpty() ? null : cold.remove(new Key(partition, id));
     if (abandoned != null) {
       requireNonNull(abandoned.lookup).cancel();
@@ -163,26 +165,31 @@ public final class Writes {
     ByteReader encoded = request.record;
     TransactionId id = prepare.id();
     long snapshot = prepare.snapshot();
-    if (primary.copy().pending().containsKey(id) || primary.hasCommitted(id, snapshot)) {
+    Copy.Pending earlier = primary.copy().pending().get(id);
+    int loggedParts = earlier == null ? 0 : earlier.parts();
+    if (prepare.part().number() < loggedParts || primary.hasCommitted(id, snapshot)) {
       return Status.PREPARED;
     }
     if (snapshot < primary.floorVersion()) {
       return Status.TOO_OLD;
     }
+    if (prepare.part().number() > loggedParts) {
+      // The parts before it have been aborted.
+      return Status.TOO_OLD;
+    }
     if (encoded.remaining() > Prepare.MAX_BYTES) {
       return Status.TOO_LARGE;
     }
-    if (encoded.remaining() > maxPrepareBytes || primaries.pressure().isFilledBy(id)) {
+    if (Math.max(encoded.remaining(), prepare.part().shareBytes()) > maxPrepareBytes) {
       return Status.FILLS_NODE;
     }
-    if (primary.isFull()
-        || primary.copy().flushableBytes()
-            > (primary.isUnflushable() ? maxUnflushableBytes : maxLogBytes)
-        || primary.waiterCount() >= MAX_WAITERS) {
-      return Status.OVERLOADED;
-    }
     List<Change> changes = prepare.changes();
-    if (primary.copy().data().conflict(snapshot, changes) != null) {
+    long roomBytes = Room.takenBy(encoded.remaining(), changes.size());
+    Status noRoom = refusalForRoom(primary, prepare, roomBytes);
+    if (noRoom != null) {
+      return noRoom;
+    }
+    if (primary.copy().data().conflict(earlier == null ? null : id, snapshot, changes) != null) {
       return Status.CONFLICT;
     }
     if (prepare.premises().size() > Prepare.MAX_PREMISES
@@ -194,18 +201,39 @@ public final class Writes {
       return lookedUp == Result.COLD ? null : Status.UNCONFIRMED;
     }
     RowSizes.Verdict rows =
-        store.checkRows(primary.copy().data(), id, changes, encoded.remaining());
+        store.checkRows(primary.copy().data(), id, loggedParts, changes, encoded.remaining());
     if (rows != RowSizes.Verdict.FITS) {
       return rows == RowSizes.Verdict.TOO_LARGE ? Status.ROW_TOO_LARGE : Status.OVERLOADED;
     }
-    if (!sizes.admit(
-        id, encoded.remaining(), changes.size(), primary.placement().targets().size())) {
-      return Status.FILLS_NODE;
-    }
+    primaries.room().logged(prepare.team(), roomBytes);
     ByteWriter body = primaries.body();
     body.writeRaw(encoded.array(), encoded.position(), encoded.remaining());
     primary.logPrepare(id, snapshot, changes, body);
     return Status.PREPARED;
+  }
+
+  private @Nullable Status refusalForRoom(Primary primary, Prepare prepare, long roomBytes) {
+    WriteRoom room = primaries.room();
+    long logBytes = primary.copy().flushableBytes();
+    if ((primary.isUnflushable() && logBytes > maxUnflushableBytes)
+        || primary.waiterCount() >= MAX_WAITERS) {
+      return Status.OVERLOADED;
+    }
+    // A transaction that is under way holds flushes back, so it cannot wait for one.
+    long comingBytes = Math.min(prepare.part().shareBytes(), maxLogBytes / 2);
+    if (prepare.part().number() == 0
+        && !room.fitsInLog(prepare.team(), comingBytes, logBytes, maxLogBytes)) {
+      return Status.NO_ROOM;
+    }
+    int replicas = primary.placement().targets().size();
+    return switch (room.admit(prepare, roomBytes, primary.leastRoom(), replicas)) {
+      case FITS -> null;
+      case LATER -> {
+        primary.wantRoom();
+        yield Status.NO_ROOM;
+      }
+      case NEVER -> Status.FILLS_NODE;
+    };
   }
 
   /**

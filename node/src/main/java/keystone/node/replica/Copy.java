@@ -36,14 +36,12 @@ public final class Copy {
 
   /** A transaction that is logged, with no outcome yet. */
   public static final class Pending {
-    private final Prepared prepared;
+    private final List<Prepared> parts = new ArrayList<>(1);
     private final long snapshot;
-    private final boolean imports;
+    private boolean imports;
     private long ageNanos;
 
-    private Pending(Prepared prepared, long snapshot, boolean imports) {
-      this.imports = imports;
-      this.prepared = prepared;
+    private Pending(long snapshot) {
       this.snapshot = snapshot;
     }
 
@@ -51,9 +49,9 @@ public final class Copy {
       return snapshot;
     }
 
-    /** About its part of {@link Copy#memoryBytes}. Its record is about as long as its changes. */
-    long memoryBytes() {
-      return 3L * prepared.tableBytes();
+    /** How many of its prepares are logged here (W13). */
+    public int parts() {
+      return parts.size();
     }
 
     /** Adds to the time that a primary has watched it, and returns the total. */
@@ -149,7 +147,7 @@ public final class Copy {
   }
 
   /** What a flush would free. The log counts twice, for its spare room and what indexes it. */
-  long memoryBytes() {
+  public long memoryBytes() {
     return 2L * flushableBytes() + data.memoryBytes();
   }
 
@@ -166,11 +164,11 @@ public final class Copy {
   }
 
   void applyPrepare(TransactionId id, long snapshot, List<Change> changes) {
-    boolean imports = false;
-    for (int i = 0; i < changes.size(); i++) {
-      imports |= changes.get(i) instanceof Change.AttachSegment;
+    Pending transaction = pending.computeIfAbsent(id, _ -> new Pending(snapshot));
+    for (Change change : changes) {
+      transaction.imports |= change instanceof Change.AttachSegment;
     }
-    pending.put(id, new Pending(data.prepare(id, changes), snapshot, imports));
+    transaction.parts.add(data.prepare(id, changes));
   }
 
   /** Switches to a replicated manifest, and cuts the log there (F2). */
@@ -202,9 +200,11 @@ public final class Copy {
       throw new IllegalStateException("the log has an outcome for " + id + ", but no prepare");
     }
     if (version == Outcome.ABORTED) {
-      data.abort(decided.prepared);
+      decided.parts.forEach(data::abort);
     } else {
-      data.commit(decided.prepared, version);
+      for (int i = 0; i < decided.parts.size(); i++) {
+        data.commit(decided.parts.get(i), version);
+      }
       commitVersion = Math.max(commitVersion, version);
       importVersion = decided.imports ? Math.max(importVersion, version) : importVersion;
     }

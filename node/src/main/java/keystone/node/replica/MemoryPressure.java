@@ -1,12 +1,7 @@
 package keystone.node.replica;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.TimeUnit;
-import keystone.model.TransactionId;
 import keystone.wire.storage.AppendReply;
-import org.jspecify.annotations.Nullable;
+import keystone.wire.storage.Room;
 
 /**
  * Turns this node's unflushed bytes into a demand on primaries, here and elsewhere: only a primary
@@ -22,17 +17,15 @@ public final class MemoryPressure {
   /** Busy writers fill about this much while the first flushes are on their way. */
   private static final long FLUSH_LEAD_BYTES = 8 << 20;
 
-  /** Long enough for flushes to free whatever else they can. */
-  private static final long HOG_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+  /** A wish for room lasts for this many updates, which is longer than a proxy's pause. */
+  private static final int WANT_TICKS = 3;
 
   private final Replicas replicas;
   private final long budgetBytes;
   private int flushAboveBytes = AppendReply.NO_PRESSURE;
   private long logBytes;
   private int meanLogBytes;
-  private @Nullable TransactionId hog;
-  private long hogSinceNanos;
-  private boolean hogHasWaited;
+  private int wantTicks;
 
   public MemoryPressure(Replicas replicas, long budgetBytes) {
     this.replicas = replicas;
@@ -40,7 +33,7 @@ public final class MemoryPressure {
   }
 
   /** Looks at every copy, so call it a few times a second. */
-  public void update(long nowNanos) {
+  public void update() {
     long writtenBytes = 0;
     int written = 0;
     logBytes = 0;
@@ -54,43 +47,23 @@ public final class MemoryPressure {
         }
       }
     }
-    boolean pressed = written > 0 && replicas.memoryBytes() > budgetBytes / 2;
+    boolean pressed = written > 0 && (isRoomWanted() || replicas.memoryBytes() > budgetBytes / 2);
     meanLogBytes = written == 0 ? Integer.MAX_VALUE : (int) (writtenBytes / written);
     flushAboveBytes = pressed ? meanLogBytes - 1 : AppendReply.NO_PRESSURE;
-    TransactionId found = isFull() ? findHog() : null;
-    hogSinceNanos = Objects.equals(found, hog) ? hogSinceNanos : nowNanos;
-    hog = found;
-    hogHasWaited = nowNanos - hogSinceNanos >= HOG_PATIENCE_NANOS;
+    wantTicks = Math.max(0, wantTicks - 1);
   }
 
-  /**
-   * Whether the budget has stayed full, and half of it is this pending transaction's. No flush can
-   * free that, so to let it go on waiting would only stop every other writer too.
-   */
-  public boolean isFilledBy(TransactionId id) {
-    return hogHasWaited && id.equals(hog);
+  /** Has partitions flushed however little is used, since a large transaction waits for room. */
+  public void wantRoom() {
+    wantTicks = WANT_TICKS;
   }
 
-  /** Whether a transaction takes over half of the budget, and would leave others too little. */
-  public boolean wouldBeFilledBy(long transactionBytes, long usedBeforeBytes) {
-    return transactionBytes > budgetBytes / 2
-        && usedBeforeBytes + transactionBytes > budgetBytes / 8 * 7;
+  public boolean isRoomWanted() {
+    return wantTicks > 0;
   }
 
-  private @Nullable TransactionId findHog() {
-    Map<TransactionId, Long> bytes = new HashMap<>();
-    for (Replica replica : replicas.all()) {
-      Copy copy = replica.copy();
-      if (copy != null) {
-        for (Map.Entry<TransactionId, Copy.Pending> each : copy.pending().entrySet()) {
-          if (bytes.merge(each.getKey(), each.getValue().memoryBytes(), Long::sum)
-              > budgetBytes / 2) {
-            return each.getKey();
-          }
-        }
-      }
-    }
-    return null;
+  public Room room() {
+    return new Room(replicas.memoryBytes(), budgetBytes);
   }
 
   public int flushAboveBytes() {

@@ -25,6 +25,9 @@ public final class TransactionMeter implements Meter {
   /** The work that a change causes on three replicas, which report none. */
   private static final long CHANGE_NANOS = 15_000;
 
+  /** The same for each of its bytes, which are also flushed and merged. */
+  private static final long BYTE_NANOS = 30;
+
   private final Loop loop;
   private final TeamLedger ledger;
   private final Admission.Team team;
@@ -73,9 +76,14 @@ public final class TransactionMeter implements Meter {
     stepExcused = stepExcused || reads > 0;
   }
 
-  /** Counts a commit that is about to be sent. A large one may have to wait. */
+  /** Counts the changes of a commit. They are paid for with its bytes. */
   public void addChanges(int count) {
     cpuNanos += count * CHANGE_NANOS;
+  }
+
+  @Override
+  public void addWrittenBytes(long bytes) {
+    cpuNanos += bytes * BYTE_NANOS;
     if (account.isLimited()) {
       pace(loop.nowNanos());
     }

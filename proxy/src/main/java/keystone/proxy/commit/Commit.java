@@ -1,12 +1,13 @@
 package keystone.proxy.commit;
 
 import java.util.List;
+import java.util.Set;
 import keystone.directory.client.CommitOutcome;
 import keystone.model.KeystoneException;
 import keystone.model.TransactionId;
+import keystone.proxy.cluster.Snapshot;
 import keystone.proxy.waiting.Lifeline;
 import keystone.wire.directory.Outliers;
-import keystone.wire.storage.Prepare;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to commit, from its prepares until every participant knows the outcome. */
@@ -20,6 +21,7 @@ public final class Commit {
   }
 
   final TransactionId id;
+  final long snapshot;
   final long fenceVersion;
   final List<Outliers> outliers;
   final Lifeline lifeline;
@@ -27,26 +29,30 @@ public final class Commit {
   Phase phase = Phase.PREPARING;
   int unanswered;
   boolean metFullNode;
+
+  /** It must not wait for room while its earlier rounds hold some. */
+  boolean mustStartAgain;
+
   long decidedAtNanos;
   @Nullable KeystoneException refusal;
   @Nullable CommitOutcome outcome;
 
-  /** The prepares must be in the order of their partitions. */
-  Commit(
-      TransactionId id,
-      long fenceVersion,
-      List<Outliers> outliers,
-      List<Prepare> prepares,
-      Lifeline lifeline) {
-    this.id = id;
-    this.fenceVersion = fenceVersion;
+  /** Takes a new id. The partitions must be in order. */
+  Commit(Snapshot planned, List<Outliers> outliers, Set<Integer> partitions, Lifeline lifeline) {
+    this.id = planned.newTransactionId();
+    this.snapshot = planned.version();
+    this.fenceVersion = planned.catalog().fenceVersion();
     this.outliers = outliers;
     this.lifeline = lifeline;
-    this.participants = new Participant[prepares.size()];
-    for (int i = 0; i < participants.length; i++) {
-      participants[i] = new Participant(prepares.get(i).partition(), prepares.get(i));
+    this.participants = new Participant[partitions.size()];
+    int position = 0;
+    for (int partition : partitions) {
+      participants[position++] = new Participant(partition);
     }
-    this.unanswered = participants.length;
+  }
+
+  boolean roundHasEnded() {
+    return unanswered == 0 || refusal != null || mustStartAgain;
   }
 
   boolean isDecided() {

@@ -54,9 +54,11 @@ public final class Committer {
   private final DirectoryAccess directory;
   private final Primaries primaries;
   private final Sweeper sweeper;
+  private final long roundBytes;
   private final Map<TransactionId, Commit> open = new LinkedHashMap<>();
 
-  public Committer(Loop loop, Network network, DirectoryAccess directory) {
+  public Committer(Loop loop, Network network, DirectoryAccess directory, long roundBytes) {
+    this.roundBytes = roundBytes;
     this.loop = loop;
     this.directory = directory;
     this.primaries =
@@ -104,24 +106,33 @@ public final class Committer {
         throw new Unconfirmed();
       }
     }
-    TransactionId id = snapshot.newTransactionId();
-    List<Prepare> prepares = new ArrayList<>(shares.size());
-    shares.forEach((partition, share) -> {
-      List<Premise> own = new ArrayList<>(premises);
-      own.removeIf(premise -> premise.vertex().partition(partitionCount) != partition);
-      prepares.add(new Prepare(partition, own, id, snapshot.version(), share));
-    });
+    Rounds rounds = new Rounds(shares, roundBytes, lifeline::checkpoint);
+    lifeline.meter().addWrittenBytes(rounds.encodedBytes());
     List<Outliers> outliers = Outliers.madeBy(shares.values(), snapshot.catalog());
-    Commit commit = new Commit(id, snapshot.catalog().fenceVersion(), outliers, prepares, lifeline);
-    open.put(id, commit);
-    sweeper.ensureRunning();
-    try {
-      prepare(commit);
-    } catch (RuntimeException e) {
-      abort(commit);
-      throw e;
+    long sinceNanos = loop.nowNanos();
+    while (true) {
+      Commit commit = new Commit(snapshot, outliers, shares.keySet(), lifeline);
+      open.put(commit.id, commit);
+      sweeper.ensureRunning();
+      boolean prepared = false;
+      try {
+        prepared = sendRounds(commit, rounds, premises, partitionCount);
+      } finally {
+        if (!prepared) {
+          abort(commit);
+        }
+      }
+      if (prepared) {
+        return commit;
+      }
+      if (loop.nowNanos() - sinceNanos > Lifeline.PATIENCE_NANOS) {
+        throw noRoom();
+      }
+      // Rivals that each got room at some nodes must not meet again.
+      lifeline.sleep(
+          loop.random().nextLong(AFTER_OVERLOADED_NANOS / 2, AFTER_OVERLOADED_NANOS * 3 / 2));
+      rounds.rewind();
     }
-    return commit;
   }
 
   /** Gives up a commit that has not been published. It never blocks. */
@@ -134,23 +145,44 @@ public final class Committer {
     return open.isEmpty();
   }
 
-  private void prepare(Commit commit) {
-    long nowNanos = loop.nowNanos();
-    for (Participant participant : commit.participants) {
-      primaries.send(participant, nowNanos);
+  /** Returns false if a node had no room for a transaction of several rounds. */
+  private boolean sendRounds(
+      Commit commit, Rounds rounds, List<Premise> premises, int partitionCount) {
+    int team = commit.lifeline.meter().badge();
+    for (List<Rounds.Piece> round = rounds.next(directory.routing());
+        !round.isEmpty();
+        round = rounds.next(directory.routing())) {
+      long nowNanos = loop.nowNanos();
+      commit.unanswered = round.size();
+      for (Rounds.Piece piece : round) {
+        List<Premise> own = new ArrayList<>(piece.part().number() == 0 ? premises : List.of());
+        own.removeIf(premise -> premise.vertex().partition(partitionCount) != piece.partition());
+        Prepare prepare =
+            new Prepare(
+                piece.partition(),
+                team,
+                piece.part(),
+                own,
+                commit.id,
+                commit.snapshot,
+                piece.changes());
+        primaries.send(commit.participants[piece.position()], prepare, nowNanos);
+      }
+      if (!commit.lifeline.tryAwaitCluster(commit::roundHasEnded)) {
+        throw commit.metFullNode
+            ? noRoom()
+            : new KeystoneException(
+                ErrorCode.UNAVAILABLE,
+                "A partition did not take the write in time. Nothing was applied; retry");
+      }
+      if (commit.refusal != null) {
+        throw commit.refusal;
+      }
+      if (commit.mustStartAgain) {
+        return false;
+      }
     }
-    if (!commit.lifeline.tryAwaitCluster(() -> commit.unanswered == 0 || commit.refusal != null)) {
-      throw commit.metFullNode
-          ? new KeystoneException(
-              ErrorCode.OVERLOADED,
-              "A storage node has no room for more unflushed writes. Nothing was applied; retry")
-          : new KeystoneException(
-              ErrorCode.UNAVAILABLE,
-              "A partition did not take the write in time. Nothing was applied; retry");
-    }
-    if (commit.refusal != null) {
-      throw commit.refusal;
-    }
+    return true;
   }
 
   /** The second half of {@link #commit}. */
@@ -190,10 +222,15 @@ public final class Committer {
   private void announce(Commit commit, long version) {
     commit.phase = version == Outcome.ABORTED ? Phase.ABORTED : Phase.COMMITTED;
     commit.decidedAtNanos = loop.nowNanos();
-    commit.unanswered = commit.participants.length;
+    commit.unanswered = 0;
     for (Participant participant : commit.participants) {
-      participant.message = new Outcome(participant.partition, commit.id, version);
-      primaries.send(participant, commit.decidedAtNanos);
+      if (participant.message != null) {
+        commit.unanswered++;
+        primaries.send(
+            participant,
+            new Outcome(participant.partition, commit.id, version),
+            commit.decidedAtNanos);
+      }
     }
     if (commit.phase == Phase.ABORTED) {
       directory.finished(commit.id);
@@ -211,7 +248,10 @@ public final class Committer {
   private void prepared(PrepareReply reply) {
     Commit commit = open.get(reply.id());
     Participant participant = commit == null ? null : commit.awaited(reply.partition());
-    if (commit == null || participant == null || !(participant.message instanceof Prepare sent)) {
+    if (commit == null
+        || participant == null
+        || !(participant.message instanceof Prepare sent)
+        || sent.part().number() != reply.part()) {
       return;
     }
     commit.lifeline.meter().addRemoteWork(0, reply.coldReads());
@@ -222,8 +262,10 @@ public final class Committer {
         }
       }
       case NOT_PRIMARY -> primaries.refused(participant, AFTER_NOT_PRIMARY_NANOS);
-      case OVERLOADED -> {
+      case OVERLOADED, NO_ROOM -> {
         commit.metFullNode = true;
+        commit.mustStartAgain |=
+            reply.status() == PrepareReply.Status.NO_ROOM && !sent.part().isWhole();
         primaries.refused(participant, AFTER_OVERLOADED_NANOS);
       }
       case CONFLICT -> commit.refusal = new Conflict(Contention.suspect(sent.changes()));
@@ -233,14 +275,14 @@ public final class Committer {
                   ErrorCode.CONFLICT, "The transaction's version is too old to commit");
       case ROW_TOO_LARGE -> commit.refusal = RowLimit.exceeded();
       case UNCONFIRMED -> commit.refusal = new Unconfirmed();
-      case TOO_LARGE -> commit.refusal = tooLarge();
+      case TOO_LARGE -> commit.refusal = Rounds.tooLarge();
       case FILLS_NODE ->
           commit.refusal =
               new KeystoneException(
                   ErrorCode.LIMIT_EXCEEDED,
-                  "The transaction's writes would take over half of a storage node's memory for unflushed writes. Nothing was applied; split it, or raise --memory");
+                  "The transaction's writes would take most of a storage node's memory for unflushed writes. Nothing was applied; split it, or raise --memory");
     }
-    if (commit.unanswered == 0 || commit.refusal != null) {
+    if (commit.roundHasEnded()) {
       commit.lifeline.wake();
     }
   }
@@ -264,18 +306,13 @@ public final class Committer {
   private boolean sweep() {
     long nowNanos = loop.nowNanos();
     open.values().removeIf(commit -> isLeftToPrimaries(commit, nowNanos));
-    List<Commit> unsendable = new ArrayList<>(0);
     for (Commit commit : open.values()) {
       for (Participant participant : commit.participants) {
-        if (participant.tooLarge && commit.phase == Phase.PREPARING) {
-          commit.refusal = tooLarge();
-          unsendable.add(commit);
-        } else if (!participant.answered) {
+        if (!participant.answered) {
           primaries.resendIfDue(participant, nowNanos);
         }
       }
     }
-    unsendable.forEach(commit -> commit.lifeline.wake());
     return !open.isEmpty();
   }
 
@@ -286,10 +323,10 @@ public final class Committer {
         && (commit.phase == Phase.ABORTED || commit.id.session() != directory.sessionId());
   }
 
-  private static KeystoneException tooLarge() {
+  private static KeystoneException noRoom() {
     return new KeystoneException(
-        ErrorCode.LIMIT_EXCEEDED,
-        "A transaction may write at most " + (Prepare.MAX_BYTES >> 20) + " MiB to one partition");
+        ErrorCode.OVERLOADED,
+        "A storage node has no room for more unflushed writes. Nothing was applied; retry");
   }
 
   private static String describe(CommitOutcome.Aborted aborted) {

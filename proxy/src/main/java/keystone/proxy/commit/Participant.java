@@ -1,16 +1,16 @@
 package keystone.proxy.commit;
 
 import keystone.wire.Message;
+import org.jspecify.annotations.Nullable;
 
 /** One partition of a commit, and the message that its primary has yet to answer. */
 final class Participant {
   final int partition;
 
-  /** The prepare, and later the outcome. */
-  Message message;
+  /** The latest prepare, and later the outcome. It is null until its round comes. */
+  @Nullable Message message;
 
-  boolean answered;
-  boolean tooLarge;
+  boolean answered = true;
 
   /** Whether it has gone through another node since it was last sent. */
   boolean relayed;
@@ -27,8 +27,7 @@ final class Participant {
   /** How often the link to that primary had broken by then. */
   int linkBreaks;
 
-  Participant(int partition, Message message) {
+  Participant(int partition) {
     this.partition = partition;
-    this.message = message;
   }
 }

@@ -1,5 +1,6 @@
 package keystone.proxy.commit;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -40,7 +41,8 @@ final class Primaries {
     this.directory = directory;
   }
 
-  void send(Participant participant, long nowNanos) {
+  void send(Participant participant, Message message, long nowNanos) {
+    participant.message = message;
     participant.answered = false;
     participant.resendAfterNanos = FIRST_RESEND_NANOS;
     Routing routing = directory.routing();
@@ -84,32 +86,30 @@ final class Primaries {
     participant.linkBreaks = link.breaks;
     participant.relayed = false;
     hedges.countRequest();
-    try {
-      participant.onlyRelayed =
-          link.health.isLate()
-              && relay(participant, routing, link)
-              && !link.health.isDueProbe(nowNanos);
-      if (participant.onlyRelayed) {
-        return;
-      }
-      if (link.peer.backlogBytes() >= MAX_BACKLOG_BYTES) {
-        participant.resendAfterNanos = 0;
-      } else if (participant.message instanceof Outcome
-          && participant.resendAfterNanos == FIRST_RESEND_NANOS
-          && !link.health.isLate()) {
-        link.peer.sendLazily(participant.message);
-      } else {
-        link.peer.send(participant.message);
-        link.expectAnswer(nowNanos);
-      }
-    } catch (IllegalArgumentException _) {
-      participant.tooLarge = true;
+    Message message = requireNonNull(participant.message);
+    participant.onlyRelayed =
+        link.health.isLate()
+            && relay(participant, routing, link)
+            && !link.health.isDueProbe(nowNanos);
+    if (participant.onlyRelayed) {
+      return;
+    }
+    if (link.peer.backlogBytes() >= MAX_BACKLOG_BYTES) {
+      participant.resendAfterNanos = 0;
+    } else if (message instanceof Outcome
+        && participant.resendAfterNanos == FIRST_RESEND_NANOS
+        && !link.health.isLate()) {
+      link.peer.sendLazily(message);
+    } else {
+      link.peer.send(message);
+      link.expectAnswer(nowNanos);
     }
   }
 
   /** Sends the message through a backup of its partition, and returns whether one would do. */
   private boolean relay(Participant participant, Routing routing, CoreLink direct) {
     participant.relayed = true;
+    Message message = requireNonNull(participant.message);
     int primary = routing.primaryNode(participant.partition);
     int[] copies = routing.copies(participant.partition);
     for (int at = 0; at < copies.length; at += 2) {
@@ -117,8 +117,8 @@ final class Primaries {
       if (copies[at] != primary
           && !via.health.isLate()
           && via.peer.backlogBytes() < BACKLOG_BYTES
-          && (direct.health.isBroken() || isSmall(participant.message))) {
-        via.peer.send(new Relayed(primary, participant.message));
+          && (direct.health.isBroken() || isSmall(message))) {
+        via.peer.send(new Relayed(primary, message));
         return true;
       }
     }

@@ -71,7 +71,7 @@ public final class Lane implements Database {
     this.shared = shared;
     this.directory = new DirectoryAccess(loop, shared.hub());
     this.reads = new ReadRouter(loop, network, shared.hub()::routing);
-    this.committer = new Committer(loop, network, directory);
+    this.committer = new Committer(loop, network, directory, shared.limits().roundBytes());
     this.ids = new IdLeases(directory);
     this.watchdog = new Watchdog(loop);
     this.admission = new Admission(loop, shared.teams(), shared.limits().runningPerLoop());

@@ -24,7 +24,8 @@ import keystone.wire.storage.Prepare;
  */
 final class CompleteCopies {
   private final RunningNodes nodes;
-  private final Map<TransactionId, Set<Integer>> participants = new HashMap<>();
+  // How many parts each partition was sent.
+  private final Map<TransactionId, Map<Integer, Integer>> participants = new HashMap<>();
   // Dead ones stay here too, in case one commits after all.
   private final Set<TransactionId> open = new LinkedHashSet<>();
   private final Map<TransactionId, Long> unfinished = new LinkedHashMap<>();
@@ -39,7 +40,9 @@ final class CompleteCopies {
       if (!participants.containsKey(prepare.id())) {
         open.add(prepare.id());
       }
-      participants.computeIfAbsent(prepare.id(), _ -> new TreeSet<>()).add(prepare.partition());
+      participants
+          .computeIfAbsent(prepare.id(), _ -> new TreeMap<>())
+          .merge(prepare.partition(), prepare.part().number() + 1, Math::max);
     }
   }
 
@@ -99,9 +102,13 @@ final class CompleteCopies {
               .formatted(
                   member, pending ? "can no longer learn the fate of" : "lacks", id, version));
     }
+    if (held.partsOf(id)
+        != participants.getOrDefault(id, Map.of()).getOrDefault(member.partition(), 0)) {
+      throw new AssertionError(member + " is in sync, but lacks a part of " + id);
+    }
   }
 
   private Set<Integer> partitionsOf(TransactionId id) {
-    return participants.getOrDefault(id, Set.of());
+    return participants.getOrDefault(id, Map.of()).keySet();
   }
 }

@@ -36,7 +36,7 @@ final class DurableBeforeAnswer {
         && truth.sessions().fate(reply.id()) == SessionTable.OPEN) {
       for (RunningNodes.Member member : nodes.members(truth.image(), reply.partition())) {
         LogEntries.Saved saved = recover(member).copies().get(reply.partition());
-        if (saved == null || !Holdings.of(saved.log()).has(reply.id())) {
+        if (saved == null || Holdings.of(saved.log()).partsOf(reply.id()) <= reply.part()) {
           throw new AssertionError(reply + " was sent before " + member + " had it on disk");
         }
       }

@@ -1,5 +1,6 @@
 package keystone.sim.check;
 
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -15,17 +16,22 @@ import keystone.wire.storage.Outcome;
  * What a partition's log says, read from its bytes and not from the node's own account of them.
  *
  * @param flushedVersion that of the manifest in effect
+ * @param parts the bodies of the prepares of each transaction that has not been aborted
  */
-record Holdings(long flushedVersion, Set<TransactionId> pending, Map<TransactionId, Long> applied) {
-  /** Fails if the log prepares a transaction that it already holds. */
+record Holdings(
+    long flushedVersion,
+    Set<TransactionId> pending,
+    Map<TransactionId, Long> applied,
+    Map<TransactionId, Set<ByteBuffer>> parts) {
+  /** Fails if the log prepares a transaction, or a part of one, that it already holds. */
   static Holdings of(PartitionLog log) {
     Records sealed = log.sealedRecords();
     long flushedVersion = sealed.next() ? Manifest.read(sealed.body()).version() : 0;
-    Holdings held = new Holdings(flushedVersion, new HashSet<>(), new HashMap<>());
+    Holdings held = new Holdings(flushedVersion, new HashSet<>(), new HashMap<>(), new HashMap<>());
     for (Records records = log.allRecords(); records.next(); ) {
       ByteReader body = records.body();
       switch (records.kind()) {
-        case PREPARE -> held.prepare(TransactionId.read(body));
+        case PREPARE -> held.prepare(TransactionId.read(body), body.readRaw(body.remaining()));
         case OUTCOME -> held.decide(TransactionId.read(body), body.readVarLong());
         case NEW_TERM, MANIFEST -> {}
       }
@@ -33,12 +39,13 @@ record Holdings(long flushedVersion, Set<TransactionId> pending, Map<Transaction
     return held;
   }
 
-  boolean has(TransactionId id) {
-    return pending.contains(id) || applied.containsKey(id);
+  int partsOf(TransactionId id) {
+    return parts.getOrDefault(id, Set.of()).size();
   }
 
-  private void prepare(TransactionId id) {
-    if (has(id)) {
+  private void prepare(TransactionId id, byte[] body) {
+    if (applied.containsKey(id)
+        || !parts.computeIfAbsent(id, _ -> new HashSet<>()).add(ByteBuffer.wrap(body))) {
       throw new AssertionError("a log prepares " + id + " twice");
     }
     pending.add(id);
@@ -48,6 +55,8 @@ record Holdings(long flushedVersion, Set<TransactionId> pending, Map<Transaction
     pending.remove(id);
     if (version != Outcome.ABORTED) {
       applied.put(id, version);
+    } else {
+      parts.remove(id);
     }
   }
 }

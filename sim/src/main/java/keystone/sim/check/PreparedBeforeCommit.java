@@ -1,6 +1,7 @@
 package keystone.sim.check;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -12,20 +13,26 @@ import keystone.wire.storage.PrepareReply;
 
 /**
  * Persist first, then publish: a transaction commits only after each of its partitions has said
- * that it is prepared, and every outcome that is sent agrees with the directory's log.
+ * that every part is prepared, and every outcome that is sent agrees with the directory's log.
  */
 public final class PreparedBeforeCommit {
-  private final Map<TransactionId, Set<Integer>> asked = new HashMap<>();
-  private final Map<TransactionId, Set<Integer>> prepared = new HashMap<>();
+  private final Map<TransactionId, Set<Part>> asked = new HashMap<>();
+  private final Map<TransactionId, Set<Part>> prepared = new HashMap<>();
   private final Map<TransactionId, Long> committedAt = new HashMap<>();
   private final Set<TransactionId> toldAborted = new TreeSet<>();
+
+  private record Part(int partition, int number) {}
 
   public void onSend(Message message) {
     switch (message) {
       case Prepare prepare ->
-          asked.computeIfAbsent(prepare.id(), _ -> new TreeSet<>()).add(prepare.partition());
+          asked
+              .computeIfAbsent(prepare.id(), _ -> new HashSet<>())
+              .add(new Part(prepare.partition(), prepare.part().number()));
       case PrepareReply reply when reply.status() == PrepareReply.Status.PREPARED ->
-          prepared.computeIfAbsent(reply.id(), _ -> new TreeSet<>()).add(reply.partition());
+          prepared
+              .computeIfAbsent(reply.id(), _ -> new HashSet<>())
+              .add(new Part(reply.partition(), reply.part()));
       case Outcome outcome -> {
         if (outcome.version() != committedAt.getOrDefault(outcome.id(), Outcome.ABORTED)) {
           throw new AssertionError(
@@ -41,7 +48,7 @@ public final class PreparedBeforeCommit {
 
   public void onCommit(TransactionId id, long version) {
     committedAt.put(id, version);
-    Set<Integer> ready = prepared.getOrDefault(id, Set.of());
+    Set<Part> ready = prepared.getOrDefault(id, Set.of());
     if (!ready.containsAll(asked.getOrDefault(id, Set.of())) || toldAborted.contains(id)) {
       throw new AssertionError(
           id

@@ -54,6 +54,10 @@ public final class SimCluster {
   /** In half of the scenarios, so that purges, sweeps and scrubs meet every fault. */
   private static final Duration ERASE_WITHIN = Duration.ofSeconds(12);
 
+  /** Under faults, one proxy sends a change or two in each round, so that parts meet them too. */
+  private static final String PROXY_OF_SMALL_ROUNDS = "proxy-1";
+
+  private static final long SMALL_ROUND_BYTES = 150;
   private static final long BLOB_DELAY_NANOS = MILLISECONDS.toNanos(60);
   private static final long DISK_CACHE_BYTES = 64 << 10;
   private static final long RESTART_NANOS = MILLISECONDS.toNanos(500);
@@ -308,9 +312,12 @@ public final class SimCluster {
   }
 
   private Database bootProxy(Machine machine, SimProcess process) {
+    TransactionLimits limits =
+        machine.name().equals(PROXY_OF_SMALL_ROUNDS) && !scenario.faults().isEmpty()
+            ? TransactionLimits.DEFAULT.withRoundBytes(SMALL_ROUND_BYTES)
+            : TransactionLimits.DEFAULT;
     ProxyCore core =
-        new ProxyCore(
-            process, process, directory, new Address(process.name(), 1), TransactionLimits.DEFAULT);
+        new ProxyCore(process, process, directory, new Address(process.name(), 1), limits);
     machine.onStop(() -> core.handOver(() -> true));
     Lane lane = core.newLane(process, process.newBatchingNetwork());
     lane.startOutlierUpkeep();

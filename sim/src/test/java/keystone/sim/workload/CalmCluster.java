@@ -60,10 +60,13 @@ final class CalmCluster {
   private boolean deaf;
 
   CalmCluster(int partitions) {
+    this(partitions, NodeSettings.tiny());
+  }
+
+  CalmCluster(int partitions, NodeSettings settings) {
     Observer observer = new Observer();
     Scenario scenario = new Scenario(3, 0, partitions, 2, false, List.of());
-    cluster =
-        new SimCluster(simulation, scenario, NodeSettings.tiny(), observer, this::proxyStarted);
+    cluster = new SimCluster(simulation, scenario, settings, observer, this::proxyStarted);
     simulation
         .network()
         .setTap((from, to, message) -> {

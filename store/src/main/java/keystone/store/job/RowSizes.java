@@ -60,7 +60,7 @@ public final class RowSizes {
    */
   public record Measure(boolean exceeds, long roomBytes) {}
 
-  private record Key(Partition partition, TransactionId id) {}
+  private record Key(Partition partition, TransactionId id, int part) {}
 
   private record Measuring(long writtenBytes, CompletableFuture<Measure> result) {}
 
@@ -68,9 +68,9 @@ public final class RowSizes {
     this.starter = starter;
   }
 
-  /** Judges a partition's share of a transaction, which takes so many bytes encoded. */
+  /** Judges one part of a partition's share of a transaction, which takes so many bytes encoded. */
   public Verdict check(
-      Partition partition, TransactionId id, List<Change> changes, int encodedBytes) {
+      Partition partition, TransactionId id, int part, List<Change> changes, int encodedBytes) {
     PartitionView view = partition.view();
     if ((long) encodedBytes + view.memory().end() + view.largestStoredRowBytes()
         <= RowLimit.BYTES) {
@@ -100,7 +100,9 @@ public final class RowSizes {
             boundOf(view, each.getKey())
                     + each.getValue().stream().mapToLong(change -> sizeOf(rowOf(change))).sum()
                 <= RowLimit.BYTES);
-    return patched.isEmpty() ? Verdict.FITS : measure(partition, new Key(partition, id), patched);
+    return patched.isEmpty()
+        ? Verdict.FITS
+        : measure(partition, new Key(partition, id, part), patched);
   }
 
   private Verdict measure(Partition partition, Key key, Map<VertexId, List<Change>> patched) {

@@ -3,6 +3,7 @@ package keystone.store.memory;
 import static java.util.Objects.requireNonNull;
 
 import keystone.model.Direction;
+import keystone.model.TransactionId;
 import keystone.model.VertexId;
 import keystone.model.change.Change;
 import keystone.model.change.Premise;
@@ -23,13 +24,16 @@ public final class Conflicts {
   private final Entry entry = new Entry();
   private final Chunk edge = new Chunk();
   private final Shapes shapes;
+  private @Nullable TransactionId own;
 
   public Conflicts(Shapes shapes) {
     this.shapes = shapes;
   }
 
-  /** Why a change cannot be prepared, or null if it can. */
-  public @Nullable String check(MemoryTable table, long snapshot, Change change) {
+  /** Why a change cannot be prepared, or null if it can. Its own transaction is not in its way. */
+  public @Nullable String check(
+      MemoryTable table, @Nullable TransactionId transaction, long snapshot, Change change) {
+    own = transaction;
     vertex.set(change.vertex());
     boolean conflicts =
         switch (change) {
@@ -56,6 +60,7 @@ public final class Conflicts {
 
   /** Whether a concurrent entry touches what a premise is about. */
   public boolean disturbs(MemoryTable table, long snapshot, Premise premise) {
+    own = null;
     vertex.set(premise.vertex());
     return switch (premise.kind()) {
       case EXISTS, ABSENT, SAME_EXISTENCE -> isRowChanged(table, snapshot, 0);
@@ -116,7 +121,7 @@ public final class Conflicts {
   private boolean hasPendingExclusiveWrite(MemoryTable table) {
     table.newest(MemoryTable.rowChain(vertex.hash()), entry);
     for (; entry.exists(); entry.moveBack()) {
-      if (entry.state() == Entry.PENDING
+      if (isPendingForAnother()
           && entry.isRow()
           && entry.kind() != Entry.SHARED_PATCH
           && entry.isOf(vertex)) {
@@ -145,8 +150,12 @@ public final class Conflicts {
   }
 
   private boolean isConcurrent(long snapshot) {
-    byte state = entry.state();
-    return state == Entry.PENDING || (state == Entry.COMMITTED && entry.version() > snapshot);
+    return isPendingForAnother()
+        || (entry.state() == Entry.COMMITTED && entry.version() > snapshot);
+  }
+
+  private boolean isPendingForAnother() {
+    return entry.state() == Entry.PENDING && (own == null || !own.equals(entry.transaction()));
   }
 
   private static String subject(Change change) {

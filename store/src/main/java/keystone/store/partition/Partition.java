@@ -153,9 +153,15 @@ public final class Partition implements AutoCloseable {
    * caller has checked that the snapshot is not older than the partition's.
    */
   public @Nullable String conflict(long snapshot, List<? extends Change> changes) {
+    return conflict(null, snapshot, changes);
+  }
+
+  /** The same for a transaction that may have other changes pending here already. */
+  public @Nullable String conflict(
+      @Nullable TransactionId own, long snapshot, List<? extends Change> changes) {
     MemoryTable memory = view.memory();
     for (Change change : changes) {
-      String reason = tools.conflicts.check(memory, snapshot, change);
+      String reason = tools.conflicts.check(memory, own, snapshot, change);
       if (reason != null) {
         return reason;
       }

@@ -12,8 +12,10 @@ import keystone.wire.Message;
  * @param process the one that every copy id of this message names: {@code ClusterImage.process}
  * @param number rises with each batch, and is echoed, so that the sender can tell a slow peer
  * @param urgent a client is waiting, so the receiver starts a sync; otherwise it may wait for one
+ * @param wantsRoom a prepare has lately been refused for lack of room, so the receiver flushes
  */
-public record Append(long process, long number, boolean urgent, List<Entry> entries)
+public record Append(
+    long process, long number, boolean urgent, boolean wantsRoom, List<Entry> entries)
     implements Message {
   /**
    * One partition's records, which may be none. The epoch names the sender's copy, since an epoch
@@ -62,7 +64,12 @@ public record Append(long process, long number, boolean urgent, List<Entry> entr
 
   /** The entries' bytes are valid only as long as the reader's. */
   public static Append read(ByteReader in) {
-    return new Append(in.readLong(), in.readVarLong(), in.readBoolean(), in.readList(Entry::read));
+    return new Append(
+        in.readLong(),
+        in.readVarLong(),
+        in.readBoolean(),
+        in.readBoolean(),
+        in.readList(Entry::read));
   }
 
   @Override
@@ -75,6 +82,7 @@ public record Append(long process, long number, boolean urgent, List<Entry> entr
     out.writeLong(process);
     out.writeVarLong(number);
     out.writeBoolean(urgent);
+    out.writeBoolean(wantsRoom);
     out.writeList(entries, Entry::write);
   }
 }

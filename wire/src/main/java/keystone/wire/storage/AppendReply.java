@@ -11,10 +11,9 @@ import keystone.wire.Message;
  * @param process the one that every copy id of this message names: {@code ClusterImage.process}
  * @param flushAboveBytes the sender is short of memory, and asks for partitions with a longer log
  *     than this to be flushed; or {@link #NO_PRESSURE}
- * @param full the sender's memory is at its bound, so its partitions must refuse writes
  */
 public record AppendReply(
-    long process, long number, int flushAboveBytes, boolean full, List<Entry> entries)
+    long process, long number, int flushAboveBytes, Room room, List<Entry> entries)
     implements Message {
   public static final int NO_PRESSURE = Integer.MAX_VALUE;
 
@@ -60,11 +59,7 @@ public record AppendReply(
 
   public static AppendReply read(ByteReader in) {
     return new AppendReply(
-        in.readLong(),
-        in.readVarLong(),
-        in.readVarInt(),
-        in.readBoolean(),
-        in.readList(Entry::read));
+        in.readLong(), in.readVarLong(), in.readVarInt(), Room.read(in), in.readList(Entry::read));
   }
 
   @Override
@@ -77,7 +72,7 @@ public record AppendReply(
     out.writeLong(process);
     out.writeVarLong(number);
     out.writeVarInt(flushAboveBytes);
-    out.writeBoolean(full);
+    room.write(out);
     out.writeList(entries, Entry::write);
   }
 }

@@ -10,14 +10,22 @@ import keystone.model.io.ByteWriter;
 import keystone.wire.Message;
 
 /**
- * Asks a partition's primary to make its share of a transaction durable, as pending. The holds
- * follow from the changes. It may be sent any number of times, always with the same content.
+ * Asks a partition's primary to make its share of a transaction, or a part of that, durable as
+ * pending. The holds follow from the changes. It may be sent any number of times, always with the
+ * same content.
  *
+ * @param team the {@link keystone.model.catalog.Team#badge} of those whose room it takes
  * @param premises what must still be true for a short write to be prepared (W11)
  * @param snapshot the version that the transaction read
  */
 public record Prepare(
-    int partition, List<Premise> premises, TransactionId id, long snapshot, List<Change> changes)
+    int partition,
+    int team,
+    Part part,
+    List<Premise> premises,
+    TransactionId id,
+    long snapshot,
+    List<Change> changes)
     implements Message {
   /** The most that one partition's share of a transaction may take, encoded. */
   public static final int MAX_BYTES = 64 << 20;
@@ -25,20 +33,57 @@ public record Prepare(
   /** The most premises that one may have. Its primary checks them on its one writing thread. */
   public static final int MAX_PREMISES = 32;
 
-  /** The prepare of a transaction whose version was up to date when it began. */
+  /**
+   * Where a prepare stands in a transaction that is sent in rounds (W13).
+   *
+   * @param number how many parts of this share came before it
+   * @param shareBytes the whole share's size, encoded
+   * @param remainingBytes the most {@link Room} that this round and the later ones take on one node
+   * @param divisible the transaction has several shares at one primary's node
+   */
+  public record Part(int number, int shareBytes, long remainingBytes, boolean divisible) {
+    /** The share of a transaction that takes one round. */
+    public static final Part WHOLE = new Part(0, 0, 0, false);
+
+    public boolean isWhole() {
+      return remainingBytes == 0;
+    }
+
+    static Part read(ByteReader in) {
+      long remainingBytes = in.readVarLong();
+      return remainingBytes == 0
+          ? WHOLE
+          : new Part(in.readVarInt(), in.readVarInt(), remainingBytes, in.readBoolean());
+    }
+
+    void write(ByteWriter out) {
+      out.writeVarLong(remainingBytes);
+      if (!isWhole()) {
+        out.writeVarInt(number);
+        out.writeVarInt(shareBytes);
+        out.writeBoolean(divisible);
+      }
+    }
+  }
+
+  /** A whole share of the system's own, whose version was up to date when it began. */
   public Prepare(int partition, TransactionId id, long snapshot, List<Change> changes) {
-    this(partition, List.of(), id, snapshot, changes);
+    this(partition, 0, Part.WHOLE, List.of(), id, snapshot, changes);
   }
 
   /** Moves past the start of a message, to the part that is the body of its log record. */
   public static void skipToRecord(ByteReader in) {
     in.readVarInt();
+    in.readVarInt();
+    Part.read(in);
     in.readList(Premise::read);
   }
 
   public static Prepare read(ByteReader in) {
     return new Prepare(
         in.readVarInt(),
+        in.readVarInt(),
+        Part.read(in),
         in.readList(Premise::read),
         TransactionId.read(in),
         in.readVarLong(),
@@ -53,6 +98,8 @@ public record Prepare(
   @Override
   public void write(ByteWriter out) {
     out.writeVarInt(partition);
+    out.writeVarInt(team);
+    part.write(out);
     out.writeList(premises, Premise::write);
     id.write(out);
     out.writeVarLong(snapshot);

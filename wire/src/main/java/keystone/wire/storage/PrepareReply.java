@@ -9,9 +9,10 @@ import keystone.wire.Message;
  * Answers a {@link Prepare}. A refusal speaks only of this delivery: an earlier or later duplicate
  * may be logged, so a proxy that gives up still sends the abort.
  *
+ * @param part the number of the {@link Prepare.Part} that is answered
  * @param coldReads how many pieces the node had to fetch to check the premises
  */
-public record PrepareReply(int partition, TransactionId id, Status status, int coldReads)
+public record PrepareReply(int partition, TransactionId id, int part, Status status, int coldReads)
     implements Message {
   private static final Status[] STATUSES = Status.values();
 
@@ -25,25 +26,31 @@ public record PrepareReply(int partition, TransactionId id, Status status, int c
     TOO_OLD,
     /** This node is not the primary, or not yet. Send again, by the latest placement. */
     NOT_PRIMARY,
-    /** Unflushed data is at its bound. Send again later, or give up. */
+    /** The partition is busy, or its log is at its bound. Send again later, or give up. */
     OVERLOADED,
+    /** The team has no {@link Room} left. The same, but first abort any earlier parts. */
+    NO_ROOM,
     /** It is larger than {@link Prepare#MAX_BYTES}. */
     TOO_LARGE,
     /** It would take a row past {@link keystone.model.value.RowLimit}. Give up. */
     ROW_TOO_LARGE,
-    /** It, or its other prepares, take most of the node's room for unflushed data. Give up. */
+    /** Its transaction would take most of the node's room for unflushed data. Give up. */
     FILLS_NODE,
     /** A premise is false, or could not be checked. Run again at a version that is up to date. */
     UNCONFIRMED
   }
 
-  public PrepareReply(int partition, TransactionId id, Status status) {
-    this(partition, id, status, 0);
+  public PrepareReply(Prepare answered, Status status, int coldReads) {
+    this(answered.partition(), answered.id(), answered.part().number(), status, coldReads);
   }
 
   public static PrepareReply read(ByteReader in) {
     return new PrepareReply(
-        in.readVarInt(), TransactionId.read(in), in.readEnum(STATUSES), in.readVarInt());
+        in.readVarInt(),
+        TransactionId.read(in),
+        in.readVarInt(),
+        in.readEnum(STATUSES),
+        in.readVarInt());
   }
 
   @Override
@@ -55,6 +62,7 @@ public record PrepareReply(int partition, TransactionId id, Status status, int c
   public void write(ByteWriter out) {
     out.writeVarInt(partition);
     id.write(out);
+    out.writeVarInt(part);
     out.writeEnum(status);
     out.writeVarInt(coldReads);
   }

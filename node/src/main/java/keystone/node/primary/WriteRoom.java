@@ -1,0 +1,116 @@
+package keystone.node.primary;
+
+import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
+import keystone.model.TransactionId;
+import keystone.wire.storage.Prepare;
+import keystone.wire.storage.Room;
+
+/**
+ * Shares the room for unflushed writes among the teams that write through this node's primaries
+ * (W14). Call it on the node's loop only.
+ *
+ * <p>A team may take seven eighths of the room that other teams are not using, on each replica's
+ * node. So the heaviest writer is always the first to wait for flushes, and leaves room for the
+ * rest. A transaction that comes in parts reserves all that it needs with the first, or two could
+ * each fill half of the room and wait for the other.
+ */
+final class WriteRoom {
+  /** A team may hold this many times what it leaves free. */
+  private static final int HELD_PER_FREE = 7;
+
+  /** A proxy that sends no part for this long has died, or found another primary. */
+  private static final int RESERVATION_TICKS = 30;
+
+  /** What each team has logged here and is still unflushed, by its badge. */
+  private final Int2DoubleOpenHashMap heldBytes = new Int2DoubleOpenHashMap();
+
+  private final Map<TransactionId, Reservation> reservations = new HashMap<>();
+  private double allHeldBytes;
+  private long ticks;
+
+  enum Verdict {
+    FITS,
+    /** It will, after flushes. */
+    LATER,
+    NEVER
+  }
+
+  /**
+   * @param overdraws the transaction is too large for the room, and is let in all the same
+   */
+  private record Reservation(long bytes, boolean overdraws, long renewedAtTick) {}
+
+  /**
+   * Whether there is room for a prepare that takes so many bytes, and for all that is to follow it.
+   *
+   * @param room that of the partition's replica that has the least free
+   */
+  Verdict admit(Prepare prepare, long bytes, Room room, int replicas) {
+    Prepare.Part part = prepare.part();
+    Reservation own = reservations.isEmpty() ? null : reservations.get(prepare.id());
+    long neededBytes = Math.max(bytes, part.remainingBytes());
+    boolean overdraws = own != null ? own.overdraws : neededBytes > room.totalBytes() / 4 * 3;
+    if (own == null && overdraws && part.divisible()) {
+      return Verdict.NEVER;
+    }
+    boolean fits;
+    if (overdraws) {
+      // The largest row must fit in the smallest memory, so the bound is soft.
+      fits = own != null || (reservations.isEmpty() && room.usedBytes() <= room.totalBytes() / 2);
+    } else {
+      // This node also backs up about as much of the team's as it leads, for each other replica.
+      long held = Math.min(room.usedBytes(), (long) (replicas * heldBytes.get(prepare.team())));
+      long wanted = own != null || part.isWhole() ? bytes : neededBytes + reservedBytes();
+      fits = leavesEnough(held + wanted, room.freeBytes() - wanted);
+    }
+    if (fits && !part.isWhole()) {
+      reservations.put(prepare.id(), new Reservation(neededBytes, overdraws, ticks));
+    }
+    return fits ? Verdict.FITS : Verdict.LATER;
+  }
+
+  /** The same rule for one partition's log, which has a bound of its own. */
+  boolean fitsInLog(int team, long bytes, long logBytes, long maxLogBytes) {
+    long held = Math.min(logBytes, (long) heldBytes.get(team) / Room.takenBy(1, 0));
+    return leavesEnough(held + bytes, maxLogBytes - logBytes - bytes);
+  }
+
+  void logged(int team, long bytes) {
+    heldBytes.addTo(team, (double) bytes);
+    allHeldBytes += (double) bytes;
+  }
+
+  /** The transaction has an outcome, so it will send no more. */
+  void ended(TransactionId id) {
+    if (!reservations.isEmpty()) {
+      reservations.remove(id);
+    }
+  }
+
+  /**
+   * Logs do not say whose writes they hold, so what flushes have freed is taken from all teams in
+   * proportion.
+   *
+   * @param ledBytes what the partitions that this node leads take now
+   */
+  void tick(long ledBytes) {
+    ticks++;
+    reservations.values().removeIf(each -> ticks - each.renewedAtTick > RESERVATION_TICKS);
+    if (allHeldBytes > ledBytes) {
+      double kept = ledBytes / allHeldBytes;
+      heldBytes.int2DoubleEntrySet().forEach(each -> each.setValue(each.getDoubleValue() * kept));
+      heldBytes.values().removeIf((double bytes) -> bytes < 1);
+      allHeldBytes = (double) ledBytes;
+    }
+  }
+
+  private long reservedBytes() {
+    return reservations.values().stream().mapToLong(Reservation::bytes).sum();
+  }
+
+  private static boolean leavesEnough(long heldBytes, long freeBytes) {
+    return heldBytes <= HELD_PER_FREE * freeBytes;
+  }
+}

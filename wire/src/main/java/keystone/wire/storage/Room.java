@@ -1,0 +1,40 @@
+package keystone.wire.storage;
+
+import keystone.model.io.ByteReader;
+import keystone.model.io.ByteWriter;
+
+/**
+ * A node's memory for unflushed writes. What is free is its credit: primaries log no more for it.
+ */
+public record Room(long usedBytes, long totalBytes) {
+  /** That of a node that has not said. */
+  public static final Room UNKNOWN = new Room(0, Long.MAX_VALUE >> 8);
+
+  /** A change is held twice in the log's count, and once in the memory table under a header. */
+  private static final int COPIES_OF_A_BYTE = 3;
+
+  private static final int BYTES_PER_CHANGE = 90;
+
+  /** About how much of each replica's room some changes take. */
+  public static long takenBy(long encodedBytes, int changes) {
+    return COPIES_OF_A_BYTE * encodedBytes + (long) BYTES_PER_CHANGE * changes;
+  }
+
+  static Room read(ByteReader in) {
+    return new Room(in.readVarLong(), in.readVarLong());
+  }
+
+  /** Negative if the bound, which is soft, has been passed. */
+  public long freeBytes() {
+    return totalBytes - usedBytes;
+  }
+
+  public boolean isFull() {
+    return usedBytes > totalBytes;
+  }
+
+  void write(ByteWriter out) {
+    out.writeVarLong(usedBytes);
+    out.writeVarLong(totalBytes);
+  }
+}
