@@ -114,8 +114,17 @@ public final class Store {
             .flatMap(layer ->
                 layer.objects().stream()
                     .filter(object -> !skipped.contains(object.name()))
-                    .map(object -> tiers.warm(object, List.of(), !layer.segment().isYoung())))
+                    .map(object ->
+                        tiers.warm(
+                            object, List.of(), object.isYoung() || !layer.segment().isYoung())))
             .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Whether reads of a partition would find everything as near as it is going to get. */
+  public boolean isWarm(Partition partition) {
+    return partition.view().layers().stream()
+        .flatMap(layer -> layer.objects().stream())
+        .allMatch(tiers::isWarm);
   }
 
   /**

@@ -26,6 +26,9 @@ final class CachedObject {
   /** Where the background fill goes on. */
   int nextBlock;
 
+  /** See {@link CachingBlobStore#keepEssential}. */
+  boolean essential;
+
   boolean forgotten;
 
   CachedObject(String name, long sizeBytes) {

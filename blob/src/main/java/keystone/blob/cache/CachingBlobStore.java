@@ -16,10 +16,16 @@ public interface CachingBlobStore extends BlobStore {
 
   /**
    * Asks for a copy of an object, which is fetched in the background. If not everything fits, the
-   * parts that are read most are kept. The future completes once the copy is whole, or no more of
-   * it can be had for now; it never fails.
+   * parts that are read most are kept. The future completes once the copy is whole, or there is no
+   * room for more of it. It never fails, so it waits out an outage of the store.
    */
   CompletableFuture<Void> keep(String name, long sizeBytes);
+
+  /**
+   * As {@link #keep}, for an object whose readers cannot wait for the store. It is fetched ahead of
+   * the others, takes their room if need be, and never gives its own up to them.
+   */
+  CompletableFuture<Void> keepEssential(String name, long sizeBytes);
 
   /** Drops the copy of an object that will not be read again. */
   void forget(String name);

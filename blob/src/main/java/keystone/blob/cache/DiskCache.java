@@ -179,7 +179,12 @@ public final class DiskCache extends ForwardingBlobStore implements CachingBlobS
           if (body.remaining() <= MAX_WRITE_THROUGH_BYTES) {
             byte[] bytes = new byte[body.remaining()];
             body.get(0, bytes);
-            loop.execute(() -> filler.store(objectFor(name, bytes.length), bytes));
+            loop.execute(() -> {
+              CachedObject object = objectFor(name, bytes.length);
+              // Only flushes have this priority.
+              object.essential |= priority == Priority.DURABILITY;
+              filler.store(object, bytes);
+            });
           }
         });
   }
@@ -193,9 +198,23 @@ public final class DiskCache extends ForwardingBlobStore implements CachingBlobS
 
   @Override
   public CompletableFuture<Void> keep(String name, long sizeBytes) {
+    return keep(name, sizeBytes, false);
+  }
+
+  @Override
+  public CompletableFuture<Void> keepEssential(String name, long sizeBytes) {
+    return keep(name, sizeBytes, true);
+  }
+
+  private CompletableFuture<Void> keep(String name, long sizeBytes, boolean essential) {
     CompletableFuture<Void> filled = new CompletableFuture<>();
     loop.execute(() -> {
       CachedObject object = objectFor(name, sizeBytes);
+      if (object.filled != null && essential && !object.essential) {
+        filler.remove(object);
+        object.filled = null;
+      }
+      object.essential = object.filled == null ? essential : object.essential;
       if (object.filled == null) {
         object.filled = filled;
         filler.add(object);
@@ -343,6 +362,7 @@ public final class DiskCache extends ForwardingBlobStore implements CachingBlobS
   private void keepAgain(CachedObject discarded) {
     CachedObject object = objectFor(discarded.name, discarded.sizeBytes);
     if (object.filled == null) {
+      object.essential = discarded.essential;
       object.filled = new CompletableFuture<>();
       filler.add(object);
     }

@@ -3,6 +3,7 @@ package keystone.blob.cache;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -20,7 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Copies blocks to the disk in the background: first those that reads keep missing, then the rest
- * of each kept object, for as long as there is room. For the cache's loop.
+ * of each kept object, for as long as there is room. Essential objects have a queue of their own,
+ * so they never wait for the others. For the cache's loop.
  */
 final class Filler {
   private static final Logger LOG = LoggerFactory.getLogger(Filler.class);
@@ -33,14 +35,24 @@ final class Filler {
 
   private record Demand(CachedObject object, int block) {}
 
+  private static final class Queue {
+    final Urgency urgency;
+    final ArrayDeque<Demand> demands = new ArrayDeque<>();
+    final SequencedSet<CachedObject> incomplete = new LinkedHashSet<>();
+    int inFlight;
+    boolean full;
+
+    Queue(Urgency urgency) {
+      this.urgency = urgency;
+    }
+  }
+
   final Regions regions;
   private final BlobStore store;
   private final Loop loop;
-  private final ArrayDeque<Demand> demands = new ArrayDeque<>();
-  private final SequencedSet<CachedObject> incomplete = new LinkedHashSet<>();
-  private int inFlight;
+  private final Queue essential = new Queue(Urgency.DURABILITY);
+  private final Queue ordinary = new Queue(Urgency.BACKGROUND);
   private boolean paused = true;
-  private boolean full;
 
   Filler(
       BlobStore store,
@@ -62,33 +74,37 @@ final class Filler {
   }
 
   void spaceFreed() {
-    full = false;
+    essential.full = false;
+    ordinary.full = false;
     fill();
   }
 
   void stop() {
     paused = true;
-    incomplete.clear();
-    demands.clear();
+    for (Queue queue : List.of(essential, ordinary)) {
+      queue.incomplete.clear();
+      queue.demands.clear();
+    }
   }
 
   /** Goes over an object from its start, fetching whatever has no copy. */
   void add(CachedObject object) {
     enqueue(object);
-    if (full) {
+    if (queueOf(object).full) {
       settle(object);
     }
     fill();
   }
 
   void remove(CachedObject object) {
-    incomplete.remove(object);
+    queueOf(object).incomplete.remove(object);
     settle(object);
   }
 
   void missed(CachedObject object, int block) {
     if (object.lacks(block) && ++object.misses[block] >= MISSES_TO_DEMAND) {
       object.misses[block] = 0;
+      ArrayDeque<Demand> demands = queueOf(object).demands;
       if (demands.size() == MAX_DEMANDS) {
         demands.removeFirst();
       }
@@ -102,7 +118,7 @@ final class Filler {
     for (int block = 0; block < object.blocks() && !paused; block++) {
       int from = block * CachedObject.BLOCK_BYTES;
       Copy copy =
-          inFlight < 8 * MAX_IN_FLIGHT && object.lacks(block)
+          queueOf(object).inFlight < 8 * MAX_IN_FLIGHT && object.lacks(block)
               ? allocate(object, block, false)
               : null;
       if (copy != null) {
@@ -115,36 +131,50 @@ final class Filler {
   private void enqueue(CachedObject object) {
     if (object.filled != null && !object.forgotten) {
       object.nextBlock = 0;
-      incomplete.add(object);
+      queueOf(object).incomplete.add(object);
     }
   }
 
+  private Queue queueOf(CachedObject object) {
+    return object.essential ? essential : ordinary;
+  }
+
   private void fill() {
-    while (!paused && inFlight < MAX_IN_FLIGHT) {
-      if (!demands.isEmpty()) {
-        Demand demand = demands.removeLast();
+    fill(essential);
+    fill(ordinary);
+  }
+
+  private void fill(Queue queue) {
+    while (!paused && queue.inFlight < MAX_IN_FLIGHT) {
+      if (!queue.demands.isEmpty()) {
+        Demand demand = queue.demands.removeLast();
         fetch(demand.object, demand.block, true);
-      } else if (full || incomplete.isEmpty()) {
+      } else if (queue.full || queue.incomplete.isEmpty() || !advance(queue)) {
         return;
-      } else {
-        advance(incomplete.getFirst());
       }
     }
   }
 
-  private void advance(CachedObject object) {
+  /** Returns false if there is no room. */
+  private boolean advance(Queue queue) {
+    CachedObject object = queue.incomplete.getFirst();
     int block = object.nextBlock;
     if (block == object.blocks()) {
-      incomplete.remove(object);
+      queue.incomplete.remove(object);
       settleIfWhole(object);
-      return;
+      return true;
     }
     object.nextBlock++;
-    if (!fetch(object, block, false)) {
-      object.nextBlock = block;
-      full = true;
-      incomplete.forEach(Filler::settle);
+    if (fetch(object, block, false)) {
+      return true;
     }
+    object.nextBlock = block;
+    // A file cannot be evicted while it is being written.
+    queue.full = !object.essential || ordinary.inFlight == 0;
+    if (queue.full) {
+      queue.incomplete.forEach(Filler::settle);
+    }
+    return false;
   }
 
   /** Returns false if the block is needed and there is no room for it. */
@@ -156,7 +186,7 @@ final class Filler {
     if (copy != null) {
       copy.region().hits += demanded ? MISSES_TO_DEMAND : 0;
       long offset = (long) block * CachedObject.BLOCK_BYTES;
-      write(copy, store.get(object.name, offset, object.lengthOf(block), Urgency.BACKGROUND));
+      write(copy, store.get(object.name, offset, object.lengthOf(block), queueOf(object).urgency));
     }
     return copy != null;
   }
@@ -168,7 +198,8 @@ final class Filler {
   }
 
   private void write(Copy copy, CompletableFuture<byte[]> content) {
-    inFlight++;
+    Queue queue = queueOf(copy.object());
+    queue.inFlight++;
     copy.object().arriving.set(copy.entry().block());
     content
         .thenCompose(bytes ->
@@ -179,12 +210,21 @@ final class Filler {
                       file.write(copy.entry(), bytes);
                       return copy;
                     })))
-        .whenCompleteAsync((_, failure) -> written(copy, failure), loop);
+        .whenCompleteAsync(
+            (_, failure) -> {
+              if (failure != null && !content.isCompletedExceptionally()) {
+                // The disk may never mend, and reads do without it.
+                queue.incomplete.forEach(Filler::settle);
+                settle(copy.object());
+              }
+              written(queue, copy, failure);
+            },
+            loop);
   }
 
-  private void written(Copy copy, @Nullable Throwable failure) {
+  private void written(Queue queue, Copy copy, @Nullable Throwable failure) {
     CachedObject object = copy.object();
-    inFlight--;
+    queue.inFlight--;
     copy.region().writesInFlight--;
     object.arriving.clear(copy.entry().block());
     if (failure != null) {
@@ -202,12 +242,11 @@ final class Filler {
 
   /** A failure of the store or the disk passes, but an object that is gone stays gone. */
   private void failed(CachedObject object, BlobException failure) {
-    remove(object);
     if (!failure.retryable()) {
+      remove(object);
       return;
     }
     enqueue(object);
-    incomplete.forEach(Filler::settle);
     if (!paused) {
       LOG.warn("Pausing the disk cache's fill: {}", failure.getMessage());
       paused = true;
@@ -216,7 +255,7 @@ final class Filler {
   }
 
   private void settleIfWhole(CachedObject object) {
-    if (object.arriving.isEmpty() && !incomplete.contains(object)) {
+    if (object.arriving.isEmpty() && !queueOf(object).incomplete.contains(object)) {
       settle(object);
     }
   }

@@ -17,6 +17,11 @@ final class NoCache extends ForwardingBlobStore implements CachingBlobStore {
   }
 
   @Override
+  public CompletableFuture<Void> keepEssential(String name, long sizeBytes) {
+    return keep(name, sizeBytes);
+  }
+
+  @Override
   public void forget(String name) {}
 
   @Override

@@ -8,7 +8,11 @@ import java.util.concurrent.CompletableFuture;
 /** A file of the cache, which is filled once and freed whole. For the loop, but for the marks. */
 final class Region {
   /** A block's copy. */
-  record Copy(CachedObject object, Region region, RegionFile.Entry entry) {}
+  record Copy(CachedObject object, Region region, RegionFile.Entry entry) {
+    boolean isLive() {
+      return equals(object.copy(entry.block()));
+    }
+  }
 
   final long id;
   final CompletableFuture<RegionFile> file;
@@ -29,13 +33,22 @@ final class Region {
     this.file = file;
   }
 
+  /** Whether at least half of it is live copies of essential objects. */
+  boolean isEssential() {
+    int pages = 0;
+    for (Copy copy : copies) {
+      pages += copy.object.essential && copy.isLive() ? copy.entry.pages() : 0;
+    }
+    return 2 * pages >= usedPages;
+  }
+
   /** The pages that may still hold a copy that is out of use. */
   BitSet stalePages() {
     BitSet stale = new BitSet();
     stale.set(0, usedPages);
     stale.andNot(blank);
     for (Copy copy : copies) {
-      if (copy.equals(copy.object.copy(copy.entry.block()))) {
+      if (copy.isLive()) {
         stale.clear(copy.entry.firstPage(), copy.entry.firstPage() + copy.entry.pages());
       }
     }

@@ -5,12 +5,15 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import keystone.blob.cache.Region.Copy;
 import keystone.runtime.Disk;
 import keystone.runtime.Fiber;
@@ -19,12 +22,19 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The cache's space: which file a block goes to, and which file goes when there is no room. */
+/**
+ * The cache's space: which file a block goes to, and which file goes when there is no room.
+ *
+ * <p>Essential objects are soon replaced, so they fill files of their own, which then empty whole.
+ */
 final class Regions {
   private static final Logger LOG = LoggerFactory.getLogger(Regions.class);
   private static final long MIN_REGION_BYTES = 512 << 10;
   private static final long MAX_REGION_BYTES = 1L << 30;
   private static final int PREFERRED_COUNT = 512;
+
+  /** Background copies leave this part free, or each new essential one would evict them again. */
+  private static final int SPARE_DIVISOR = 16;
 
   /** Work that waits for the disk. */
   interface DiskTask<T> {
@@ -39,7 +49,10 @@ final class Regions {
   private final int pagesPerRegion;
   private final long capacityPages;
   private final List<Region> regions = new ArrayList<>();
-  private @Nullable Region filling;
+
+  /** The files that are being filled: with essential objects, and with the others. */
+  private final Map<Boolean, Region> filling = new HashMap<>();
+
   private volatile long usedPages;
   private CompletableFuture<Void> deletions = CompletableFuture.completedFuture(null);
 
@@ -91,15 +104,20 @@ final class Regions {
    * @param demanded reads are missing this block, so it may push out ones that are in use
    */
   @Nullable Copy allocate(CachedObject object, RegionFile.Entry entry, boolean demanded) {
-    if (!makeRoom(entry.pages(), demanded)) {
+    boolean hasRoom =
+        object.essential || demanded
+            ? makeRoom(
+                entry.pages(), victim -> (object.essential && demanded) || !victim.isEssential())
+            : makeRoom(entry.pages() + capacityPages / SPARE_DIVISOR, Regions::isMostlyDead);
+    if (!hasRoom) {
       return null;
     }
-    Region region = filling;
+    Region region = filling.get(object.essential);
     if (region == null || region.usedPages + entry.pages() > pagesPerRegion) {
       long id = loop.random().nextLong();
       region = new Region(id, onDisk(() -> new RegionFile(id, disk.open(RegionFile.fileName(id)))));
       regions.add(region);
-      filling = region;
+      filling.put(object.essential, region);
     }
     Copy copy = new Copy(object, region, entry.at(region.usedPages));
     region.writesInFlight++;
@@ -109,19 +127,17 @@ final class Regions {
 
   /** Stops adding to a file that failed, or that has a hole which a restart could not cross. */
   void seal(Region region) {
-    if (filling == region) {
-      filling = null;
-    }
+    filling.values().remove(region);
   }
 
   /** Frees the files that hold nothing of use, and any that a lower capacity has no room for. */
   void freeUnused() {
     for (Region region : List.copyOf(regions)) {
-      if (isIdle(region) && region.livePages == 0 && region != filling) {
+      if (isIdle(region) && region.livePages == 0 && !filling.containsValue(region)) {
         free(region);
       }
     }
-    makeRoom(0, true);
+    makeRoom(0, _ -> true);
   }
 
   /**
@@ -129,7 +145,7 @@ final class Regions {
    * the freed files are gone too. Call it on a fiber of the loop.
    */
   CompletableFuture<Void> scrub() {
-    filling = null;
+    filling.clear();
     for (Region region : List.copyOf(regions)) {
       while (!isIdle(region)) {
         Fiber.sleep(TimeUnit.MILLISECONDS.toNanos(10));
@@ -160,14 +176,14 @@ final class Regions {
     regions.forEach(region -> region.file.thenAccept(Regions::close));
   }
 
-  private boolean makeRoom(int pages, boolean demanded) {
+  private boolean makeRoom(long pages, Predicate<Region> mayGo) {
     while (usedPages + pages > capacityPages) {
       Region victim =
           regions.stream()
-              .filter(region -> isIdle(region) && (demanded || isMostlyDead(region)))
+              .filter(region -> isIdle(region) && mayGo.test(region))
               .min(
                   Comparator.comparing((Region region) -> !isMostlyDead(region))
-                      .thenComparing(region -> region == filling)
+                      .thenComparing(filling::containsValue)
                       .thenComparingInt(region -> region.hits))
               .orElse(null);
       if (victim == null) {

@@ -145,6 +145,53 @@ class DiskCacheTest {
   }
 
   @Test
+  void anEssentialObjectPassesALongFill() {
+    link.bytesPerSecond = 4 * MIB;
+    keep("old", 7 * MIB);
+    create("recent", 100_000);
+    await(cache.keepEssential("recent", 100_000));
+    assertThat(cache.cachedBytes("recent")).isEqualTo(100_000);
+    assertThat(cache.cachedBytes("old")).isLessThan(3 * MIB);
+  }
+
+  @Test
+  void anEssentialObjectGetsRoomInAFullCacheAndKeepsIt() {
+    await(keep("old", 12 * MIB));
+    create("recent", 3 * MIB);
+    await(cache.keepEssential("recent", 3 * MIB));
+    for (int read = 0; read < 500; read++) {
+      checkRead("old", read / 5 * 120_000, 100);
+    }
+    link.failure = Kind.UNAVAILABLE;
+    checkRead("recent", 0, 3 * MIB);
+    assertThat(cache.usedBytes()).isLessThanOrEqualTo(8 * MIB);
+  }
+
+  @Test
+  void essentialObjectsThatComeAndGoDoNotKeepEvictingTheOthers() {
+    restart(32 * MIB);
+    await(keep("old", 40 * MIB));
+    link.bytes = 0;
+    for (int i = 0; i < 100; i++) {
+      create("recent" + i, 200_000);
+      await(cache.keepEssential("recent" + i, 200_000));
+      cache.forget("recent" + (i - 2));
+    }
+    assertThat(link.bytes).isEqualTo(100 * 200_000);
+  }
+
+  @Test
+  void aCopyIsNotGivenUpForAnOutage() {
+    link.failure = Kind.UNAVAILABLE;
+    CompletableFuture<Void> whole = keep("a", MIB);
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(whole).isNotDone();
+    link.failure = null;
+    await(whole);
+    assertThat(cache.cachedBytes("a")).isEqualTo(MIB);
+  }
+
+  @Test
   void dropsWhatIsNotWantedAfterARestart() {
     await(keep("old", 2 * MIB));
     await(keep("current", MIB));

@@ -5,11 +5,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import keystone.blob.cache.CachingBlobStore;
 
 /**
- * Decides which objects the disk cache is asked to keep. It fills in the order that it is asked, so
- * if it cannot hold all of a node's copies, the standbys' must stay out: they are two thirds of the
- * data, and nobody reads them. The exception is a successor's young segments, which are small, and
- * which a failover needs at once. Any standby's copies wait until the others are whole. Guarded by
- * {@link Tiers}.
+ * Decides which objects the disk cache is asked to keep. Guarded by {@link Tiers}.
+ *
+ * <p>A primary's and its successor's young segments are <em>essential</em>: every warm query needs
+ * them, and must not meet the blob store after an eviction or a failover. The rest is filled in the
+ * order that it is asked for. So if the cache cannot hold all of a node's copies, the standbys'
+ * stay out, since nobody reads them, and otherwise they wait until the others are whole.
  */
 final class DiskCopies {
   /** A primary that restarts gets its partitions back well within this many rounds. */
@@ -34,20 +35,31 @@ final class DiskCopies {
     blobs.forget(object.name());
   }
 
-  /** Asks for a copy, if it is wanted. The future completes once no more of it can be had. */
+  static boolean isEssential(StoredObject object) {
+    return object.isYoung() && (!object.heat.isStandby() || object.heat.isSuccessor());
+  }
+
+  /** Whether the copy that a switch should wait for, if any, is as whole as it can be. */
+  static boolean isReady(StoredObject object) {
+    return !isAwaited(object) || (object.diskCopy != null && object.diskCopy.isDone());
+  }
+
+  /** Asks for a copy, if it is wanted. The future completes once it {@link #isReady}. */
   CompletableFuture<Void> keep(StoredObject object) {
-    boolean standby = object.heat.isStandby();
-    if (!isWanted(object) || (standby && servedFilling.get() > 0)) {
-      return CompletableFuture.completedFuture(null);
+    boolean essential = isEssential(object);
+    if (essential && !object.essentialOnDisk) {
+      object.essentialOnDisk = true;
+      object.diskCopy = blobs.keepEssential(object.name(), sizeOf(object));
+    } else if (object.diskCopy == null && !object.heat.isStandby()) {
+      servedFilling.incrementAndGet();
+      object.diskCopy =
+          blobs.keep(object.name(), sizeOf(object)).thenRun(servedFilling::decrementAndGet);
+    } else if (object.diskCopy == null && isWanted(object) && servedFilling.get() == 0) {
+      object.diskCopy = blobs.keep(object.name(), sizeOf(object));
     }
-    object.keptOnDisk = true;
-    CompletableFuture<Void> whole = blobs.keep(object.name(), sizeOf(object));
-    if (standby) {
-      // No switch waits for a copy that is only there for a failover.
-      return CompletableFuture.completedFuture(null);
-    }
-    servedFilling.incrementAndGet();
-    return whole.thenRun(servedFilling::decrementAndGet);
+    return object.diskCopy != null && isAwaited(object)
+        ? object.diskCopy
+        : CompletableFuture.completedFuture(null);
   }
 
   /**
@@ -58,22 +70,25 @@ final class DiskCopies {
     object.unwantedRounds = isWanted(object) ? 0 : object.unwantedRounds + 1;
     boolean stillFilling =
         object.unwantedRounds == 1
-            && object.keptOnDisk
+            && object.diskCopy != null
             && blobs.cachedBytes(object.name()) < sizeOf(object);
     boolean inTheWay =
         object.unwantedRounds >= STANDBY_ROUNDS
             && blobs.usedBytes() > CROWDED * (double) blobs.capacityBytes()
             && blobs.cachedBytes(object.name()) > 0;
     if (stillFilling || inTheWay) {
-      object.keptOnDisk = false;
+      object.diskCopy = null;
+      object.essentialOnDisk = false;
       blobs.forget(object.name());
     }
   }
 
   private boolean isWanted(StoredObject object) {
-    return !object.heat.isStandby()
-        || storedBytes <= blobs.capacityBytes()
-        || (object.heat.isSuccessor() && object.isYoung());
+    return isAwaited(object) || storedBytes <= CROWDED * (double) blobs.capacityBytes();
+  }
+
+  private static boolean isAwaited(StoredObject object) {
+    return !object.heat.isStandby() || isEssential(object);
   }
 
   private static long sizeOf(StoredObject object) {

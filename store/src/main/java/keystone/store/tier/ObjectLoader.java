@@ -72,17 +72,26 @@ final class ObjectLoader {
     }
     CompletableFuture<Void> done = new CompletableFuture<>();
     Runnable task = () -> footers.offer(object, footerOf(object, written, urgency));
+    unfinished.incrementAndGet();
     submit(true, written, () -> attempt(object, done, task));
     return done;
   }
 
-  /** Reads the footer and the body. The receiver is given the body, or null after a failure. */
+  /**
+   * Reads the footer and the body. The receiver is given the body, or null after a failure.
+   *
+   * @param due completes when the load may join the queue
+   */
   CompletableFuture<Void> load(
-      StoredObject object, List<byte[]> written, Consumer<byte @Nullable [][]> receiver) {
+      StoredObject object,
+      List<byte[]> written,
+      CompletableFuture<Void> due,
+      Consumer<byte @Nullable [][]> receiver) {
     Load load = new Load(object, written, receiver);
     loads.put(object, load);
     load.done.thenRun(() -> loads.remove(object, load));
-    submit(false, written, load);
+    unfinished.incrementAndGet();
+    due.thenRun(() -> submit(false, written, load));
     return load.done;
   }
 
@@ -163,7 +172,6 @@ final class ObjectLoader {
   }
 
   private void submit(boolean urgent, List<byte[]> written, Runnable task) {
-    unfinished.incrementAndGet();
     if (!written.isEmpty()) {
       // It reads nothing, and a job is waiting, so it does not queue behind those that do.
       worker.execute(task);

@@ -64,6 +64,9 @@ final class ResidencyPlan {
     STANDBY
   }
 
+  /** What a plan keeps of one object, and whether it took the partition for a standby. */
+  record Choice(boolean body, boolean footer, boolean standby) {}
+
   private record Candidate(StoredObject object, Use use, double worth) {}
 
   /** The objects to keep whole, most valuable first. Their footers are kept too. */

@@ -31,7 +31,15 @@ public abstract class StoredObject {
   int idleRounds;
   boolean loading;
   boolean replaced;
-  boolean keptOnDisk;
+
+  /** Null unless the disk cache has been asked for a copy. */
+  @Nullable CompletableFuture<Void> diskCopy;
+
+  boolean essentialOnDisk;
+
+  /** What the last plan made of it, or null before the first. */
+  ResidencyPlan.@Nullable Choice planned;
+
   int unwantedRounds;
   int residentRounds;
 

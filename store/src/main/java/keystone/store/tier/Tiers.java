@@ -160,8 +160,9 @@ public final class Tiers {
    * fails: an object that could not be loaded is read on demand.
    *
    * @param written all of the object's slabs if the caller has just written it, or nothing
-   * @param awaitsDisk whether to wait for its copy on disk too. Nothing that a flush makes may:
-   *     copies are made in turn, and writes would stop until an empty cache had filled
+   * @param awaitsDisk whether to wait for its copy on disk too. Nothing that a flush makes may,
+   *     unless it is essential: the others are made in turn, and writes would stop until an empty
+   *     cache had filled
    */
   public synchronized CompletableFuture<Void> warm(
       StoredObject object, List<byte[]> written, boolean awaitsDisk) {
@@ -184,6 +185,17 @@ public final class Tiers {
     }
     CompletableFuture<Void> onDisk = disk.keep(object);
     return awaitsDisk ? CompletableFuture.allOf(opened, onDisk) : opened;
+  }
+
+  /** Whether an object is as near as it is going to get, for the part that this node now has. */
+  public synchronized boolean isWarm(StoredObject object) {
+    ResidencyPlan.Choice planned = object.planned;
+    return object.slabs() != null
+        || (planned != null
+            && planned.standby() == object.heat.isStandby()
+            && !planned.body()
+            && (object.isOpen() || !planned.footer())
+            && DiskCopies.isReady(object));
   }
 
   /**
@@ -343,17 +355,27 @@ public final class Tiers {
   }
 
   private void tend(StoredObject object, ResidencyPlan plan) {
+    object.planned =
+        new ResidencyPlan.Choice(
+            plan.bodies.contains(object), plan.footers.contains(object), object.heat.isStandby());
     if (object.loading) {
       return;
     }
     disk.tend(object);
-    if (!object.keptOnDisk && (object.slabs() == null || takesTurnForDisk(object))) {
+    if (object.slabs() == null
+        || needsDiskAtOnce(object)
+        || (object.diskCopy == null && takesTurnForDisk(object))) {
       disk.keep(object);
     }
     // A job's output that no manifest took up is deleted before its handle is forgotten.
     if (!object.isOpen() && object.users > 0 && plan.footers.contains(object) && loader.hasRoom()) {
       loader.open(object, List.of(), Urgency.BACKGROUND);
     }
+  }
+
+  /** Where memory is short, any plan may evict it. */
+  private boolean needsDiskAtOnce(StoredObject object) {
+    return !holdsEverything && DiskCopies.isEssential(object);
   }
 
   /** Objects that were loaded together, or put off together, are copied in different seconds. */
@@ -382,7 +404,12 @@ public final class Tiers {
     object.loading = true;
     residentBytes += object.residentBytes();
     resizeCache();
-    return loader.load(object, written, body -> loaded(object, body));
+    // It is then downloaded only once.
+    CompletableFuture<Void> onDisk =
+        written.isEmpty() && needsDiskAtOnce(object)
+            ? disk.keep(object)
+            : CompletableFuture.completedFuture(null);
+    return loader.load(object, written, onDisk, body -> loaded(object, body));
   }
 
   private void loaded(StoredObject object, byte @Nullable [][] body) {

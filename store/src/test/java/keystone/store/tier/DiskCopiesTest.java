@@ -57,6 +57,17 @@ class DiskCopiesTest {
   }
 
   @Test
+  void aSuccessorsWindowDoesNotWaitForAnArrivingPartition() {
+    DiskCache cache = cacheOf(OBJECT_BYTES * 3L / 2);
+    DiskCopies copies = new DiskCopies(cache);
+    Segment recent = object("recent", SegmentRef.Age.RECENT, copies, true);
+    recent.heat.setSuccessor(true);
+    copies.keep(object("arriving", copies, false));
+    simulation.await(copies.keep(recent), Duration.ofSeconds(5));
+    assertThat(cache.cachedBytes("recent")).isEqualTo(OBJECT_BYTES);
+  }
+
+  @Test
   void aCopyOutlastsItsPrimaryWhileThereIsRoom() {
     DiskCache cache = cacheOf(6 << 20);
     DiskCopies copies = new DiskCopies(cache);
