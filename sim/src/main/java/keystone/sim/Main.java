@@ -5,8 +5,10 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import keystone.sim.latency.Latencies;
 import keystone.sim.latency.Trial;
 import keystone.sim.latency.Trouble;
+import keystone.sim.width.Census;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -21,6 +23,7 @@ import picocli.CommandLine.Spec;
         "Runs whole clusters through faults, each on one thread and from one seed. Exits with 1 on a violation.")
 public final class Main implements Callable<Integer> {
   private static final int MESSAGE_LIMIT = 400;
+  private static final int CENSUS_MILLIS = 500;
   private static final int MOST_LATENCY_NODES = 200;
 
   @Option(names = "--seed", description = "The first seed. Default: ${DEFAULT-VALUE}.")
@@ -46,6 +49,14 @@ public final class Main implements Callable<Integer> {
       description = "Time writes through each slow fault instead, on this many storage nodes.")
   private int latencyNodes;
 
+  @Option(
+      names = "--packets",
+      arity = "4",
+      paramLabel = "N",
+      description =
+          "Count a loaded cluster's packets instead. Takes its storage nodes, partitions and proxies, and a packet's cost in microseconds.")
+  private int[] census = {};
+
   @Spec private CommandSpec spec;
   private final AtomicInteger failures = new AtomicInteger();
 
@@ -60,6 +71,9 @@ public final class Main implements Callable<Integer> {
     System.setProperty("org.slf4j.simpleLogger.logFile", "System.out");
     if (latencyNodes != 0) {
       return timeWrites();
+    }
+    if (census.length > 0) {
+      return countPackets();
     }
     Run.Tally total =
         LongStream.range(firstSeed, firstSeed + seedCount)
@@ -90,6 +104,27 @@ public final class Main implements Callable<Integer> {
           .forEachOrdered(out::println);
     }
     return 0;
+  }
+
+  private int countPackets() {
+    if (census[0] < 3 || census[1] < 1 || census[2] < 1 || census[3] < 0) {
+      throw new CommandLine.ParameterException(
+          spec.commandLine(), "--packets needs at least 3 nodes, a partition and a proxy");
+    }
+    Census.Result result =
+        Census.of(
+            new Census.Plan(firstSeed, census[0], census[1], census[2], census[3], CENSUS_MILLIS));
+    PrintWriter out = spec.commandLine().getOut();
+    out.println("For one traversal and its share of writes:");
+    result.counts().forEach((what, count) -> out.printf("%8.2f %s%n", count, what));
+    out.println(summary("Traversals", result.traversals()));
+    out.println(summary("Writes", result.writes()));
+    return 0;
+  }
+
+  private static String summary(String name, Latencies latencies) {
+    return "%s: p50 %.1f ms, p99 %.1f ms, %d failed"
+        .formatted(name, latencies.medianMillis(), latencies.p99Millis(), latencies.failures());
   }
 
   private static String row(Trouble trouble, Trial.Result result) {

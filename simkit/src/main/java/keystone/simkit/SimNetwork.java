@@ -62,6 +62,7 @@ public final class SimNetwork {
   private final Map<String, Uplink> uplinks = new HashMap<>();
   private Weather weather = Weather.CALM;
   private Tap tap = (_, _, _) -> true;
+  private @Nullable PacketQueues packets;
 
   SimNetwork(Simulation simulation) {
     this.simulation = simulation;
@@ -74,6 +75,11 @@ public final class SimNetwork {
   /** Slows all that the processes of this name send. */
   public void setUplink(String from, Uplink uplink) {
     uplinks.put(from, uplink);
+  }
+
+  /** From now on, new connections carry their messages in packets, and nothing strays. */
+  public void setPackets(PacketQueues packets) {
+    this.packets = packets;
   }
 
   public void setTap(Tap tap) {
@@ -145,6 +151,10 @@ public final class SimNetwork {
         : uplink.delayNanos;
   }
 
+  private long flightNanos() {
+    return MIN_DELAY_NANOS + simulation.random().nextLong(weather.jitterNanos + 1);
+  }
+
   private boolean chance(double probability) {
     return probability > 0 && simulation.random().nextDouble() < probability;
   }
@@ -155,6 +165,7 @@ public final class SimNetwork {
     final Receiver receiver;
     @Nullable End other;
     long lastArrivalNanos;
+    PacketQueues.@Nullable Stream stream;
 
     End(SimProcess process, Receiver receiver) {
       this.process = process;
@@ -162,7 +173,16 @@ public final class SimNetwork {
     }
 
     @Override
-    public void send(Message message) {
+    public final void send(Message message) {
+      send(message, false);
+    }
+
+    @Override
+    public final void sendLazily(Message message) {
+      send(message, true);
+    }
+
+    void send(Message message, boolean lazy) {
       End to = other;
       if (to == null || !process.isAlive()) {
         return;
@@ -176,10 +196,23 @@ public final class SimNetwork {
       }
       byte[] body = out.toArray();
       int tag = message.tag();
+      Runnable delivery = () -> to.receiver.receive(to, tag, new ByteReader(body));
       do {
-        to.arrive(
-            uplinkDelayNanos(process), () -> to.receiver.receive(to, tag, new ByteReader(body)));
+        if (stream != null) {
+          stream.add(lazy, delivery);
+        } else {
+          to.arrive(uplinkDelayNanos(process), delivery);
+        }
       } while (chance(weather.duplication));
+    }
+
+    void join(End far, int port) {
+      other = far;
+      if (packets != null) {
+        stream =
+            packets
+            .new Stream(process, far.process, port, () -> uplinkDelayNanos(process) + flightNanos());
+      }
     }
 
     @Override
@@ -189,13 +222,7 @@ public final class SimNetwork {
 
     void arrive(long delayNanos, Runnable delivery) {
       long now = simulation.nowNanos();
-      lastArrivalNanos =
-          Math.max(
-              lastArrivalNanos,
-              now
-                  + delayNanos
-                  + MIN_DELAY_NANOS
-                  + simulation.random().nextLong(weather.jitterNanos + 1));
+      lastArrivalNanos = Math.max(lastArrivalNanos, now + delayNanos + flightNanos());
       long strayNanos =
           chance(weather.straying) ? simulation.random().nextLong(weather.strayNanos + 1) : 0;
       simulation.schedule(lastArrivalNanos - now + strayNanos, () -> process.receive(delivery));
@@ -222,7 +249,7 @@ public final class SimNetwork {
     }
 
     @Override
-    public void send(Message message) {
+    void send(Message message, boolean lazy) {
       if (message instanceof Batch) {
         batchesSent.merge(new Route(process, address), 1L, Long::sum);
       }
@@ -233,10 +260,10 @@ public final class SimNetwork {
           return;
         }
         End accepted = new End(listener.process, new BatchReceiver(listener.receiver));
-        accepted.other = this;
-        other = accepted;
+        accepted.join(this, address.port());
+        join(accepted, address.port());
       }
-      super.send(message);
+      super.send(message, lazy);
     }
 
     @Override

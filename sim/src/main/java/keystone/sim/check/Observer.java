@@ -21,6 +21,14 @@ public final class Observer {
   private final DurableBeforeAnswer durableFirst = new DurableBeforeAnswer(nodes);
   private final SoundLogs logs = new SoundLogs(nodes);
   private Supplier<List<String>> objects = List::of;
+  private boolean checks = true;
+
+  /** Makes one that only follows the log, since the checks are too slow for a wide cluster. */
+  public static Observer withoutChecks() {
+    Observer observer = new Observer();
+    observer.checks = false;
+    return observer;
+  }
 
   /** Is told of each storage process, so that invariants can look inside. */
   public RunningNodes nodes() {
@@ -54,6 +62,9 @@ public final class Observer {
     if (version > truth.version()) {
       ClusterImage before = truth.image();
       truth.apply(version, entry);
+      if (!checks) {
+        return;
+      }
       completeCopies.onEntry(before, truth);
       order.onCatalog(before.catalog(), truth.image().catalog());
       placements.onEntry(truth.image());

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import keystone.blob.BlobStore;
 import keystone.blob.MemoryBlobStore;
@@ -29,6 +30,7 @@ import keystone.proxy.transaction.Database;
 import keystone.proxy.transaction.Lane;
 import keystone.proxy.transaction.ProxyCore;
 import keystone.proxy.transaction.TransactionLimits;
+import keystone.runtime.Loop;
 import keystone.sim.Scenario;
 import keystone.sim.check.Observer;
 import keystone.simkit.SimDisk;
@@ -48,6 +50,8 @@ import keystone.wire.directory.NodeProfile;
 
 /** The real directory, storage and proxy cores on simulated machines. Only Raft is a model. */
 public final class SimCluster {
+  public static final int READ_PORT = 2;
+
   private static final int MEMBERS = 3;
   private static final long DISK_DELAY_NANOS = MILLISECONDS.toNanos(3);
 
@@ -79,6 +83,8 @@ public final class SimCluster {
   private final AdminClient operator;
   private CompletableFuture<?> lastOrder = CompletableFuture.completedFuture(true);
   private double blobErrorRate;
+  private BiFunction<BlobStore, Loop, Store> stores =
+      (bucket, loop) -> new Store(bucket, storeSettings(), loop);
 
   private record Booted(SimProcess process, StorageNode node) {}
 
@@ -158,6 +164,11 @@ public final class SimCluster {
     return machine.zone().isEmpty()
         ? List.of(machine)
         : machines.stream().filter(other -> other.zone().equals(machine.zone())).toList();
+  }
+
+  /** For the storage nodes that start from now on. */
+  public void setStores(BiFunction<BlobStore, Loop, Store> stores) {
+    this.stores = stores;
   }
 
   public void setBlobErrorRate(double rate) {
@@ -252,7 +263,7 @@ public final class SimCluster {
             () -> blobErrorRate,
             process.random());
     BlobStore reachable = scenario.cold() ? withTiers(direct, machine, process) : direct;
-    Store store = new Store(reachable, storeSettings(), process);
+    Store store = stores.apply(reachable, process);
     StorageNode.Host host =
         new StorageNode.Host(
             process,
@@ -267,7 +278,7 @@ public final class SimCluster {
             machine.name(),
             machine.zone(),
             new Address(machine.name(), 1),
-            new Address(machine.name(), 2));
+            new Address(machine.name(), READ_PORT));
     try {
       StorageNode node = new StorageNode(host, profile, directory, nodeSettings);
       process.listen(profile.readAddress(), node.newReadService(process));

@@ -6,20 +6,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/**
- * How long the writes of one stretch of a {@link Trial} took, by the second in which each began.
- */
+/** How long the requests of one stretch of time took, by the second in which each began. */
 public final class Latencies {
   private final long startNanos;
   private final List<List<Long>> bySecond = new ArrayList<>();
   private int failures;
 
-  Latencies(long startNanos, int seconds) {
+  public Latencies(long startNanos, int seconds) {
     this.startNanos = startNanos;
     IntStream.range(0, seconds).forEach(_ -> bySecond.add(new ArrayList<>()));
   }
 
-  void add(long beganNanos, long endedNanos, boolean succeeded) {
+  public void add(long beganNanos, long endedNanos, boolean succeeded) {
     int second = (int) ((beganNanos - startNanos) / SECONDS.toNanos(1));
     bySecond.get(Math.min(second, bySecond.size() - 1)).add(endedNanos - beganNanos);
     failures += succeeded ? 0 : 1;
@@ -27,6 +25,10 @@ public final class Latencies {
 
   public int failures() {
     return failures;
+  }
+
+  public double medianMillis() {
+    return millisAt(50, bySecond.stream().flatMap(List::stream).toList());
   }
 
   public double p99Millis() {
@@ -44,6 +46,10 @@ public final class Latencies {
   }
 
   private static double p99Millis(List<Long> nanos) {
-    return nanos.stream().sorted().toList().get((nanos.size() - 1) * 99 / 100) / 1e6;
+    return millisAt(99, nanos);
+  }
+
+  private static double millisAt(int percentile, List<Long> nanos) {
+    return nanos.stream().sorted().toList().get((nanos.size() - 1) * percentile / 100) / 1e6;
   }
 }

@@ -19,6 +19,7 @@ import keystone.sim.Scenario;
 import keystone.sim.check.Observer;
 import keystone.sim.cluster.Machine;
 import keystone.sim.cluster.SimCluster;
+import keystone.sim.cluster.Statements;
 import keystone.simkit.SimNetwork.Weather;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
@@ -46,7 +47,7 @@ public final class Trial {
   private final Plan plan;
   private final Observer observer = new Observer();
   private final SimCluster cluster;
-  private final List<Proxy> proxies = new ArrayList<>();
+  private final List<Statements> proxies = new ArrayList<>();
   private int running;
   private long acknowledged;
   private List<String> benched = List.of();
@@ -74,8 +75,6 @@ public final class Trial {
       double secondsToWhole,
       List<String> benchedAtEnd) {}
 
-  private record Proxy(SimProcess process, Database database) {}
-
   private Trial(Plan plan) {
     this.plan = plan;
     simulation = new Simulation(plan.seed);
@@ -85,7 +84,7 @@ public final class Trial {
             new Scenario(plan.nodes, 3, plan.partitions, 2, false, List.of()),
             NodeSettings.withMemory(UNFLUSHED_BYTES),
             observer,
-            (process, database) -> proxies.add(new Proxy(process, database)));
+            (process, database) -> proxies.add(new Statements(process, database)));
   }
 
   /** Fails if the cluster does not recover, or then has other edges than those acknowledged. */
@@ -128,20 +127,19 @@ public final class Trial {
   private Latencies write(int seconds) {
     Latencies latencies = new Latencies(simulation.nowNanos(), seconds);
     for (int i = 0; i < seconds * plan.writesASecond; i++) {
-      Proxy proxy = proxies.get(i % proxies.size());
+      Statements proxy = proxies.get(i % proxies.size());
       running++;
-      proxy.process.execute(() -> Fiber.start(proxy.process, () -> pay(proxy, latencies)));
+      proxy.start(() -> pay(proxy, latencies));
       simulation.runFor(Duration.ofNanos(SECONDS.toNanos(1) / plan.writesASecond));
       watchNodes();
     }
     return latencies;
   }
 
-  private void pay(Proxy proxy, Latencies latencies) {
+  private void pay(Statements proxy, Latencies latencies) {
     long beganNanos = simulation.nowNanos();
     try {
-      run(
-          proxy,
+      proxy.run(
           "MATCH (a:Account {id: $a}), (b:Account {id: $b}) CREATE (a)-[:PAID]->(b)",
           Map.of("a", anyAccount(), "b", anyAccount()));
       acknowledged++;
@@ -168,20 +166,6 @@ public final class Trial {
   }
 
   private List<Object> await(String statement) {
-    Proxy proxy = proxies.getFirst();
-    return simulation.await(
-        Fiber.submit(proxy.process, () -> run(proxy, statement, Map.of())), LIMIT);
-  }
-
-  /** Returns the first column. */
-  private static List<Object> run(Proxy proxy, String statement, Map<String, Object> parameters) {
-    List<Object> column = new ArrayList<>();
-    try (Transaction transaction = proxy.database.begin(TransactionOptions.DEFAULT)) {
-      transaction.runAndCommit(
-          transaction.prepare(statement),
-          new HashMap<String, @Nullable Object>(parameters),
-          row -> column.add(Objects.requireNonNull(row[0])));
-    }
-    return column;
+    return proxies.getFirst().await(simulation, statement, LIMIT);
   }
 }
