@@ -3,6 +3,7 @@ package keystone.directory;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import keystone.directory.admission.Admission;
 import keystone.directory.consensus.Confirmations;
 import keystone.directory.consensus.Departure;
@@ -39,6 +40,7 @@ public final class DirectoryCore implements Receiver {
   private static final Logger LOG = LoggerFactory.getLogger(DirectoryCore.class);
 
   private final Loop loop;
+  private final Executor planning;
   private final ReplicatedLog log;
   private final List<Address> members;
   private final int position;
@@ -59,12 +61,14 @@ public final class DirectoryCore implements Receiver {
   /** Makes a member. Its owner calls {@link #begin} on the loop, and then passes it messages. */
   DirectoryCore(
       Loop loop,
+      Executor planning,
       Network network,
       List<Address> members,
       ReplicatedLog log,
       int position,
       ClusterShape shape) {
     this.loop = loop;
+    this.planning = planning;
     this.log = log;
     this.members = members;
     this.position = position;
@@ -91,7 +95,7 @@ public final class DirectoryCore implements Receiver {
       ReplicatedLog log,
       int position,
       ClusterShape shape) {
-    DirectoryCore core = new DirectoryCore(loop, network, members, log, position, shape);
+    DirectoryCore core = new DirectoryCore(loop, loop, network, members, log, position, shape);
     network.listen(members.get(position), core);
     core.begin();
     return core;
@@ -202,6 +206,7 @@ public final class DirectoryCore implements Receiver {
     leader =
         new Leader(
             loop,
+            planning,
             log,
             confirmations,
             slowMembers,

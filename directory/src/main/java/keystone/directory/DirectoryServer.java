@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class DirectoryServer implements Server, Monitored {
   private static final long STOP_SECONDS = 5;
 
-  /** The first runs the member. Any others only serve its sockets. */
+  /** The first runs the member, and the last its balancer's plans. Any others serve its sockets. */
   private final List<NettyLoop> loops;
 
   private final RaftLog log;
@@ -47,7 +47,10 @@ public final class DirectoryServer implements Server, Monitored {
   /** Returns once the member listens. It serves after it has been admitted to the group. */
   public static DirectoryServer start(DirectorySettings settings) {
     List<NettyLoop> loops =
-        Stream.generate(() -> new NettyLoop("directory")).limit(settings.threads()).toList();
+        Stream.concat(
+                Stream.generate(() -> new NettyLoop("directory")).limit(settings.threads()),
+                Stream.of(new NettyLoop("balancer")))
+            .toList();
     NettyLoop loop = loops.getFirst();
     FileChannel lock = null;
     try {
@@ -63,9 +66,9 @@ public final class DirectoryServer implements Server, Monitored {
               settings.snapshotSeconds());
       DirectoryCore core =
           new DirectoryCore(
-              loop, network, settings.members(), log, settings.position(), settings.shape());
+              loop, loops.getLast(), network, settings.members(), log, settings.position(), settings.shape());
       CompletableFuture.runAsync(core::begin, loop).join();
-      listen(settings.listen(), loops, new Switch(log, core));
+      listen(settings.listen(), loops.subList(0, settings.threads()), new Switch(log, core));
       return new DirectoryServer(loops, log, core, lock);
     } catch (IOException e) {
       release(loops, lock);

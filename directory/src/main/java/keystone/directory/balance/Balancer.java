@@ -5,12 +5,15 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
@@ -18,6 +21,7 @@ import keystone.runtime.Loop;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.directory.PartitionRequest;
+import keystone.wire.directory.Placement;
 
 /**
  * Decides when to plan, and remembers what plans depend on: how long nodes have been up or down,
@@ -44,7 +48,7 @@ public final class Balancer {
   private static final long DISTRUST_NANOS = SECONDS.toNanos(30);
   private static final long IDLE_PLAN_NANOS = SECONDS.toNanos(1);
 
-  /** A plan reads every placement, on the loop that answers ticks. This keeps its share small. */
+  /** A plan reads every placement. This keeps its share of a core small. */
   private static final long GAP_PER_PARTITION_NANOS = MICROSECONDS.toNanos(15);
 
   /**
@@ -64,7 +68,16 @@ public final class Balancer {
    */
   private record Spell(int incarnation, boolean alive, boolean reluctant, long sinceNanos) {}
 
+  /** What a plan found, as of the image and the orders that it began with. */
+  private record Draft(
+      ClusterImage image,
+      Orders orders,
+      List<Command> commands,
+      List<Placement> moving,
+      boolean settled) {}
+
   private final Loop loop;
+  private final Executor planning;
   private final DirectoryState state;
   private final PartitionWeights weights = new PartitionWeights();
   private final Map<Integer, Spell> spells = new HashMap<>();
@@ -74,9 +87,11 @@ public final class Balancer {
   private long plannedAtNanos;
   private double allowance;
   private boolean awaitingPlan;
-  private boolean balanced;
+  private long balancedVersion = -1;
 
-  public Balancer(Loop loop, DirectoryState state) {
+  /** The executor runs plans, which take too long for the loop that every query waits on. */
+  public Balancer(Loop loop, Executor planning, DirectoryState state) {
+    this.planning = planning;
     this.loop = loop;
     this.state = state;
     plannedAtNanos = loop.nowNanos() - IDLE_PLAN_NANOS;
@@ -98,11 +113,12 @@ public final class Balancer {
 
   public void lookAgain() {
     plannedImageVersion = -1;
+    balancedVersion = -1;
   }
 
   /** Whether no partition is on its way anywhere, and the last look found nothing to start. */
   public boolean isBalanced() {
-    return balanced && plannedImageVersion == state.image().version();
+    return balancedVersion == state.image().version();
   }
 
   public long movesCompleted() {
@@ -117,8 +133,11 @@ public final class Balancer {
     return IntStream.range(0, state.image().partitionCount()).mapToObj(weights::sizeBytes).toList();
   }
 
-  /** The next commands to propose. After any, there are no more until {@link #planEnded}. */
-  public List<Command> plan() {
+  /**
+   * Starts a plan if one is due. If that has any commands they are passed on, on the loop, and there
+   * are no more until {@link #planEnded}.
+   */
+  public void plan(Consumer<List<Command>> propose) {
     ClusterImage image = state.image();
     long now = loop.nowNanos();
     long gapNanos =
@@ -126,30 +145,56 @@ public final class Balancer {
             ? IDLE_PLAN_NANOS
             : GAP_PER_PARTITION_NANOS * image.partitionCount();
     if (awaitingPlan || now - plannedAtNanos < gapNanos) {
-      return List.of();
+      return;
     }
     plannedImageVersion = image.version();
     double perNano =
         Math.max(MIN_CHANGES_PER_SWEEP, image.partitionCount()) / (double) sweepNanos(image);
     allowance = allowance % 1 + perNano * Math.min(now - plannedAtNanos, BURST_NANOS);
     plannedAtNanos = now;
-    List<Command> endings = moves.look(state, now);
+    awaitingPlan = true;
     Set<String> zonesDown = zonesDown(image);
     List<Planner.Standing> standings =
         image.nodes().stream().map(node -> standing(node, zonesDown, now)).toList();
-    weights.weigh(image.partitionCount());
-    Planner planner = new Planner(state, standings, weights, loop.random(), (int) allowance);
+    Orders orders = Orders.of(state);
+    PartitionWeights copied = weights.copy(image.partitionCount());
+    RandomGenerator random = new SplittableRandom(loop.random().nextLong());
+    int changes = (int) allowance;
+    planning.execute(() -> {
+      copied.weigh();
+      Planner planner = new Planner(image, orders, standings, copied, random, changes);
+      List<Command> commands = image.partitionCount() == 0 ? planner.form() : planner.improve();
+      List<Placement> moving = image.placements().stream().filter(image::isMoving).toList();
+      boolean settled = image.partitionCount() > 0 && changes >= 1 && planner.isSettled();
+      loop.execute(() -> adopt(new Draft(image, orders, commands, moving, settled), propose));
+    });
+  }
+
+  private void adopt(Draft draft, Consumer<List<Command>> propose) {
+    long now = loop.nowNanos();
     // Endings go first, so that a new target for the same partition overrides one.
-    List<Command> plan = new ArrayList<>(endings);
-    for (Command command : image.partitionCount() == 0 ? planner.form() : planner.improve()) {
-      if (!handOvers.holdsBack(command, image, now)) {
+    List<Command> plan = moves.look(draft.image, draft.moving, draft.orders, now);
+    boolean idle = plan.isEmpty();
+    plan.removeIf(command -> isOvertaken(command, draft));
+    for (Command command : draft.commands) {
+      if (isOvertaken(command, draft)) {
+        idle = false;
+      } else if (!handOvers.holdsBack(command, draft.image, now)) {
         plan.add(command);
       }
     }
     awaitingPlan = !plan.isEmpty();
-    balanced =
-        plan.isEmpty() && image.partitionCount() > 0 && allowance >= 1 && planner.isSettled();
-    return plan;
+    balancedVersion = idle && plan.isEmpty() && draft.settled ? plannedImageVersion : -1;
+    if (awaitingPlan) {
+      propose.accept(plan);
+    }
+  }
+
+  /** A partition that a failure or an operator has changed meanwhile waits for the next plan. */
+  private boolean isOvertaken(Command command, Draft draft) {
+    return command instanceof Command.Retarget(int partition, _, _)
+        && (state.image().placement(partition).changedAt() > draft.image.version()
+            || state.isAnchored(partition) != draft.orders.isAnchored(partition));
   }
 
   public void planEnded() {

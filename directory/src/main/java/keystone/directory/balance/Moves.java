@@ -8,7 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import keystone.directory.state.Command;
-import keystone.directory.state.DirectoryState;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.Placement;
 
@@ -24,9 +23,12 @@ final class Moves {
   private final Map<Integer, Long> arrivedAtNanos = new HashMap<>();
   private long completed;
 
-  /** Follows the placements, and returns the commands that drop old copies whose time is up. */
-  List<Command> look(DirectoryState state, long nowNanos) {
-    ClusterImage image = state.image();
+  /**
+   * Follows the placements, and returns the commands that drop old copies whose time is up.
+   *
+   * @param moving all those of the image that are
+   */
+  List<Command> look(ClusterImage image, List<Placement> moving, Orders orders, long nowNanos) {
     int before = startedAtNanos.size();
     startedAtNanos.keySet().removeIf(partition -> !image.isMoving(image.placement(partition)));
     completed += before - startedAtNanos.size();
@@ -36,16 +38,13 @@ final class Moves {
             !startedAtNanos.containsKey(partition)
                 || !image.hasArrived(image.placement(partition)));
     List<Command> endings = new ArrayList<>();
-    for (Placement placement : image.placements()) {
-      if (image.isMoving(placement)) {
-        int partition = placement.partition();
-        startedAtNanos.putIfAbsent(partition, nowNanos);
-        if (image.hasArrived(placement)
-            && nowNanos - arrivedAtNanos.computeIfAbsent(partition, _ -> nowNanos)
-                >= OVERLAP_NANOS) {
-          endings.add(
-              new Command.Retarget(partition, placement.targets(), state.isAnchored(partition)));
-        }
+    for (Placement placement : moving) {
+      int partition = placement.partition();
+      startedAtNanos.putIfAbsent(partition, nowNanos);
+      if (image.hasArrived(placement)
+          && nowNanos - arrivedAtNanos.computeIfAbsent(partition, _ -> nowNanos) >= OVERLAP_NANOS) {
+        endings.add(
+            new Command.Retarget(partition, placement.targets(), orders.isAnchored(partition)));
       }
     }
     return endings;

@@ -39,9 +39,16 @@ final class PartitionWeights {
     }
   }
 
-  /** Recomputes the means. Partitions that nobody has reported yet are left out of them. */
-  void weigh(int partitions) {
-    setCount(partitions);
+  /** Makes a copy that later reports leave alone. */
+  PartitionWeights copy(int partitions) {
+    PartitionWeights copy = new PartitionWeights();
+    copy.sizesBytes = Arrays.copyOf(sizesBytes, partitions);
+    copy.heats = Arrays.copyOf(heats, partitions);
+    return copy;
+  }
+
+  /** Computes the means. Partitions that nobody has reported yet are left out of them. */
+  void weigh() {
     unitBytes =
         Math.max(
             NEGLIGIBLE_BYTES,

@@ -14,7 +14,6 @@ import java.util.PriorityQueue;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import keystone.directory.state.Command;
-import keystone.directory.state.DirectoryState;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.Placement;
@@ -22,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One look at the cluster, which changes at most one target of each partition. In order of urgency
- * it restores copies, empties leaving nodes, separates zones, evens out load and then primaries.
+ * it restores copies, empties leaving nodes, separates zones, evens out load and then primaries. It
+ * reads only copies, so any thread may run it.
  */
 public final class Planner {
   /** How many copies a partition has, if there are that many nodes. */
@@ -52,7 +52,7 @@ public final class Planner {
     LEAVING
   }
 
-  private final DirectoryState state;
+  private final Orders orders;
   private final ClusterImage image;
   private final List<Standing> standings;
   private final PartitionWeights weights;
@@ -72,14 +72,15 @@ public final class Planner {
   private @Nullable PeerGraph peers;
 
   Planner(
-      DirectoryState state,
+      ClusterImage image,
+      Orders orders,
       List<Standing> standings,
       PartitionWeights weights,
       RandomGenerator random,
       int allowance) {
     this.allowance = allowance;
-    this.state = state;
-    this.image = state.image();
+    this.orders = orders;
+    this.image = image;
     this.standings = standings;
     this.weights = weights;
     this.random = random;
@@ -122,10 +123,10 @@ public final class Planner {
   /** The first placement, once the expected nodes are up. */
   List<Command> form() {
     int usable = loads.heaviestFirst().size();
-    if (usable < state.expectedNodes()) {
+    if (usable < orders.expectedNodes()) {
       return List.of();
     }
-    return List.of(new Command.Form(FirstPlacement.of(state.partitions(), loads, random)));
+    return List.of(new Command.Form(FirstPlacement.of(orders.partitions(), loads, random)));
   }
 
   List<Command> improve() {
@@ -263,7 +264,7 @@ public final class Planner {
   }
 
   private void churn() {
-    int wanted = (int) Math.ceil(image.partitionCount() * state.churnPercent() / 100);
+    int wanted = (int) Math.ceil(image.partitionCount() * orders.churnPercent() / 100);
     for (int tries = 4 * (wanted - moving); tries > 0 && moving < wanted; tries--) {
       Placement placement = image.placement(random.nextInt(image.partitionCount()));
       int from = placement.targets().get(random.nextInt(placement.targets().size()));
@@ -310,7 +311,7 @@ public final class Planner {
         Collections.swap(targets, 0, targets.indexOf(chosen.node));
         first.primaries--;
         chosen.primaries++;
-        plan.add(new Command.Retarget(partition, targets, state.isAnchored(partition)));
+        plan.add(new Command.Retarget(partition, targets, orders.isAnchored(partition)));
       }
     }
   }
@@ -387,7 +388,7 @@ public final class Planner {
   }
 
   private boolean isMovable(int partition) {
-    return resting.get(partition) && !state.isAnchored(partition);
+    return resting.get(partition) && !orders.isAnchored(partition);
   }
 
   private boolean holds(int node, Placement placement) {

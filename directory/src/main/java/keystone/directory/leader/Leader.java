@@ -3,6 +3,7 @@ package keystone.directory.leader;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import keystone.directory.admission.History;
 import keystone.directory.balance.Balancer;
@@ -49,12 +50,14 @@ public final class Leader implements Receiver {
   /**
    * Takes office.
    *
+   * @param planning runs the balancer's plans
    * @param position this member's place among the members
    * @param founding what to propose if the cluster is new
    * @param refuted is told of a witness who shows that the directory has gone back in time
    */
   public Leader(
       Loop loop,
+      Executor planning,
       ReplicatedLog log,
       Confirmations confirmations,
       SlowMembers slowMembers,
@@ -73,7 +76,7 @@ public final class Leader implements Receiver {
     rounds = new Rounds(loop, log, confirmations);
     rounds.propose(new Command.TakeOffice(loop.random().nextLong() | 1));
     deltas = new Deltas(loop, state.image());
-    balancer = new Balancer(loop, state);
+    balancer = new Balancer(loop, planning, state);
     detector = new FailureDetector(loop, state, rounds);
     ticks = new TickService(loop, state, rounds, deltas);
     nodes = new NodeService(loop, state, rounds, deltas, ticks, balancer, detector);
@@ -181,14 +184,13 @@ public final class Leader implements Receiver {
       ticks.check();
       nodes.check();
       retentions.check();
-      rebalance();
+      balancer.plan(this::propose);
     }
     loop.schedule(CHECK_NANOS, () -> check(now + CHECK_NANOS));
   }
 
-  private void rebalance() {
-    List<Command> plan = balancer.plan();
-    if (!plan.isEmpty()) {
+  private void propose(List<Command> plan) {
+    if (!stopped) {
       plan.forEach(rounds::propose);
       rounds.afterNext(_ -> balancer.planEnded());
     }

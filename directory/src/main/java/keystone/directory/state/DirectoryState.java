@@ -115,6 +115,11 @@ public final class DirectoryState {
     return anchored.get(partition);
   }
 
+  /** A copy of the set of those partitions. */
+  public BitSet anchored() {
+    return (BitSet) anchored.clone();
+  }
+
   /** Whether the partition exists, and is at this epoch. */
   public boolean isCurrent(int partition, long epoch) {
     return placements.isCurrent(partition, epoch);

@@ -171,6 +171,7 @@ public final class Replica {
   private void replace(@Nullable Copy next) {
     Copy old = copy;
     copy = next;
+    node.copyReplaced();
     publish();
     account();
     if (old != null) {

@@ -16,6 +16,7 @@ public final class Replicas {
   private final Store store;
   private volatile Replica[] slots = {};
   private volatile long process;
+  private @Nullable List<Replica> holding;
   private long memoryBytes;
 
   /** Replays what the write-ahead log held. */
@@ -54,8 +55,12 @@ public final class Replicas {
     return partition >= 0 && partition < all.length ? all[partition] : null;
   }
 
+  /** Those that hold a copy now, in order. In a wide cluster they are few among the slots. */
   public List<Replica> all() {
-    return Arrays.asList(slots);
+    if (holding == null) {
+      holding = Arrays.stream(slots).filter(replica -> replica.copy() != null).toList();
+    }
+    return holding;
   }
 
   /** The number by which messages name this process, or 0 before it has its placements. */
@@ -87,6 +92,10 @@ public final class Replicas {
 
   Partition newData(int partition) {
     return store.newPartition(partition, slots.length);
+  }
+
+  void copyReplaced() {
+    holding = null;
   }
 
   void addMemory(long bytes) {

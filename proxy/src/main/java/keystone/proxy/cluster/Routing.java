@@ -1,5 +1,6 @@
 package keystone.proxy.cluster;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -18,8 +19,6 @@ public final class Routing {
 
   private final ClusterImage image;
   private final int[][] copies;
-  private final int[] primaries;
-  private final long[] terms;
   private final int[] @Nullable [] completeSerials;
   private final int[] zones;
   private final int zoneCount;
@@ -27,8 +26,6 @@ public final class Routing {
   private Routing(ClusterImage image, int[][] copies) {
     this.image = image;
     this.copies = copies;
-    this.primaries = image.placements().stream().mapToInt(each -> each.primary().node()).toArray();
-    this.terms = image.placements().stream().mapToLong(Placement::term).toArray();
     List<String> names =
         image.nodes().stream().map(node -> node.profile().zone()).distinct().toList();
     this.zones =
@@ -40,18 +37,20 @@ public final class Routing {
     }
   }
 
-  /** The routing of a later image. It shares what has not changed. */
+  /**
+   * The routing of a later image. It shares what has not changed. While partitions move, nearly
+   * every tick brings a new image, so a placement that both share is not even looked into.
+   */
+  @SuppressWarnings("ReferenceEquality")
   public Routing at(ClusterImage later) {
     if (later.version() == image.version()) {
       return this;
     }
-    boolean sameNodes = later.nodes().equals(image.nodes());
+    int kept = areSameAlive(later.nodes()) ? copies.length : 0;
     int[][] laterCopies = Arrays.copyOf(copies, later.partitionCount());
-    for (Placement placement : later.placements()) {
-      if (!sameNodes
-          || placement.partition() >= copies.length
-          || placement.changedAt() > image.version()) {
-        laterCopies[placement.partition()] = readable(later, placement);
+    for (int partition = 0; partition < laterCopies.length; partition++) {
+      if (partition >= kept || later.placement(partition) != image.placement(partition)) {
+        laterCopies[partition] = readable(later, later.placement(partition));
       }
     }
     return new Routing(later, laterCopies);
@@ -80,11 +79,11 @@ public final class Routing {
   }
 
   public int primaryNode(int partition) {
-    return primaries[partition];
+    return image.placement(partition).primary().node();
   }
 
   public long term(int partition) {
-    return terms[partition];
+    return image.placement(partition).term();
   }
 
   /** One more than the highest node id. */
@@ -106,8 +105,15 @@ public final class Routing {
     return image.node(id);
   }
 
+  private boolean areSameAlive(List<NodeInfo> later) {
+    return image.nodes().stream()
+        .allMatch(node ->
+            later.get(node.id()).alive() == node.alive()
+                && later.get(node.id()).incarnation() == node.incarnation());
+  }
+
   private int @Nullable [] serialsOn(int node) {
-    int[] serials = new int[copies.length];
+    IntArrayList serials = new IntArrayList();
     for (int partition = 0; partition < copies.length; partition++) {
       int[] pairs = copies[partition];
       int at = 0;
@@ -117,9 +123,9 @@ public final class Routing {
       if (at == pairs.length) {
         return null;
       }
-      serials[partition] = pairs[at + 1];
+      serials.add(pairs[at + 1]);
     }
-    return serials;
+    return serials.toIntArray();
   }
 
   private static int[] readable(ClusterImage image, Placement placement) {
