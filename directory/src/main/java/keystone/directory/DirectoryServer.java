@@ -66,7 +66,13 @@ public final class DirectoryServer implements Server, Monitored {
               settings.snapshotSeconds());
       DirectoryCore core =
           new DirectoryCore(
-              loop, loops.getLast(), network, settings.members(), log, settings.position(), settings.shape());
+              loop,
+              loops.getLast(),
+              network,
+              settings.members(),
+              log,
+              settings.position(),
+              settings.shape());
       CompletableFuture.runAsync(core::begin, loop).join();
       listen(settings.listen(), loops.subList(0, settings.threads()), new Switch(log, core));
       return new DirectoryServer(loops, log, core, lock);

@@ -39,6 +39,16 @@ final class BalancerTest {
   }
 
   @Test
+  void aWideClusterThatStartsAllAtOnceSuspectsNobody() {
+    SimulatedCluster cluster = SimulatedCluster.ofNodes(16_384, 192);
+    cluster.runMillis(3_000);
+
+    long formedAt = cluster.image().placement(0).changedAt();
+    assertThat(cluster.image().nodes()).allMatch(node -> node.changedAt() < formedAt);
+    assertThat(cluster.image().placements()).allMatch(placement -> placement.epoch() == 1);
+  }
+
+  @Test
   void aLostZoneIsRepairedElsewhereAndUsedAgainOnItsReturn() {
     SimulatedCluster cluster = new SimulatedCluster(1, 60, "a", "a", "b", "b", "c");
     cluster.process("n4").kill();

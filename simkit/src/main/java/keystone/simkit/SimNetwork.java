@@ -211,7 +211,8 @@ public final class SimNetwork {
       if (packets != null) {
         stream =
             packets
-            .new Stream(process, far.process, port, () -> uplinkDelayNanos(process) + flightNanos());
+            .new Stream(
+                process, far.process, port, () -> uplinkDelayNanos(process) + flightNanos());
       }
     }
 

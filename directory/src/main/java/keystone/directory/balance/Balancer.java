@@ -134,8 +134,8 @@ public final class Balancer {
   }
 
   /**
-   * Starts a plan if one is due. If that has any commands they are passed on, on the loop, and there
-   * are no more until {@link #planEnded}.
+   * Starts a plan if one is due. If that has any commands they are passed on, on the loop, and
+   * there are no more until {@link #planEnded}.
    */
   public void plan(Consumer<List<Command>> propose) {
     ClusterImage image = state.image();

@@ -91,6 +91,11 @@ final class FailureDetector {
     }
   }
 
+  /** A process that has yet to get the image sends no heartbeat in its own name. */
+  void heardRegistering(NodeInfo node) {
+    watch(node).patience.heard(loop.nowNanos());
+  }
+
   void disconnected(NodeInfo node) {
     watch(node).patience.disconnected(loop.nowNanos(), REDIAL_NANOS);
     loop.schedule(REDIAL_NANOS, this::check);

@@ -184,7 +184,10 @@ public final class Leader implements Receiver {
       ticks.check();
       nodes.check();
       retentions.check();
-      balancer.plan(this::propose);
+      // The first placement makes the image large, and so slow to reach a node that still lacks it.
+      if (state.image().partitionCount() > 0 || detector.allHeard()) {
+        balancer.plan(this::propose);
+      }
     }
     loop.schedule(CHECK_NANOS, () -> check(now + CHECK_NANOS));
   }

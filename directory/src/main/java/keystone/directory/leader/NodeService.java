@@ -73,7 +73,9 @@ final class NodeService {
   void register(Peer from, Registration registration) {
     long imageVersion = state.image().version();
     NodeInfo known = state.image().nodeNamed(registration.profile().name());
-    if (registration.replaces() == (known == null ? 0 : known.incarnation())
+    if (known != null && known.processNonce() == registration.processNonce()) {
+      detector.heardRegistering(known);
+    } else if (registration.replaces() == (known == null ? 0 : known.incarnation())
         && registering.add(registration.processNonce())) {
       LOG.info("Registering {}", registration.profile());
       rounds.propose(new Command.Register(registration));

@@ -5,27 +5,19 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import keystone.model.KeystoneException;
 import keystone.node.replica.NodeSettings;
-import keystone.proxy.transaction.Database;
-import keystone.proxy.transaction.Transaction;
-import keystone.proxy.transaction.TransactionOptions;
-import keystone.runtime.Fiber;
 import keystone.sim.Scenario;
 import keystone.sim.check.Observer;
 import keystone.sim.cluster.Machine;
 import keystone.sim.cluster.SimCluster;
 import keystone.sim.cluster.Statements;
 import keystone.simkit.SimNetwork.Weather;
-import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.NodeInfo;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Times a steady stream of writes before, during and after one {@link Trouble}, on the simulated

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import keystone.blob.BlobStore;
+import keystone.directory.client.NodeAgent;
 import keystone.model.KeystoneException;
 import keystone.node.replica.NodeSettings;
 import keystone.runtime.Fiber;
@@ -106,10 +107,13 @@ public final class Census {
           }
           return true;
         });
-    cluster.machines().forEach(Machine::start);
+    for (Machine machine : cluster.machines()) {
+      simulation.schedule(simulation.random().nextLong(NodeAgent.HEARTBEAT_NANOS), machine::start);
+    }
     for (long waited = 0; !cluster.isFullyReplicated() && waited < LIMIT.toSeconds(); waited++) {
       simulation.runFor(Duration.ofSeconds(1));
     }
+    simulation.runFor(Duration.ofSeconds(2));
     Statements loader = proxies.getFirst();
     simulation.await(
         Fiber.submit(
