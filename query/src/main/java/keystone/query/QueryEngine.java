@@ -11,6 +11,7 @@ import keystone.cypher.ast.Query;
 import keystone.cypher.ast.SchemaCommand;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Editions;
 
 /** Turns text into plans, and remembers them. Thread-safe; one serves a whole process. */
 public final class QueryEngine {
@@ -18,6 +19,8 @@ public final class QueryEngine {
 
   /** A text, with the labels and types that its parameters give. */
   private record Variant(String text, Map<String, List<String>> names) {}
+
+  private final Editions editions = Editions.forPlans();
 
   // By text, or by variant.
   private final Cache<Object, PreparedStatement> cache =
@@ -30,7 +33,7 @@ public final class QueryEngine {
   /**
    * Parses, checks and plans a statement, or finds its plan in the cache. Never blocks.
    *
-   * @param catalog any recent catalog: the statement is planned again if it runs under another
+   * @param catalog any recent catalog: the statement is planned again if the schema changes
    * @throws KeystoneException if the text is not a statement that can be run
    */
   public PreparedStatement prepare(String text, Catalog catalog) {
@@ -68,8 +71,8 @@ public final class QueryEngine {
                 this,
                 text,
                 checked.nameParameters(),
-                new QueryStatement(checked, query, catalog, sizeBytes(text)));
-        case Query query -> new QueryStatement(checked, query, catalog, sizeBytes(text));
+                new QueryStatement(checked, query, catalog, editions, sizeBytes(text)));
+        case Query query -> new QueryStatement(checked, query, catalog, editions, sizeBytes(text));
         case SchemaCommand command when checked.mode() == Mode.RUN -> new SchemaStatement(command);
         case SchemaCommand _ ->
             throw KeystoneException.unsupported(checked.mode() + " of a schema command");

@@ -9,6 +9,7 @@ import keystone.cypher.ast.Query;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Editions;
 import keystone.query.batch.Batch;
 import keystone.query.execution.Execution;
 import keystone.query.execution.Profile;
@@ -20,7 +21,7 @@ import keystone.query.result.RowSink;
 import keystone.query.result.Summary;
 import org.jspecify.annotations.Nullable;
 
-/** A query, and its plan for the latest catalog that it has met. */
+/** A query, and its plan for the latest edition of the catalog that it has met. */
 final class QueryStatement implements PreparedStatement {
   private static final int MOST_NAMED = 20;
 
@@ -28,14 +29,19 @@ final class QueryStatement implements PreparedStatement {
   private final Query query;
   private final List<String> columns;
   private final int sizeBytes;
-  private volatile Plan latest;
+  private final Editions editions;
+  private volatile Planned latest;
 
-  QueryStatement(CheckedStatement statement, Query query, Catalog catalog, int sizeBytes) {
+  private record Planned(long edition, Plan plan) {}
+
+  QueryStatement(
+      CheckedStatement statement, Query query, Catalog catalog, Editions editions, int sizeBytes) {
+    this.editions = editions;
     this.sizeBytes = sizeBytes;
     this.statement = statement;
     this.query = query;
     this.columns = query.columns();
-    this.latest = Plan.of(statement, query, catalog);
+    this.latest = new Planned(editions.of(catalog), Plan.of(statement, query, catalog));
   }
 
   @Override
@@ -101,12 +107,13 @@ final class QueryStatement implements PreparedStatement {
   }
 
   private Plan planFor(Catalog catalog) {
-    Plan plan = latest;
-    if (plan.catalogVersion() != catalog.version()) {
-      plan = Plan.of(statement, query, catalog);
-      latest = plan;
+    long edition = editions.of(catalog);
+    Planned planned = latest;
+    if (planned.edition != edition) {
+      planned = new Planned(edition, Plan.of(statement, query, catalog));
+      latest = planned;
     }
-    return plan;
+    return planned.plan;
   }
 
   static void checkGiven(List<String> needed, Map<String, ?> given) {

@@ -14,7 +14,7 @@ import keystone.wire.directory.PartitionRequest;
 
 /** Counts the partitions that have built each index, and publishes the share in the catalog. */
 final class IndexBuilds {
-  /** Each step makes a new catalog, which empties the proxies' plan caches. */
+  /** Each step makes a new catalog, which is sent to every process. */
   private static final long PROGRESS_GAP_NANOS = MILLISECONDS.toNanos(900);
 
   private final Loop loop;

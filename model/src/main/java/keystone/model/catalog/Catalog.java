@@ -228,6 +228,21 @@ public record Catalog(
   /** Labels and edge types that one session has closed to every other session's writes. */
   public record Fence(long session, int[] labels, int[] types) {}
 
+  Catalog with(long newVersion, List<TimeProperty> times, List<Index> newIndexes) {
+    return new Catalog(
+        newVersion,
+        fenceVersion,
+        labels,
+        types,
+        properties,
+        keys,
+        times,
+        fences,
+        newIndexes,
+        users,
+        teams);
+  }
+
   /** Whether any label, type or property has been named. */
   public boolean hasNames() {
     return labels.names().size() > 1 || !types.names().isEmpty() || !properties.names().isEmpty();

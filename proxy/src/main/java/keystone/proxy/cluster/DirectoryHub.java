@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import keystone.directory.client.OutlierListener;
 import keystone.directory.client.ProxySession;
 import keystone.directory.client.ReadVersion;
+import keystone.model.catalog.Editions;
 import keystone.runtime.Loop;
 import keystone.wire.Address;
 import keystone.wire.Network;
@@ -23,6 +24,7 @@ public final class DirectoryHub {
   private final @Nullable Address boltAddress;
   private final ProxySession session;
   private final RunningSnapshots running = new RunningSnapshots();
+  private final Editions editions = Editions.forAnswers();
   private List<Long> sentPins = List.of();
   private volatile Numbering numbering = new Numbering(0, new AtomicLong(FIRST_SEQUENCE));
   private volatile Routing routing = Routing.EMPTY;
@@ -98,7 +100,7 @@ public final class DirectoryHub {
         latest.session() == current.session()
             && latest.image().partitionCount() > 0
             && latest.image().version() <= routing.image().version();
-    return usable ? new Snapshot(latest, current.sequences()) : null;
+    return usable ? snapshotAt(latest, current) : null;
   }
 
   void updateRouting() {
@@ -110,9 +112,13 @@ public final class DirectoryHub {
     if (version.session() != numbering.session()) {
       numbering = new Numbering(version.session(), new AtomicLong(FIRST_SEQUENCE));
     }
-    Snapshot snapshot = new Snapshot(version, numbering.sequences());
+    Snapshot snapshot = snapshotAt(version, numbering);
     running.add(snapshot, home.nowNanos());
     return snapshot;
+  }
+
+  private Snapshot snapshotAt(ReadVersion version, Numbering session) {
+    return new Snapshot(version, editions.of(version.image().catalog()), session.sequences());
   }
 
   /** Runs as each tick is made, so the tick that lets a snapshot go is one that carries its pin. */

@@ -11,6 +11,7 @@ import keystone.model.catalog.Catalog;
  */
 public final class Snapshot {
   private final ReadVersion version;
+  private final long catalogEdition;
   private final AtomicLong sequences;
   private int holders;
   private volatile boolean released;
@@ -20,7 +21,8 @@ public final class Snapshot {
   long takenNanos;
 
   /** The sequences number the transactions of the version's session. */
-  public Snapshot(ReadVersion version, AtomicLong sequences) {
+  public Snapshot(ReadVersion version, long catalogEdition, AtomicLong sequences) {
+    this.catalogEdition = catalogEdition;
     this.version = version;
     this.sequences = sequences;
   }
@@ -31,6 +33,11 @@ public final class Snapshot {
 
   public Catalog catalog() {
     return version.image().catalog();
+  }
+
+  /** Whether a statement has the same rights, schema and cutoffs at the other snapshot. */
+  public boolean hasCatalogOf(Snapshot other) {
+    return catalogEdition == other.catalogEdition;
   }
 
   /** 0 until the cluster has formed. */

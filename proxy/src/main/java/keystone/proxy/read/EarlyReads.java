@@ -85,7 +85,7 @@ public final class EarlyReads {
     if (gaveUpPlace) {
       meter.start();
     }
-    if (current.catalog().version() != known.catalog().version()) {
+    if (!current.hasCatalogOf(known)) {
       throw new Unconfirmed();
     }
     request = null;

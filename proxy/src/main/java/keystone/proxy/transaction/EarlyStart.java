@@ -88,9 +88,7 @@ final class EarlyStart {
     try {
       Attempt early = attempts.beginShortWrite(known);
       T result = body.apply(early);
-      confirmed =
-          attempts.prepareWrites(early)
-              && confirmation.await().catalog().version() == known.catalog().version();
+      confirmed = attempts.prepareWrites(early) && confirmation.await().hasCatalogOf(known);
       if (!confirmed) {
         throw new Unconfirmed();
       }

@@ -292,7 +292,7 @@ class ReadRouterTest {
       SequenceSet committed = SequenceSet.of(LongStream.range(0, 10).map(n -> 10 * n).toArray());
       Decisions decisions =
           new Decisions(List.of(new Decisions.Batch(ScriptedReplica.SESSION, 5, committed)));
-      snapshot = new Snapshot(new ReadVersion(9, 2, image, decisions), new AtomicLong());
+      snapshot = new Snapshot(new ReadVersion(9, 2, image, decisions), 0, new AtomicLong());
       Routing routing = Routing.EMPTY.at(image);
       proxy = simulation.newProcess("proxy");
       router = new ReadRouter(proxy, proxy, () -> routing);

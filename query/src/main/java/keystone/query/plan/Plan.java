@@ -16,13 +16,12 @@ import keystone.query.relational.SliceStep;
 import keystone.query.result.UnknownName;
 
 /**
- * A query, ready to run under one version of the catalog. Immutable once made.
+ * A query, ready to run under one edition of the catalog. Immutable once made.
  *
  * @param parameters their names, in the order of the run's first constants
  * @param subqueries for EXPLAIN, the pipelines within each step's expressions
  */
 public record Plan(
-    long catalogVersion,
     Pipeline pipeline,
     List<Evaluator> columns,
     List<String> parameters,
@@ -46,7 +45,6 @@ public record Plan(
     }
     builder.pipeline.require(demand);
     return new Plan(
-        catalog.version(),
         builder.pipeline,
         columns.stream().map(Binding::value).toList(),
         context.parameters,
@@ -58,7 +56,7 @@ public record Plan(
 
   /** The names that it reads and the catalog lacks. A statement may make some as it runs. */
   public List<UnknownName> warnings(Catalog now) {
-    return now.version() == catalogVersion
+    return unknownNames.isEmpty()
         ? unknownNames
         : unknownNames.stream().filter(name -> name.isMissingFrom(now)).toList();
   }
