@@ -61,7 +61,7 @@ public final class BlobScheduler implements BlobStore {
       reads.add(
           name,
           dispatcher.lane(urgency.priority()),
-          new Fetch.Waiter(offset, length, deadlineNanos, result));
+          new Fetch.Waiter(offset, length, urgency.team(), deadlineNanos, result));
     });
     return result;
   }

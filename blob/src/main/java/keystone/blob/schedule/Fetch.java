@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Fetch extends Transfer {
   /** One caller's read. */
-  record Waiter(long offset, int length, long deadlineNanos, CompletableFuture<byte[]> result) {
+  record Waiter(
+      long offset, int length, int team, long deadlineNanos, CompletableFuture<byte[]> result) {
     long end() {
       return offset + length;
     }
@@ -57,6 +58,7 @@ final class Fetch extends Transfer {
     this.name = name;
     this.offset = first.offset;
     this.deadlineNanos = first.deadlineNanos;
+    this.team = first.team;
     waiters.add(first);
   }
 
@@ -73,7 +75,7 @@ final class Fetch extends Transfer {
     waiters.add(waiter);
     if (!started) {
       offset = start;
-      lane.amend(this, (int) span, Math.min(deadlineNanos, waiter.deadlineNanos));
+      lane.amend(this, (int) span, waiter);
     }
     return true;
   }

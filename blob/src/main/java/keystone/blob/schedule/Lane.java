@@ -2,10 +2,12 @@ package keystone.blob.schedule;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.TreeSet;
+import java.util.Objects;
 import keystone.blob.BlobException;
 import keystone.blob.BlobException.Kind;
 import keystone.blob.Priority;
+import keystone.blob.TeamQueue;
+import keystone.runtime.FairQueue;
 
 /** The queue and the window of one priority. For the scheduler's loop. */
 final class Lane {
@@ -20,9 +22,6 @@ final class Lane {
   /** In an overload, the queue is cut to what about this many target latencies deliver. */
   private static final int QUEUED_WINDOWS = 6;
 
-  /** Reads whose deadlines are this close are taken to be one query's. */
-  private static final long SAME_QUERY_NANOS = MILLISECONDS.toNanos(3);
-
   final Priority priority;
   private final Window window = new Window();
   private final Opening easy;
@@ -30,8 +29,7 @@ final class Lane {
   private final Opening pressed;
   private final int maxInFlight;
   private final int weight;
-  private final TreeSet<Transfer> queue = new TreeSet<>(Transfer.ORDER);
-  private long arrivals;
+  private final TeamQueue<Transfer> queue = new TeamQueue<>();
   private long queuedBytes;
   private long queueEmptyAtNanos;
   private int inFlight;
@@ -82,27 +80,34 @@ final class Lane {
     if (queue.isEmpty()) {
       queueEmptyAtNanos = nowNanos;
     }
-    transfer.arrival = arrivals++;
-    queue.add(transfer);
+    transfer.ticket = queue.add(transfer, transfer.team, transfer.deadlineNanos);
     queuedBytes += transfer.sizeBytes;
     if (queue.size() > MAX_QUEUED) {
-      refuseLast();
+      refuse(queue.removeLast());
     }
   }
 
   void remove(Transfer transfer) {
-    if (queue.remove(transfer)) {
+    if (transfer.ticket != null && transfer.ticket.remove()) {
       queuedBytes -= transfer.sizeBytes;
     }
   }
 
-  /** Changes a queued transfer's size and deadline. It keeps its place among its equals. */
-  void amend(Transfer transfer, int sizeBytes, long deadlineNanos) {
-    remove(transfer);
+  /**
+   * A queued transfer now serves another read too. It passes to that read's team if its own is over
+   * its share, since a light team must not wait behind a heavy one for what both need.
+   */
+  void amend(Transfer transfer, int sizeBytes, Fetch.Waiter joiner) {
+    FairQueue<Transfer>.Ticket ticket = Objects.requireNonNull(transfer.ticket);
+    queuedBytes += sizeBytes - transfer.sizeBytes;
     transfer.sizeBytes = sizeBytes;
-    transfer.deadlineNanos = deadlineNanos;
-    queue.add(transfer);
-    queuedBytes += sizeBytes;
+    int team = ticket.flow().isWithinShare() ? transfer.team : joiner.team();
+    if (team != transfer.team || joiner.deadlineNanos() < transfer.deadlineNanos) {
+      ticket.remove();
+      transfer.team = team;
+      transfer.deadlineNanos = Math.min(transfer.deadlineNanos, joiner.deadlineNanos());
+      transfer.ticket = queue.add(transfer, team, transfer.deadlineNanos);
+    }
   }
 
   long inFlightBytes() {
@@ -146,8 +151,9 @@ final class Lane {
 
   /** Gives the first transfer a place in the window. */
   Transfer takeNext() {
-    Transfer next = queue.first();
-    remove(next);
+    Transfer next = queue.remove();
+    queue.charge(next.team, next.sizeBytes);
+    queuedBytes -= next.sizeBytes;
     inFlight++;
     inFlightBytes += next.sizeBytes;
     weightedBytes += next.sizeBytes / weight + 1;
@@ -162,28 +168,16 @@ final class Lane {
     }
   }
 
-  /**
-   * In an overload, refuses the newest queries, each with all of its reads: half of a hop is worth
-   * nothing. The oldest is spared however large it is, so that some query always finishes.
-   */
+  /** In an overload, refuses the queries that would be served last. */
   void shed(long nowNanos) {
-    if (!priority.isAwaited() || !isOverloaded(nowNanos)) {
-      return;
-    }
-    while (queuedBytes > QUEUED_WINDOWS * window.sizeBytes(nowNanos)) {
-      long cutNanos = queue.last().deadlineNanos - SAME_QUERY_NANOS;
-      if (queue.first().deadlineNanos >= cutNanos) {
-        return;
-      }
-      while (queue.last().deadlineNanos >= cutNanos) {
-        refuseLast();
-      }
+    boolean sheds = priority.isAwaited() && isOverloaded(nowNanos);
+    while (sheds && queuedBytes > QUEUED_WINDOWS * window.sizeBytes(nowNanos)) {
+      sheds = queue.shedLastQuery(this::refuse);
     }
   }
 
-  private void refuseLast() {
-    Transfer last = queue.last();
-    remove(last);
-    last.refuse(new BlobException(Kind.THROTTLED, "too much cold data is being loaded"));
+  private void refuse(Transfer removed) {
+    queuedBytes -= removed.sizeBytes;
+    removed.refuse(new BlobException(Kind.THROTTLED, "too much cold data is being loaded"));
   }
 }

@@ -1,27 +1,23 @@
 package keystone.blob.schedule;
 
-import java.util.Comparator;
 import keystone.blob.BlobException;
+import keystone.runtime.FairQueue;
+import org.jspecify.annotations.Nullable;
 
 /** A request that waits its turn in a {@link Lane}, and then holds a place in its window. */
 abstract class Transfer {
-  static final long NO_DEADLINE = Long.MAX_VALUE;
-
-  /**
-   * Earliest deadline first. Among queries that is oldest first, so the later hops of a query that
-   * has already cost bandwidth go before the first hop of a new one.
-   */
-  static final Comparator<Transfer> ORDER =
-      Comparator.<Transfer>comparingLong(transfer -> transfer.deadlineNanos)
-          .thenComparingLong(transfer -> transfer.arrival);
+  static final long NO_DEADLINE = Long.MAX_VALUE / 2;
 
   final Lane lane;
 
-  /** On the scheduler's clock. It and the size change only while out of the lane's queue. */
+  /** On the scheduler's clock. */
   long deadlineNanos = NO_DEADLINE;
 
   int sizeBytes;
-  long arrival;
+  int team;
+
+  /** Its place, while it is queued. */
+  FairQueue<Transfer>.@Nullable Ticket ticket;
 
   Transfer(Lane lane, int sizeBytes) {
     this.lane = lane;

@@ -57,6 +57,11 @@ public record Team(
     return badge == 0 ? DEFAULT_SHARE : Math.max(1, badge & ((1 << SHARE_BITS) - 1));
   }
 
+  /** What a cost counts as against a team, where one of the default share pays it in full. */
+  public static double weighted(double cost, int badge) {
+    return cost * DEFAULT_SHARE / shareOf(badge);
+  }
+
   /** Format 1 starts with the id, which is never 0. Later ones start with a 0 and their number. */
   public static Team read(ByteReader in) {
     int first = in.readVarInt();

@@ -128,13 +128,11 @@ public final class ReadService implements Receiver {
   }
 
   private void run(Peer from, Waiting job, long nowNanos) {
-    turns.instruct(job.team, job.task, nowNanos);
+    turns.instruct(job.task, nowNanos);
     if (answer(from, job, nowNanos)) {
       return;
     }
-    // Half of the room is kept for teams that are within their share.
-    int room = turns.isOverColdShare(job.team, nowNanos) ? MAX_WAITING / 2 : MAX_WAITING;
-    if (waiting.size() >= room || !hasRoomFor(job) || !turns.mayFetchMore(job.team, nowNanos)) {
+    if (!turns.mayFetchMore(job.team, nowNanos) || !makeRoomFor(job)) {
       job.task.cancel();
       from.send(refusal(job.read, ReadReply.Reason.OVERLOADED));
       return;
@@ -157,16 +155,38 @@ public final class ReadService implements Receiver {
   }
 
   private void awaitTurn(Request request, Waiting job) {
-    if (hasRoomFor(job) && turns.defer(job.team, () -> resume(request, job))) {
-      startWaiting(request, job);
-    } else {
+    if (!makeRoomFor(job)) {
       request.from.send(refusal(job.read, ReadReply.Reason.OVERLOADED));
+      return;
     }
+    startWaiting(request, job);
+    turns.defer(
+        job.team,
+        job.deadlineNanos,
+        new TeamTurns.Deferred() {
+          @Override
+          public void run() {
+            resume(request, job);
+          }
+
+          @Override
+          public void shed() {
+            if (stopWaiting(request, job)) {
+              job.task.cancel();
+              request.from.send(refusal(job.read, ReadReply.Reason.OVERLOADED));
+            }
+          }
+        });
   }
 
   /** The requests that wait may take as much as the largest one. */
-  private boolean hasRoomFor(Waiting job) {
-    return waitingBytes + job.requestBytes <= maxRequestBytes;
+  private boolean makeRoomFor(Waiting job) {
+    while (waiting.size() >= MAX_WAITING || waitingBytes + job.requestBytes > maxRequestBytes) {
+      if (!turns.shedFor(job.team)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void startWaiting(Request request, Waiting job) {

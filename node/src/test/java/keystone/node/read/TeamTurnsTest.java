@@ -19,6 +19,7 @@ class TeamTurnsTest {
   private final SimProcess loop = simulation.newProcess("node");
   private final TeamTurns turns = new TeamTurns(loop);
   private final List<Team> served = new ArrayList<>();
+  private final List<Team> shed = new ArrayList<>();
 
   @Test
   void aTeamThatIsAloneNeverWaits() {
@@ -30,7 +31,6 @@ class TeamTurnsTest {
     assertThat(served).hasSize(101);
     TeamTurns.Account account = turns.account(SMALL.badge(), loop.nowNanos());
     account.addColdBytes(1 << 30);
-    assertThat(turns.isOverColdShare(account, loop.nowNanos())).isFalse();
     assertThat(turns.mayFetchMore(account, loop.nowNanos())).isTrue();
   }
 
@@ -48,28 +48,46 @@ class TeamTurnsTest {
   }
 
   @Test
-  void aTeamThatWaitsForMuchColdDataGoesLastAndThenIsRefused() {
+  void aTeamThatWaitsForMuchColdDataIsRefused() {
     TeamTurns.Account quiet = turns.account(QUIET.badge(), loop.nowNanos());
     TeamTurns.Account cold = turns.account(SMALL.badge(), loop.nowNanos());
     cold.addColdBytes(1 << 20);
-    assertThat(turns.isOverColdShare(cold, loop.nowNanos())).isTrue();
     assertThat(turns.mayFetchMore(cold, loop.nowNanos())).isTrue();
     cold.addColdBytes(100 << 20);
     assertThat(turns.mayFetchMore(cold, loop.nowNanos())).isFalse();
-    assertThat(turns.isOverColdShare(quiet, loop.nowNanos())).isFalse();
+    assertThat(turns.mayFetchMore(quiet, loop.nowNanos())).isTrue();
+  }
+
+  @Test
+  void roomIsMadeAtTheExpenseOfATeamThatIsOverItsShare() {
+    read(QUIET, 20);
+    read(SMALL, 3000);
+    read(SMALL, 3000);
+
+    assertThat(turns.shedFor(turns.account(SMALL.badge(), loop.nowNanos()))).isFalse();
+    assertThat(turns.shedFor(turns.account(QUIET.badge(), loop.nowNanos()))).isTrue();
+    assertThat(shed).containsExactly(SMALL);
   }
 
   private void read(Team team, long micros) {
     TeamTurns.Account account = turns.account(team.badge(), loop.nowNanos());
-    Runnable read =
-        () -> {
-          served.add(team);
-          turns.charge(account, 1000 * micros, loop.nowNanos());
+    TeamTurns.Deferred read =
+        new TeamTurns.Deferred() {
+          @Override
+          public void run() {
+            served.add(team);
+            turns.charge(account, 1000 * micros, loop.nowNanos());
+          }
+
+          @Override
+          public void shed() {
+            shed.add(team);
+          }
         };
     if (turns.mayRunNow(account)) {
       read.run();
     } else {
-      assertThat(turns.defer(account, read)).isTrue();
+      turns.defer(account, loop.nowNanos() + 1_000_000_000, read);
     }
   }
 }

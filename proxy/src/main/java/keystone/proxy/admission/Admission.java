@@ -2,26 +2,22 @@ package keystone.proxy.admission;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.proxy.waiting.Lifeline;
 import keystone.proxy.waiting.Sweeper;
+import keystone.runtime.FairQueue;
 import keystone.runtime.Loop;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the statements that one loop runs at once, and refuses work that would only queue.
  *
- * <p>Each team has its own queue, and a free place goes to the waiting team that has been given the
- * least work for its share (start-time fair queueing). A burst is waited out. In an overload, of
- * one team or of all, statements are refused if they would wait more than a few milliseconds. Work
- * that is already under way is never refused.
+ * <p>Statements wait for a place in a {@link FairQueue}, which teams share by the work that their
+ * statements have lately cost. A burst is waited out. In an overload, of one team or of all, a
+ * statement is refused once it has waited a few milliseconds. Work that is already under way is
+ * never refused.
  */
 public final class Admission {
   private static final long OVERLOADED_WAIT_NANOS = MILLISECONDS.toNanos(10);
@@ -33,6 +29,9 @@ public final class Admission {
    */
   private static final int GUARANTEED_PLACES = 2;
 
+  /** The work that a team of the default share is admitted before the other teams that wait. */
+  private static final double QUANTUM_NANOS = 1e6;
+
   private static final double FIRST_GUESS_NANOS = 200_000;
   private static final double COST_SMOOTHING = 8;
 
@@ -40,11 +39,8 @@ public final class Admission {
   private final TeamLedger ledger;
   private final int maxRunning;
   private final Map<String, Team> teams = new HashMap<>();
-  private final TreeSet<Team> waitingTeams =
-      new TreeSet<>(
-          Comparator.<Team>comparingDouble(team -> team.workPerShare)
-              .thenComparingLong(team -> team.turn));
-  private final ArrayDeque<Team> newcomers = new ArrayDeque<>();
+  private final FairQueue<Waiter> queue = new FairQueue<>(QUANTUM_NANOS);
+  private final QueueTrend trend = new QueueTrend();
   private final Sweeper sweeper;
   private final RefusalBackoff backoff;
   private final ConcurrencyLimit concurrency;
@@ -54,9 +50,6 @@ public final class Admission {
 
   private boolean crowded;
   private int running;
-  private int queued;
-  private double servedWorkPerShare;
-  private long turns;
   private long everQueued;
 
   public Admission(Loop loop, TeamLedger ledger, int maxRunning) {
@@ -95,66 +88,57 @@ public final class Admission {
 
   private boolean sweep() {
     long nowNanos = loop.nowNanos();
-    // A copy, since each fiber that is woken may join or leave a queue.
-    List.copyOf(waitingTeams).forEach(team -> team.refuseLateComers(nowNanos));
-    return !waitingTeams.isEmpty();
+    queue.shedOverdue(
+        nowNanos,
+        waiter -> waiter.team.isOverloaded(nowNanos),
+        waiter -> {
+          waiter.refused = true;
+          waiter.team.noteRefusal(nowNanos);
+          waiter.lifeline.wake();
+        });
+    return !queue.isEmpty();
   }
 
   private void admitNext() {
-    long nowNanos = loop.nowNanos();
-    Team newcomer = crowded && !common.isOverload(nowNanos) ? newcomerFirst(nowNanos) : null;
-    if (newcomer != null) {
-      newcomer.admit(true);
+    if (queue.isEmpty() || running >= 2 * concurrency.limit()) {
       return;
     }
-    for (Team team : waitingTeams) {
-      if (team.hasRoom()) {
-        team.admit(team.prefersNewest(nowNanos));
-        return;
-      }
-      if (running >= 2 * concurrency.limit()) {
-        return;
-      }
+    long nowNanos = loop.nowNanos();
+    Waiter oldest = queue.earliest().item();
+    boolean newestFirst =
+        trend.prefersNewest(queue.size(), nowNanos - oldest.sinceNanos)
+            || oldest.team.isOverloaded(nowNanos);
+    FairQueue<Waiter>.Ticket next = queue.next(newestFirst, waiter -> waiter.team.hasRoom());
+    if (next != null) {
+      next.remove();
+      next.item().team.admit(next.item());
     }
   }
 
-  /** Among hundreds of teams each queue is short, so the newest must be sought across them. */
-  private @Nullable Team newcomerFirst(long nowNanos) {
-    if (common.prefersNewest(queued, waitingTeams.first().longestWaitNanos(nowNanos))) {
-      while (!newcomers.isEmpty()) {
-        Team team = newcomers.removeLast();
-        if (!team.queue.isEmpty() && team.isGuaranteed() && team.hasRoom()) {
-          return team;
-        }
-      }
-    }
-    return null;
-  }
-
-  private static final class Ticket {
+  private static final class Waiter {
+    final Team team;
     final Lifeline lifeline;
     final long sinceNanos;
     boolean admitted;
     boolean refused;
 
-    Ticket(Lifeline lifeline, long sinceNanos) {
+    Waiter(Team team, Lifeline lifeline, long sinceNanos) {
+      this.team = team;
       this.lifeline = lifeline;
       this.sinceNanos = sinceNanos;
     }
   }
 
-  /** One team's places and queue. It is among the waiting teams exactly while it has a queue. */
+  /** One team's places, and its flow in the queue. */
   final class Team {
     final TeamAccount account;
     final DebtQueue debtQueue;
     double usualCpuNanos = FIRST_GUESS_NANOS;
     double usualColdReads;
 
-    private final ArrayDeque<Ticket> queue = new ArrayDeque<>(1);
+    private final FairQueue<Waiter>.Flow flow = queue.newFlow();
     private final OverloadDetector own = new OverloadDetector(loop.nowNanos());
     private int places;
-    private double workPerShare;
-    private long turn;
 
     private Team(TeamAccount account) {
       this.account = account;
@@ -172,7 +156,7 @@ public final class Admission {
 
     /** In an overload, refuses new work that would be refused later, before it costs anything. */
     void screen(long nowNanos) {
-      if (queue.size() >= concurrency.limit() && isOverloaded(nowNanos)) {
+      if (flow.size() >= concurrency.limit() && isOverloaded(nowNanos)) {
         noteRefusal(nowNanos);
         throw refusal();
       }
@@ -187,21 +171,22 @@ public final class Admission {
         reenter();
         return 0;
       }
-      Ticket ticket = enqueue(lifeline);
+      Waiter waiter = new Waiter(this, lifeline, loop.nowNanos());
+      FairQueue<Waiter>.Ticket ticket = enqueue(waiter);
       try {
-        lifeline.awaitCluster(() -> ticket.admitted || ticket.refused, "the proxy to have room");
+        lifeline.awaitCluster(() -> waiter.admitted || waiter.refused, "the proxy to have room");
       } catch (RuntimeException e) {
-        if (ticket.admitted) {
+        if (waiter.admitted) {
           leave();
         } else {
-          dequeue(ticket);
+          ticket.remove();
         }
         throw e;
       }
-      if (ticket.refused) {
+      if (waiter.refused) {
         throw refusal();
       }
-      return loop.nowNanos() - ticket.sinceNanos;
+      return loop.nowNanos() - waiter.sinceNanos;
     }
 
     /** Takes a place at once, for work that was admitted before. */
@@ -213,9 +198,7 @@ public final class Admission {
     void leave() {
       places--;
       running--;
-      if (!waitingTeams.isEmpty()) {
-        Admission.this.admitNext();
-      }
+      admitNext();
     }
 
     private boolean hasRoom() {
@@ -226,75 +209,28 @@ public final class Admission {
       return places < Math.min(GUARANTEED_PLACES, maxRunning);
     }
 
-    private Ticket enqueue(Lifeline lifeline) {
-      Ticket ticket = new Ticket(lifeline, loop.nowNanos());
+    private FairQueue<Waiter>.Ticket enqueue(Waiter waiter) {
       if (!crowded && isGuaranteed()) {
         crowded = true;
-        common.began(ticket.sinceNanos);
+        common.began(waiter.sinceNanos);
+      }
+      if (flow.size() == 0) {
+        own.began(waiter.sinceNanos);
       }
       if (queue.isEmpty()) {
-        own.began(ticket.sinceNanos);
-        joinWaiting();
+        trend.began();
         sweeper.ensureRunning();
       }
-      queue.add(ticket);
-      queued++;
       everQueued++;
       concurrency.noteQueued();
-      newcomers.add(this);
-      if (newcomers.size() > concurrency.limit()) {
-        newcomers.removeFirst();
-      }
-      return ticket;
+      return flow.add(waiter, waiter.sinceNanos + OVERLOADED_WAIT_NANOS);
     }
 
-    private void joinWaiting() {
-      workPerShare = Math.max(workPerShare, servedWorkPerShare);
-      turn = ++turns;
-      waitingTeams.add(this);
-    }
-
-    private long longestWaitNanos(long nowNanos) {
-      return nowNanos - queue.getFirst().sinceNanos;
-    }
-
-    private boolean prefersNewest(long nowNanos) {
-      return own.prefersNewest(queue.size(), longestWaitNanos(nowNanos)) || isOverloaded(nowNanos);
-    }
-
-    private void admit(boolean newest) {
-      queued--;
-      Ticket next = newest ? queue.removeLast() : queue.removeFirst();
-      waitingTeams.remove(this);
-      servedWorkPerShare = Math.max(servedWorkPerShare, workPerShare);
-      workPerShare += TeamAccount.workNanos(usualCpuNanos, usualColdReads) / account.team().share();
-      if (!queue.isEmpty()) {
-        joinWaiting();
-      }
+    private void admit(Waiter waiter) {
+      flow.charge(account.weighted(TeamAccount.workNanos(usualCpuNanos, usualColdReads)));
       reenter();
-      next.admitted = true;
-      next.lifeline.wake();
-    }
-
-    private void refuseLateComers(long nowNanos) {
-      while (!queue.isEmpty()
-          && longestWaitNanos(nowNanos) > OVERLOADED_WAIT_NANOS
-          && isOverloaded(nowNanos)) {
-        Ticket late = queue.getFirst();
-        dequeue(late);
-        late.refused = true;
-        noteRefusal(nowNanos);
-        late.lifeline.wake();
-      }
-    }
-
-    private void dequeue(Ticket ticket) {
-      if (queue.remove(ticket)) {
-        queued--;
-        if (queue.isEmpty()) {
-          waitingTeams.remove(this);
-        }
-      }
+      waiter.admitted = true;
+      waiter.lifeline.wake();
     }
 
     private boolean isOverloaded(long nowNanos) {

@@ -18,7 +18,13 @@ final class ConcurrencyLimit {
   private static final long SLOW_NANOS = MILLISECONDS.toNanos(36);
 
   private static final int STEPS_PER_REVIEW = 250;
-  private static final int SLOW_STEPS_ALLOWED = 2;
+
+  /**
+   * Too many at once make most statements slow. A few are slow at any load, for a cold key or a
+   * late node, and refusing others would not help them.
+   */
+  private static final int SLOW_STEPS_ALLOWED = STEPS_PER_REVIEW / 10;
+
   private static final double CUT = 0.9;
   private static final double RISE = 1.25;
   private static final double OVERLOADED_RISE = 1.02;

@@ -42,6 +42,11 @@ public final class TeamAccount {
     return team;
   }
 
+  /** What some work counts as against the team's share. */
+  double weighted(double workNanos) {
+    return workNanos * Team.DEFAULT_SHARE / team.share();
+  }
+
   boolean isLimited() {
     return limited;
   }

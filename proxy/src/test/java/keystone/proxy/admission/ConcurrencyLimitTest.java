@@ -35,6 +35,17 @@ class ConcurrencyLimitTest {
     assertThat(limit.limit()).isBetween(160, 185);
   }
 
+  @Test
+  void itRecoversFromAStallThoughAFewStatementsAreAlwaysSlow() {
+    serve(60, limit::noteRefusal);
+    for (int step = 0; step < 40_000; step++) {
+      limit.noteRefusal();
+      limit.noteStep(MILLISECONDS.toNanos(step % 20 == 0 ? 60 : 15));
+    }
+
+    assertThat(limit.limit()).isGreaterThan(64);
+  }
+
   private void serve(long millisEach, Runnable beforeEach) {
     for (int step = 0; step < 20_000; step++) {
       beforeEach.run();

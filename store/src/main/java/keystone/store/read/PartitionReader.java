@@ -48,9 +48,6 @@ public final class PartitionReader {
   /** An early deadline puts a lookup ahead of warm hops. */
   private static final int LOOKUP_MILLIS = 5000;
 
-  /** Fetches go in order of deadline, and no query's is this far off. */
-  private static final long LAST_MILLIS = 30_000;
-
   /** A read that is kept short still gets this far, however long the thread was stopped. */
   private static final int SHORT_ROWS = 1024;
 
@@ -132,18 +129,18 @@ public final class PartitionReader {
 
   private static Urgency urgencyOf(ReadTask task, Fetches fetches) {
     Read request = task.request;
-    long timeoutMillis = request.timeoutMillis() + (task.goesLast ? LAST_MILLIS : 0);
+    long timeoutMillis = request.timeoutMillis();
     if (request.background()) {
       return new Urgency(Priority.BACKGROUND, timeoutMillis);
     }
     boolean isLookup =
         request.spec() instanceof ReadSpec.Fetch || request.input().partners() != null;
-    if (isLookup && !task.goesLast && fetches.wantedCount() <= LOOKUP_PIECES) {
-      return new Urgency(Priority.LOOKUP, Math.min(timeoutMillis, LOOKUP_MILLIS));
+    if (isLookup && fetches.wantedCount() <= LOOKUP_PIECES) {
+      return new Urgency(Priority.LOOKUP, Math.min(timeoutMillis, LOOKUP_MILLIS), request.team());
     }
     // A warm hop lacks its window after a failover, just when cold ones crowd the store.
-    boolean isWarm = !task.goesLast && !request.spec().isScan() && fetches.wantsOnlyYoung();
-    return new Urgency(isWarm ? Priority.LOOKUP : Priority.QUERY, timeoutMillis);
+    boolean isWarm = !request.spec().isScan() && fetches.wantsOnlyYoung();
+    return new Urgency(isWarm ? Priority.LOOKUP : Priority.QUERY, timeoutMillis, request.team());
   }
 
   /** The reader's uncommitted changes, as a table in which all are committed. */

@@ -15,7 +15,6 @@ public final class ReadTask {
   int attempts;
   int coldReads;
   long wantedBytes;
-  boolean goesLast;
   @Nullable BooleanSupplier isTimeUp;
   @Nullable CompletableFuture<Void> loading;
 
@@ -27,11 +26,6 @@ public final class ReadTask {
   public ReadTask(Read request, @Nullable Partition[] partitions) {
     this.request = request;
     this.partitions = partitions;
-  }
-
-  /** Puts its fetches from now on behind those of other queries, and first to be shed. */
-  public void goLast() {
-    goesLast = true;
   }
 
   /** Makes it answer in short chunks and fetch in small rounds, since others share the node. */
