@@ -1,6 +1,8 @@
 package keystone.directory;
 
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -16,6 +18,7 @@ import keystone.directory.consensus.Succession;
 import keystone.directory.leader.Leader;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
+import keystone.directory.state.EntryFormat;
 import keystone.model.io.ByteReader;
 import keystone.runtime.Loop;
 import keystone.wire.Address;
@@ -25,6 +28,7 @@ import keystone.wire.Receiver;
 import keystone.wire.directory.AdminRequest;
 import keystone.wire.directory.ClusterStatus;
 import keystone.wire.directory.Heartbeat;
+import keystone.wire.directory.NewLeader;
 import keystone.wire.directory.Standstill;
 import keystone.wire.directory.TermReply;
 import keystone.wire.directory.Tick;
@@ -53,6 +57,10 @@ public final class DirectoryCore implements Receiver {
   private final SlowMembers slowMembers;
   private final QuorumClock clock;
   private final HeldTicks heldTicks = new HeldTicks();
+
+  /** The storage nodes' connections, on which a new leader announces itself. */
+  private final Set<Peer> nodes = new LinkedHashSet<>();
+
   private final ElectionTimeout electionTimeout;
   private DirectoryState state = new DirectoryState();
   private int leaderPosition = ReplicatedLog.NOBODY;
@@ -104,6 +112,8 @@ public final class DirectoryCore implements Receiver {
   void begin() {
     admission.start(log.found());
     slowMembers.start();
+    // Linking the encoder's switch takes some milliseconds, which a new leader cannot spare.
+    var _ = EntryFormat.encode(List.of(new Command.TakeOffice(1)));
   }
 
   /** What this member has applied, for checks of invariants. */
@@ -156,6 +166,9 @@ public final class DirectoryCore implements Receiver {
     } else if (admission.phase() != Admission.Phase.RUNNING) {
       receiveWhileWaiting(from, tag, body);
     }
+    if (tag == Heartbeat.TAG) {
+      nodes.add(from);
+    }
   }
 
   private void tick(Peer from, Tick tick) {
@@ -184,6 +197,7 @@ public final class DirectoryCore implements Receiver {
   @Override
   public void disconnected(Peer peer) {
     heldTicks.forget(peer);
+    nodes.remove(peer);
     if (leader != null) {
       leader.disconnected(peer);
     }
@@ -195,6 +209,9 @@ public final class DirectoryCore implements Receiver {
         log.isFed(),
         succession.accuses(),
         slowMembers.hasStalled(),
+        slowMembers.isLossy(),
+        slowMembers.yields(),
+        electionTimeout.millis(),
         log.syncNanos(),
         clock.ownSeconds(),
         departure.intent());
@@ -218,6 +235,7 @@ public final class DirectoryCore implements Receiver {
             admission::stopFor);
     if (log.leadingTerm() != 0) {
       heldTicks.release(loop.nowNanos(), leader::tick);
+      nodes.forEach(node -> node.send(new NewLeader()));
     }
   }
 

@@ -8,6 +8,7 @@ import keystone.model.io.ByteReader;
 import keystone.model.io.FormatException;
 import keystone.runtime.Loop;
 import keystone.wire.Message;
+import keystone.wire.Packets;
 import keystone.wire.Peer;
 import keystone.wire.Receiver;
 import org.slf4j.Logger;
@@ -70,6 +71,11 @@ final class Relay implements Receiver {
     @Override
     public long backlogBytes() {
       return 0;
+    }
+
+    @Override
+    public Packets packets() {
+      return real.packets();
     }
   }
 

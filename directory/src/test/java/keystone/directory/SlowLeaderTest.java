@@ -5,7 +5,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import keystone.wire.directory.Heartbeat;
 import keystone.directory.client.CommitOutcome;
 import keystone.directory.client.ProxySession;
 import keystone.model.TransactionId;
@@ -112,6 +116,57 @@ final class SlowLeaderTest {
     cluster.group.setSyncNanos(2, LATE_NANOS);
     cluster.runMillis(200);
     assertThat(cluster.status().slowMembers()).isEmpty();
+  }
+
+  @Test
+  void aLeaderThatBeginsToLosePacketsIsReplacedAndNamed() {
+    int leader = cluster.group.leader();
+    cluster.group.setLossShares(position -> position == leader ? 0.02 : 0);
+    cluster.runMillis(200);
+    assertThat(cluster.group.leader()).isNotEqualTo(leader);
+
+    cluster.runMillis(3_000);
+    assertThat(takeovers()).isEqualTo(1);
+    assertThat(percentileMillis(commitNanos, 100)).isLessThan(25);
+    assertThat(cluster.status().slowMembers())
+        .containsExactly(new ClusterStatus.SlowMember("d" + leader + ":1", "it loses packets"));
+  }
+
+  @Test
+  void aNetworkThatLosesPacketsEverywhereCostsOneElection() {
+    cluster.group.setLossShares(_ -> 0.02);
+    cluster.runMillis(20_000);
+    assertThat(takeovers()).isEqualTo(1);
+    assertThat(cluster.status().slowMembers()).isEmpty();
+  }
+
+  @Test
+  void aFollowerThatHasJustStartedJudgesAsPromptlyAsTheOther() {
+    int leader = cluster.group.leader();
+    cluster.process("d" + (leader + 1) % 3).kill();
+    cluster.startMember((leader + 1) % 3);
+    cluster.runMillis(2_000);
+    inflict(Fault.PAUSE, "d" + leader);
+    cluster.runMillis(1_000);
+
+    assertThat(takeovers()).isEqualTo(1);
+    assertThat(percentileMillis(commitNanos, 100)).isLessThan(50);
+  }
+
+  @Test
+  void storageNodesTurnToANewLeaderAtOnce() {
+    int leader = cluster.group.leader();
+    Set<String> heartbeats = new HashSet<>();
+    inflict(Fault.PAUSE, "d" + leader);
+    cluster.simulation.runUntil(() -> cluster.group.leader() != leader, Duration.ofSeconds(1));
+    cluster.simulation.network().setTap((from, to, message) -> {
+      if (message instanceof Heartbeat && to.equals("d" + cluster.group.leader())) {
+        heartbeats.add(from);
+      }
+      return true;
+    });
+    cluster.runMillis(5);
+    assertThat(heartbeats).containsExactlyInAnyOrder("n0", "n1", "n2");
   }
 
   @Test

@@ -85,6 +85,40 @@ final class ErasureTest {
   }
 
   @Test
+  void itWaitsForTheDeletionsToBeFlushed() throws IOException {
+    store();
+    cluster.machines.forEach(machine -> machine.blobsReachable = false);
+    delete();
+    CompletableFuture<?> erased = erase(Set.of());
+    cluster.runFor(3_000);
+    assertThat(waitingFor).contains("partitions to flush");
+
+    cluster.machines.forEach(machine -> machine.blobsReachable = true);
+    client.await(erased);
+    assertThat(placesWith(SECRET)).isEmpty();
+  }
+
+  @Test
+  void itWaitsForAnUploadThatAFormerPrimaryBegan() throws IOException {
+    Machine former = cluster.primaryOf(PERSON.partition(PARTITIONS));
+    store();
+    former.blobsReachable = false;
+    write(new Change.PatchVertex(PERSON, text(SECRET + "x".repeat(8_000)), false));
+    cluster.runFor(1_000);
+    cluster.admin(new AdminCommand.Drain(former.name, true));
+    cluster.runFor(15_000);
+    delete();
+    CompletableFuture<?> erased = erase(Set.of());
+    cluster.runFor(10_000);
+    assertThat(waitingFor).isEqualTo(former.name + " has earlier jobs to finish");
+
+    former.blobsReachable = true;
+    client.await(erased);
+    cluster.runFor(500);
+    assertThat(placesWith(SECRET)).isEmpty();
+  }
+
+  @Test
   void anIdleClusterErasesWithinItsTimeUnasked() throws IOException {
     cluster.storeSettings = StoreSettings.defaults().withEraseWithin(Duration.ofSeconds(160));
     cluster.machines.forEach(Machine::restart);

@@ -82,6 +82,10 @@ public final class SimNetwork {
     this.packets = packets;
   }
 
+  public Uplink uplink(String from) {
+    return uplinks.getOrDefault(from, Uplink.SOUND);
+  }
+
   public void setTap(Tap tap) {
     this.tap = tap;
   }
@@ -145,7 +149,7 @@ public final class SimNetwork {
   }
 
   private long uplinkDelayNanos(SimProcess from) {
-    Uplink uplink = uplinks.getOrDefault(from.name(), Uplink.SOUND);
+    Uplink uplink = uplink(from.name());
     return chance(uplink.packetLoss)
         ? uplink.delayNanos + RESEND_NANOS[simulation.random().nextInt(RESEND_NANOS.length)]
         : uplink.delayNanos;

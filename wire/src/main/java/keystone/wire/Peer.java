@@ -27,4 +27,9 @@ public interface Peer {
 
   /** Bytes that were sent but have not yet left this process, for pacing bulk transfers. */
   long backlogBytes();
+
+  /** Asks the system, so it is not for a hot path. Unlike the rest, any thread may call it. */
+  default Packets packets() {
+    return Packets.NONE;
+  }
 }

@@ -21,6 +21,7 @@ import keystone.wire.directory.Complaint;
 import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.ImageDelta;
 import keystone.wire.directory.Mark;
+import keystone.wire.directory.NewLeader;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.directory.NodeProfile;
 import keystone.wire.directory.NodeUpdate;
@@ -43,6 +44,9 @@ import org.jspecify.annotations.Nullable;
 public final class NodeAgent {
   /** The time between heartbeats. */
   public static final long HEARTBEAT_NANOS = MILLISECONDS.toNanos(100);
+
+  /** Followers hear one heartbeat in this many, so that one that wins can say so at once (T6). */
+  private static final int BEATS_PER_BROADCAST = 20;
 
   /** How long a running snapshot can hold back flushes. */
   public static final long SNAPSHOT_AGE_LIMIT_NANOS = SECONDS.toNanos(60);
@@ -110,6 +114,7 @@ public final class NodeAgent {
   private long dataVersion;
   private Heartbeat.Phase phase = Heartbeat.Phase.READY;
   private long heardAtNanos;
+  private long beats;
   private boolean answered;
   private boolean closed;
 
@@ -218,6 +223,9 @@ public final class NodeAgent {
     if (closed) {
       return;
     }
+    if (++beats % BEATS_PER_BROADCAST == 0) {
+      link.doubtLeader();
+    }
     if (!answered) {
       link.doubtLeader();
       dataVersion = listener.dataVersion();
@@ -282,6 +290,8 @@ public final class NodeAgent {
     heardAtNanos = loop.nowNanos();
     if (tag == Refusal.TAG) {
       fail(Refusal.read(body).reason());
+    } else if (tag == NewLeader.TAG) {
+      beatSoon();
     } else if (tag == NodeUpdate.TAG) {
       NodeUpdate update = NodeUpdate.read(body);
       follow(ImageDelta.decode(update.delta()));

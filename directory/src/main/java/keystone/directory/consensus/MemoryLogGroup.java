@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import keystone.directory.admission.LogEnd;
@@ -37,6 +38,7 @@ public final class MemoryLogGroup {
   private final int size;
   private final ObjLongConsumer<byte[]> beforeApply;
   private final Map<Integer, Member> members = new TreeMap<>();
+  private IntToDoubleFunction lossShares = _ -> 0;
   private @Nullable Member leader;
 
   public MemoryLogGroup(int size) {
@@ -75,6 +77,11 @@ public final class MemoryLogGroup {
   /** Sets what a member reports of its disk. A quorum of the others does not wait for it. */
   public void setSyncNanos(int position, long nanos) {
     requireNonNull(members.get(position)).syncNanos = nanos;
+  }
+
+  /** Sets what the member at each position reports of its packets. The model itself loses none. */
+  public void setLossShares(IntToDoubleFunction shares) {
+    lossShares = shares;
   }
 
   /** The leader's position, or -1. */
@@ -209,6 +216,11 @@ public final class MemoryLogGroup {
     @Override
     public long syncNanos() {
       return syncNanos;
+    }
+
+    @Override
+    public double lossShare() {
+      return lossShares.applyAsDouble(position);
     }
 
     @Override

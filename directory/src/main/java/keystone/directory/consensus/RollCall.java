@@ -26,6 +26,9 @@ public final class RollCall implements Receiver {
    * @param term as {@link ReplicatedLog#term} gives it
    * @param accuses whether it finds the leader of that term late
    * @param stalled whether its process has lately stood still
+   * @param lossy whether it has lately lost packets
+   * @param yields whether it leads, and asks to be replaced for that
+   * @param timeoutMillis its {@link ElectionTimeout}
    * @param syncNanos as {@link ReplicatedLog#syncNanos} gives it
    * @param clockSeconds as {@link QuorumClock#ownSeconds} gives it
    */
@@ -34,10 +37,13 @@ public final class RollCall implements Receiver {
       boolean fed,
       boolean accuses,
       boolean stalled,
+      boolean lossy,
+      boolean yields,
+      int timeoutMillis,
       long syncNanos,
       long clockSeconds,
       Departure.Intent intent) {
-    static final Report NONE = new Report(0, false, false, false, 0, 0, Departure.Intent.STAYING);
+    static final Report NONE = new Report(0, false, false, false, false, false, 0, 0, 0, Departure.Intent.STAYING);
   }
 
   /** Is told what the roll call hears. */
@@ -74,6 +80,9 @@ public final class RollCall implements Receiver {
               in.readBoolean(),
               in.readBoolean(),
               in.readBoolean(),
+              in.readBoolean(),
+              in.readBoolean(),
+              in.readVarInt(),
               in.readVarLong(),
               in.readSignedVarLong(),
               in.readEnum(Departure.Intent.values())));
@@ -87,6 +96,9 @@ public final class RollCall implements Receiver {
       out.writeBoolean(report.fed);
       out.writeBoolean(report.accuses);
       out.writeBoolean(report.stalled);
+      out.writeBoolean(report.lossy);
+      out.writeBoolean(report.yields);
+      out.writeVarInt(report.timeoutMillis);
       out.writeVarLong(report.syncNanos);
       out.writeSignedVarLong(report.clockSeconds);
       out.writeEnum(report.intent);
@@ -121,6 +133,11 @@ public final class RollCall implements Receiver {
     return others;
   }
 
+  /** Any member but this one. */
+  Member at(int position) {
+    return others.get(position < self ? position : position - 1);
+  }
+
   int size() {
     return others.size() + 1;
   }
@@ -142,7 +159,7 @@ public final class RollCall implements Receiver {
     if ((tag != ASK && tag != ANSWER) || call.sender == self || call.sender >= size()) {
       throw new FormatException("a roll call takes no message " + tag + " from " + call.sender);
     }
-    Member member = others.get(call.sender < self ? call.sender : call.sender - 1);
+    Member member = at(call.sender);
     if (tag == ASK) {
       listeners.forEach(listener -> listener.askedBy(member, call.report));
       from.send(new Call(ANSWER, call.number, self, own.get()));

@@ -34,6 +34,7 @@ public final class SlowMembers implements RollCall.Listener {
   /** How late the latest rounds began, as a ring. */
   private final long[] delaysNanos = new long[REMEMBERED_ROUNDS];
 
+  private final OwnLoss ownLoss = new OwnLoss();
   private int nextDelay;
   private long ownDelayNanos;
 
@@ -62,27 +63,42 @@ public final class SlowMembers implements RollCall.Listener {
     return ownDelayNanos > MARGIN_NANOS;
   }
 
+  public boolean isLossy() {
+    return ownLoss.isLossy();
+  }
+
+  /** Whether this member leads, and would rather not because of the packets that it loses. */
+  public boolean yields() {
+    return ownLoss.shouldYield();
+  }
+
   /** Each member's, by position. One that cannot be reached is absent, and not slow. */
   public List<Slowness> verdicts() {
     long[] syncNanos = new long[rollCall.size()];
     BitSet stalled = new BitSet();
     stalled.set(rollCall.self(), hasStalled());
+    BitSet lossy = new BitSet();
+    lossy.set(rollCall.self(), isLossy());
     syncNanos[rollCall.self()] = log.syncNanos();
     for (RollCall.Member other : rollCall.others()) {
       syncNanos[other.position] = other.answer.syncNanos();
       stalled.set(other.position, other.answer.stalled());
+      lossy.set(other.position, other.answer.lossy());
     }
     return IntStream.range(0, rollCall.size())
-        .mapToObj(position -> verdict(position, syncNanos, stalled))
+        .mapToObj(position -> verdict(position, syncNanos, stalled, lossy))
         .toList();
   }
 
-  private Slowness verdict(int position, long[] syncNanos, BitSet stalled) {
+  private Slowness verdict(int position, long[] syncNanos, BitSet stalled, BitSet lossy) {
     if (health.get(position).isBroken()) {
       return Slowness.NONE;
     }
     if (stalled.get(position) && stalled.cardinality() < rollCall.quorum()) {
       return Slowness.STALLS;
+    }
+    if (lossy.get(position) && lossy.cardinality() < rollCall.quorum()) {
+      return Slowness.LOSS;
     }
     if (health.get(position).isSlow()) {
       return Slowness.LATE;
@@ -107,6 +123,7 @@ public final class SlowMembers implements RollCall.Listener {
     delaysNanos[nextDelay] = Math.max(0, now - dueNanos);
     nextDelay = (nextDelay + 1) % REMEMBERED_ROUNDS;
     ownDelayNanos = Arrays.stream(delaysNanos).sorted().toArray()[REMEMBERED_ROUNDS - 1 - HICCUPS];
+    ownLoss.note(log.lossShare(), log.leadingTerm(), now);
     long number = rollCall.ask();
     rollCall.others().forEach(other -> health.get(other.position).sent(number, now));
     long gapNanos = ROUND_NANOS / 2 + loop.random().nextLong(ROUND_NANOS / 2);

@@ -15,10 +15,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces a leader that is late or dead, without waiting out the election timeout (T5).
+ * Replaces a leader that is late, lossy or dead, without waiting out the election timeout (T5).
  *
  * <p>It costs nothing until a proxy says that a tick is late. A follower then probes all the other
- * members, and <em>accuses</em> the leader if that is late beside them. Once a quorum accuses, the
+ * members, and <em>accuses</em> the leader if that is late beside them, or if it yields because
+ * of {@link OwnLoss}. Once a quorum accuses, the
  * first of them after the leader stands, so that the vote is not split. An election is always safe,
  * so a wrong guess costs only its few milliseconds, and lengthens the {@link ElectionTimeout}.
  */
@@ -48,6 +49,7 @@ public final class Succession implements RollCall.Listener {
   private @Nullable Watch watch;
   private long leaderSinceNanos;
   private long accusedTerm;
+  private long yieldedTerm;
   private long stoodInTerm;
   private long takeovers;
 
@@ -55,7 +57,7 @@ public final class Succession implements RollCall.Listener {
   private final class Watch {
     final long term = log.term();
     final long marginNanos =
-        MILLISECONDS.toNanos(timeout.millis()) / MARGINS_PER_TIMEOUT
+        leadersTimeoutNanos() / MARGINS_PER_TIMEOUT
             + OWN_DELAYS_ALLOWED * slowMembers.ownDelayNanos();
     final HealthMonitor monitor = new HealthMonitor(loop, marginNanos, Succession.this::judge);
     final Map<Integer, PeerHealth> health = new TreeMap<>();
@@ -105,11 +107,19 @@ public final class Succession implements RollCall.Listener {
    * timeout, since it begins with a backlog and with code that it has never run.
    */
   public void doubtLeader() {
-    boolean settled = loop.nowNanos() - leaderSinceNanos >= MILLISECONDS.toNanos(timeout.millis());
-    if (watch == null && settled && leader != ReplicatedLog.NOBODY && leader != rollCall.self()) {
+    if (watch == null
+        && leader != ReplicatedLog.NOBODY
+        && leader != rollCall.self()
+        && loop.nowNanos() - leaderSinceNanos >= leadersTimeoutNanos()) {
       watch = new Watch();
       probe(watch, 0);
     }
+  }
+
+  /** It is the leader that needs time if it has only just started, and not its judge. */
+  private long leadersTimeoutNanos() {
+    int millis = rollCall.at(leader).answer.timeoutMillis();
+    return MILLISECONDS.toNanos(millis == 0 ? timeout.millis() : millis);
   }
 
   /**
@@ -126,8 +136,8 @@ public final class Succession implements RollCall.Listener {
   public void answered(RollCall.Member member) {
     if (watch != null) {
       watch.of(member.position).answered(member.answeredNumber, loop.nowNanos());
-      note(member, member.answer);
     }
+    note(member, member.answer);
   }
 
   @Override
@@ -150,6 +160,10 @@ public final class Succession implements RollCall.Listener {
   }
 
   private void note(RollCall.Member member, RollCall.Report report) {
+    if (member.position == leader && report.yields() && report.term() == log.term()) {
+      yieldedTerm = report.term();
+      doubtLeader();
+    }
     if (watch != null) {
       watch.accusers.set(member.position, report.accuses() && report.term() == watch.term);
       judge();
@@ -176,8 +190,10 @@ public final class Succession implements RollCall.Listener {
     }
     int self = rollCall.self();
     PeerHealth health = watch.of(leader);
-    boolean news = health.isLate() && !watch.accusers.get(self);
-    watch.accusers.set(self, health.isLate());
+    boolean yields = yieldedTerm == watch.term;
+    boolean accused = health.isLate() || yields;
+    boolean news = accused && !watch.accusers.get(self);
+    watch.accusers.set(self, accused);
     if (news) {
       accusedTerm = watch.term;
       rollCall.ask();
@@ -190,11 +206,12 @@ public final class Succession implements RollCall.Listener {
       takeovers++;
       log.standForElection();
       LOG.warn(
-          "Standing for election: member {} leads, but {}",
+          "Standing for election: member {} leads, but {}. The margin was {} ms",
           leader,
           health.isBroken()
               ? "cannot be reached"
-              : "takes over " + NANOSECONDS.toMillis(health.delayNanos()) + " ms to answer");
+              : yields ? "loses packets" : "takes over " + NANOSECONDS.toMillis(health.delayNanos()) + " ms to answer",
+          NANOSECONDS.toMillis(watch.marginNanos));
     }
   }
 

@@ -84,8 +84,10 @@ public final class Leader implements Receiver {
         new AdminService(
             position, loop.random().nextLong() | 1, state, rounds, balancer, detector, slowMembers);
     retentions = new Retentions(state, rounds, clock);
-    long now = loop.nowNanos();
-    loop.execute(() -> check(now));
+    // The ticks that waited out the election come first.
+    long waitNanos = isLocated() ? CHECK_NANOS : 0;
+    long dueNanos = loop.nowNanos() + waitNanos;
+    loop.schedule(waitNanos, () -> check(dueNanos));
   }
 
   public void stop() {

@@ -38,6 +38,7 @@ final class RaftCaller implements Receiver {
 
   private final Loop loop;
   private final List<Network.Link> links;
+  private final List<Network.Link> others;
   private final List<Feeding> feedings;
   private final AtomicLong lastNumber = new AtomicLong();
   private final Map<Long, Pending> pending = new LinkedHashMap<>();
@@ -46,19 +47,20 @@ final class RaftCaller implements Receiver {
     this.loop = loop;
     this.links = members.stream().map(member -> network.connect(member, this)).toList();
     this.feedings = members.stream().map(_ -> new Feeding()).toList();
-    loop.execute(() -> keepOpen(self));
+    this.others = links.stream().filter(link -> !link.equals(links.get(self))).toList();
+    loop.execute(this::keepOpen);
   }
 
   /**
    * Followers say nothing to each other until an election, which should not wait for a handshake.
    */
-  private void keepOpen(int self) {
-    for (int member = 0; member < links.size(); member++) {
-      if (member != self) {
-        links.get(member).send(new KeepOpen(KEEP_OPEN));
-      }
-    }
-    loop.schedule(KEEP_OPEN_NANOS, () -> keepOpen(self));
+  private void keepOpen() {
+    others.forEach(link -> link.send(new KeepOpen(KEEP_OPEN)));
+    loop.schedule(KEEP_OPEN_NANOS, this::keepOpen);
+  }
+
+  List<Network.Link> linksToOthers() {
+    return others;
   }
 
   /** How many other members this one has lately kept up to date. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.alipay.sofa.jraft.entity.EnumOutter;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.rpc.RpcRequests;
 import com.google.protobuf.Message;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -39,6 +40,8 @@ public final class RaftLog implements ReplicatedLog, Receiver {
   private final int snapshotSeconds;
   private final MemberFolder folder;
   private final RaftCaller caller;
+  private final PacketLoss loss = new PacketLoss();
+  private List<Peer> lastAppender = List.of();
 
   private final ExecutorService blocking =
       Executors.newCachedThreadPool(
@@ -135,6 +138,12 @@ public final class RaftLog implements ReplicatedLog, Receiver {
     return generation == null ? 0 : generation.log().syncNanos();
   }
 
+  /** Only a leader's requests, and the answers to them, are many enough to judge by. */
+  @Override
+  public double lossShare() {
+    return loss.share(leadingTerm() == 0 ? lastAppender : caller.linksToOthers());
+  }
+
   @Override
   public void setElectionTimeout(int millis) {
     if (run != null) {
@@ -149,6 +158,9 @@ public final class RaftLog implements ReplicatedLog, Receiver {
     }
     RaftCall call = RaftCall.read(tag, body);
     Message request = call.message();
+    if (request instanceof RpcRequests.AppendEntriesRequest && !lastAppender.contains(from)) {
+      lastAppender = List.of(from);
+    }
     Consumer<Message> reply =
         response ->
             from.send(requireNonNull(RaftCall.of(RaftCall.RESPONSE, call.number(), response)));

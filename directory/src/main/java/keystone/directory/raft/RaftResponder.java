@@ -43,22 +43,7 @@ record RaftResponder(Loop loop, Consumer<Message> reply) implements RpcContext {
 
   private static void handle(RaftServerService node, Message request, RpcRequestClosure done) {
     try {
-      Message response =
-          switch (request) {
-            case RpcRequests.AppendEntriesRequest append ->
-                node.handleAppendEntriesRequest(append, done);
-            case RpcRequests.RequestVoteRequest vote ->
-                vote.getPreVote()
-                    ? node.handlePreVoteRequest(vote)
-                    : node.handleRequestVoteRequest(vote);
-            case RpcRequests.InstallSnapshotRequest install ->
-                node.handleInstallSnapshot(install, done);
-            case RpcRequests.TimeoutNowRequest timeout ->
-                node.handleTimeoutNowRequest(timeout, done);
-            case RpcRequests.GetFileRequest file ->
-                FileService.getInstance().handleGetFile(file, done);
-            default -> throw new IllegalStateException("not a request");
-          };
+      Message response = dispatch(node, request, done);
       if (response != null) {
         done.sendResponse(response);
       }
@@ -67,6 +52,26 @@ record RaftResponder(Loop loop, Consumer<Message> reply) implements RpcContext {
       LOG.warn("Cannot serve {}: {}", request.getClass().getSimpleName(), e.getMessage());
       done.run(new Status(RaftError.EINTERNAL, "cannot serve it"));
     }
+  }
+
+  /** A switch on types is linked at its first use, which for a deposed leader is an election. */
+  @SuppressWarnings("IfChainToSwitch")
+  private static @Nullable Message dispatch(
+      RaftServerService node, Message request, RpcRequestClosure done) {
+    if (request instanceof RpcRequests.AppendEntriesRequest append) {
+      return node.handleAppendEntriesRequest(append, done);
+    } else if (request instanceof RpcRequests.RequestVoteRequest vote) {
+      return vote.getPreVote()
+          ? node.handlePreVoteRequest(vote)
+          : node.handleRequestVoteRequest(vote);
+    } else if (request instanceof RpcRequests.InstallSnapshotRequest install) {
+      return node.handleInstallSnapshot(install, done);
+    } else if (request instanceof RpcRequests.TimeoutNowRequest timeout) {
+      return node.handleTimeoutNowRequest(timeout, done);
+    } else if (request instanceof RpcRequests.GetFileRequest file) {
+      return FileService.getInstance().handleGetFile(file, done);
+    }
+    throw new IllegalStateException("not a request");
   }
 
   @Override

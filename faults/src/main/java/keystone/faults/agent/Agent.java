@@ -1,6 +1,9 @@
 package keystone.faults.agent;
 
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import org.jspecify.annotations.Nullable;
 import io.netty.channel.ChannelPromise;
 import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
@@ -51,6 +54,12 @@ public final class Agent {
       ChannelHandlerContext head, Object message, ChannelPromise promise) {
     HeldWrites held = HeldWrites.of(head.channel(), late || lossy || !CUT_PORTS.isEmpty());
     return held != null && held.hold(message, promise, late, lossy);
+  }
+
+  /** Runs before a socket's option is read, and returns what to give in its place, if anything. */
+  public static @Nullable Object beforeGetOption(Channel channel, ChannelOption<?> option) {
+    HeldWrites held = HeldWrites.of(channel, false);
+    return held != null && option.name().equals("TCP_INFO") ? held.tcpInfo() : null;
   }
 
   /** Runs before every fsync. */

@@ -10,7 +10,10 @@ import io.netty.util.ReferenceCountUtil;
 import java.net.InetSocketAddress;
 import java.nio.channels.ClosedChannelException;
 import java.util.ArrayDeque;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,10 @@ final class HeldWrites {
 
   private static final long CUT_CHECK_NANOS = MILLISECONDS.toNanos(20);
 
+  private static final int TCP_INFO_BYTES = 256;
+  private static final int TOTAL_RETRANS = 100;
+  private static final int DATA_SEGS_OUT = 156;
+
   private static final class Write {
     final Object message;
     final ChannelPromise promise;
@@ -47,6 +54,8 @@ final class HeldWrites {
   }
 
   private final Channel channel;
+  private final AtomicInteger writes = new AtomicInteger();
+  private final AtomicInteger losses = new AtomicInteger();
   private final Queue<Write> queue = new ArrayDeque<>();
 
   /** The latest write, if it was lost. */
@@ -75,6 +84,8 @@ final class HeldWrites {
       lost = null;
     }
     boolean isLost = lossy && ThreadLocalRandom.current().nextDouble() < LOSS;
+    writes.incrementAndGet();
+    losses.addAndGet(isLost ? 1 : 0);
     delayNanos += isLost ? RETRANSMIT_TIMEOUT_NANOS : 0;
     if (delayNanos == 0 && queue.isEmpty() && !isCut()) {
       return false;
@@ -84,6 +95,14 @@ final class HeldWrites {
     lost = isLost ? write : null;
     releaseIn(delayNanos);
     return true;
+  }
+
+  /** Linux's {@code tcp_info}, with the counts that it would have if the losses were real. */
+  ByteBuffer tcpInfo() {
+    return ByteBuffer.allocate(TCP_INFO_BYTES)
+        .order(ByteOrder.nativeOrder())
+        .putInt(TOTAL_RETRANS, losses.get())
+        .putInt(DATA_SEGS_OUT, writes.get());
   }
 
   private void releaseIn(long nanos) {

@@ -11,6 +11,7 @@ import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
+import java.lang.classfile.Opcode;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.instrument.ClassFileTransformer;
@@ -20,8 +21,10 @@ import java.security.ProtectionDomain;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Puts a call of {@link Agent} at the start of one method of Netty's, and one of the JDK's. */
+/** Puts a call of {@link Agent} at the start of two methods of Netty's, and one of the JDK's. */
 final class Hooks implements ClassFileTransformer {
+  private static final String EPOLL_CONFIG = "io.netty.channel.epoll.EpollChannelConfig";
+
   private final Class<?> target;
   private final String method;
   private final Consumer<CodeBuilder> prologue;
@@ -38,6 +41,7 @@ final class Hooks implements ClassFileTransformer {
       throws ClassNotFoundException, UnmodifiableClassException {
     new Hooks("io.netty.channel.DefaultChannelPipeline$HeadContext", "write", Hooks::beforeWrite)
         .apply(instrumentation);
+    new Hooks(EPOLL_CONFIG, "getOption", Hooks::beforeGetOption).apply(instrumentation);
     new Hooks("sun.nio.ch.FileChannelImpl", "force", Hooks::beforeSync).apply(instrumentation);
   }
 
@@ -96,6 +100,20 @@ final class Hooks implements ClassFileTransformer {
         .aload(3)
         .invokestatic(ClassDesc.of(Agent.class.getName()), "beforeWrite", type)
         .ifThen(CodeBuilder::return_);
+  }
+
+  /** {@code if ((value = Agent.beforeGetOption(channel, option)) != null) return value;} */
+  private static void beforeGetOption(CodeBuilder code) {
+    ClassDesc channel = ClassDesc.of("io.netty.channel.Channel");
+    MethodTypeDesc type =
+        MethodTypeDesc.of(CD_Object, channel, ClassDesc.of("io.netty.channel.ChannelOption"));
+    code.aload(0)
+        .getfield(ClassDesc.of(EPOLL_CONFIG), "channel", channel)
+        .aload(1)
+        .invokestatic(ClassDesc.of(Agent.class.getName()), "beforeGetOption", type)
+        .dup()
+        .ifThen(Opcode.IFNONNULL, CodeBuilder::areturn)
+        .pop();
   }
 
   /** {@code Agent.beforeSync()}, by reflection, since the JDK's classes cannot see the agent's. */

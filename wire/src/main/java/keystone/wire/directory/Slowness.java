@@ -9,7 +9,8 @@ public enum Slowness {
   /** Its peers find it late, and it finds nothing wrong with itself: most likely the network. */
   LATE("it answers late"),
   DISK("its disk syncs slowly"),
-  STALLS("its process stands still at times");
+  STALLS("its process stands still at times"),
+  LOSS("it loses packets");
 
   private final String reason;
 

@@ -14,6 +14,7 @@ import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
 import keystone.wire.Message;
+import keystone.wire.Packets;
 import keystone.wire.Peer;
 import keystone.wire.Receiver;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +96,12 @@ abstract class Connection implements Peer {
     ChannelOutboundBuffer unsent =
         current == null ? null : current.channel.unsafe().outboundBuffer();
     return output.size() + (unsent == null ? 0 : unsent.totalPendingWriteBytes());
+  }
+
+  @Override
+  public final Packets packets() {
+    Handler handler = current;
+    return handler == null ? Packets.NONE : Sockets.packets(handler.channel);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package keystone.wire.netty;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -14,7 +15,11 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.RawUnixChannelOption;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import keystone.wire.Packets;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -28,6 +33,12 @@ public final class Sockets {
   private static final Logger LOG = LoggerFactory.getLogger(Sockets.class);
   private static final int BACKLOG = 4096;
   private static final int UNACKNOWLEDGED_LIMIT_MILLIS = 3000;
+
+  // Linux's struct tcp_info, as far as tcpi_dsack_dups. What an older kernel lacks reads as zero.
+  private static final RawUnixChannelOption TCP_INFO = new RawUnixChannelOption("TCP_INFO", 6, 11, 220);
+  private static final int TOTAL_RETRANS = 100;
+  private static final int DATA_SEGS_OUT = 156;
+  private static final int DSACK_DUPS = 216;
 
   private Sockets() {}
 
@@ -86,6 +97,21 @@ public final class Sockets {
     if (Epoll.isAvailable()) {
       channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_LIMIT_MILLIS);
       channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, 30);
+    }
+  }
+
+  /** A packet that the far end got twice was only late, as when its process stood still. */
+  static Packets packets(Channel channel) {
+    if (!Epoll.isAvailable() || !channel.isActive()) {
+      return Packets.NONE;
+    }
+    try {
+      ByteBuffer info = channel.config().getOption(TCP_INFO).clear().order(ByteOrder.nativeOrder());
+      return new Packets(
+          Integer.toUnsignedLong(info.getInt(DATA_SEGS_OUT)),
+          (long) info.getInt(TOTAL_RETRANS) - info.getInt(DSACK_DUPS));
+    } catch (ChannelException closedMeanwhile) {
+      return Packets.NONE;
     }
   }
 

@@ -20,11 +20,14 @@ import keystone.runtime.Fiber;
 import keystone.wire.Address;
 import keystone.wire.Message;
 import keystone.wire.Network;
+import keystone.wire.Packets;
 import keystone.wire.Peer;
 import keystone.wire.Receiver;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 @Timeout(60)
 final class NettyNetworkTest {
@@ -71,6 +74,19 @@ final class NettyNetworkTest {
   void stop() {
     client.close();
     server.close();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void theKernelCountsAConnectionsPackets() throws InterruptedException {
+    assertThat(link.packets()).isEqualTo(Packets.NONE);
+    new NettyNetwork(server).listen(address, ECHO);
+    for (int i = 0; i < 50; i++) {
+      client.execute(() -> link.send(new Text("hello")));
+      assertThat(heard.take()).isEqualTo("hello");
+    }
+    assertThat(link.packets().sent()).isBetween(50L, 100L);
+    assertThat(link.packets().lost()).isZero();
   }
 
   @Test
