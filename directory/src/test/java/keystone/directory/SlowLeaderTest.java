@@ -4,18 +4,18 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import keystone.wire.directory.Heartbeat;
 import keystone.directory.client.CommitOutcome;
 import keystone.directory.client.ProxySession;
 import keystone.model.TransactionId;
 import keystone.simkit.SimNetwork;
 import keystone.simkit.SimProcess;
 import keystone.wire.directory.ClusterStatus;
+import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.Slowness;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -159,12 +159,15 @@ final class SlowLeaderTest {
     Set<String> heartbeats = new HashSet<>();
     inflict(Fault.PAUSE, "d" + leader);
     cluster.simulation.runUntil(() -> cluster.group.leader() != leader, Duration.ofSeconds(1));
-    cluster.simulation.network().setTap((from, to, message) -> {
-      if (message instanceof Heartbeat && to.equals("d" + cluster.group.leader())) {
-        heartbeats.add(from);
-      }
-      return true;
-    });
+    cluster
+        .simulation
+        .network()
+        .setTap((from, to, message) -> {
+          if (message instanceof Heartbeat && to.equals("d" + cluster.group.leader())) {
+            heartbeats.add(from);
+          }
+          return true;
+        });
     cluster.runMillis(5);
     assertThat(heartbeats).containsExactlyInAnyOrder("n0", "n1", "n2");
   }

@@ -2,8 +2,7 @@ package keystone.sim;
 
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.LongStream;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import keystone.sim.latency.Latencies;
 import keystone.sim.latency.Trial;
@@ -22,7 +21,6 @@ import picocli.CommandLine.Spec;
     description =
         "Runs whole clusters through faults, each on one thread and from one seed. Exits with 1 on a violation.")
 public final class Main implements Callable<Integer> {
-  private static final int MESSAGE_LIMIT = 400;
   private static final int CENSUS_MILLIS = 500;
   private static final int MOST_LATENCY_NODES = 200;
 
@@ -58,14 +56,13 @@ public final class Main implements Callable<Integer> {
   private int[] census = {};
 
   @Spec private CommandSpec spec;
-  private final AtomicInteger failures = new AtomicInteger();
 
   public static void main(String[] args) {
     System.exit(new CommandLine(new Main()).execute(args));
   }
 
   @Override
-  public Integer call() {
+  public Integer call() throws InterruptedException {
     trace |= messages;
     System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", trace ? "debug" : "off");
     System.setProperty("org.slf4j.simpleLogger.logFile", "System.out");
@@ -75,17 +72,10 @@ public final class Main implements Callable<Integer> {
     if (census.length > 0) {
       return countPackets();
     }
-    Run.Tally total =
-        LongStream.range(firstSeed, firstSeed + seedCount)
-            .parallel()
-            .mapToObj(this::run)
-            .reduce(Run.Tally.NONE, Run.Tally::plus);
     PrintWriter out = spec.commandLine().getOut();
-    out.printf(
-        "%,d events, %,d faults, %,d commits, %,d answers checked%n",
-        total.events(), total.faults(), total.commits(), total.answers());
-    out.printf("%d passed, %d failed%n", seedCount - failures.get(), failures.get());
-    return failures.get() == 0 ? 0 : 1;
+    Consumer<String> lines = trace ? out::println : _ -> {};
+    Sweep sweep = new Sweep(out, trace);
+    return sweep.run(firstSeed, seedCount, seed -> Run.of(seed, lines, messages)) ? 0 : 1;
   }
 
   private int timeWrites() {
@@ -138,25 +128,5 @@ public final class Main implements Callable<Integer> {
             result.troubled().failures() + result.after().failures(),
             result.benchings(),
             result.secondsToWhole());
-  }
-
-  private Run.Tally run(long seed) {
-    PrintWriter out = spec.commandLine().getOut();
-    try {
-      return Run.of(seed, trace ? out::println : _ -> {}, messages);
-    } catch (RuntimeException | AssertionError failure) {
-      failures.incrementAndGet();
-      String text = failure + (failure.getCause() == null ? "" : " <- " + failure.getCause());
-      StackTraceElement[] stack = failure.getStackTrace();
-      out.printf(
-          "seed %d failed in %s: %s%n",
-          seed,
-          stack.length == 0 ? "?" : stack[0].getFileName(),
-          text.substring(0, Math.min(text.length(), MESSAGE_LIMIT)));
-      if (trace) {
-        failure.printStackTrace(out);
-      }
-      return Run.Tally.NONE;
-    }
   }
 }

@@ -59,7 +59,9 @@ public interface ReplicatedLog {
   /** How long this member's disk has lately taken to sync entries, or 0 if it has had none. */
   long syncNanos();
 
-  /** The share of its packets to other members that it has lately lost, or NaN if it cannot tell. */
+  /**
+   * The share of its packets to other members that it has lately lost, or NaN if it cannot tell.
+   */
   double lossShare();
 
   /** Sets how long to wait for a silent leader. It lasts until the member leaves the group. */

@@ -43,7 +43,8 @@ public final class RollCall implements Receiver {
       long syncNanos,
       long clockSeconds,
       Departure.Intent intent) {
-    static final Report NONE = new Report(0, false, false, false, false, false, 0, 0, 0, Departure.Intent.STAYING);
+    static final Report NONE =
+        new Report(0, false, false, false, false, false, 0, 0, 0, Departure.Intent.STAYING);
   }
 
   /** Is told what the roll call hears. */

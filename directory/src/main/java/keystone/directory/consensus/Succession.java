@@ -18,10 +18,10 @@ import org.slf4j.LoggerFactory;
  * Replaces a leader that is late, lossy or dead, without waiting out the election timeout (T5).
  *
  * <p>It costs nothing until a proxy says that a tick is late. A follower then probes all the other
- * members, and <em>accuses</em> the leader if that is late beside them, or if it yields because
- * of {@link OwnLoss}. Once a quorum accuses, the
- * first of them after the leader stands, so that the vote is not split. An election is always safe,
- * so a wrong guess costs only its few milliseconds, and lengthens the {@link ElectionTimeout}.
+ * members, and <em>accuses</em> the leader if that is late beside them, or if it yields because of
+ * {@link OwnLoss}. Once a quorum accuses, the first of them after the leader stands, so that the
+ * vote is not split. An election is always safe, so a wrong guess costs only its few milliseconds,
+ * and lengthens the {@link ElectionTimeout}.
  */
 public final class Succession implements RollCall.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
@@ -210,7 +210,9 @@ public final class Succession implements RollCall.Listener {
           leader,
           health.isBroken()
               ? "cannot be reached"
-              : yields ? "loses packets" : "takes over " + NANOSECONDS.toMillis(health.delayNanos()) + " ms to answer",
+              : yields
+                  ? "loses packets"
+                  : "takes over " + NANOSECONDS.toMillis(health.delayNanos()) + " ms to answer",
           NANOSECONDS.toMillis(watch.marginNanos));
     }
   }

@@ -33,7 +33,16 @@ final class ConfirmationsTest {
               self,
               () ->
                   new RollCall.Report(
-                      terms[self], true, false, false, false, false, 0, 0, 0, Departure.Intent.STAYING));
+                      terms[self],
+                      true,
+                      false,
+                      false,
+                      false,
+                      false,
+                      0,
+                      0,
+                      0,
+                      Departure.Intent.STAYING));
       process.listen(addresses.get(position), rollCall);
       processes.add(process);
       members.add(new Confirmations(process, rollCall, () -> self == 0 && terms[0] == 7 ? 7 : 0));

@@ -3,13 +3,13 @@ package keystone.faults.agent;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
-import org.jspecify.annotations.Nullable;
 import io.netty.channel.ChannelPromise;
 import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
+import org.jspecify.annotations.Nullable;
 
 /** Takes orders, and holds the faults that are in force. Any thread may call. */
 public final class Agent {

@@ -99,7 +99,8 @@ public final class SimCluster {
     this.nodeSettings = nodeSettings;
     this.observer = observer;
     consensus = new MemoryLogGroup(MEMBERS, (entry, version) -> observer.onEntry(version, entry));
-    consensus.setLossShares(at -> simulation.network().uplink(directory.get(at).host()).packetLoss());
+    consensus.setLossShares(
+        at -> simulation.network().uplink(directory.get(at).host()).packetLoss());
     SimProcess outside = simulation.newProcess("operator");
     blobs = new MemoryBlobStore(outside, outside::epochMillis);
     observer.watchObjects(blobs::names);

@@ -17,14 +17,14 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.RawUnixChannelOption;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import keystone.wire.Packets;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 import keystone.wire.Address;
+import keystone.wire.Packets;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,7 +35,8 @@ public final class Sockets {
   private static final int UNACKNOWLEDGED_LIMIT_MILLIS = 3000;
 
   // Linux's struct tcp_info, as far as tcpi_dsack_dups. What an older kernel lacks reads as zero.
-  private static final RawUnixChannelOption TCP_INFO = new RawUnixChannelOption("TCP_INFO", 6, 11, 220);
+  private static final RawUnixChannelOption TCP_INFO =
+      new RawUnixChannelOption("TCP_INFO", 6, 11, 220);
   private static final int TOTAL_RETRANS = 100;
   private static final int DATA_SEGS_OUT = 156;
   private static final int DSACK_DUPS = 216;
