@@ -55,6 +55,11 @@ public final class Main implements Callable<Integer> {
           "Count a loaded cluster's packets instead. Takes its storage nodes, partitions and proxies, and a packet's cost in microseconds.")
   private int[] census = {};
 
+  @Option(
+      names = "--trouble",
+      description = "With --packets, what befalls one node: ${COMPLETION-CANDIDATES}.")
+  private Trouble trouble = Trouble.NONE;
+
   @Spec private CommandSpec spec;
 
   public static void main(String[] args) {
@@ -103,10 +108,11 @@ public final class Main implements Callable<Integer> {
     }
     Census.Result result =
         Census.of(
-            new Census.Plan(firstSeed, census[0], census[1], census[2], census[3], CENSUS_MILLIS));
+            new Census.Plan(firstSeed, census[0], census[1], census[2], census[3], CENSUS_MILLIS), trouble);
     PrintWriter out = spec.commandLine().getOut();
     out.println("For one traversal and its share of writes:");
     result.counts().forEach((what, count) -> out.printf("%8.2f %s%n", count, what));
+    out.println("Packets a second from the busiest machine: " + result.busiest());
     out.println(summary("Traversals", result.traversals()));
     out.println(summary("Writes", result.writes()));
     return 0;

@@ -15,7 +15,7 @@ import keystone.wire.Peer;
  */
 public final class PacketQueues {
   /** A packet as it leaves. The port is that of the end which listened. */
-  public record Sent(String from, String to, int port) {}
+  public record Sent(String from, String to, int port, int bytes) {}
 
   private final Simulation simulation;
   private final long costNanos;
@@ -47,6 +47,7 @@ public final class PacketQueues {
     private final int port;
     private final LongSupplier delayNanos;
     private List<Runnable> gathered = new ArrayList<>();
+    private int gatheredBytes;
     private boolean urgent;
     private long sentCount;
     private long lastArrivalNanos;
@@ -58,13 +59,14 @@ public final class PacketQueues {
       this.delayNanos = delayNanos;
     }
 
-    void add(boolean lazy, Runnable delivery) {
+    void add(int bytes, boolean lazy, Runnable delivery) {
       if (!urgent && (gathered.isEmpty() || !lazy)) {
         urgent = !lazy;
         long number = sentCount;
         simulation.schedule(lazy ? Peer.LAZY_NANOS : 1, () -> sendUnlessGone(number));
       }
       gathered.add(delivery);
+      gatheredBytes += bytes;
     }
 
     private void sendUnlessGone(long number) {
@@ -75,7 +77,8 @@ public final class PacketQueues {
       List<Runnable> packet = gathered;
       gathered = new ArrayList<>();
       urgent = false;
-      onSent.accept(new Sent(from.name(), to.name(), port));
+      onSent.accept(new Sent(from.name(), to.name(), port, gatheredBytes));
+      gatheredBytes = 0;
       long nowNanos = simulation.nowNanos();
       long leftNanos = nowNanos + queue(outgoing, from).join();
       lastArrivalNanos = Math.max(lastArrivalNanos, leftNanos + delayNanos.getAsLong());

@@ -203,7 +203,7 @@ public final class SimNetwork {
       Runnable delivery = () -> to.receiver.receive(to, tag, new ByteReader(body));
       do {
         if (stream != null) {
-          stream.add(lazy, delivery);
+          stream.add(body.length, lazy, delivery);
         } else {
           to.arrive(uplinkDelayNanos(process), delivery);
         }

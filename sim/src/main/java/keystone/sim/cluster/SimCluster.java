@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import keystone.blob.BlobStore;
 import keystone.blob.MemoryBlobStore;
 import keystone.blob.cache.DiskCache;
@@ -42,6 +43,7 @@ import keystone.store.StoreSettings;
 import keystone.store.read.ReadLimits;
 import keystone.store.segment.SegmentLimits;
 import keystone.wire.Address;
+import keystone.wire.Network;
 import keystone.wire.directory.AdminCommand;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
@@ -83,6 +85,7 @@ public final class SimCluster {
   private final AdminClient operator;
   private CompletableFuture<?> lastOrder = CompletableFuture.completedFuture(true);
   private double blobErrorRate;
+  private int lanes = 1;
   private BiFunction<BlobStore, Loop, Store> stores =
       (bucket, loop) -> new Store(bucket, storeSettings(), loop);
 
@@ -124,7 +127,7 @@ public final class SimCluster {
               simulation,
               "proxy-" + i,
               "",
-              (machine, process) -> onProxy.accept(process, bootProxy(machine, process))));
+              (machine, process) -> bootProxy(machine, process, onProxy)));
     }
   }
 
@@ -171,6 +174,11 @@ public final class SimCluster {
   /** For the storage nodes that start from now on. */
   public void setStores(BiFunction<BlobStore, Loop, Store> stores) {
     this.stores = stores;
+  }
+
+  /** Gives each proxy that starts from now on this many lanes, which share its connections. */
+  public void setLanes(int count) {
+    lanes = count;
   }
 
   public void setBlobErrorRate(double rate) {
@@ -324,7 +332,8 @@ public final class SimCluster {
     simulation.schedule(RESTART_NANOS, machine::start);
   }
 
-  private Database bootProxy(Machine machine, SimProcess process) {
+  private void bootProxy(
+      Machine machine, SimProcess process, BiConsumer<SimProcess, Database> onLane) {
     TransactionLimits limits =
         machine.name().equals(PROXY_OF_SMALL_ROUNDS) && !scenario.faults().isEmpty()
             ? TransactionLimits.DEFAULT.withRoundBytes(SMALL_ROUND_BYTES)
@@ -332,8 +341,9 @@ public final class SimCluster {
     ProxyCore core =
         new ProxyCore(process, process, directory, new Address(process.name(), 1), limits);
     machine.onStop(() -> core.handOver(() -> true));
-    Lane lane = core.newLane(process, process.newBatchingNetwork());
-    lane.startOutlierUpkeep();
-    return lane;
+    Network network = process.newBatchingNetwork();
+    List<Lane> made = Stream.generate(() -> core.newLane(process, network)).limit(lanes).toList();
+    made.getLast().startOutlierUpkeep();
+    made.forEach(lane -> onLane.accept(process, lane));
   }
 }

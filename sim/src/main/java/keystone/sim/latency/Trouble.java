@@ -9,7 +9,7 @@ import keystone.sim.fault.Slowness;
 import keystone.simkit.SimNetwork;
 import keystone.simkit.Simulation;
 
-/** What befalls a storage node, its zone or all nodes in a {@link Trial}. */
+/** What befalls a storage node, its zone or all nodes in a timed run. */
 public enum Trouble {
   NONE,
   LATE,
@@ -26,7 +26,7 @@ public enum Trouble {
   ALL_DISKS_SLOW;
 
   /** Begins it, and returns what ends it. */
-  Runnable begin(Simulation simulation, SimCluster cluster, Machine node) {
+  public Runnable begin(Simulation simulation, SimCluster cluster, Machine node) {
     SimNetwork network = simulation.network();
     return switch (this) {
       case NONE -> () -> {};

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -24,6 +25,7 @@ import keystone.sim.cluster.Machine;
 import keystone.sim.cluster.SimCluster;
 import keystone.sim.cluster.Statements;
 import keystone.sim.latency.Latencies;
+import keystone.sim.latency.Trouble;
 import keystone.simkit.PacketQueues;
 import keystone.simkit.SimNetwork.Weather;
 import keystone.simkit.Simulation;
@@ -41,6 +43,7 @@ public final class Census {
   private static final int TRAVERSALS_A_NODE = 400;
   private static final double WRITES_A_TRAVERSAL = 0.75;
   private static final int ACCOUNTS_A_NODE = 100;
+  private static final int LANES_A_PROXY = 3;
   private static final int MOVING_PERCENT = 2;
   private static final long UNFLUSHED_BYTES = 256 << 20;
   private static final long WARM_UP_NANOS = MILLISECONDS.toNanos(300);
@@ -51,10 +54,12 @@ public final class Census {
 
   private final Plan plan;
   private final Simulation simulation;
+  private final Observer observer = Observer.withoutChecks();
   private final SimCluster cluster;
   private final List<Statements> proxies = new ArrayList<>();
   private final Payments payments;
   private final SortedMap<String, Double> counts = new TreeMap<>();
+  private final Map<String, Long> sentBy = new HashMap<>();
   private int running;
 
   /**
@@ -65,8 +70,17 @@ public final class Census {
   public record Plan(
       long seed, int nodes, int partitions, int proxies, int packetMicros, int millis) {}
 
-  /** The counts are for one traversal and its share of writes, by what was counted. */
-  public record Result(Latencies traversals, Latencies writes, SortedMap<String, Double> counts) {}
+  /**
+   * What a census found.
+   *
+   * @param counts for one traversal and its share of writes, by what was counted
+   * @param busiest by role, the most packets that one machine sent in a second
+   */
+  public record Result(
+      Latencies traversals,
+      Latencies writes,
+      SortedMap<String, Double> counts,
+      SortedMap<String, Long> busiest) {}
 
   private Census(Plan plan) {
     this.plan = plan;
@@ -77,9 +91,10 @@ public final class Census {
             simulation,
             new Scenario(plan.nodes, 3, plan.partitions, plan.proxies, false, List.of()),
             NodeSettings.withMemory(UNFLUSHED_BYTES),
-            Observer.withoutChecks(),
+            observer,
             (process, database) -> proxies.add(new Statements(process, database)));
     cluster.setStores(Census::overfullStore);
+    cluster.setLanes(LANES_A_PROXY);
   }
 
   /** It says that its data does not fit, so reads go to primaries, as in a mostly cold graph. */
@@ -89,11 +104,12 @@ public final class Census {
     return store;
   }
 
-  public static Result of(Plan plan) {
-    return new Census(plan).take();
+  /** The trouble befalls the first node as the count begins. */
+  public static Result of(Plan plan, Trouble trouble) {
+    return new Census(plan).take(trouble);
   }
 
-  private Result take() {
+  private Result take(Trouble trouble) {
     simulation.network().setWeather(NETWORK);
     simulation
         .network()
@@ -127,6 +143,11 @@ public final class Census {
     simulation.runFor(Duration.ofSeconds(1));
     offer(WARM_UP_NANOS);
     counts.clear();
+    sentBy.clear();
+    String first = observer.image().node(0).name();
+    cluster.storage().stream()
+        .filter(node -> node.name().equals(first))
+        .forEach(node -> trouble.begin(simulation, cluster, node));
     Result result = offer(MILLISECONDS.toNanos(plan.millis));
     simulation.runUntil(() -> running == 0, LIMIT);
     return result;
@@ -154,7 +175,10 @@ public final class Census {
     for (Map.Entry<String, Double> count : counts.entrySet()) {
       each.put(count.getKey(), count.getValue() / offered);
     }
-    return new Result(traversals, writes, each);
+    SortedMap<String, Long> busiest = new TreeMap<>();
+    sentBy.forEach((machine, sent) ->
+        busiest.merge(role(machine), sent * SECONDS.toNanos(1) / nanos, Math::max));
+    return new Result(traversals, writes, each, busiest);
   }
 
   private void start(BiConsumer<Statements, RandomGenerator> request, Latencies latencies) {
@@ -174,6 +198,8 @@ public final class Census {
 
   private void count(PacketQueues.Sent packet) {
     String kind = packet.port() == SimCluster.READ_PORT ? ", reads" : "";
+    counts.merge("bytes from " + role(packet.from()), (double) packet.bytes(), Double::sum);
+    sentBy.merge(packet.from(), 1L, Long::sum);
     counts.merge("packets", 1.0, Double::sum);
     counts.merge(
         "packets: " + role(packet.from()) + " to " + role(packet.to()) + kind, 1.0, Double::sum);
