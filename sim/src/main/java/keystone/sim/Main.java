@@ -108,7 +108,8 @@ public final class Main implements Callable<Integer> {
     }
     Census.Result result =
         Census.of(
-            new Census.Plan(firstSeed, census[0], census[1], census[2], census[3], CENSUS_MILLIS), trouble);
+            new Census.Plan(firstSeed, census[0], census[1], census[2], census[3], CENSUS_MILLIS),
+            trouble);
     PrintWriter out = spec.commandLine().getOut();
     out.println("For one traversal and its share of writes:");
     result.counts().forEach((what, count) -> out.printf("%8.2f %s%n", count, what));

@@ -41,12 +41,12 @@ public final class ProxySession {
   private static final long UPKEEP_NANOS = MILLISECONDS.toNanos(30);
   private static final long KEEP_ALIVE_NANOS = MILLISECONDS.toNanos(200);
 
-  /** At 10,000 versions a second the gap is 0.4 ms. */
+  /** At 10,000 versions a second in all, the gap is 0.4 ms. */
   private static final TickLane.Pace VERSIONS =
       new TickLane.Pace(
           40, MICROSECONDS.toNanos(2_500), MILLISECONDS.toNanos(1), 2, MILLISECONDS.toNanos(3));
 
-  /** At 5,000 commits a second the gap is 3 ms. A tick takes two round trips and a sync. */
+  /** At 5,000 commits a second in all, the gap is 3 ms. A tick takes two round trips and a sync. */
   private static final TickLane.Pace WORK =
       new TickLane.Pace(
           600, MILLISECONDS.toNanos(4), MILLISECONDS.toNanos(2), 3, MILLISECONDS.toNanos(8));
@@ -190,6 +190,7 @@ public final class ProxySession {
         lane.take(image.proxyCount()),
         late,
         image.version(),
+        latest.decisions().batches().size(),
         oldest,
         new PinRequest(++ticksSent, closed ? List.of() : pins, boltAddress == null),
         closed,
@@ -269,11 +270,13 @@ public final class ProxySession {
               reply.version(),
               session,
               latest.image().with(ImageDelta.decode(reply.delta())),
-              decisions);
+              reply.onlyNewDecisions()
+                  ? latest.decisions().plus(decisions.after(latest.version()))
+                  : decisions);
     }
     ReadVersion current = latest;
     if (!Tick.isForVersion(reply.number())) {
-      outbox.settle(reply, decisions, current.image().catalog().fenceVersion());
+      outbox.settle(reply, current.decisions(), current.image().catalog().fenceVersion());
       return;
     }
     while (!readers.isEmpty() && readers.peek().tick <= number) {

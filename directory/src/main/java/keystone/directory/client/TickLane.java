@@ -11,7 +11,7 @@ import keystone.runtime.Loop;
  * One of a session's two series of ticks: their numbers, and when the next may go.
  *
  * <p>A tick costs the same however full it is. So the gap between two grows with the rate of
- * callers, and with the root of the number of proxies that share the leader. A lone caller's gap is
+ * callers in the whole cluster, taking each proxy to be as busy as this one. A lone caller's gap is
  * shorter than a round trip. Near the leader one tick is in flight at a time. Far from it they
  * overlap, so that a caller waits for one round trip and not for two.
  *
@@ -117,8 +117,7 @@ final class TickLane {
     gapNanos =
         Math.min(
             pace.maxGapNanos,
-            (long)
-                (perSecond * (double) pace.gapNanosAtOneASecond * Math.sqrt(Math.max(1, proxies))));
+            (long) (perSecond * (double) pace.gapNanosAtOneASecond * Math.max(1, proxies)));
     owedSinceNanos = inFlight() ? owedSinceNanos : now;
     sentAtNanos[slot(next)] = now;
     wanted = false;

@@ -47,7 +47,7 @@ final class TickService {
   private final Deltas deltas;
   private final Map<Long, Watch> watches = new TreeMap<>();
   private final PinGrants pins = new PinGrants();
-  private byte[] decisions = new byte[0];
+  private Decisions decisions = Decisions.NONE;
   private long decisionsVersion = -1;
   private long oldestSnapshot;
 
@@ -125,6 +125,7 @@ final class TickService {
               0,
               List.of(),
               encode(Decisions.NONE),
+              false,
               RecentOutliers.UNKNOWN));
       return;
     }
@@ -137,8 +138,12 @@ final class TickService {
     }
     if (live && decisionsVersion != state.version()) {
       decisionsVersion = state.version();
-      decisions = encode(state.sessions().decisions());
+      decisions = state.sessions().decisions();
     }
+    // Every proxy's decisions in every reply would grow with the square of their number. A proxy
+    // forgets none until it is sent them all, so that happens once half of its own are finished.
+    long heardVersion = tick.witness().mark().version();
+    boolean onlyNew = live && tick.decisionsHeld() < 2 * decisions.batches().size();
     to.send(
         new TickReply(
             tick.nonce(),
@@ -150,8 +155,10 @@ final class TickService {
             live ? deltas.since(tick.imageVersion()) : Deltas.NONE,
             session.firstResult(),
             session.results(),
-            live ? decisions : encode(session.decisions()),
-            state.outliers().after(tick.witness().mark().version())));
+            encode(
+                onlyNew ? decisions.after(heardVersion) : live ? decisions : session.decisions()),
+            onlyNew,
+            state.outliers().after(heardVersion)));
   }
 
   private static byte[] encode(Decisions decisions) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param boltAddress given only when opening, and only by a proxy that takes clients
  * @param number even if it only asks for a version, and odd in the lane that carries work
  * @param late whether an earlier tick has waited too long, so that the leader is in doubt (T6)
+ * @param decisionsHeld how many batches of decisions the proxy holds, as of its witness's mark
  * @param closing asks that the session expire now
  */
 public record Tick(
@@ -24,6 +25,7 @@ public record Tick(
     long number,
     boolean late,
     long imageVersion,
+    int decisionsHeld,
     long oldestSnapshot,
     PinRequest pins,
     boolean closing,
@@ -50,6 +52,7 @@ public record Tick(
         in.readVarLong(),
         in.readBoolean(),
         in.readVarLong(),
+        in.readVarInt(),
         in.readVarLong(),
         PinRequest.read(in),
         in.readBoolean(),
@@ -65,6 +68,7 @@ public record Tick(
     out.writeVarLong(number);
     out.writeBoolean(late);
     out.writeVarLong(imageVersion);
+    out.writeVarInt(decisionsHeld);
     out.writeVarLong(oldestSnapshot);
     pins.write(out);
     out.writeBoolean(closing);

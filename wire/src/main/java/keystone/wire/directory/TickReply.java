@@ -13,8 +13,8 @@ import keystone.wire.Message;
  * @param term the one in which the sender leads
  * @param delta for {@link ImageDelta#decode}
  * @param results those of the session's commands numbered from {@code firstResult}
- * @param decisions an encoded {@link Decisions}, shared by the replies of one round. An expired
- *     session gets only its own
+ * @param decisions an encoded {@link Decisions}. An expired session gets only its own
+ * @param onlyNewDecisions whether those made up to the tick's mark are left out (R5)
  */
 public record TickReply(
     long nonce,
@@ -27,6 +27,7 @@ public record TickReply(
     long firstResult,
     List<CommandResult> results,
     byte[] decisions,
+    boolean onlyNewDecisions,
     RecentOutliers outliers)
     implements Message {
   public static final int TAG = 2;
@@ -61,6 +62,7 @@ public record TickReply(
         in.readVarLong(),
         in.readList(CommandResult::read),
         in.readBytes(),
+        in.readBoolean(),
         RecentOutliers.read(in));
   }
 
@@ -76,6 +78,7 @@ public record TickReply(
     out.writeVarLong(firstResult);
     out.writeList(results, CommandResult::write);
     out.writeBytes(decisions);
+    out.writeBoolean(onlyNewDecisions);
     outliers.write(out);
   }
 }
