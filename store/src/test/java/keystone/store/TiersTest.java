@@ -154,7 +154,10 @@ class TiersTest {
         TestStore.catalogWith(
             List.of(), List.of(new Catalog.Index(1, "i", false, 0, List.of(TIME), 100)));
     PropertyMap row = new PropertyMap(new int[] {TIME}, new Object[] {7L});
-    test.commit(List.of(new Change.PutVertex(VertexId.of(0, VERTICES), row)));
+    test.commit(
+        LongStream.range(0, 2_000)
+            .<Change>mapToObj(key -> new Change.PutVertex(VertexId.of(0, VERTICES + key), row))
+            .toList());
 
     Manifest next = requireNonNull(test.await(test.startFlush(test.version)).applyTo(manifest));
     CompletableFuture<Void> warmed = test.store.warmAdded(test.partition, next);

@@ -146,11 +146,15 @@ public final class Restore {
     return all;
   }
 
-  /** The new cluster may give their ids to other indexes. */
+  /**
+   * The new cluster may give their ids to other indexes. Inline files go too, since they would
+   * swell the one transaction, and are quickly made again.
+   */
   private SegmentRef withoutDroppedIndexes(SegmentRef segment) {
     List<Catalog.Index> indexes = backup.graph().catalog().indexes();
     return segment.withIndexFiles(
         segment.indexFiles().stream()
+            .filter(kept -> !kept.isInline())
             .filter(kept -> indexes.stream().anyMatch(index -> index.id() == kept.indexId()))
             .toList());
   }

@@ -36,6 +36,7 @@ public final class IndexObject extends StoredObject {
 
   static final int KEY = Shape.FAR_KEY;
 
+  private final int indexId;
   private final int columns;
 
   /** The decoded footer. */
@@ -48,12 +49,22 @@ public final class IndexObject extends StoredObject {
 
   private IndexObject(IndexFile file) {
     super(file.name(), file.sizeBytes(), file.footerBytes());
+    indexId = file.indexId();
     columns = file.properties().size();
   }
 
-  /** The handle of a file that is not empty. */
+  /** The handle of a file that is not empty. The tiers know nothing of an inline one. */
   public static IndexObject of(Tiers tiers, int partition, IndexFile file) {
+    if (file.isInline()) {
+      IndexObject whole = new IndexObject(file);
+      whole.keepForGood(List.of(file.inlineBytes()));
+      return whole;
+    }
     return (IndexObject) tiers.object(partition, file.name(), () -> new IndexObject(file));
+  }
+
+  public int indexId() {
+    return indexId;
   }
 
   /** Sets a key to the vertex of an entry. */

@@ -9,6 +9,7 @@ import keystone.store.manifest.ManifestEdit;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.manifest.SegmentRef.IndexFile;
 import keystone.store.page.BlobSink;
+import keystone.store.page.InlineSink;
 import keystone.store.partition.Layer;
 import keystone.store.segment.ListTag;
 import keystone.store.segment.SegmentFooter;
@@ -53,9 +54,16 @@ public final class IndexJob {
   /** The segment with one file for each of the catalog's indexes, writing those that it lacks. */
   static SegmentRef withFiles(JobContext context, SegmentRef ref, Segment segment) {
     List<IndexFile> files = new ArrayList<>();
+    long inlineRoomBytes =
+        context.limits.inlineIndexBytes()
+            - ref.indexFiles().stream().mapToLong(file -> file.inline().remaining()).sum();
     for (Catalog.Index index : context.catalog.indexes()) {
-      IndexFile existing = ref.indexFile(index.id());
-      files.add(existing != null ? existing : build(context, index, segment));
+      IndexFile file = ref.indexFile(index.id());
+      if (file == null) {
+        file = build(context, index, segment, inlineRoomBytes);
+        inlineRoomBytes -= file.inline().remaining();
+      }
+      files.add(file);
     }
     return ref.withIndexFiles(files);
   }
@@ -68,9 +76,10 @@ public final class IndexJob {
     return catalog.indexes().stream().allMatch(index -> ref.indexFile(index.id()) != null);
   }
 
-  private static IndexFile build(JobContext context, Catalog.Index index, Segment segment) {
+  private static IndexFile build(JobContext context, Catalog.Index index, Segment segment, long inlineRoomBytes) {
     BlobSink sink = context.newSink(".idx");
-    IndexWriter writer = new IndexWriter(index, sink, context.limits);
+    InlineSink small = new InlineSink(sink, inlineRoomBytes);
+    IndexWriter writer = new IndexWriter(index, small, context.limits);
     SegmentCursor cursor = new SegmentCursor(segment, context.tiers);
     int tag = index.onEdges() ? ListTag.of(index.labelOrType(), Direction.OUT) : ListTag.ROW;
     SegmentFooter footer = cursor.footer();
@@ -90,7 +99,9 @@ public final class IndexJob {
             });
       }
     }
-    IndexFile file = writer.finish();
+    IndexFile written = writer.finish();
+    byte[] inline = small.kept();
+    IndexFile file = inline == null ? written : written.inlined(inline);
     context.finished(file, sink);
     return file;
   }

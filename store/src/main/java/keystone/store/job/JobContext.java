@@ -99,7 +99,7 @@ public final class JobContext {
 
   /** Notes an index file that has been uploaded, and warms it. */
   void finished(SegmentRef.IndexFile file, BlobSink sink) {
-    if (!file.isEmpty()) {
+    if (file.isObject()) {
       written.add(file.name());
       Fiber.await(
           tiers.warm(

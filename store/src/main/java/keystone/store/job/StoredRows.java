@@ -1,5 +1,7 @@
 package keystone.store.job;
 
+import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.Consumer;
 import keystone.blob.BlobStore;
 import keystone.blob.Urgency;
@@ -58,15 +60,18 @@ public final class StoredRows {
     IndexObject object = IndexObject.of(tiers, partition, file);
     var footer =
         (IndexObject.Contents) Fiber.await(tiers.footers().fetch(object, Urgency.BACKGROUND));
-    byte[][] slabs = new byte[object.slabCount()][];
-    for (int slab = 0; slab < slabs.length; slab++) {
-      slabs[slab] = Fiber.await(object.fetchSlab(slab, blobs, Urgency.BACKGROUND));
-    }
+    byte[][] slabs = Objects.requireNonNullElseGet(object.slabs(), () -> fetchBody(object));
     Chunk entries = new Chunk();
     for (IndexRun run : footer.runs()) {
       for (int page = 0; page < run.pageCount(); page++) {
         visitor.accept(entries.wrapFramed(Page.open(slabs, run.offset(page), run.sizeBytes(page))));
       }
     }
+  }
+
+  private byte[][] fetchBody(IndexObject object) {
+    byte[][] slabs = new byte[object.slabCount()][];
+    Arrays.setAll(slabs, slab -> Fiber.await(object.fetchSlab(slab, blobs, Urgency.BACKGROUND)));
+    return slabs;
   }
 }

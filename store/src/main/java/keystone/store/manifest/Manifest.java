@@ -96,19 +96,19 @@ public record Manifest(
     for (SegmentRef segment : segments) {
       sizes.put(segment.name(), segment.sizeBytes());
       segment.indexFiles().stream()
-          .filter(file -> !file.isEmpty())
+          .filter(SegmentRef.IndexFile::isObject)
           .forEach(file -> sizes.put(file.name(), file.sizeBytes()));
     }
     return sizes;
   }
 
-  /** The size of the segments and their index files. */
+  /** The size of the objects: segments and their index files. */
   public long sizeBytes() {
     long bytes = 0;
     for (SegmentRef segment : segments) {
       bytes += segment.sizeBytes();
       for (SegmentRef.IndexFile file : segment.indexFiles()) {
-        bytes += file.sizeBytes();
+        bytes += file.isObject() ? file.sizeBytes() : 0;
       }
     }
     return bytes;

@@ -1,5 +1,6 @@
 package keystone.store.manifest;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -93,7 +94,9 @@ public record SegmentRef(
    * The file of one index over one segment. It repeats the index's definition, so that a read needs
    * no catalog to use it.
    *
-   * @param name empty if the segment has nothing of the label or type, and so no object was made
+   * @param name empty if no object was made: the file is inline, or the segment has nothing of the
+   *     label or type
+   * @param inline all of a file that is too small to be worth an object, or else nothing
    */
   public record IndexFile(
       int indexId,
@@ -102,7 +105,10 @@ public record SegmentRef(
       List<Integer> properties,
       String name,
       long sizeBytes,
-      int footerBytes) {
+      int footerBytes,
+      ByteBuffer inline) {
+    private static final ByteBuffer NOT_INLINE = ByteBuffer.allocate(0);
+
     public static IndexFile of(Catalog.Index index, String name, long sizeBytes, int footerBytes) {
       return new IndexFile(
           index.id(),
@@ -111,27 +117,50 @@ public record SegmentRef(
           index.properties(),
           name,
           sizeBytes,
-          footerBytes);
+          footerBytes,
+          NOT_INLINE);
     }
 
     public boolean isEmpty() {
-      return name.isEmpty();
+      return sizeBytes == 0;
+    }
+
+    public boolean isObject() {
+      return !name.isEmpty();
+    }
+
+    public boolean isInline() {
+      return inline.hasRemaining();
+    }
+
+    /** The caller must not change them. */
+    @SuppressWarnings("ByteBufferBackingArray") // It wraps a whole array, to compare by content.
+    public byte[] inlineBytes() {
+      return inline.array();
+    }
+
+    /** The same file, with these bytes of its own in place of an object. */
+    public IndexFile inlined(byte[] bytes) {
+      return new IndexFile(
+          indexId, onEdges, labelOrType, properties, "", sizeBytes, footerBytes, ByteBuffer.wrap(bytes));
     }
 
     IndexFile named(String other) {
       return new IndexFile(
-          indexId, onEdges, labelOrType, properties, other, sizeBytes, footerBytes);
+          indexId, onEdges, labelOrType, properties, other, sizeBytes, footerBytes, inline);
     }
 
     static IndexFile read(ByteReader in) {
-      return new IndexFile(
+      IndexFile file = new IndexFile(
           in.readVarInt(),
           in.readBoolean(),
           in.readVarInt(),
           in.readList(ByteReader::readVarInt),
           in.readString(),
           in.readVarLong(),
-          in.readVarInt());
+          in.readVarInt(),
+          NOT_INLINE);
+      return file.isEmpty() || file.isObject() ? file : file.inlined(in.readBytes());
     }
 
     void write(ByteWriter out) {
@@ -142,6 +171,9 @@ public record SegmentRef(
       out.writeString(name);
       out.writeVarLong(sizeBytes);
       out.writeVarInt(footerBytes);
+      if (isInline()) {
+        out.writeBytes(inlineBytes());
+      }
     }
   }
 
@@ -211,7 +243,7 @@ public record SegmentRef(
   public SegmentRef renamed(UnaryOperator<String> newName) {
     List<IndexFile> files =
         indexFiles.stream()
-            .map(file -> file.isEmpty() ? file : file.named(newName.apply(file.name)))
+            .map(file -> file.isObject() ? file.named(newName.apply(file.name)) : file)
             .toList();
     return new SegmentRef(
         newName.apply(name), sizeBytes, footerBytes, version, age, layout, contents, files);
@@ -229,7 +261,7 @@ public record SegmentRef(
   /** The segment and its index files. */
   public List<String> objectNames() {
     List<String> names = new ArrayList<>(List.of(name));
-    indexFiles.stream().filter(file -> !file.isEmpty()).forEach(file -> names.add(file.name));
+    indexFiles.stream().filter(IndexFile::isObject).forEach(file -> names.add(file.name));
     return names;
   }
 }

@@ -36,17 +36,17 @@ public record Layer(
   /** The handle of one of the segment's index files, or null if that is empty. */
   public @Nullable IndexObject indexObject(IndexFile file) {
     for (IndexObject object : indexObjects) {
-      if (object.name().equals(file.name())) {
+      if (object.indexId() == file.indexId()) {
         return object;
       }
     }
     return null;
   }
 
-  /** The segment and its index files. */
+  /** The segment, and those of its index files that are not inline. */
   public List<StoredObject> objects() {
     List<StoredObject> objects = new ArrayList<>(List.of(segment));
-    objects.addAll(indexObjects);
+    indexObjects.stream().filter(each -> !each.name().isEmpty()).forEach(objects::add);
     return objects;
   }
 

@@ -29,6 +29,14 @@ public record SegmentLimits(
     return 8L * recordBytes;
   }
 
+  /**
+   * So much of a segment's index files goes in its reference. As objects they would double or treble
+   * the requests of a small flush, and the time that it takes.
+   */
+  public int inlineIndexBytes() {
+    return blockBytes / 2;
+  }
+
   public int groupRows() {
     return chunkRows * groupChunks;
   }

@@ -99,7 +99,7 @@ public abstract class StoredObject {
 
   /** Makes the body resident, or drops it. The object is open. */
   void setSlabs(byte @Nullable [][] body) {
-    keepSlabs(body);
+    slabs = body;
   }
 
   public final int slabCount() {
@@ -119,8 +119,10 @@ public abstract class StoredObject {
     return footerBytes;
   }
 
-  final void keepSlabs(byte @Nullable [][] body) {
-    slabs = body;
+  /** Takes all the slabs of an object that is in no store, and that {@link Tiers} does not hold. */
+  protected final void keepForGood(List<byte[]> whole) {
+    keptFooter = footerOfWritten(whole);
+    slabs = whole.toArray(byte[][]::new);
   }
 
   /** The footer, out of all of the object's slabs as they were written. */

@@ -308,8 +308,7 @@ public final class Tiers {
   /** A handle on a segment that a job has written to memory, and that nothing else will read. */
   public Segment scratchSegment(SegmentRef ref, List<byte[]> slabs) {
     Segment segment = new Segment(ref, shapes);
-    segment.keptFooter = segment.footerOfWritten(slabs);
-    segment.keepSlabs(slabs.toArray(byte[][]::new));
+    segment.keepForGood(slabs);
     return segment;
   }
 
