@@ -3,6 +3,10 @@ package keystone.store;
 import static keystone.store.testing.Reads.count;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -38,14 +42,44 @@ class KeyPagesTest {
     assertThat(existing(LongStream.range(0, 2000))).isEqualTo(900);
   }
 
+  @Test
+  void stringKeysAreToldFromTheirPrefixesAndExtensions() {
+    List<String> keys = new ArrayList<>(List.of("", "é", "x".repeat(9_000)));
+    IntStream.range(0, 6_000).mapToObj(n -> "user-" + Integer.toString(3 * n, 2)).forEach(keys::add);
+    store(Stream.concat(named(keys.stream()), Stream.of(VertexId.of(0, 5))), _ -> true);
+
+    assertThat(existing(named(keys.stream()))).isEqualTo(keys.size());
+    assertThat(existing(named(keys.stream().map(key -> key + "1")))).isZero();
+    assertThat(existing(LongStream.range(0, 10))).isOne();
+  }
+
+  @Test
+  void stringKeysAreCheckedWithoutTheirRecords() {
+    List<String> keys = IntStream.range(0, 5_000).mapToObj("account-%08d"::formatted).toList();
+    store(named(keys.stream()), _ -> true);
+
+    assertThat(existing(named(keys.stream().limit(500)))).isEqualTo(500);
+    long footerBytes = test.partition.manifest().segments().getFirst().footerBytes();
+    assertThat(test.store.status().coldReads()).isLessThan(25);
+    assertThat(test.partition.manifest().sizeBytes() - footerBytes).isLessThan(5_000 * 140);
+  }
+
+  private static Stream<VertexId> named(Stream<String> keys) {
+    return keys.map(key -> VertexId.of(0, key));
+  }
+
   private void store(long[] keys, long firstDeleted) {
-    List<VertexId> sorted =
-        LongStream.of(keys).mapToObj(key -> VertexId.of(0, key)).sorted(VertexKey.ORDER).toList();
+    store(LongStream.of(keys).mapToObj(key -> VertexId.of(0, key)), id -> id.key() < firstDeleted);
+  }
+
+  private void store(Stream<VertexId> vertices, Predicate<VertexId> exists) {
+    List<VertexId> sorted = vertices.sorted(VertexKey.ORDER).toList();
     test.importSegment(writer -> {
       for (VertexId vertex : sorted) {
-        writer.vertex(0, vertex.key(), null);
-        if (vertex.key() < firstDeleted) {
+        writer.vertex(0, vertex.key(), vertex.text());
+        if (exists.test(vertex)) {
           writer.row();
+          writer.put(0, "a row of a usual size ".repeat(4));
         } else {
           writer.rowTombstone();
         }
@@ -54,7 +88,11 @@ class KeyPagesTest {
   }
 
   private long existing(LongStream keys) {
-    VertexId[] vertices = keys.mapToObj(key -> VertexId.of(0, key)).toArray(VertexId[]::new);
+    return existing(keys.mapToObj(key -> VertexId.of(0, key)));
+  }
+
+  private long existing(Stream<VertexId> ids) {
+    VertexId[] vertices = ids.toArray(VertexId[]::new);
     return count(test.read(ReadSpec.Fetch.EXISTENCE, Reads.of(vertices)));
   }
 }

@@ -40,7 +40,7 @@ final class BlockWriter {
   BlockWriter(PageWriter pages, SegmentLimits limits, Age age) {
     this.pages = pages;
     blockBytes = limits.blockBytes();
-    keys = new KeyPages.Writer(limits.chunkRows());
+    keys = new KeyPages.Writer(limits);
     isYoung = age == Age.FRESH || age == Age.RECENT;
   }
 
@@ -71,6 +71,7 @@ final class BlockWriter {
       record.writeRaw(block.array(), start, block.size() - start);
       block.truncate(start);
       endBlock();
+      keys.writeFullPages(pages);
       block.writeRaw(record.array(), 0, record.size());
       record.clear();
       firstHash = BlockIndex.between(lastHash, vertex.hash());

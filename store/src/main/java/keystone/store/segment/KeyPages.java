@@ -16,14 +16,16 @@ import keystone.store.page.PageWriter;
 import keystone.store.page.Pages;
 
 /**
- * The integer keys that have a row in a segment, exactly, in pages of their own. A key takes one to
- * four bytes as a rule, where its record takes hundreds, so the cache can hold all of a label's.
+ * The keys that have a row in a segment, exactly, in pages of their own. An integer takes one to
+ * four bytes as a rule, where its record takes hundreds, so memory can hold all of a label's.
  * Whether a vertex exists, which nearly every write asks, then needs nothing cold. Immutable.
  *
  * <pre>
- * in the footer  count (label count (firstKey:long offset size)*)*
+ * in the footer  count (label count (first:long offset size)*)*
  * page           a framed {@link Chunk} of one column: each key's distance from the one before
  * </pre>
+ *
+ * <p>A label's string keys are listed under the label's complement, and are in {@link TextKeys}.
  */
 public final class KeyPages {
   static final KeyPages NONE = new KeyPages();
@@ -58,52 +60,77 @@ public final class KeyPages {
 
   /** Whether the pages can say if the vertex has a row. */
   public boolean cover(VertexKey vertex) {
-    return vertex.text() == null && byLabel.containsKey(vertex.label());
+    return byLabel.containsKey(listedLabel(vertex));
   }
 
   /** For a vertex that they cover. */
   public Answer find(VertexKey vertex, Pages pages) {
-    Run run = Objects.requireNonNull(byLabel.get(vertex.label()));
-    int found = Arrays.binarySearch(run.firstKeys, vertex.key());
-    if (found >= -1) {
+    Run run = Objects.requireNonNull(byLabel.get(listedLabel(vertex)));
+    byte[] utf8 = vertex.utf8();
+    int found = Arrays.binarySearch(run.firstKeys, utf8 == null ? vertex.key() : TextKeys.placeOf(vertex));
+    if (found == -1 || (found >= 0 && utf8 == null)) {
       return found >= 0 ? Answer.HAS_ROW : Answer.NO_ROW;
     }
-    int number = -found - 2;
+    int number = found >= 0 ? found : -found - 2;
     ByteReader page = pages.page(run.offsets[number], run.sizes[number]);
     if (page == null) {
       return Answer.WANTED;
     }
+    boolean has = utf8 == null ? has(page, run.firstKeys[number], vertex.key()) : TextKeys.has(page, utf8);
+    return has ? Answer.HAS_ROW : Answer.NO_ROW;
+  }
+
+  private static int listedLabel(VertexKey vertex) {
+    return vertex.text() == null ? vertex.label() : ~vertex.label();
+  }
+
+  private static boolean has(ByteReader page, long firstKey, long sought) {
     Chunk distances = new Chunk().wrapFramed(page);
-    long key = run.firstKeys[number];
-    for (int row = 0; row < distances.rows() && key < vertex.key(); row++) {
+    long key = firstKey;
+    for (int row = 0; row < distances.rows() && key < sought; row++) {
       key += distances.bits(0, row);
     }
-    return key == vertex.key() ? Answer.HAS_ROW : Answer.NO_ROW;
+    return key == sought;
   }
 
   long memoryBytes() {
     return byLabel.values().stream().mapToLong(run -> 96 + 20L * run.sizes.length).sum();
   }
 
-  /** Gathers keys, at eight bytes each, and writes them when the segment ends. */
+  /** Gathers integers, at eight bytes each, and writes them when the segment ends. */
   static final class Writer {
     private final Int2ObjectMap<LongArrayList> keysByLabel = new Int2ObjectLinkedOpenHashMap<>();
+    private final Int2ObjectMap<TextKeys> textsByLabel = new Int2ObjectLinkedOpenHashMap<>();
+    private final SegmentLimits limits;
     private final int keysPerPage;
 
-    Writer(int keysPerPage) {
-      this.keysPerPage = keysPerPage;
+    Writer(SegmentLimits limits) {
+      this.limits = limits;
+      this.keysPerPage = limits.chunkRows();
     }
 
     void add(VertexKey vertex) {
       if (vertex.text() == null) {
         keysByLabel.computeIfAbsent(vertex.label(), _ -> new LongArrayList()).add(vertex.key());
+      } else {
+        textsByLabel.computeIfAbsent(vertex.label(), _ -> new TextKeys(limits)).add(vertex);
       }
+    }
+
+    /** Strings are too long to hold until the end. Call it between blocks. */
+    void writeFullPages(PageWriter pages) {
+      textsByLabel.values().forEach(texts -> texts.writePageIfFull(pages));
     }
 
     /** A label with only a few keys is left out: it would cost the footer more than it saves. */
     void write(PageWriter pages, ByteWriter footer) {
       keysByLabel.values().removeIf(keys -> keys.size() < keysPerPage / 8);
-      footer.writeVarInt(keysByLabel.size());
+      textsByLabel.values().removeIf(texts -> texts.count() < keysPerPage / 8);
+      footer.writeVarInt(keysByLabel.size() + textsByLabel.size());
+      textsByLabel.forEach((label, texts) -> {
+        footer.writeVarInt(~label);
+        texts.finish(pages, footer);
+      });
       keysByLabel.forEach((label, keys) -> {
         Arrays.sort(keys.elements(), 0, keys.size());
         footer.writeVarInt(label);
