@@ -307,9 +307,7 @@ class TiersTest {
 
   @Test
   void ofTheStandbysOnlyTheSuccessorKeepsItsWindow() {
-    TestStore test = loaded(1_500_000);
-    test.catalog = TestStore.catalogWith(List.of(new Catalog.TimeProperty(0, TIME, 1)), List.of());
-    test.mergeWhileDue();
+    TestStore test = withWindow(1_500_000);
     test.store.setStandby(test.partition.id(), true);
     maintain(test);
     assertThat(test.store.status().residentBytes()).isZero();
@@ -321,6 +319,48 @@ class TiersTest {
     long coldReads = test.store.status().coldReads();
     assertThat(count(test.read(expand(IDS, Limit.NONE, recent), vertices(0, 100)))).isEqualTo(200);
     assertThat(test.store.status().coldReads()).isEqualTo(coldReads);
+  }
+
+  @Test
+  void aSuccessorWithRoomForItsWindowAloneNeedsNoOldFooter() {
+    TestStore roomy = withWindow(1_500_000);
+    long windowBytes = roomy.store.status().residentBytes();
+    long footerBytes = roomy.store.status().footerBytes();
+    TestStore test = withWindow((long) ((windowBytes + footerBytes * 0.8) / 0.85));
+    test.store.setStandby(test.partition.id(), true);
+    test.store.setSuccessor(test.partition.id(), true);
+    maintain(test);
+
+    assertThat(test.partition.view().layers().getFirst().segment().footer()).isNull();
+    Filter recent = new Filter(TIME, Comparison.GREATER_OR_EQUAL, DEGREE - 2L);
+    assertThat(count(test.read(expand(IDS, Limit.NONE, recent), vertices(0, 100)))).isEqualTo(200);
+    assertThat(test.fetchRounds).isZero();
+    assertThat(count(test.read(ALL_EDGES, vertices(0, 100)))).isEqualTo(100 * DEGREE);
+  }
+
+  @Test
+  void keyPagesOutlastListsThatAreReadOnce() {
+    TestStore test = loaded(300_000);
+    test.read(ReadSpec.Fetch.EXISTENCE, vertices(0, 1));
+    maintain(test);
+    test.read(ReadSpec.Fetch.EXISTENCE, vertices(0, VERTICES));
+    for (int from = 0; from < VERTICES; from += 500) {
+      test.read(ALL_EDGES, vertices(from, from + 500));
+      test.store.maintain();
+    }
+
+    int rounds = test.fetchRounds;
+    assertThat(count(test.read(ReadSpec.Fetch.EXISTENCE, vertices(0, 2 * VERTICES))))
+        .isEqualTo(VERTICES);
+    assertThat(test.fetchRounds).isEqualTo(rounds);
+  }
+
+  private static TestStore withWindow(long memoryBytes) {
+    TestStore test = loaded(memoryBytes);
+    test.catalog = TestStore.catalogWith(List.of(new Catalog.TimeProperty(0, TIME, 1)), List.of());
+    test.mergeWhileDue();
+    maintain(test);
+    return test;
   }
 
   @ParameterizedTest

@@ -2,6 +2,8 @@ package keystone.store.job;
 
 import java.util.List;
 import keystone.model.catalog.Catalog;
+import keystone.model.VertexHash;
+import keystone.store.manifest.SegmentRef;
 import keystone.store.partition.Layer;
 
 /**
@@ -9,14 +11,15 @@ import keystone.store.partition.Layer;
  * laid out by time. {@code keystone bench merge-policies} compares several.
  *
  * @param fresh for the flushes above the recent window
- * @param refillShare the flushes are merged into the window once they are this share of it. Memory
- *     holds both, so up to this much more than the window
+ * @param refillShare the flushes are merged into the window once they are this share of it, on
+ *     average. Memory holds both
  * @param old for the slices that have left it
  * @param absorbedBytesPerVertex a flush rewrites the one before it, rather than add a segment, if
  *     that has at most this much for each vertex that has changed
  */
 public record MergePolicy(
     Tiering fresh, double refillShare, Tiering old, long absorbedBytesPerVertex) {
+  private static final double REFILL_SPREAD = 0.5;
   /**
    * For the fewest segments, and for any partition without a window, all of whose segments every
    * read meets. A changed vertex adds about 25 bytes, so a flush may write twenty times its own.
@@ -62,6 +65,16 @@ public record MergePolicy(
       }
       return start;
     }
+  }
+
+  /**
+   * How much of flushes a window takes in at a time. Partitions fill at the same rate, so with one
+   * share for all they would be at their largest together, and then all merge at once. A window's
+   * name is new each time, and serves as a random number that every replica knows.
+   */
+  double refillBytes(SegmentRef window) {
+    double draw = (double) VertexHash.ofText(window.name()) / Long.MAX_VALUE;
+    return refillShare * (1 + REFILL_SPREAD * draw) * (double) window.sizeBytes();
   }
 
   /** The policy for a partition under a catalog. */

@@ -17,6 +17,8 @@ import keystone.store.filter.RowFilter;
 import keystone.store.segment.ListTag;
 import keystone.store.segment.LongList;
 import keystone.store.segment.SegmentFooter;
+import keystone.store.tier.Fetches;
+import keystone.store.tier.Segment;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that a hop asks of an edge: the spec's part, and the current vertex's. */
@@ -65,10 +67,13 @@ final class EdgeFilter {
   }
 
   /** Whether no row that a segment has in one of the current vertex's lists can pass. */
-  boolean excludes(SegmentFooter footer, int tag, Shape summary) {
+  boolean excludes(Segment segment, int tag, Shape summary, Fetches fetches) {
+    if (conditions.excludes(summary)) {
+      return true;
+    }
     VertexColumn partners = input.partners();
-    return conditions.excludes(summary)
-        || (partners != null
+    SegmentFooter footer = partners == null ? null : fetches.footer(segment);
+    return (partners != null && footer != null
             && !footer.pairs().mayJoin(tag, input.vertices().hash(target), partners.hash(target)));
   }
 

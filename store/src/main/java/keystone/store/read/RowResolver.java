@@ -120,7 +120,7 @@ public final class RowResolver {
       if (tokenMask == 0 && footer.keys().cover(vertex)) {
         KeyPages.Answer answer =
             footer.mayContain(vertex.hash())
-                ? footer.keys().find(vertex, fetches.pages(segment, true))
+                ? segment.findKey(footer.keys(), vertex, fetches)
                 : KeyPages.Answer.NO_ROW;
         if (answer == KeyPages.Answer.HAS_ROW) {
           chunk.wrap(NO_COLUMNS, 1, NO_BYTES, 0);

@@ -9,7 +9,7 @@ import keystone.store.memory.Entry;
 import keystone.store.memory.MemoryTable;
 import keystone.store.partition.PartitionView;
 import keystone.store.segment.ListTag;
-import keystone.store.segment.SegmentFooter;
+import keystone.store.segment.ListSummaries;
 import keystone.store.segment.VertexKey;
 import keystone.store.segment.VertexRecord;
 import keystone.store.tier.ResidentRecords;
@@ -106,16 +106,16 @@ final class VertexLayers {
   /** Bounds may rule out a segment's rows, but never its tombstones for older segments. */
   private boolean isWorthFetching(
       Segment segment, @Nullable EdgeFilter filter, boolean forTombstones) {
-    SegmentFooter footer = context.fetches.footer(segment);
-    if (footer == null) {
+    ListSummaries summaries = segment.summaries(context.fetches);
+    if (summaries == null) {
       return false;
     }
     int[] tags = lists.fixedTags();
-    for (int tag : tags != null ? tags : footer.tags().intStream().map(ListTag::listOf).toArray()) {
-      Shape rows = footer.summary(tag);
+    for (int tag : tags != null ? tags : summaries.tags().intStream().map(ListTag::listOf).toArray()) {
+      Shape rows = summaries.of(tag);
       if (lists.wants(tag)
-          && ((rows != null && (filter == null || !filter.excludes(footer, tag, rows)))
-              || (forTombstones && footer.summary(ListTag.tombstonesOf(tag)) != null))) {
+          && ((rows != null && (filter == null || !filter.excludes(segment, tag, rows, context.fetches)))
+              || (forTombstones && summaries.of(ListTag.tombstonesOf(tag)) != null))) {
         return true;
       }
     }

@@ -42,6 +42,8 @@ public final class KeyPages {
 
   private final Int2ObjectMap<Run> byLabel = new Int2ObjectArrayMap<>(0);
 
+  private long pageBytes;
+
   private KeyPages() {}
 
   KeyPages(ByteReader in) {
@@ -53,9 +55,15 @@ public final class KeyPages {
         run.firstKeys[page] = in.readLong();
         run.offsets[page] = in.readVarLong();
         run.sizes[page] = in.readVarInt();
+        pageBytes += run.sizes[page];
       }
       byLabel.put(label, run);
     }
+  }
+
+  /** The size of all the pages. */
+  public long pageBytes() {
+    return pageBytes;
   }
 
   /** Whether the pages can say if the vertex has a row. */

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * footer = magic:int version:int recordCount
  *          count (tag shape)*                      the shapes that records name by number
- *          count (tag shape)*                      a summary of all rows with each tag
+ *          count (tag shape)*                      {@link ListSummaries}
  *          count label*                            the labels that have a row or row tombstone
  *          index                                   {@link BlockIndex}
  *          filter                                  of the records' hashes
@@ -38,7 +38,7 @@ public final class SegmentFooter implements Footer {
 
   private final int recordCount;
   private final Shape[] shapes;
-  private final Int2ObjectMap<Shape> summaries = new Int2ObjectOpenHashMap<>(4);
+  private final ListSummaries summaries;
   private final IntSet labels;
   private final BlockIndex blocks;
   private final BloomFilter filter;
@@ -57,13 +57,8 @@ public final class SegmentFooter implements Footer {
       // A shape for one list alone is rarely met again, and would only fill the node's table.
       shapes[i] = isGeneral(scratch) ? interned.intern(scratch) : scratch.copy();
     }
-    boolean tombstones = false;
-    for (int left = in.readCount(); left > 0; left--) {
-      int tag = in.readVarInt();
-      summaries.put(tag, scratch.read(tag, in).copy());
-      tombstones |= ListTag.isEdges(tag) && ListTag.isTombstones(tag);
-    }
-    hasTombstones = tombstones;
+    summaries = new ListSummaries(in);
+    hasTombstones = summaries.tags().intStream().anyMatch(tag -> ListTag.isEdges(tag) && ListTag.isTombstones(tag));
     labels = new IntOpenHashSet(in.readIntArray());
     blocks = BlockIndex.read(in, version);
     filter = BloomFilter.read(in);
@@ -82,12 +77,11 @@ public final class SegmentFooter implements Footer {
 
   /** The bounds of all rows with a tag, or null if the segment has none. */
   public @Nullable Shape summary(int tag) {
-    return summaries.get(tag);
+    return summaries.of(tag);
   }
 
-  /** Every tag that occurs. */
-  public IntSet tags() {
-    return summaries.keySet();
+  public ListSummaries summaries() {
+    return summaries;
   }
 
   public boolean hasEdgeTombstones() {
@@ -123,7 +117,7 @@ public final class SegmentFooter implements Footer {
   public long memoryBytes() {
     return FIXED_OVERHEAD_BYTES
         + 48L * shapes.length
-        + summaries.values().stream().mapToLong(summary -> 64 + 32L * summary.columns()).sum()
+        + summaries.memoryBytes()
         + blocks.memoryBytes()
         + filter.sizeBytes()
         + keys.memoryBytes()

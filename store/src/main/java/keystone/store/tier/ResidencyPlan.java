@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Predicate;
 import keystone.store.manifest.SegmentRef.Age;
 
 /**
@@ -34,6 +35,9 @@ final class ResidencyPlan {
    * Flushed changes where no window is declared. Every lookup meets them, and merges renew them.
    */
   private static final double CHANGES_SHARE = 0.6;
+
+  /** Key pages that writes have asked for. Any that are left over compete in the cache. */
+  private static final double KEY_SHARE = 0.15;
 
   /** What a standby keeps for a failover. */
   static final double SPARE_SHARE = 0.3;
@@ -73,10 +77,12 @@ final class ResidencyPlan {
   final SequencedSet<StoredObject> bodies = new LinkedHashSet<>();
 
   final Set<StoredObject> footers = new HashSet<>();
+  final Set<StoredObject> keyPages = new HashSet<>();
   final boolean hasWindow;
   private final long budgetBytes;
   private long footerBytes;
   private long bodyBytes;
+  private long keyBytes;
 
   ResidencyPlan(List<StoredObject> objects, long budgetBytes) {
     this.budgetBytes = budgetBytes;
@@ -141,11 +147,10 @@ final class ResidencyPlan {
     boolean worthRoom = mostlyFits || (hasWindow && use == Use.SUCCESSOR);
     boolean spare = unread && !worthRoom;
     double share = use == Use.SUCCESSOR && hasWindow ? RESIDENT_SHARE : WINDOW_SHARE;
-    for (StoredObject object : objects) {
-      if (footerBytes + bodyBytes + object.footerMemoryBytes <= budgetBytes * share) {
-        addFooter(object, spare ? SPARE_FOOTER_SHARE : FOOTER_SHARE);
-      }
-    }
+    // What takes over must answer hops in the window at once. Its first cold read can wait.
+    Predicate<StoredObject> canWait = object -> unread && !mostlyFits && object.isSummarised();
+    double footerShare = spare ? SPARE_FOOTER_SHARE : FOOTER_SHARE;
+    addFooters(objects, canWait.negate(), footerShare, share);
     boolean inWindow = hasWindow && !unread;
     double otherShare = use == Use.SERVED ? CHANGES_SHARE : SPARE_SHARE;
     for (StoredObject object : objects) {
@@ -154,6 +159,31 @@ final class ResidencyPlan {
       } else if (object.isYoung()) {
         addBody(object, inWindow ? WINDOW_SHARE : worthRoom ? RESIDENT_SHARE : otherShare);
       }
+    }
+    addFooters(objects, canWait, footerShare, share);
+    if (!unread && !mostlyFits) {
+      objects.forEach(this::addKeyPages);
+    }
+  }
+
+  private void addFooters(
+      List<StoredObject> objects, Predicate<StoredObject> chosen, double footerShare, double share) {
+    for (StoredObject object : objects) {
+      if (chosen.test(object) && footerBytes + bodyBytes + object.footerMemoryBytes <= budgetBytes * share) {
+        addFooter(object, footerShare);
+      }
+    }
+  }
+
+  private void addKeyPages(StoredObject object) {
+    long bytes = object.keyPages.wantedBytes();
+    if (bytes > 0
+        && !bodies.contains(object)
+        && keyBytes + bytes <= budgetBytes * KEY_SHARE
+        && footerBytes + bodyBytes + bytes <= budgetBytes * WINDOW_SHARE) {
+      keyPages.add(object);
+      keyBytes += bytes;
+      bodyBytes += bytes;
     }
   }
 

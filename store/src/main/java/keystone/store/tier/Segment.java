@@ -3,7 +3,10 @@ package keystone.store.tier;
 import keystone.model.io.ByteReader;
 import keystone.store.column.Shapes;
 import keystone.store.manifest.SegmentRef;
+import keystone.store.segment.KeyPages;
+import keystone.store.segment.ListSummaries;
 import keystone.store.segment.SegmentFooter;
+import keystone.store.segment.VertexKey;
 import org.jspecify.annotations.Nullable;
 
 /** This node's handle on a segment. Readers on any thread take what is in memory at the moment. */
@@ -13,6 +16,7 @@ public final class Segment extends StoredObject {
   // Guessed from the size of their filter, until the footer has been read once.
   private volatile int recordCount;
   private volatile @Nullable ResidentRecords resident;
+  private volatile @Nullable ListSummaries oldSummaries;
 
   Segment(SegmentRef ref, Shapes shapes) {
     super(ref.name(), ref.sizeBytes(), ref.footerBytes());
@@ -31,6 +35,21 @@ public final class Segment extends StoredObject {
     return resident;
   }
 
+  /**
+   * The bounds of its lists, or null if they are not at hand. An old segment's outlast its footer,
+   * since they are all that a hop within the recent window needs of it.
+   */
+  public @Nullable ListSummaries summaries(Fetches fetches) {
+    ListSummaries kept = oldSummaries;
+    SegmentFooter footer = kept == null ? fetches.footer(this) : null;
+    return footer == null ? kept : footer.summaries();
+  }
+
+  /** For a vertex that its footer's key pages cover. */
+  public KeyPages.Answer findKey(KeyPages keys, VertexKey vertex, Fetches fetches) {
+    return keys.find(vertex, keyPages.through(fetches, this, keys.pageBytes()));
+  }
+
   /** Whether its edges have left their recent window. */
   public boolean isOld() {
     return age == SegmentRef.Age.OLD;
@@ -40,7 +59,13 @@ public final class Segment extends StoredObject {
   protected SegmentFooter decode(ByteReader payload) {
     SegmentFooter footer = new SegmentFooter(payload, shapes);
     recordCount = footer.recordCount();
+    oldSummaries = isOld() ? footer.summaries() : null;
     return footer;
+  }
+
+  @Override
+  boolean isSummarised() {
+    return oldSummaries != null;
   }
 
   @Override

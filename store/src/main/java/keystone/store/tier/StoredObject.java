@@ -21,6 +21,8 @@ public abstract class StoredObject {
   volatile @Nullable Footer keptFooter;
   volatile long footerMemoryBytes;
 
+  final KeptKeyPages keyPages = new KeptKeyPages();
+
   // Set before the handle is shared. It is never reused on this node.
   int number;
   Heat heat = new Heat();
@@ -80,6 +82,11 @@ public abstract class StoredObject {
   /** Whether the object is likely to be read far more than its share. */
   public final boolean isYoung() {
     return age() == Age.FRESH || age() == Age.RECENT;
+  }
+
+  /** Whether a read within a recent window can pass it over without its footer. */
+  boolean isSummarised() {
+    return false;
   }
 
   /** What the body takes when it is resident. */

@@ -332,6 +332,7 @@ public final class Tiers {
       if (object.slabs() != null && !plan.bodies.contains(object)) {
         object.setSlabs(null);
       }
+      object.keyPages.setKept(plan.keyPages.contains(object));
       if (object.isOpen() && !object.loading && !plan.footers.contains(object)) {
         footers.evict(object);
         object.heat.footerEvicted();
@@ -342,6 +343,7 @@ public final class Tiers {
     residentBytes = 0;
     for (StoredObject object : objects.values()) {
       residentBytes += object.slabs() != null || object.loading ? object.residentBytes() : 0;
+      residentBytes += object.keyPages.reservedBytes();
     }
     for (StoredObject object : plan.bodies) {
       object.heat.favoured = true;
