@@ -25,6 +25,9 @@ import keystone.model.io.ByteWriter;
 public final class PartitionLog {
   private static final int MIN_CAPACITY_BYTES = 32;
 
+  /** Arrays grow by only a quarter, since their spare room counts against unflushed writes. */
+  private static final int GROWTH_DIVISOR = 4;
+
   private final long baseIndex;
   private final long baseTerm;
   private byte[] bytes;
@@ -113,6 +116,15 @@ public final class PartitionLog {
     return sizeBytes;
   }
 
+  /** With its spare room. */
+  public long memoryBytes() {
+    return bytes.length + (long) Integer.BYTES * starts.length;
+  }
+
+  public int recordCount() {
+    return count;
+  }
+
   /** Loads the end of the log, so that it is in the processor's cache when it is next used. */
   public int touchTail() {
     return starts[count] + (sizeBytes < bytes.length ? bytes[sizeBytes] : 0);
@@ -145,7 +157,7 @@ public final class PartitionLog {
   public void append(byte[] source, int offset, int length) {
     int needed = Math.addExact(sizeBytes(), length);
     if (needed > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(needed, bytes.length + bytes.length / 2));
+      bytes = Arrays.copyOf(bytes, Math.max(needed, bytes.length + bytes.length / GROWTH_DIVISOR));
     }
     System.arraycopy(source, offset, bytes, sizeBytes(), length);
     index(length);
@@ -197,7 +209,7 @@ public final class PartitionLog {
   private void index(int length) {
     for (Records records = new Records(bytes, sizeBytes(), length); records.next(); ) {
       if (count + 1 == starts.length) {
-        starts = Arrays.copyOf(starts, starts.length + starts.length / 2);
+        starts = Arrays.copyOf(starts, starts.length + starts.length / GROWTH_DIVISOR);
       }
       starts[++count] = records.end();
       lastTermFromIndex = records.term() == lastTerm ? lastTermFromIndex : lastIndex();

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * replicated, so truncation never has to bring back changes that a flush let go.
  */
 public final class Copy {
+  /** A primary's list of commits takes 30 bytes for two records, and one copy in three has one. */
+  private static final long COMMIT_BYTES_PER_RECORD = 5;
+
   private final Partition data;
   private final SequencedMap<TransactionId, Pending> pending = new LinkedHashMap<>();
   private final List<LoggedManifest> uninstalled = new ArrayList<>();
@@ -146,9 +149,9 @@ public final class Copy {
     return Math.max(commitVersion, latestManifest().version());
   }
 
-  /** What a flush would free. The log counts twice, for its spare room and what indexes it. */
+  /** What a flush would free. */
   public long memoryBytes() {
-    return 2L * flushableBytes() + data.memoryBytes();
+    return log.memoryBytes() - manifestBytes + COMMIT_BYTES_PER_RECORD * log.recordCount() + data.memoryBytes();
   }
 
   /** Loads what the next record will touch. The result means nothing. */

@@ -200,7 +200,7 @@ public final class MemoryTable {
     byte[] bytes = arena;
     int needed = Math.addExact(offset, size + Bits.PADDING_BYTES);
     if (needed > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(512, Math.max(needed, needed + (needed >> 1))));
+      bytes = Arrays.copyOf(bytes, Math.max(512, Math.max(needed, needed + (needed >> 2))));
       arena = bytes;
     }
     System.arraycopy(source, start, bytes, offset, size);
