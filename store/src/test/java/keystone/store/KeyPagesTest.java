@@ -4,12 +4,12 @@ import static keystone.store.testing.Reads.count;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import keystone.model.VertexId;
 import keystone.model.read.ReadSpec;
 import keystone.store.segment.VertexKey;
@@ -45,7 +45,9 @@ class KeyPagesTest {
   @Test
   void stringKeysAreToldFromTheirPrefixesAndExtensions() {
     List<String> keys = new ArrayList<>(List.of("", "é", "x".repeat(9_000)));
-    IntStream.range(0, 6_000).mapToObj(n -> "user-" + Integer.toString(3 * n, 2)).forEach(keys::add);
+    IntStream.range(0, 6_000)
+        .mapToObj(n -> "user-" + Integer.toString(3 * n, 2))
+        .forEach(keys::add);
     store(Stream.concat(named(keys.stream()), Stream.of(VertexId.of(0, 5))), _ -> true);
 
     assertThat(existing(named(keys.stream()))).isEqualTo(keys.size());

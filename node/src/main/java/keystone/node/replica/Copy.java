@@ -151,7 +151,10 @@ public final class Copy {
 
   /** What a flush would free. */
   public long memoryBytes() {
-    return log.memoryBytes() - manifestBytes + COMMIT_BYTES_PER_RECORD * log.recordCount() + data.memoryBytes();
+    return log.memoryBytes()
+        - manifestBytes
+        + COMMIT_BYTES_PER_RECORD * log.recordCount()
+        + data.memoryBytes();
   }
 
   /** Loads what the next record will touch. The result means nothing. */

@@ -1,5 +1,6 @@
 package keystone.node.replica;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import keystone.wire.storage.AppendReply;
 import keystone.wire.storage.Room;
 
@@ -7,8 +8,10 @@ import keystone.wire.storage.Room;
  * Turns this node's unflushed bytes into a demand on primaries, here and elsewhere: only a primary
  * can flush, and a node holds mostly backups.
  *
- * <p>Past half of the budget it asks for every partition whose log is at least its average. Some
- * partition always has one, and no flush is spent on a small one. Call it on the node's loop.
+ * <p>It asks for just enough of the longest logs to keep three eighths of the budget in use. So
+ * partitions take turns, each is flushed at nearly twice the average size, and flushes come as
+ * evenly as writes do. If that falls behind, it asks for every log that is at least the average.
+ * Call it on the node's loop.
  */
 public final class MemoryPressure {
   /** A log this short holds no write, only the starts of terms. */
@@ -22,9 +25,9 @@ public final class MemoryPressure {
 
   private final Replicas replicas;
   private final long budgetBytes;
+  private final IntArrayList logs = new IntArrayList();
   private int flushAboveBytes = AppendReply.NO_PRESSURE;
   private long logBytes;
-  private int meanLogBytes;
   private int wantTicks;
 
   public MemoryPressure(Replicas replicas, long budgetBytes) {
@@ -34,8 +37,8 @@ public final class MemoryPressure {
 
   /** Looks at every copy, so call it a few times a second. */
   public void update() {
+    logs.clear();
     long writtenBytes = 0;
-    int written = 0;
     logBytes = 0;
     for (Replica replica : replicas.all()) {
       Copy copy = replica.copy();
@@ -43,14 +46,29 @@ public final class MemoryPressure {
         logBytes += copy.log().sizeBytes();
         if (copy.flushableBytes() > IDLE_LOG_BYTES) {
           writtenBytes += copy.flushableBytes();
-          written++;
+          logs.add(copy.flushableBytes());
         }
       }
     }
-    boolean pressed = written > 0 && (isRoomWanted() || replicas.memoryBytes() > budgetBytes / 2);
-    meanLogBytes = written == 0 ? Integer.MAX_VALUE : (int) (writtenBytes / written);
-    flushAboveBytes = pressed ? meanLogBytes - 1 : AppendReply.NO_PRESSURE;
+    long excessBytes = usedBytes() - budgetBytes / 8 * 3;
+    if (logs.isEmpty() || (excessBytes <= 0 && !isRoomWanted())) {
+      flushAboveBytes = AppendReply.NO_PRESSURE;
+    } else if (isRoomWanted() || isHigh()) {
+      flushAboveBytes = (int) (writtenBytes / logs.size()) - 1;
+    } else {
+      flushAboveBytes = shortestOfLongest((double) excessBytes / usedBytes() * writtenBytes) - 1;
+    }
     wantTicks = Math.max(0, wantTicks - 1);
+  }
+
+  /** Logs that are being flushed are still the longest, so they are not asked for twice. */
+  private int shortestOfLongest(double togetherBytes) {
+    logs.unstableSort(null);
+    int at = logs.size() - 1;
+    for (long bytes = logs.getInt(at); at > 0 && bytes < togetherBytes; bytes += logs.getInt(at)) {
+      at--;
+    }
+    return logs.getInt(at);
   }
 
   /** Has partitions flushed however little is used, since a large transaction waits for room. */
@@ -70,31 +88,22 @@ public final class MemoryPressure {
     return flushAboveBytes;
   }
 
-  /** Among the logs that hold any write. */
-  public int meanLogBytes() {
-    return meanLogBytes;
-  }
-
   public long usedBytes() {
     return replicas.memoryBytes();
   }
 
   /** What only a burst or an outage needs. The store has the use of it meanwhile. */
   public long spareBytes() {
-    return Math.max(0, budgetBytes - Math.max(highBytes(), usedBytes()));
+    return Math.max(0, budgetBytes - Math.max(budgetBytes / 16 * 7, usedBytes()));
   }
 
   public double usedShare() {
     return (double) replicas.memoryBytes() / budgetBytes;
   }
 
-  /** Whether flushes at their gentle pace are falling behind. */
+  /** Whether flushes are falling behind. */
   public boolean isHigh() {
-    return replicas.memoryBytes() > highBytes();
-  }
-
-  private long highBytes() {
-    return budgetBytes / 8 * 5;
+    return replicas.memoryBytes() > budgetBytes / 8 * 5;
   }
 
   /** Whether writes would be refused, unless flushes begin now. */

@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
  * Starts flushes and merges for this node's primaries, and logs the manifests that they give (F1,
  * F2). The store does the work, and also builds index files in its merges.
  *
- * <p>Flushes go by memory and log pressure, longest log first, and a few at a time unless memory is
- * running out. A job that outlives its term is thrown away (P4). Call it on the node's loop only.
+ * <p>Flushes go by memory and log pressure, longest log first. A job that outlives its term is
+ * thrown away (P4). Call it on the node's loop only.
  */
 public final class Jobs {
   private static final Logger LOG = LoggerFactory.getLogger(Jobs.class);
@@ -35,7 +35,11 @@ public final class Jobs {
    */
   private static final int BACKUP_FLUSH_TICKS = 60;
 
-  private static final int MAX_EARLY_FLUSHES = 32;
+  /** A process's first flushes run uncompiled, so they come early, while they are small. */
+  private static final int REHEARSALS = 100;
+
+  private static final int TICKS_A_REHEARSAL = 3;
+  private static final double REHEARSE_ABOVE_SHARE = 1.0 / 128;
 
   /** Small merges mostly wait for the blob store, so more of them may run at once. */
   private static final int MAX_MERGES = 12;
@@ -54,9 +58,9 @@ public final class Jobs {
   private @Nullable Term[] terms = new Term[0];
   private final FlushHorizon horizon;
   private final Pins pins;
-  private final FlushHand hand;
   private final RunningJobs running = new RunningJobs();
   private final Sweeps sweeps;
+  private long ticks;
   private long flushThrough;
   private int merges;
   private long mergingBytes;
@@ -104,7 +108,6 @@ public final class Jobs {
     this.primaries = primaries;
     this.garbage = garbage;
     this.sweeps = new Sweeps(node, agent, garbage, running);
-    this.hand = new FlushHand(primaries, node.pressure());
     this.lastWarningNanos = node.loop().nowNanos() - WARNING_GAP_NANOS;
   }
 
@@ -152,6 +155,11 @@ public final class Jobs {
     long now = node.loop().nowNanos();
     List<Term> toFlush = new ArrayList<>();
     List<Term> awaited = new ArrayList<>();
+    boolean rehearses =
+        flushCount < REHEARSALS
+            && ++ticks % TICKS_A_REHEARSAL == 0
+            && node.pressure().usedShare() > REHEARSE_ABOVE_SHARE;
+    Term longest = null;
     int led = 0;
     int flushes = 0;
     long flushingBytes = 0;
@@ -173,6 +181,10 @@ public final class Jobs {
           toFlush.add(term);
         } else if (mayFlush && isAwaited(term)) {
           awaited.add(term);
+        } else if (mayFlush
+            && rehearses
+            && (longest == null || logBytes(term) > logBytes(longest))) {
+          longest = term;
         }
         if (!term.merging && term.mergeFailures.mayStart(now) && !isSettled(term)) {
           mergeQueue.add(term);
@@ -181,10 +193,10 @@ public final class Jobs {
     }
     toFlush.addAll(
         awaited.subList(0, Math.min(awaited.size(), Math.ceilDiv(led, BACKUP_FLUSH_TICKS))));
-    startFlushes(toFlush, flushes, flushingBytes);
-    if (bucketProven && toFlush.isEmpty() && flushes < MAX_EARLY_FLUSHES) {
-      hand.tick(terms.length, led, primary -> flushEarly(termOf(primary.partition(), now), now));
+    if (longest != null && toFlush.isEmpty()) {
+      toFlush.add(longest);
     }
+    startFlushes(toFlush, flushes, flushingBytes);
     sweeps.tick();
     // Those with the most segments are taken first, from the end.
     mergeQueue.sort(
@@ -205,12 +217,8 @@ public final class Jobs {
     return term.primary.copy().uninstalled().isEmpty() && term.primary.isEstablished();
   }
 
-  private boolean flushEarly(@Nullable Term term, long now) {
-    return term != null
-        && !term.flushing
-        && mayStart(term)
-        && term.flushFailures.mayStart(now)
-        && flush(term, false);
+  private static int logBytes(Term term) {
+    return term.primary.copy().flushableBytes();
   }
 
   private boolean isAwaited(Term term) {
@@ -236,12 +244,12 @@ public final class Jobs {
   }
 
   private void startFlushes(List<Term> wanted, int runningFlushes, long runningBytes) {
-    wanted.sort(Comparator.comparingInt(term -> -term.primary.copy().flushableBytes()));
+    wanted.sort(Comparator.comparingInt(term -> -logBytes(term)));
     int flushes = runningFlushes;
     long bytes = runningBytes;
     for (Term term : wanted) {
       boolean hurry = node.pressure().isHigh() || term.primary.isFull();
-      long boundBytes = node.settings().unflushedBytes() / (hurry ? 16 : 256);
+      long boundBytes = node.settings().unflushedBytes() / 16;
       if (flushes < MAX_FLUSHES && (flushes < 2 || bytes < boundBytes) && flush(term, hurry)) {
         flushes++;
         bytes += term.flushingBytes;

@@ -76,7 +76,8 @@ public final class IndexJob {
     return catalog.indexes().stream().allMatch(index -> ref.indexFile(index.id()) != null);
   }
 
-  private static IndexFile build(JobContext context, Catalog.Index index, Segment segment, long inlineRoomBytes) {
+  private static IndexFile build(
+      JobContext context, Catalog.Index index, Segment segment, long inlineRoomBytes) {
     BlobSink sink = context.newSink(".idx");
     InlineSink small = new InlineSink(sink, inlineRoomBytes);
     IndexWriter writer = new IndexWriter(index, small, context.limits);

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Which of a partition's segments to merge next.
  *
  * <p>Where a window is declared, the stack is: old slices, in order of time; one segment with the
- * recent window; and flushes. Flushes merge among themselves until they are nearly the size of
- * the window. They are then merged into it, and what has left the window becomes the next old slice. A
+ * recent window; and flushes. Flushes merge among themselves until they are nearly the size of the
+ * window. They are then merged into it, and what has left the window becomes the next old slice. A
  * slice merges only with its neighbours, so each covers one stretch of time.
  *
  * @param inputs adjacent segments, oldest first

@@ -1,8 +1,8 @@
 package keystone.store.job;
 
 import java.util.List;
-import keystone.model.catalog.Catalog;
 import keystone.model.VertexHash;
+import keystone.model.catalog.Catalog;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.partition.Layer;
 
@@ -20,6 +20,7 @@ import keystone.store.partition.Layer;
 public record MergePolicy(
     Tiering fresh, double refillShare, Tiering old, long absorbedBytesPerVertex) {
   private static final double REFILL_SPREAD = 0.5;
+
   /**
    * For the fewest segments, and for any partition without a window, all of whose segments every
    * read meets. A changed vertex adds about 25 bytes, so a flush may write twenty times its own.

@@ -142,7 +142,14 @@ public record SegmentRef(
     /** The same file, with these bytes of its own in place of an object. */
     public IndexFile inlined(byte[] bytes) {
       return new IndexFile(
-          indexId, onEdges, labelOrType, properties, "", sizeBytes, footerBytes, ByteBuffer.wrap(bytes));
+          indexId,
+          onEdges,
+          labelOrType,
+          properties,
+          "",
+          sizeBytes,
+          footerBytes,
+          ByteBuffer.wrap(bytes));
     }
 
     IndexFile named(String other) {
@@ -151,15 +158,16 @@ public record SegmentRef(
     }
 
     static IndexFile read(ByteReader in) {
-      IndexFile file = new IndexFile(
-          in.readVarInt(),
-          in.readBoolean(),
-          in.readVarInt(),
-          in.readList(ByteReader::readVarInt),
-          in.readString(),
-          in.readVarLong(),
-          in.readVarInt(),
-          NOT_INLINE);
+      IndexFile file =
+          new IndexFile(
+              in.readVarInt(),
+              in.readBoolean(),
+              in.readVarInt(),
+              in.readList(ByteReader::readVarInt),
+              in.readString(),
+              in.readVarLong(),
+              in.readVarInt(),
+              NOT_INLINE);
       return file.isEmpty() || file.isObject() ? file : file.inlined(in.readBytes());
     }
 

@@ -73,8 +73,9 @@ final class EdgeFilter {
     }
     VertexColumn partners = input.partners();
     SegmentFooter footer = partners == null ? null : fetches.footer(segment);
-    return (partners != null && footer != null
-            && !footer.pairs().mayJoin(tag, input.vertices().hash(target), partners.hash(target)));
+    return (partners != null
+        && footer != null
+        && !footer.pairs().mayJoin(tag, input.vertices().hash(target), partners.hash(target)));
   }
 
   RowFilter conditions() {

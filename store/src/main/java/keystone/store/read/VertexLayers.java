@@ -8,8 +8,8 @@ import keystone.store.column.Shape;
 import keystone.store.memory.Entry;
 import keystone.store.memory.MemoryTable;
 import keystone.store.partition.PartitionView;
-import keystone.store.segment.ListTag;
 import keystone.store.segment.ListSummaries;
+import keystone.store.segment.ListTag;
 import keystone.store.segment.VertexKey;
 import keystone.store.segment.VertexRecord;
 import keystone.store.tier.ResidentRecords;
@@ -111,10 +111,12 @@ final class VertexLayers {
       return false;
     }
     int[] tags = lists.fixedTags();
-    for (int tag : tags != null ? tags : summaries.tags().intStream().map(ListTag::listOf).toArray()) {
+    for (int tag :
+        tags != null ? tags : summaries.tags().intStream().map(ListTag::listOf).toArray()) {
       Shape rows = summaries.of(tag);
       if (lists.wants(tag)
-          && ((rows != null && (filter == null || !filter.excludes(segment, tag, rows, context.fetches)))
+          && ((rows != null
+                  && (filter == null || !filter.excludes(segment, tag, rows, context.fetches)))
               || (forTombstones && summaries.of(ListTag.tombstonesOf(tag)) != null))) {
         return true;
       }

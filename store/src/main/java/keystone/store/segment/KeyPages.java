@@ -75,7 +75,8 @@ public final class KeyPages {
   public Answer find(VertexKey vertex, Pages pages) {
     Run run = Objects.requireNonNull(byLabel.get(listedLabel(vertex)));
     byte[] utf8 = vertex.utf8();
-    int found = Arrays.binarySearch(run.firstKeys, utf8 == null ? vertex.key() : TextKeys.placeOf(vertex));
+    int found =
+        Arrays.binarySearch(run.firstKeys, utf8 == null ? vertex.key() : TextKeys.placeOf(vertex));
     if (found == -1 || (found >= 0 && utf8 == null)) {
       return found >= 0 ? Answer.HAS_ROW : Answer.NO_ROW;
     }
@@ -84,7 +85,8 @@ public final class KeyPages {
     if (page == null) {
       return Answer.WANTED;
     }
-    boolean has = utf8 == null ? has(page, run.firstKeys[number], vertex.key()) : TextKeys.has(page, utf8);
+    boolean has =
+        utf8 == null ? has(page, run.firstKeys[number], vertex.key()) : TextKeys.has(page, utf8);
     return has ? Answer.HAS_ROW : Answer.NO_ROW;
   }
 

@@ -1,7 +1,5 @@
 package keystone.store.segment;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.stream.IntStream;
@@ -58,7 +56,11 @@ public final class SegmentFooter implements Footer {
       shapes[i] = isGeneral(scratch) ? interned.intern(scratch) : scratch.copy();
     }
     summaries = new ListSummaries(in);
-    hasTombstones = summaries.tags().intStream().anyMatch(tag -> ListTag.isEdges(tag) && ListTag.isTombstones(tag));
+    hasTombstones =
+        summaries
+            .tags()
+            .intStream()
+            .anyMatch(tag -> ListTag.isEdges(tag) && ListTag.isTombstones(tag));
     labels = new IntOpenHashSet(in.readIntArray());
     blocks = BlockIndex.read(in, version);
     filter = BloomFilter.read(in);

@@ -30,8 +30,8 @@ public record SegmentLimits(
   }
 
   /**
-   * So much of a segment's index files goes in its reference. As objects they would double or treble
-   * the requests of a small flush, and the time that it takes.
+   * So much of a segment's index files goes in its reference. As objects they would double or
+   * treble the requests of a small flush, and the time that it takes.
    */
   public int inlineIndexBytes() {
     return blockBytes / 2;

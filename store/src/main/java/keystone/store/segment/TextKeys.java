@@ -42,7 +42,8 @@ final class TextKeys {
       int length = page.readCount();
       int start = page.skip(length);
       if (shared <= matched) {
-        int same = Arrays.mismatch(page.array(), start, start + length, sought, shared, sought.length);
+        int same =
+            Arrays.mismatch(page.array(), start, start + length, sought, shared, sought.length);
         if (same < 0) {
           return true;
         }

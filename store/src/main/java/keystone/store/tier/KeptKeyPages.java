@@ -34,7 +34,8 @@ final class KeptKeyPages {
           return null;
         }
         // Unpacking reads a little past the payload, so the copy keeps room for the trailer.
-        page = Arrays.copyOfRange(fetched.array(), fetched.position(), fetched.position() + pageBytes);
+        page =
+            Arrays.copyOfRange(fetched.array(), fetched.position(), fetched.position() + pageBytes);
         kept.put(offset, page);
       }
       return Page.payload(page, pageBytes);

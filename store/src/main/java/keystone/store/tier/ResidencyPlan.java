@@ -167,9 +167,13 @@ final class ResidencyPlan {
   }
 
   private void addFooters(
-      List<StoredObject> objects, Predicate<StoredObject> chosen, double footerShare, double share) {
+      List<StoredObject> objects,
+      Predicate<StoredObject> chosen,
+      double footerShare,
+      double share) {
     for (StoredObject object : objects) {
-      if (chosen.test(object) && footerBytes + bodyBytes + object.footerMemoryBytes <= budgetBytes * share) {
+      if (chosen.test(object)
+          && footerBytes + bodyBytes + object.footerMemoryBytes <= budgetBytes * share) {
         addFooter(object, footerShare);
       }
     }
