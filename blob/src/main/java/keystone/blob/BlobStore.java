@@ -36,6 +36,11 @@ public interface BlobStore extends AutoCloseable {
   /** Lists every object whose name starts with the prefix, in order of name. */
   CompletableFuture<List<BlobInfo>> list(String prefix);
 
+  /** Whether a new object had better take another name, since this one's server is silent. */
+  default boolean avoids(String name) {
+    return false;
+  }
+
   /** The store beneath any cache and scheduler, which shows what the bucket itself holds. */
   default BlobStore origin() {
     return this;

@@ -1,11 +1,28 @@
 package keystone.blob;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.zip.CRC32C;
+
 /**
  * One of the servers that a store spreads its objects over.
  *
  * @param store sends every name to this server
  */
 public record Endpoint(String bucket, String address, BlobStore store) {
+  /**
+   * Which of so many servers has an object. This is part of the stored format: a different function
+   * would look on the wrong one.
+   */
+  public static int indexOf(String name, int count) {
+    if (count == 1) {
+      return 0;
+    }
+    CRC32C hash = new CRC32C();
+    hash.update(name.getBytes(UTF_8));
+    return (int) ((hash.getValue() * count) >>> 32);
+  }
+
   @Override
   public String toString() {
     return "the bucket '" + bucket + "' at " + address;

@@ -38,6 +38,11 @@ public class ForwardingBlobStore implements BlobStore {
   }
 
   @Override
+  public boolean avoids(String name) {
+    return below.avoids(name);
+  }
+
+  @Override
   public BlobStore origin() {
     return below.origin();
   }

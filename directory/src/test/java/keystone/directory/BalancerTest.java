@@ -224,17 +224,18 @@ final class BalancerTest {
   }
 
   @Test
-  void aBackupIsFirstTargetForAWhileBeforeItLeads() {
+  void aBackupThatIsFirstTargetLeadsOnlyOnceItIsWarm() {
     SimulatedCluster cluster = SimulatedCluster.ofNodes(16, 1);
-    cluster.startNode("n1", "");
-    cluster.startNode("n2", "");
+    cluster.startNode("n1", "").warm = false;
+    cluster.startNode("n2", "").warm = false;
     int first = cluster.id("n0");
 
     cluster.await(status ->
         status.image().placements().stream().anyMatch(each -> each.targets().getFirst() != first));
-    cluster.runMillis(2_000);
+    cluster.runMillis(40_000);
     assertThat(cluster.status().primariesOn(first)).isEqualTo(16);
 
+    cluster.nodes().forEach(node -> node.warm = true);
     assertThat(cluster.await(ClusterStatus::balanced).primariesOn(first)).isBetween(5, 6);
   }
 

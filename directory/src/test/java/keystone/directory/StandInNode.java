@@ -33,6 +33,7 @@ final class StandInNode implements NodeAgent.Listener {
 
   boolean confirms = true;
   boolean reports = true;
+  boolean warm = true;
 
   StandInNode(
       Loop loop, Network network, Disk disk, List<Address> members, String name, String zone) {
@@ -83,6 +84,13 @@ final class StandInNode implements NodeAgent.Listener {
               lastIndex >= 0,
               lastIndex >= 0 ? 1 : 0,
               Math.max(0, lastIndex)));
+    }
+    if (named != null
+        && named.incarnation() == agent.incarnation()
+        && !named.equals(placement.primary())
+        && placement.targets().getFirst() == agent.node()
+        && warm) {
+      agent.send(new PartitionRequest.OfferToLead(partition, placement.epoch()));
     }
     if (named == null
         || named.incarnation() != agent.incarnation()

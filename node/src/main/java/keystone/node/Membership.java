@@ -69,8 +69,11 @@ final class Membership {
             || placement.targets().getFirst() == agent.node();
     node.store().setStandby(placement.partition(), !serves);
     CopyId successor = placement.successor();
-    node.store()
-        .setSuccessor(placement.partition(), successor != null && successor.node() == agent.node());
+    // The second target is next in line before it has joined, and again after a move of the first.
+    boolean next =
+        (successor != null && successor.node() == agent.node())
+            || placement.targets().indexOf(agent.node()) == 1;
+    node.store().setSuccessor(placement.partition(), next);
     if (placement.epoch() < replica.promisedEpoch()) {
       // A primary has shown a later epoch. Its placement is on the way.
       return;

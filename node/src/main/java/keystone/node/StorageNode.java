@@ -34,6 +34,7 @@ import keystone.node.upkeep.ImportSweeps;
 import keystone.node.upkeep.IndexReports;
 import keystone.node.upkeep.Installer;
 import keystone.node.upkeep.Jobs;
+import keystone.node.upkeep.LeadOffers;
 import keystone.node.upkeep.LoadReports;
 import keystone.node.upkeep.Pins;
 import keystone.node.upkeep.WalCutter;
@@ -98,6 +99,7 @@ public final class StorageNode {
   private final StatusReader status;
   private final Readiness readiness;
   private final WarmUp warmUp;
+  private final LeadOffers leadOffers;
   private final Relay relay;
   private long lastTickNanos;
   private long ticks;
@@ -155,6 +157,7 @@ public final class StorageNode {
     loadReports = new LoadReports(parts.replicas(), primaries, agent);
     indexReports = new IndexReports(host.store, primaries, agent);
     warmUp = new WarmUp(parts);
+    leadOffers = new LeadOffers(parts, agent);
     relay = new Relay(host.loop, network, agent::image);
     status = new StatusReader(parts, primaries, jobs, garbage, loadReports, bucket, audit);
     readiness = new Readiness(agent, bucket, audit);
@@ -306,6 +309,7 @@ public final class StorageNode {
       loadReports.tick();
       indexReports.tick();
       warmUp.tick(agent.image(), agent.node());
+      leadOffers.tick(warmUp.isWarming());
       agent.setPhase(warmUp.isWarming() ? Heartbeat.Phase.WARMING : Heartbeat.Phase.READY);
     }
     if (++ticks % TICKS_A_SECOND == 0) {

@@ -135,6 +135,24 @@ final class MoveTest {
   }
 
   @Test
+  void aReturningNodeLeadsAgainAsSoonAsItIsWarmAndNoSooner() {
+    ledger.write(20);
+    first.process.pause();
+    cluster.runFor(1_000);
+    ledger.write(60);
+    cluster.runFor(2_000);
+    first.blobsReachable = false;
+    first.process.resume();
+    cluster.runFor(15_000);
+    assertThat(holds(first)).isTrue();
+    assertThat(cluster.primaryOf(0)).isNotSameAs(first);
+    first.blobsReachable = true;
+    cluster.runFor(1_500);
+    assertThat(cluster.primaryOf(0)).isSameAs(first);
+    ledger.checkAll();
+  }
+
+  @Test
   void aNodeThatStaysDeadIsReplaced() {
     ledger.write(60);
     first.process.kill();

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import keystone.blob.BlobStore;
@@ -59,6 +60,7 @@ final class SimCluster {
     long diskDelayNanos;
     boolean blobsReachable = true;
     MemoryBlobStore bucket = blobs;
+    BiFunction<BlobStore, SimProcess, BlobStore> blobLayers = (store, _) -> store;
     @Nullable Exception failure;
 
     Machine(String name) {
@@ -83,7 +85,8 @@ final class SimCluster {
       SimProcess run = process;
       Executor diskThread = run.newWorker(MILLISECONDS.toNanos(2));
       Executor blobThread = run.newWorker(MILLISECONDS.toNanos(3));
-      BlobStore view = bucket.through(task -> whenBlobsReachable(run, blobThread, task));
+      BlobStore view =
+          blobLayers.apply(bucket.through(task -> whenBlobsReachable(run, blobThread, task)), run);
       NodeProfile profile = new NodeProfile(name, "", new Address(name, 1), new Address(name, 2));
       StorageNode.Host host =
           new StorageNode.Host(

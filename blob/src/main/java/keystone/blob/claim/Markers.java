@@ -1,7 +1,6 @@
 package keystone.blob.claim;
 
 import java.nio.ByteBuffer;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +17,8 @@ import keystone.wire.directory.BucketClaim;
 
 /** Reads and writes one cluster's markers and votes, on every endpoint. Any thread may call. */
 public final class Markers {
-  private static final Urgency PROMPT = new Urgency(Priority.DURABILITY, 5000);
+  /** Under half of a node's proof, which so outlasts two readings that wait for one endpoint. */
+  private static final Urgency PROMPT = new Urgency(Priority.DURABILITY, 4000);
 
   private final List<Endpoint> endpoints;
   private final String folder;
@@ -30,9 +30,7 @@ public final class Markers {
 
   /** Each endpoint's marker, unless it is missing or damaged. */
   public CompletableFuture<List<Optional<Marker>>> read() {
-    return onEach(position ->
-        get(position, markerName(position), Marker.SIZE_BYTES)
-            .thenApply(object -> object.map(Marker::decode)));
+    return onEach(this::read);
   }
 
   /**
@@ -42,11 +40,20 @@ public final class Markers {
    */
   public CompletableFuture<Standing> judge(Supplier<BucketClaim> claim, Executor executor) {
     BucketClaim before = claim.get();
-    return read()
-        .handleAsync(
-            (found, failure) ->
-                failure == null ? worstOf(found, before, claim.get()) : Standing.ofFailure(failure),
-            executor);
+    return onEach(at ->
+            read(at)
+                .handleAsync(
+                    (found, failure) ->
+                        failure == null
+                            ? Standing.of(
+                                endpoints.get(at),
+                                endpoints.size(),
+                                found.orElse(null),
+                                before,
+                                claim.get())
+                            : Standing.ofFailure(failure),
+                    executor))
+        .thenApplyAsync(Standing::worstOf, executor);
   }
 
   public CompletableFuture<?> write(BucketClaim claim) {
@@ -79,12 +86,9 @@ public final class Markers {
     return name.matches("[0-9a-f]{16}/(claim|vote)-[^/]*");
   }
 
-  private Standing worstOf(List<Optional<Marker>> found, BucketClaim before, BucketClaim after) {
-    return IntStream.range(0, found.size())
-        .mapToObj(at ->
-            Standing.of(endpoints.get(at), found.size(), found.get(at).orElse(null), before, after))
-        .max(Comparator.comparing(Standing::kind))
-        .orElseThrow();
+  private CompletableFuture<Optional<Marker>> read(int position) {
+    return get(position, markerName(position), Marker.SIZE_BYTES)
+        .thenApply(object -> object.map(Marker::decode));
   }
 
   private String markerName(int position) {

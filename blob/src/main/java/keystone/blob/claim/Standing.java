@@ -1,5 +1,8 @@
 package keystone.blob.claim;
 
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import keystone.blob.BlobException;
 import keystone.blob.Endpoint;
 import keystone.model.io.FormatException;
@@ -23,6 +26,9 @@ public record Standing(Kind kind, String reason) {
     CHOSEN,
     /** The cluster has no bucket yet, and this one is nobody's. */
     VACANT,
+    /** Most endpoints answered, and their markers permit writes. */
+    MOSTLY_OURS,
+
     /** The store did not answer. */
     UNKNOWN,
     /** The marker is an old one of this cluster. */
@@ -40,7 +46,20 @@ public record Standing(Kind kind, String reason) {
 
   /** Whether the same question may soon get a better answer, with no operator's help. */
   public boolean isProvisional() {
-    return kind == Kind.CHOSEN || kind == Kind.VACANT || kind == Kind.UNKNOWN;
+    return kind == Kind.CHOSEN
+        || kind == Kind.VACANT
+        || kind == Kind.MOSTLY_OURS
+        || kind == Kind.UNKNOWN;
+  }
+
+  /** What all endpoints' standings come to. */
+  static Standing worstOf(List<Standing> each) {
+    Standing worst = Collections.max(each, Comparator.comparing(Standing::kind));
+    long permitting = each.stream().filter(Standing::permitsWrites).count();
+    long unknown = each.stream().filter(one -> one.kind == Kind.UNKNOWN).count();
+    return unknown > 0 && permitting > unknown && permitting + unknown == each.size()
+        ? new Standing(Kind.MOSTLY_OURS, worst.reason)
+        : worst;
   }
 
   static Standing ofFailure(Throwable failure) {

@@ -12,22 +12,35 @@ final class Retries {
 
   private Retries() {}
 
+  /** A caller that completes the result itself stops further attempts. */
   static <T> CompletableFuture<T> of(Supplier<CompletableFuture<T>> request) {
-    return attempt(request, 1);
+    CompletableFuture<T> result = new CompletableFuture<>();
+    attempt(request, 1, result);
+    return result;
   }
 
-  private static <T> CompletableFuture<T> attempt(
-      Supplier<CompletableFuture<T>> request, int number) {
-    return request
+  private static <T> void attempt(
+      Supplier<CompletableFuture<T>> request, int number, CompletableFuture<T> result) {
+    if (result.isDone()) {
+      return;
+    }
+    request
         .get()
-        .exceptionallyCompose(failure -> {
-          if (number == MAX_ATTEMPTS || !BlobException.of(failure).retryable()) {
-            return CompletableFuture.failedFuture(BlobException.of(failure));
+        .whenComplete((value, failure) -> {
+          if (failure == null) {
+            result.complete(value);
+          } else if (number == MAX_ATTEMPTS || !BlobException.of(failure).retryable()) {
+            result.completeExceptionally(BlobException.of(failure));
+          } else {
+            long pauseMillis = ThreadLocalRandom.current().nextLong(10L << number, 20L << number);
+            new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, pauseMillis, TimeUnit.MILLISECONDS)
+                .thenRun(() -> attempt(request, number + 1, result))
+                .exceptionally(thrown -> {
+                  result.completeExceptionally(BlobException.of(thrown));
+                  return null;
+                });
           }
-          long pauseMillis = ThreadLocalRandom.current().nextLong(10L << number, 20L << number);
-          return new CompletableFuture<Boolean>()
-              .completeOnTimeout(true, pauseMillis, TimeUnit.MILLISECONDS)
-              .thenCompose(_ -> attempt(request, number + 1));
         });
   }
 }

@@ -1,7 +1,5 @@
 package keystone.blob.s3;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -12,7 +10,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
-import java.util.zip.CRC32C;
 import keystone.blob.BlobException;
 import keystone.blob.BlobInfo;
 import keystone.blob.BlobStore;
@@ -76,8 +73,8 @@ public final class S3BlobStore implements BlobStore {
   @Override
   public CompletableFuture<Void> put(String name, ByteBuffer content, Priority priority) {
     ByteBuffer body = content.slice();
-    return Retries.of(() -> send(Exchange.put(name, body), timeoutMillisFor(body.remaining()), 0))
-        .thenRun(() -> {});
+    return Retries.of(() ->
+        send(Exchange.put(name, body), timeoutMillisFor(body.remaining()), 0).thenRun(() -> {}));
   }
 
   @Override
@@ -175,11 +172,8 @@ public final class S3BlobStore implements BlobStore {
         errors.route().bucket(), at -> new ObjectClient(at, settings.region(), errors, loop));
   }
 
-  /** Part of the stored format: a different function would look for objects on the wrong server. */
   private int endpointOf(String name) {
-    CRC32C hash = new CRC32C();
-    hash.update(name.getBytes(UTF_8));
-    return (int) ((hash.getValue() * settings.endpoints().size()) >>> 32);
+    return Endpoint.indexOf(name, settings.endpoints().size());
   }
 
   private synchronized SdkCaller sdk(int endpoint) {

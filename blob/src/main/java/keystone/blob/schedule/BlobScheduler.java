@@ -21,20 +21,29 @@ import keystone.runtime.Loop;
  * retries failed ones, keeps the store's own queue short, and in an overload refuses new queries so
  * that older ones finish. A caller who no longer needs a read cancels its future.
  *
+ * <p>Each endpoint has its own queues and windows, so one that stalls holds up only its own
+ * objects.
+ *
  * <p>Any thread may call. The work, and the completion of reads and writes, is on the given loop.
  */
 public final class BlobScheduler implements BlobStore {
   private final BlobStore store;
   private final Loop loop;
-  private final Dispatcher dispatcher;
   private final BlobCounts counts = new BlobCounts();
-  private final Reads reads;
+  private final List<Reads> byEndpoint;
+  private final SilentEndpoints silent;
+
+  /** A listing waits for every endpoint. */
+  private final Dispatcher listings;
 
   public BlobScheduler(BlobStore store, Loop loop) {
     this.store = store;
     this.loop = loop;
-    this.dispatcher = new Dispatcher(loop);
-    this.reads = new Reads(store, dispatcher, counts);
+    List<Endpoint> endpoints = store.endpoints();
+    byEndpoint =
+        endpoints.stream().map(_ -> new Reads(store, new Dispatcher(loop), counts)).toList();
+    silent = new SilentEndpoints(loop, endpoints);
+    listings = new Dispatcher(loop);
   }
 
   public BlobCounts counts() {
@@ -43,18 +52,21 @@ public final class BlobScheduler implements BlobStore {
 
   /** Has the listener told, on the loop, the name of each object that a read finds missing. */
   public void onMissing(Consumer<String> listener) {
-    loop.execute(() -> reads.onMissing = listener);
+    loop.execute(() -> byEndpoint.forEach(reads -> reads.onMissing = listener));
   }
 
   /** Caps this node's traffic at its share of a budget. With 0, it takes a fair share of any. */
   public void setBytesPerSecond(long bytesPerSecond) {
-    loop.execute(() -> dispatcher.setBytesPerSecond(bytesPerSecond));
+    long each = Math.ceilDiv(bytesPerSecond, byEndpoint.size());
+    loop.execute(() -> byEndpoint.forEach(reads -> reads.dispatcher.setBytesPerSecond(each)));
   }
 
   @Override
   public CompletableFuture<byte[]> get(String name, long offset, int length, Urgency urgency) {
     CompletableFuture<byte[]> result = new CompletableFuture<>();
     loop.execute(() -> {
+      Reads reads = byEndpoint.get(endpointOf(name));
+      Dispatcher dispatcher = reads.dispatcher;
       long nowNanos = dispatcher.nowNanos();
       long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(urgency.timeoutMillis());
       long deadlineNanos = nowNanos + Math.min(timeoutNanos, Transfer.NO_DEADLINE - nowNanos);
@@ -69,22 +81,27 @@ public final class BlobScheduler implements BlobStore {
   @Override
   public CompletableFuture<Void> put(String name, ByteBuffer content, Priority priority) {
     ByteBuffer body = content.slice();
-    return send(priority, body.remaining(), () -> store.put(name, body, priority));
+    return write(name, priority, body.remaining(), () -> store.put(name, body, priority));
   }
 
   @Override
   public BlobUpload upload(String name, Priority priority) {
-    return new Upload(store.upload(name, priority), priority);
+    return new Upload(name, store.upload(name, priority), priority);
   }
 
   @Override
   public CompletableFuture<Void> delete(String name) {
-    return send(Priority.BACKGROUND, 0, () -> store.delete(name));
+    return write(name, Priority.BACKGROUND, 0, () -> store.delete(name));
   }
 
   @Override
   public CompletableFuture<List<BlobInfo>> list(String prefix) {
-    return send(Priority.BACKGROUND, 0, () -> store.list(prefix));
+    return send(listings, Priority.BACKGROUND, 0, () -> store.list(prefix));
+  }
+
+  @Override
+  public boolean avoids(String name) {
+    return silent.isSilent(endpointOf(name));
   }
 
   @Override
@@ -102,9 +119,25 @@ public final class BlobScheduler implements BlobStore {
     store.close();
   }
 
+  private int endpointOf(String name) {
+    return Endpoint.indexOf(name, byEndpoint.size());
+  }
+
+  private CompletableFuture<Void> write(
+      String name, Priority priority, int sizeBytes, Supplier<CompletableFuture<Void>> request) {
+    int endpoint = endpointOf(name);
+    CompletableFuture<Void> result =
+        send(byEndpoint.get(endpoint).dispatcher, priority, sizeBytes, request);
+    loop.execute(() -> silent.watch(endpoint, result));
+    return result;
+  }
+
   private <T> CompletableFuture<T> send(
-      Priority priority, int sizeBytes, Supplier<CompletableFuture<T>> request) {
-    Request<T> transfer = new Request<>(dispatcher.lane(priority), sizeBytes, request);
+      Dispatcher dispatcher,
+      Priority priority,
+      int sizeBytes,
+      Supplier<CompletableFuture<T>> request) {
+    Request<T> transfer = new Request<>(dispatcher, priority, sizeBytes, request);
     loop.execute(() -> dispatcher.submit(transfer));
     return transfer.result;
   }
@@ -112,30 +145,41 @@ public final class BlobScheduler implements BlobStore {
   /** Anything but a read. These have no deadline, so a lane starts them in the order they came. */
   private final class Request<T> extends Transfer {
     private final CompletableFuture<T> result = new CompletableFuture<>();
+    private final Dispatcher dispatcher;
     private final Supplier<CompletableFuture<T>> request;
 
-    Request(Lane lane, int sizeBytes, Supplier<CompletableFuture<T>> request) {
-      super(lane, sizeBytes);
+    Request(
+        Dispatcher dispatcher,
+        Priority priority,
+        int sizeBytes,
+        Supplier<CompletableFuture<T>> request) {
+      super(dispatcher.lane(priority), sizeBytes);
+      this.dispatcher = dispatcher;
       this.request = request;
     }
 
     @Override
     void start() {
+      if (result.isDone()) {
+        dispatcher.finished(this, false);
+        return;
+      }
       dispatcher.charge(sizeBytes);
       counts.puts.add(sizeBytes > 0 ? 1 : 0);
       counts.putBytes.add(sizeBytes);
-      request
-          .get()
-          .whenCompleteAsync(
-              (value, failure) -> {
-                dispatcher.finished(this, failure == null);
-                if (failure == null) {
-                  result.complete(value);
-                } else {
-                  result.completeExceptionally(BlobException.of(failure));
-                }
-              },
-              loop);
+      CompletableFuture<T> sent = request.get();
+      // One that is given up here is not tried again below.
+      result.whenComplete((_, _) -> sent.cancel(false));
+      sent.whenCompleteAsync(
+          (value, failure) -> {
+            dispatcher.finished(this, failure == null);
+            if (failure == null) {
+              result.complete(value);
+            } else {
+              result.completeExceptionally(BlobException.of(failure));
+            }
+          },
+          loop);
     }
 
     @Override
@@ -145,11 +189,13 @@ public final class BlobScheduler implements BlobStore {
   }
 
   private final class Upload implements BlobUpload {
+    private final String name;
     private final BlobUpload upload;
     private final Priority priority;
     private final List<CompletableFuture<Void>> parts = new ArrayList<>();
 
-    Upload(BlobUpload upload, Priority priority) {
+    Upload(String name, BlobUpload upload, Priority priority) {
+      this.name = name;
       this.upload = upload;
       this.priority = priority;
     }
@@ -157,7 +203,8 @@ public final class BlobScheduler implements BlobStore {
     @Override
     public CompletableFuture<Void> write(ByteBuffer part) {
       ByteBuffer body = part.slice();
-      parts.add(send(priority, body.remaining(), () -> upload.write(body)));
+      parts.add(
+          BlobScheduler.this.write(name, priority, body.remaining(), () -> upload.write(body)));
       return parts.getLast().copy();
     }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -38,12 +39,6 @@ public final class Balancer {
    * would all have to move back.
    */
   private static final long REPAIR_RELUCTANTLY_AFTER_NANOS = SECONDS.toNanos(300);
-
-  /** A node takes back its primaries only after it has had time to warm up. */
-  private static final long LEAD_AFTER_NANOS = SECONDS.toNanos(5);
-
-  /** A node that was benched for less had one stall, and is warmer than those that lead for it. */
-  private static final long SINGLE_STALL_NANOS = SECONDS.toNanos(1);
 
   private static final long DISTRUST_NANOS = SECONDS.toNanos(30);
   private static final long IDLE_PLAN_NANOS = SECONDS.toNanos(1);
@@ -82,7 +77,7 @@ public final class Balancer {
   private final PartitionWeights weights = new PartitionWeights();
   private final Map<Integer, Spell> spells = new HashMap<>();
   private final Moves moves = new Moves();
-  private final HandOvers handOvers = new HandOvers(weights);
+  private final HandOvers handOvers = new HandOvers();
   private long plannedImageVersion = -1;
   private long plannedAtNanos;
   private double allowance;
@@ -99,6 +94,11 @@ public final class Balancer {
 
   public void reportLoad(PartitionRequest.ReportLoad load) {
     weights.report(load, state.image().partitionCount());
+  }
+
+  /** A node says that it is warm enough to lead a partition. */
+  public void offerToLead(int node, int partition) {
+    handOvers.offer(node, state.image().placement(partition));
   }
 
   /** Keeps primaries away for a while from a node that has given one up. */
@@ -141,7 +141,7 @@ public final class Balancer {
     ClusterImage image = state.image();
     long now = loop.nowNanos();
     long gapNanos =
-        image.version() == plannedImageVersion && moves.isEmpty()
+        image.version() == plannedImageVersion && moves.isEmpty() && handOvers.isEmpty()
             ? IDLE_PLAN_NANOS
             : GAP_PER_PARTITION_NANOS * image.partitionCount();
     if (awaitingPlan || now - plannedAtNanos < gapNanos) {
@@ -159,11 +159,13 @@ public final class Balancer {
     Orders orders = Orders.of(state);
     PartitionWeights copied = weights.copy(image.partitionCount());
     RandomGenerator random = new SplittableRandom(loop.random().nextLong());
+    BitSet offered = handOvers.offered(image);
     int changes = (int) allowance;
     planning.execute(() -> {
       copied.weigh();
       Planner planner = new Planner(image, orders, standings, copied, random, changes);
-      List<Command> commands = image.partitionCount() == 0 ? planner.form() : planner.improve();
+      List<Command> commands =
+          image.partitionCount() == 0 ? planner.form() : planner.improve(offered);
       List<Placement> moving = image.placements().stream().filter(image::isMoving).toList();
       boolean settled = image.partitionCount() > 0 && changes >= 1 && planner.isSettled();
       loop.execute(() -> adopt(new Draft(image, orders, commands, moving, settled), propose));
@@ -179,7 +181,7 @@ public final class Balancer {
     for (Command command : draft.commands) {
       if (isOvertaken(command, draft)) {
         idle = false;
-      } else if (!handOvers.holdsBack(command, draft.image, now)) {
+      } else {
         plan.add(command);
       }
     }
@@ -229,15 +231,7 @@ public final class Balancer {
         || spell.incarnation != node.incarnation()
         || spell.alive != node.alive()
         || spell.reluctant != reluctant) {
-      boolean stalledOnce =
-          spell != null
-              && spell.incarnation == node.incarnation()
-              && spell.alive
-              && spell.reluctant
-              && node.alive()
-              && now - spell.sinceNanos < SINGLE_STALL_NANOS;
-      long sinceNanos = stalledOnce ? now - LEAD_AFTER_NANOS : now;
-      spell = new Spell(node.incarnation(), node.alive(), reluctant, sinceNanos);
+      spell = new Spell(node.incarnation(), node.alive(), reluctant, now);
       spells.put(node.id(), spell);
     }
     long ageNanos = now - spell.sinceNanos;
@@ -252,6 +246,6 @@ public final class Balancer {
     if (node.isBenched()) {
       return Planner.Standing.SLOW;
     }
-    return ageNanos >= LEAD_AFTER_NANOS ? Planner.Standing.STEADY : Planner.Standing.FRESH;
+    return ageNanos >= 0 ? Planner.Standing.STEADY : Planner.Standing.DISTRUSTED;
   }
 }

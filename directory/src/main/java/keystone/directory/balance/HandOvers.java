@@ -1,43 +1,35 @@
 package keystone.directory.balance;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
-import keystone.directory.state.Command;
 import keystone.wire.directory.ClusterImage;
-import keystone.wire.directory.Warming;
+import keystone.wire.directory.Placement;
 
 /**
- * Gives a backup time to warm up before it is made primary, since reads of a cold partition follow
- * the primary. Putting it first among the targets tells it to warm; repeating those targets hands
- * over, and is held back here. A traversal meets so many partitions that a few cold ones would set
- * its p99.
+ * The partitions whose first target has said that it is warm, and may be made primary (P8c).
+ * Putting a backup first among the targets tells it to warm; repeating those targets hands over.
  */
 final class HandOvers {
-  private static final long WARMING_NANOS = SECONDS.toNanos(4);
+  /** An offer stands until the placement changes. Its node repeats it. */
+  private final Map<Integer, Long> offeredAtVersion = new HashMap<>();
 
-  /** Nobody says when the backup is warm, so the wait is blind. This covers any recent window. */
-  private static final long LONGEST_NANOS = SECONDS.toNanos(30);
-
-  private final Map<Integer, Long> dueAtNanos = new HashMap<>();
-  private final PartitionWeights weights;
-
-  HandOvers(PartitionWeights weights) {
-    this.weights = weights;
+  void offer(int node, Placement placement) {
+    if (placement.targets().getFirst() == node && placement.primary().node() != node) {
+      offeredAtVersion.put(placement.partition(), placement.changedAt());
+    }
   }
 
-  /** Notes a planned command, and says whether it has to wait for a later plan. */
-  boolean holdsBack(Command command, ClusterImage image, long nowNanos) {
-    if (!(command instanceof Command.Retarget retarget)) {
-      return false;
-    }
-    int partition = retarget.partition();
-    if (!retarget.targets().equals(image.placement(partition).targets())) {
-      long waitNanos = WARMING_NANOS + Warming.nanosFor(weights.sizeBytes(partition));
-      dueAtNanos.put(partition, nowNanos + Math.min(waitNanos, LONGEST_NANOS));
-      return false;
-    }
-    return nowNanos - dueAtNanos.getOrDefault(partition, nowNanos) < 0;
+  boolean isEmpty() {
+    return offeredAtVersion.isEmpty();
+  }
+
+  BitSet offered(ClusterImage image) {
+    offeredAtVersion
+        .entrySet()
+        .removeIf(offer -> image.placement(offer.getKey()).changedAt() != offer.getValue());
+    BitSet partitions = new BitSet();
+    offeredAtVersion.keySet().forEach(partitions::set);
+    return partitions;
   }
 }

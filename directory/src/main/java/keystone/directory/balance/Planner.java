@@ -42,8 +42,8 @@ public final class Planner {
   /** What a node is fit for. */
   enum Standing {
     STEADY,
-    /** Up only lately: it takes copies, but is not handed primaries. */
-    FRESH,
+    /** It has lately resigned as a primary: it takes copies, but is handed no primaries. */
+    DISTRUSTED,
     /** Benched only lately: as one that is down, but the others are still balanced. */
     SLOW,
     /** Down only lately: it keeps its targets, unless a partition cannot do without them. */
@@ -114,7 +114,7 @@ public final class Planner {
 
   /** Whether every partition is where it ought to be, under the primary that it ought to have. */
   boolean isSettled() {
-    return !standings.contains(Standing.FRESH)
+    return !standings.contains(Standing.DISTRUSTED)
         && resting.cardinality() == image.partitionCount()
         && image.placements().stream()
             .allMatch(placement -> placement.primary().node() == placement.targets().getFirst());
@@ -129,7 +129,8 @@ public final class Planner {
     return List.of(new Command.Form(FirstPlacement.of(orders.partitions(), loads, random)));
   }
 
-  List<Command> improve() {
+  /** The first targets of the given partitions are warm enough to lead them. */
+  List<Command> improve(BitSet offered) {
     for (Placement placement : image.placements()) {
       if (image.isAlive(placement.primary())) {
         repair(placement);
@@ -141,7 +142,7 @@ public final class Planner {
       evenOutLoad(false);
     }
     churn();
-    evenOutPrimaries();
+    evenOutPrimaries(offered);
     return plan;
   }
 
@@ -291,7 +292,7 @@ public final class Planner {
     return nearInPlaceOf(best, from.node, placement, fits);
   }
 
-  private void evenOutPrimaries() {
+  private void evenOutPrimaries(BitSet offered) {
 
     for (int partition = resting.nextSetBit(0);
         partition >= 0 && plan.size() < allowance;
@@ -306,7 +307,7 @@ public final class Planner {
         }
       }
       if (standings.get(chosen.node) == Standing.STEADY
-          && (chosen.node != first.node || chosen.node != placement.primary().node())) {
+          && (chosen.node != first.node || offered.get(partition))) {
         List<Integer> targets = new ArrayList<>(placement.targets());
         Collections.swap(targets, 0, targets.indexOf(chosen.node));
         first.primaries--;

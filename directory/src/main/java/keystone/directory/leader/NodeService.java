@@ -117,6 +117,7 @@ final class NodeService {
       case PartitionRequest.ConfirmClean confirmation -> expired.confirm(confirmation);
       case PartitionRequest.IndexBuilt built -> indexBuilds.add(built);
       case PartitionRequest.ReportLoad load -> balancer.reportLoad(load);
+      case PartitionRequest.OfferToLead _ -> balancer.offerToLead(node.id(), request.partition());
       case PartitionRequest.Resign _ -> {
         balancer.distrust(node.id());
         rounds.propose(new Command.Change(request));

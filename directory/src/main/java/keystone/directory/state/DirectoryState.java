@@ -231,6 +231,7 @@ public final class DirectoryState {
       case PartitionRequest.Inquire inquiry -> sessions.abort(inquiry.transaction());
       case PartitionRequest.ConfirmClean _,
           PartitionRequest.ReportLoad _,
+          PartitionRequest.OfferToLead _,
           PartitionRequest.IndexBuilt _ -> {}
     }
   }

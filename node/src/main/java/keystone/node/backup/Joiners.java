@@ -10,11 +10,10 @@ import keystone.node.log.PartitionLog;
 import keystone.node.replica.Copy;
 import keystone.node.replica.NodeParts;
 import keystone.node.replica.Replica;
-import keystone.store.manifest.Manifest;
+import keystone.node.replica.WarmthWait;
 import keystone.wire.Peer;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.Placement;
-import keystone.wire.directory.Warming;
 import keystone.wire.storage.ImageChunk;
 import keystone.wire.storage.ImageReply;
 import keystone.wire.storage.JoinOffer;
@@ -27,8 +26,7 @@ import org.jspecify.annotations.Nullable;
  * only.
  */
 public final class Joiners {
-  /** A move goes ahead cold rather than wait longer than this, plus the time for its size. */
-  private static final long MAX_WARMING_NANOS = TimeUnit.SECONDS.toNanos(6);
+  private static final long WARMTH_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final NodeParts node;
   private final IntConsumer leaveOffice;
@@ -131,7 +129,7 @@ public final class Joiners {
     }
   }
 
-  /** Whether a move should wait. The first call, which follows an append, starts the warming. */
+  /** Whether a move should wait. The first call, which follows an append, starts the wait. */
   boolean isWarming(int partition) {
     Attempt attempt = attempts.isEmpty() ? null : attempts.get(partition);
     if (attempt == null || attempt.warm) {
@@ -139,12 +137,16 @@ public final class Joiners {
     }
     if (!attempt.warmingStarted) {
       attempt.warmingStarted = true;
-      Runnable done = () -> attempt.warm = true;
-      Manifest manifest = node.replicas().get(partition).heldCopy().data().manifest();
-      node.loop().schedule(MAX_WARMING_NANOS + Warming.nanosFor(manifest.sizeBytes()), done);
-      node.store().warm(partition, manifest).whenCompleteAsync((_, _) -> done.run(), node.loop());
+      awaitWarmth(attempt, new WarmthWait(node, node.replicas().get(partition)));
     }
-    return true;
+    return !attempt.warm;
+  }
+
+  private void awaitWarmth(Attempt attempt, WarmthWait wait) {
+    attempt.warm = wait.isOver();
+    if (!attempt.warm && attempt.equals(attempts.get(attempt.offer.partition()))) {
+      node.loop().schedule(WARMTH_POLL_NANOS, () -> awaitWarmth(attempt, wait));
+    }
   }
 
   private Attempt begin(Replica replica, JoinOffer offer) {

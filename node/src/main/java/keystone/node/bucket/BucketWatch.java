@@ -135,7 +135,8 @@ public final class BucketWatch {
     standing = found;
     long gapNanos = leaseNanos / CHECKS_A_LEASE / (found.isProvisional() ? 10 : 1);
     nextCheckNanos = startNanos + loop.random().nextLong(gapNanos / 2, gapNanos);
-    if (found.permitsWrites()) {
+    // A hand-over rewrites every marker, so any one shows it. Only all show that the list is right.
+    if (found.permitsWrites() || (everProven && found.kind() == Kind.MOSTLY_OURS)) {
       everProven = true;
       leaseEndNanos = startNanos + leaseNanos;
     } else if (found.kind() == Kind.HANDED_OVER || found.kind() == Kind.WRONG) {

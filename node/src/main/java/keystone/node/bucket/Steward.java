@@ -70,7 +70,7 @@ final class Steward {
       case LAGGING -> markers.write(claim);
       // A write that a paused steward had begun has landed on top of later ones.
       case OUTDATED -> everProven ? markers.write(claim) : NOTHING;
-      case UNKNOWN, IN_USE, WRONG, HANDED_OVER -> NOTHING;
+      case MOSTLY_OURS, UNKNOWN, IN_USE, WRONG, HANDED_OVER -> NOTHING;
     };
   }
 

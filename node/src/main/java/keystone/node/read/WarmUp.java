@@ -1,31 +1,36 @@
 package keystone.node.read;
 
-import java.util.concurrent.CompletableFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.BitSet;
 import keystone.node.replica.NodeParts;
+import keystone.node.replica.Replica;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.Placement;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whether a process that has just started, or come back from a suspicion, is still filling its
  * caches. It rejoins its partitions at once, since a third copy matters more than speed, but asks
- * proxies to read elsewhere meanwhile.
+ * proxies to read elsewhere meanwhile (P8a).
  *
- * <p>It is over when the node holds what it should and a request to warm all of it returns within a
- * tick, or after half a minute. Only {@link #isWarming} may be called off the node's loop.
+ * <p>It is over once each copy has been warm since the node held all that it should, or after half
+ * a minute. Only {@link #isWarming} may be called off the node's loop.
  */
 public final class WarmUp {
-  private static final int MAX_TICKS = 300;
+  private static final long LONGEST_NANOS = SECONDS.toNanos(30);
 
   private final NodeParts node;
   private volatile boolean warming = true;
-  private CompletableFuture<?> round = CompletableFuture.completedFuture(true);
-  // The tick at which the round began, if the node held everything then.
-  private int wholeAtTick = -1;
-  private int ticks;
+  private long sinceNanos;
+
+  /** The partitions that have yet to be warm, or null until the node holds them all. */
+  private @Nullable BitSet cold;
 
   public WarmUp(NodeParts node) {
     this.node = node;
+    sinceNanos = node.loop().nowNanos();
   }
 
   public boolean isWarming() {
@@ -36,12 +41,13 @@ public final class WarmUp {
   public void imageChanged(ClusterImage previous, ClusterImage image, int nodeId) {
     // A node that was cut off sees only that its entry has changed, and that it has lost its
     // places.
-    if (!warming
-        && image.node(nodeId).changedAt() != previous.node(nodeId).changedAt()
-        && !isWhole(image, nodeId)) {
+    if (previous.partitionCount() == 0
+        || nodeId >= previous.nodes().size()
+        || (image.node(nodeId).changedAt() != previous.node(nodeId).changedAt()
+            && !isWhole(image, nodeId))) {
       warming = true;
-      ticks = 0;
-      wholeAtTick = -1;
+      sinceNanos = node.loop().nowNanos();
+      cold = null;
     }
   }
 
@@ -49,22 +55,20 @@ public final class WarmUp {
     if (!warming) {
       return;
     }
-    if (++ticks > MAX_TICKS || (round.isDone() && wholeAtTick == ticks - 1)) {
-      warming = false;
-    } else if (round.isDone()) {
-      boolean whole = isWhole(image, nodeId);
-      wholeAtTick = whole ? ticks : -1;
-      round = whole ? warmAll() : round;
+    if (cold == null && isWhole(image, nodeId)) {
+      cold = new BitSet();
+      cold.set(0, image.partitionCount());
     }
+    warming =
+        node.loop().nowNanos() - sinceNanos < LONGEST_NANOS && (cold == null || isAnyLeft(cold));
   }
 
-  private CompletableFuture<?> warmAll() {
-    return CompletableFuture.allOf(
-        node.replicas().all().stream()
-            .filter(replica -> replica.copy() != null)
-            .map(replica ->
-                node.store().warm(replica.partition(), replica.heldCopy().data().manifest()))
-            .toArray(CompletableFuture<?>[]::new));
+  private boolean isAnyLeft(BitSet partitions) {
+    for (int at = partitions.nextSetBit(0); at >= 0; at = partitions.nextSetBit(at + 1)) {
+      Replica replica = node.replicas().get(at);
+      partitions.set(at, replica.copy() != null && !node.store().isWarm(replica.heldCopy().data()));
+    }
+    return !partitions.isEmpty();
   }
 
   private static boolean isWhole(ClusterImage image, int nodeId) {

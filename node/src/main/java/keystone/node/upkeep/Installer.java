@@ -11,8 +11,8 @@ import keystone.node.replica.Replica;
 
 /**
  * Switches each replica to a new manifest once it is replicated (F2) and its segments are warm, and
- * cuts the log there. It switches cold if memory is full, or well before the old segments may be
- * deleted. Call it on the node's loop only.
+ * cuts the log there. It switches cold if memory is nearly full, or well before the old segments
+ * may be deleted. Call it on the node's loop only.
  */
 public final class Installer {
   private final NodeParts node;
@@ -81,7 +81,7 @@ public final class Installer {
     Primary primary = primaries.get(replica.partition());
     boolean ready =
         started.done
-            || node.pressure().isFull()
+            || node.pressure().isNearlyFull()
             || node.loop().nowNanos() - started.startNanos > maxWarmingNanos;
     if (!ready || (primary != null && primary.joinerNeeds(started.manifest.index()))) {
       return;

@@ -74,7 +74,10 @@ public final class JobContext {
   }
 
   BlobSink newSink(String suffix) {
-    String name = namePrefix + "-" + namesUsed++ + suffix;
+    String name;
+    do {
+      name = namePrefix + "-" + namesUsed++ + suffix;
+    } while (tiers.blobs().avoids(name));
     sinks.add(new BlobSink(tiers.blobs(), name, priority, Fiber::await));
     return sinks.getLast();
   }

@@ -39,12 +39,15 @@ final class DiskCopies {
     return object.isYoung() && (!object.heat.isStandby() || object.heat.isSuccessor());
   }
 
-  /** Whether the copy that a switch should wait for, if any, is as whole as it can be. */
-  static boolean isReady(StoredObject object) {
-    return !isAwaited(object) || (object.diskCopy != null && object.diskCopy.isDone());
+  /** No switch waits for a standby's other copies. */
+  static boolean isAwaited(StoredObject object) {
+    return !object.heat.isStandby() || isEssential(object);
   }
 
-  /** Asks for a copy, if it is wanted. The future completes once it {@link #isReady}. */
+  /**
+   * Asks for a copy, if it is wanted. The future completes once no more of an awaited one can be
+   * had.
+   */
   CompletableFuture<Void> keep(StoredObject object) {
     boolean essential = isEssential(object);
     if (essential && !object.essentialOnDisk) {
@@ -85,10 +88,6 @@ final class DiskCopies {
 
   private boolean isWanted(StoredObject object) {
     return isAwaited(object) || storedBytes <= CROWDED * (double) blobs.capacityBytes();
-  }
-
-  private static boolean isAwaited(StoredObject object) {
-    return !object.heat.isStandby() || isEssential(object);
   }
 
   private static long sizeOf(StoredObject object) {

@@ -190,12 +190,15 @@ public final class Tiers {
   /** Whether an object is as near as it is going to get, for the part that this node now has. */
   public synchronized boolean isWarm(StoredObject object) {
     ResidencyPlan.Choice planned = object.planned;
+    boolean unread = !holdsEverything && !DiskCopies.isAwaited(object);
     return object.slabs() != null
+        || unread
         || (planned != null
             && planned.standby() == object.heat.isStandby()
             && !planned.body()
             && (object.isOpen() || !planned.footer())
-            && DiskCopies.isReady(object));
+            && (object.diskCopy != null && object.diskCopy.isDone()
+                || !DiskCopies.isAwaited(object)));
   }
 
   /**

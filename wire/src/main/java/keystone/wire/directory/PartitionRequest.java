@@ -115,6 +115,14 @@ public sealed interface PartitionRequest {
     }
   }
 
+  /** From the first target, while it is a backup: its caches are warm, so it may lead (P8c). */
+  record OfferToLead(int partition, long epoch) implements PartitionRequest {
+    @Override
+    public void write(ByteWriter out) {
+      writeHead(out, 12, this);
+    }
+  }
+
   /** From a steward of the bucket: its markers show this serial, so move on to the next (B3). */
   record RenewClaim(int partition, long epoch, long serial, long token)
       implements PartitionRequest {
@@ -146,6 +154,7 @@ public sealed interface PartitionRequest {
       case 5 -> new ReportLoad(partition, epoch, in.readVarLong(), in.readVarLong());
       case 6 -> new Resign(partition, epoch);
       case 7 -> new IndexBuilt(partition, epoch, in.readVarInt());
+      case 12 -> new OfferToLead(partition, epoch);
       case 30 -> new RenewClaim(partition, epoch, in.readVarLong(), in.readLong());
       default -> throw new FormatException("unknown partition request: " + kind);
     };

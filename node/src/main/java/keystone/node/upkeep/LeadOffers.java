@@ -1,0 +1,68 @@
+package keystone.node.upkeep;
+
+import java.util.HashMap;
+import java.util.Map;
+import keystone.directory.client.NodeAgent;
+import keystone.node.replica.NodeParts;
+import keystone.node.replica.Replica;
+import keystone.node.replica.WarmthWait;
+import keystone.wire.directory.CopyId;
+import keystone.wire.directory.PartitionRequest;
+import keystone.wire.directory.Placement;
+
+/**
+ * Tells the directory when this node is warm for a partition that it ought to lead, and does not
+ * (P8c). Reads follow the primary, and a traversal meets so many partitions that a few cold ones
+ * would set its p99. Call it on the node's loop only.
+ */
+public final class LeadOffers {
+  private static final int REPEAT_TICKS = 5;
+
+  private final NodeParts node;
+  private final NodeAgent agent;
+  private Map<Integer, Offer> offers = Map.of();
+
+  private static final class Offer {
+    final WarmthWait wait;
+    int warmTicks;
+
+    Offer(WarmthWait wait) {
+      this.wait = wait;
+    }
+  }
+
+  public LeadOffers(NodeParts node, NodeAgent agent) {
+    this.node = node;
+    this.agent = agent;
+  }
+
+  /**
+   * Makes and repeats the offers that are due.
+   *
+   * @param warming whether proxies are being told to pass this whole node over
+   */
+  public void tick(boolean warming) {
+    Map<Integer, Offer> standing = new HashMap<>();
+    for (Replica replica : node.replicas().all()) {
+      Placement placement = agent.image().placement(replica.partition());
+      if (replica.copy() != null && isNextToLead(placement)) {
+        Offer offer = offers.get(replica.partition());
+        offer = offer == null ? new Offer(new WarmthWait(node, replica)) : offer;
+        standing.put(replica.partition(), offer);
+        if (!warming && offer.wait.isOver() && offer.warmTicks++ % REPEAT_TICKS == 0) {
+          agent.send(new PartitionRequest.OfferToLead(placement.partition(), placement.epoch()));
+        }
+      }
+    }
+    offers = standing;
+  }
+
+  private boolean isNextToLead(Placement placement) {
+    if (placement.targets().getFirst() != agent.node()
+        || placement.primary().node() == agent.node()) {
+      return false;
+    }
+    CopyId mine = placement.copyOn(agent.node());
+    return mine != null && mine.incarnation() == agent.incarnation();
+  }
+}
