@@ -230,8 +230,7 @@ class TiersTest {
     assertThat(count(test.read(rows, vertices(VERTICES / 2, 2 * VERTICES))))
         .isEqualTo(VERTICES / 2);
 
-    // At most one record in a page is alone in its block, and a page has over a dozen.
-    assertThat(test.store.status().coldReads() - coldReads).isLessThan(VERTICES / 2 / 10);
+    assertThat(test.store.status().coldReads() - coldReads).isLessThan(VERTICES / 100);
   }
 
   @Test

@@ -117,6 +117,11 @@ public final class ByteWriter {
     writeVarLong(Integer.toUnsignedLong(value));
   }
 
+  /** How many bytes {@link #writeVarInt} takes. */
+  public static int varIntBytes(int value) {
+    return Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(value | 1), 7);
+  }
+
   /** Seven bits a byte. Any value fits, but a negative one takes ten bytes. */
   public void writeVarLong(long value) {
     reserve(10);

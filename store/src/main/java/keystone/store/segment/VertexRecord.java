@@ -1,6 +1,7 @@
 package keystone.store.segment;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static keystone.model.io.ByteWriter.varIntBytes;
 
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -240,10 +241,6 @@ public final class VertexRecord {
 
   public LongList longList() {
     return LongList.read(payload());
-  }
-
-  private static int varIntBytes(int value) {
-    return Math.max(1, Math.ceilDiv(Bits.width(Integer.toUnsignedLong(value)), 7));
   }
 
   private boolean hasTextKey() {

@@ -11,6 +11,7 @@ import keystone.model.io.ByteReader;
 import keystone.store.page.Footer;
 import keystone.store.page.Page;
 import keystone.store.page.Pages;
+import keystone.store.segment.BlockIndex;
 import keystone.store.segment.ListTag;
 import keystone.store.segment.SegmentFooter;
 import keystone.store.segment.VertexKey;
@@ -168,31 +169,31 @@ public final class Fetches {
     if (footer == null) {
       return false;
     }
-    byte[] bytes = held == null ? null : bytesOf(held.list(segment, vertex, list));
-    if (bytes == null) {
-      // A hit spares the filter, whose seven probes are each a miss in the processor's cache.
-      long hash = Piece.hashOfList(segment, vertex, list);
-      bytes = tiers.cache().get(hash, segment, Piece.detailOfList(list), held == null);
+    byte[] fetched = held == null ? null : bytesOf(held.list(segment, vertex, list));
+    if (fetched != null) {
+      record.wrap(fetched, 0, footer.shapes());
+      return true;
     }
-    if (bytes != null && record.wrap(bytes, 0, footer.shapes()).is(vertex)) {
+    // A hit spares the filter, whose seven probes are each a miss in the processor's cache.
+    PieceCache cache = tiers.cache();
+    long hash = Piece.hashOfList(segment, vertex, list);
+    ByteReader cached = cache.get(hash, segment.number, PieceCache.detailOfList(list), held == null);
+    if (cached != null && record.find(cached, vertex, footer.shapes())) {
       return true;
     }
     if (!footer.mayContain(vertex.hash())) {
       return false;
     }
-    Piece piece = Piece.list(segment, footer, vertex, list);
-    ByteReader block = blockAtHand(segment, piece.offset, piece.sizeBytes);
-    if (block != null) {
-      return record.find(block, vertex, footer.shapes());
+    BlockIndex.Block block = footer.blocks().find(vertex.hash());
+    ByteReader records = blockAtHand(segment, block.offset(), block.sizeBytes());
+    boolean isRow = list == ListTag.ROW;
+    if (records == null && isRow) {
+      records = RowGroup.get(segment, block.offset(), vertex.label(), cache, held == null);
     }
-    byte[] group =
-        list == ListTag.ROW
-            ? RowGroup.get(segment, piece.offset, vertex.label(), tiers.cache(), held == null)
-            : null;
-    if (group == null) {
-      want(piece);
+    if (records == null) {
+      want(Piece.list(segment, footer, block, vertex, list, isRow && cache.hasRoom()));
     }
-    return group != null && RowGroup.find(group, vertex, footer.shapes(), record);
+    return records != null && record.find(records, vertex, footer.shapes());
   }
 
   /** A scan may hold the page, and a resident segment may be too large for a hash table. */
@@ -211,12 +212,11 @@ public final class Fetches {
     if (atHand != null) {
       return atHand;
     }
-    byte[] page = tiers.cache().get(Piece.hashOfPage(object, offset), object, offset, held == null);
-    if (page == null) {
+    ByteReader cached = tiers.cache().get(Piece.hashOfPage(object, offset), object.number, PieceCache.detailOfPage(offset), held == null);
+    if (cached == null) {
       want(Piece.page(object, offset, pageBytes, worthCaching));
-      return null;
     }
-    return Page.payload(page, pageBytes);
+    return cached;
   }
 
   private byte @Nullable [] bytesOf(@Nullable Piece piece) {

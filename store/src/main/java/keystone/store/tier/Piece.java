@@ -19,8 +19,12 @@ final class Piece {
   /** In place of an offset. */
   static final long FOOTER = -1;
 
-  /** A list comes with the footer that its block is read by, which may be evicted meanwhile. */
-  private record Cut(VertexKey vertex, int list, SegmentFooter footer) {}
+  /**
+   * A list comes with the footer that its block is read by, which may be evicted meanwhile.
+   *
+   * @param blockBytes any bytes of the piece beyond these are the next block
+   */
+  private record Cut(VertexKey vertex, int list, SegmentFooter footer, int blockBytes) {}
 
   final StoredObject object;
   final long offset;
@@ -58,16 +62,21 @@ final class Piece {
     return new Piece(object, offset, sizeBytes, hashOfPage(object, offset), worthCaching, null);
   }
 
-  /** The list is a tag, or {@link ListTag#ALL}. */
-  static Piece list(Segment segment, SegmentFooter footer, VertexKey vertex, int list) {
-    BlockIndex.Block block = footer.blocks().find(vertex.hash());
+  /**
+   * The list is a tag, or {@link ListTag#ALL}.
+   *
+   * @param readsAhead whether to fetch the next block too, if that is a record that crosses a page.
+   *     Such a record has no neighbours in its block, so no other miss would bring its row
+   */
+  static Piece list(
+      Segment segment, SegmentFooter footer, BlockIndex.Block block, VertexKey vertex, int list, boolean readsAhead) {
     return new Piece(
         segment,
         block.offset(),
-        block.sizeBytes(),
+        block.sizeBytes() + (readsAhead ? footer.blocks().crossingBytesAfter(block) : 0),
         hashOfList(segment, vertex, list),
         true,
-        new Cut(new VertexKey().set(vertex), list, footer));
+        new Cut(new VertexKey().set(vertex), list, footer, block.sizeBytes()));
   }
 
   static long hashOfList(Segment segment, VertexKey vertex, int list) {
@@ -76,13 +85,6 @@ final class Piece {
 
   static long hashOfPage(StoredObject object, long offset) {
     return VertexHash.of(object.number, offset);
-  }
-
-  /**
-   * What tells a cached list from its object's other pieces, apart from the vertex in its bytes.
-   */
-  static long detailOfList(int list) {
-    return Long.MIN_VALUE | Integer.toUnsignedLong(list);
   }
 
   boolean isPage(StoredObject other, long otherOffset) {
@@ -102,25 +104,33 @@ final class Piece {
 
   /** Checks the page that was read, offers the cache what is worth it, and returns the result. */
   byte[] take(byte[] page, PieceCache cache) {
-    ByteReader payload = Page.open(page, 0, page.length);
-    if (!worthCaching) {
+    if (cut == null) {
+      ByteReader payload = Page.open(page, 0, page.length);
+      if (worthCaching) {
+        cache.offer(hash, object.number, PieceCache.detailOfPage(offset), payload);
+      }
       return page;
     }
-    byte[] bytes =
-        cut == null
-            ? PieceCache.withTrailer(object, offset, page, page.length)
-            : cutFrom(payload, cut);
-    if (cut == null
-        || cut.list != ListTag.ROW
-        || !RowGroup.offer(
-            object, offset, payload, cut.vertex.label(), cut.footer.shapes(), cache)) {
-      cache.offer(hash, bytes);
+    ByteReader block = Page.open(page, 0, cut.blockBytes);
+    ByteWriter list = cutFrom(block, cut);
+    if (cut.list != ListTag.ROW || !offerRows(offset, block, cut, cache)) {
+      cache.offer(hash, object.number, PieceCache.detailOfList(cut.list), new ByteReader(list.array(), 0, list.size()));
     }
-    return bytes;
+    if (page.length > cut.blockBytes) {
+      ByteReader next = Page.open(page, cut.blockBytes, page.length - cut.blockBytes);
+      offerRows(offset + cut.blockBytes, next, cut, cache);
+    }
+    // The padding that unpacking needs.
+    list.writeLong(0);
+    return list.toArray();
+  }
+
+  private boolean offerRows(long blockOffset, ByteReader block, Cut wanted, PieceCache cache) {
+    return RowGroup.offer(object, blockOffset, block, wanted.vertex.label(), wanted.footer.shapes(), cache);
   }
 
   /** A record with only the list. It has no parts if the block has no such list. */
-  private byte[] cutFrom(ByteReader block, Cut wanted) {
+  private static ByteWriter cutFrom(ByteReader block, Cut wanted) {
     VertexRecord record = new VertexRecord();
     boolean found = record.find(block, wanted.vertex, wanted.footer.shapes());
     ByteWriter directory = new ByteWriter(16);
@@ -130,6 +140,6 @@ final class Piece {
     }
     ByteWriter out = new ByteWriter(payloads.size() + 48);
     VertexRecord.write(wanted.vertex, directory, payloads, out);
-    return PieceCache.withTrailer(object, detailOfList(wanted.list), out.array(), out.size());
+    return out;
   }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of one label in one block, without their lists, as one entry of the cache. A row of a
- * few numbers is a fifth of what an entry costs, so such rows are kept together, and one miss
+ * few numbers is smaller than what an entry costs, so such rows are kept together, and one miss
  * brings in its neighbours too. The bytes are records, one after another.
  */
 final class RowGroup {
@@ -24,11 +24,11 @@ final class RowGroup {
   private RowGroup() {}
 
   /** The cached group of a block's rows with a label, or null. */
-  static byte @Nullable [] get(
+  static @Nullable ByteReader get(
       StoredObject object, long blockOffset, int label, PieceCache cache, boolean isUse) {
     long detail = detail(blockOffset, label);
     return canName(blockOffset, label)
-        ? cache.get(hash(object, detail), object, detail, isUse)
+        ? cache.get(hash(object, detail), object.number, detail, isUse)
         : null;
   }
 
@@ -43,9 +43,7 @@ final class RowGroup {
     ByteWriter group = canName(blockOffset, label) ? cut(block, label, shapes) : null;
     if (group != null) {
       long detail = detail(blockOffset, label);
-      cache.offer(
-          hash(object, detail),
-          PieceCache.withTrailer(object, detail, group.array(), group.size()));
+      cache.offer(hash(object, detail), object.number, detail, new ByteReader(group.array(), 0, group.size()));
     }
     return group != null;
   }
@@ -54,9 +52,8 @@ final class RowGroup {
     return blockOffset >>> OFFSET_BITS == 0 && label >>> LABEL_BITS == 0;
   }
 
-  /** The top bits tell it from a page's and from a list's. */
   private static long detail(long blockOffset, int label) {
-    return (1L << LABEL_BITS | label) << OFFSET_BITS | blockOffset;
+    return PieceCache.detailOfRows(blockOffset << LABEL_BITS | label);
   }
 
   private static long hash(StoredObject object, long detail) {
@@ -82,11 +79,5 @@ final class RowGroup {
       }
     }
     return group;
-  }
-
-  /** Moves the view to a vertex's record in a cached group. False if the block has no row of it. */
-  static boolean find(byte[] cached, VertexKey vertex, Shape[] shapes, VertexRecord record) {
-    return record.find(
-        new ByteReader(cached, 0, cached.length - PieceCache.TRAILER_BYTES), vertex, shapes);
   }
 }

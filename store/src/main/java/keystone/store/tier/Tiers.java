@@ -37,7 +37,7 @@ public final class Tiers {
    */
   private static final int SETTLED_ROUNDS = 120;
 
-  private static final int PURGE_ROUNDS = 10;
+  private static final int HURRIED_ROUNDS = 10;
   private static final double LEAST_CACHE_SHARE = 0.05;
 
   /**
@@ -73,8 +73,6 @@ public final class Tiers {
   private volatile long budgetBytes;
   private volatile boolean holdsEverything = true;
   // The worker's own.
-  private boolean needsPurge;
-
   private long round;
 
   public Tiers(BlobStore blobs, Shapes shapes, long budgetBytes, Loop worker) {
@@ -212,15 +210,10 @@ public final class Tiers {
     if (++round == SETTLED_ROUNDS) {
       blobs.retainOnly(live.stream().map(StoredObject::name).collect(Collectors.toSet()));
     }
-    if (round % PURGE_ROUNDS == 0) {
-      cache.ageIfMissing();
-    }
-    if (round % PURGE_ROUNDS == 0 && needsPurge) {
-      needsPurge = false;
-      IntSet cold = new IntOpenHashSet();
-      live.stream().filter(each -> each.slabs() == null).forEach(each -> cold.add(each.number));
-      cache.retain(cold::contains);
-    }
+    IntSet cold = new IntOpenHashSet();
+    live.stream().filter(each -> each.slabs() == null).forEach(each -> cold.add(each.number));
+    int newest = live.isEmpty() ? 0 : live.getLast().number;
+    cache.prefer(number -> number > newest || cold.contains(number));
   }
 
   /**
@@ -245,7 +238,7 @@ public final class Tiers {
   private synchronized List<StoredObject> hurryUnused() {
     List<StoredObject> unused = stillUnused(allObjects());
     unused.forEach(
-        object -> object.idleRounds = Math.max(object.idleRounds, UNUSED_ROUNDS - PURGE_ROUNDS));
+        object -> object.idleRounds = Math.max(object.idleRounds, UNUSED_ROUNDS - HURRIED_ROUNDS));
     return unused;
   }
 
@@ -424,7 +417,6 @@ public final class Tiers {
     } finally {
       synchronized (this) {
         object.loading = false;
-        needsPurge = true;
       }
     }
   }
@@ -437,7 +429,6 @@ public final class Tiers {
     footers.evict(object);
     disk.remove(object);
     object.setSlabs(null);
-    needsPurge = true;
     return true;
   }
 
