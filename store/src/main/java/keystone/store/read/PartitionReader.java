@@ -1,5 +1,7 @@
 package keystone.store.read;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -86,40 +88,56 @@ public final class PartitionReader {
    * any reader, once {@link ReadTask#loaded} completes.
    */
   public @Nullable ReadReply read(ReadTask task) {
-    Read request = task.request;
     if (task.fetches == null) {
       task.fetches = new Fetches(tiers);
     }
-    int rowsPerTarget = request.spec() instanceof ReadSpec.Fetch ? 1 : 8;
+    Fetches fetches = task.fetches;
+    boolean sampled = ++reads % READS_PER_HEAT_SAMPLE == 0;
+    if (sampled) {
+      readCount.add(READS_PER_HEAT_SAMPLE);
+    }
+    Attempt attempt = new Attempt(task, newContext(task, fetches), sampled);
+    if (!attempt.run()) {
+      fetches.truncateWanted(0);
+      task.partial = null;
+      attempt = new Attempt(task, newContext(task, fetches), sampled);
+      attempt.run();
+    }
+    task.attempts++;
+    task.partial = attempt.partial();
+    if (fetches.wantedCount() == 0) {
+      return attempt.reply();
+    }
+    task.coldReads += fetches.wantedCount();
+    task.wantedBytes += fetches.wantedBytes();
+    task.loading = fetches.loadIfRoom(urgencyOf(task, fetches), task.partialBytes());
+    return null;
+  }
+
+  /** It carries on from the task's partial reply, if there is one. */
+  private ReadContext newContext(ReadTask task, Fetches fetches) {
+    Read request = task.request;
     int rowBudget =
         Math.clamp(
             limits.replyBytes() / Math.max(1, RowEmitter.fixedBytes(request.spec().projection())),
             1,
             task.attempts == 0 ? limits.rows() : limits.rows() * COLD_BUDGET_FACTOR);
-    ReadContext context =
-        new ReadContext(
-            new Visibility(request.version(), request.verdicts()),
-            task.fetches,
-            shapes,
-            ownChanges(request.ownChanges()),
-            selection,
-            new Rows(
-                request.spec().projection(),
-                Math.min(rowBudget, Math.min(task.partitions.length, 512) * rowsPerTarget)),
-            limits,
-            rowBudget,
-            task.attempts++);
-    boolean sampled = ++reads % READS_PER_HEAT_SAMPLE == 0;
-    if (sampled) {
-      readCount.add(READS_PER_HEAT_SAMPLE);
+    if (task.partial != null) {
+      return task.partial.context().resumed(selection, rowBudget, task.attempts);
     }
-    ReadReply reply = new Attempt(task, context, sampled).run();
-    if (reply == null) {
-      task.coldReads += task.fetches.wantedCount();
-      task.wantedBytes += task.fetches.wantedBytes();
-      task.loading = task.fetches.loadIfRoom(urgencyOf(task, task.fetches));
-    }
-    return reply;
+    int rowsPerTarget = request.spec() instanceof ReadSpec.Fetch ? 1 : 8;
+    return new ReadContext(
+        new Visibility(request.version(), request.verdicts()),
+        fetches,
+        shapes,
+        ownChanges(request.ownChanges()),
+        selection,
+        new Rows(
+            request.spec().projection(),
+            Math.min(rowBudget, Math.min(task.partitions.length, 512) * rowsPerTarget)),
+        limits,
+        rowBudget,
+        task.attempts);
   }
 
   /** Whether the node keeps all its data in memory. */
@@ -180,6 +198,7 @@ public final class PartitionReader {
     private final TargetReader reader;
     private final boolean sampled;
     private final List<Refusal> refused = new ArrayList<>();
+    private final IntList missed = new IntArrayList();
     private boolean progressed;
     private @Nullable ReadCursor next;
 
@@ -202,9 +221,20 @@ public final class PartitionReader {
           };
     }
 
-    @Nullable ReadReply run() {
+    /**
+     * Returns false if it resumed a partial reply, and could not finish its targets in this one. A
+     * cursor cannot name those that are left, so the read must then start again.
+     */
+    boolean run() {
+      if (task.partial != null) {
+        refused.addAll(task.partial.refused());
+        IntList targets = task.partial.missed();
+        for (int at = 0; at < targets.size() && next == null; at++) {
+          readTarget(targets.getInt(at));
+        }
+        return next == null;
+      }
       int first = request.cursor().target();
-      byte[] within = request.cursor().within();
       for (int target = first; target < task.partitions.length && next == null; target++) {
         if ((target - first) % Prefetcher.BATCH == 0) {
           @Nullable PartitionView[] views = Prefetcher.views(task.partitions, target);
@@ -214,23 +244,32 @@ public final class PartitionReader {
             prefetcher.touch(request, views, target, reader.atHand(views, target));
           }
         }
-        readTarget(target, target == first && within.length > 0 ? Position.decode(within) : null);
+        readTarget(target);
       }
-      return fetches.wantedCount() > 0
-          ? null
-          : new ReadReply(
-              request.requestId(),
-              rows,
-              // A scan's indexes and bounds pass over changes without meeting them.
-              request.spec().isScan() ? request.version() : context.visibility.newestSeen(),
-              context.visibility.undecided(),
-              refused,
-              next,
-              tiers.holdsEverything(),
-              task.coldReads);
+      return true;
     }
 
-    private void readTarget(int target, @Nullable Position start) {
+    /** What the next attempt can keep: the targets that lacked nothing, if it came to them all. */
+    ReadTask.@Nullable Partial partial() {
+      return missed.isEmpty() || next != null || request.spec().isScan()
+          ? null
+          : new ReadTask.Partial(context, refused, missed);
+    }
+
+    ReadReply reply() {
+      return new ReadReply(
+          request.requestId(),
+          rows,
+          // A scan's indexes and bounds pass over changes without meeting them.
+          request.spec().isScan() ? request.version() : context.visibility.newestSeen(),
+          context.visibility.undecided(),
+          refused,
+          next,
+          tiers.holdsEverything(),
+          task.coldReads);
+    }
+
+    private void readTarget(int target) {
       if (request.spec().projection().properties().length > MAX_PROPERTIES) {
         refused.add(new Refusal(target, Reason.TOO_LARGE));
         return;
@@ -246,6 +285,9 @@ public final class PartitionReader {
       }
       int groupsBefore = rows.groupCount();
       int wantedBefore = fetches.wantedCount();
+      long bytesBefore = context.replyBytes;
+      byte[] within = target == request.cursor().target() ? request.cursor().within() : AT_START;
+      Position start = within.length > 0 ? Position.decode(within) : null;
       Throwable failure;
       try {
         failure = readSteps(partition, view.seenBy(context.visibility), target, start);
@@ -260,6 +302,10 @@ public final class PartitionReader {
         rows.truncate(groupsBefore);
         fetches.truncateWanted(wantedBefore);
         refused.add(new Refusal(target, reasonFor(failure)));
+      } else if (fetches.wantedCount() > wantedBefore && !request.spec().isScan()) {
+        rows.truncate(groupsBefore);
+        context.replyBytes = bytesBefore;
+        missed.add(target);
       }
     }
 

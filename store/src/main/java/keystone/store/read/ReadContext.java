@@ -54,6 +54,24 @@ public final class ReadContext {
     this.attempt = attempt;
   }
 
+  /** The same reply so far, for a later attempt, which may be another reader's. */
+  ReadContext resumed(int[] newSelection, int newRowBudget, int newAttempt) {
+    ReadContext context =
+        new ReadContext(
+            visibility,
+            fetches,
+            shapes,
+            ownChanges,
+            newSelection,
+            rows,
+            limits,
+            newRowBudget,
+            newAttempt);
+    context.examinedRows = examinedRows;
+    context.replyBytes = replyBytes;
+    return context;
+  }
+
   /** Whether the reply, or the round of fetches, should take no more. */
   boolean isOutOfBytes() {
     return replyBytes >= limits.replyBytes() || fetches.wantedBytes() >= limits.fetchBytes();

@@ -1,10 +1,13 @@
 package keystone.store.read;
 
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import keystone.store.partition.Partition;
 import keystone.store.tier.Fetches;
 import keystone.wire.storage.Read;
+import keystone.wire.storage.ReadReply;
 import org.jspecify.annotations.Nullable;
 
 /** One request, through however many attempts it takes. It holds the bytes fetched for it. */
@@ -12,11 +15,15 @@ public final class ReadTask {
   final Read request;
   final @Nullable Partition[] partitions;
   @Nullable Fetches fetches;
+  @Nullable Partial partial;
   int attempts;
   int coldReads;
   long wantedBytes;
   @Nullable BooleanSupplier isTimeUp;
   @Nullable CompletableFuture<Void> loading;
+
+  /** A reply that is whole but for the targets that missed. */
+  record Partial(ReadContext context, List<ReadReply.Refusal> refused, IntList missed) {}
 
   /**
    * Creates a task.
@@ -33,9 +40,13 @@ public final class ReadTask {
     isTimeUp = timeIsUp;
   }
 
-  /** What all its attempts have asked for, and it therefore holds. */
+  /** What it holds: all that its attempts have asked for, and its partial reply. */
   public long wantedBytes() {
-    return wantedBytes;
+    return wantedBytes + partialBytes();
+  }
+
+  long partialBytes() {
+    return partial == null ? 0 : partial.context.replyBytes;
   }
 
   /** Gives up what the last attempt asked for. The task must not be run again. */

@@ -77,11 +77,15 @@ public final class BlockIndex {
     return seek(low, Math.min(count, (low + 1) * GROUP) - 1, hash);
   }
 
-  /** The size of the next block, if it starts in this one's page of the disk cache and ends in the next. */
+  /**
+   * The size of the next block, if it starts in this one's page of the disk cache and ends in the
+   * next.
+   */
   public int crossingBytesAfter(Block block) {
     Block next = block.number + 1 < count ? get(block.number + 1) : block;
     long lastPage = (next.offset + next.sizeBytes - 1) / PAGE_BYTES;
-    return next.offset == block.offset + block.sizeBytes && lastPage == block.offset / PAGE_BYTES + 1
+    return next.offset == block.offset + block.sizeBytes
+            && lastPage == block.offset / PAGE_BYTES + 1
             && next.offset / PAGE_BYTES < lastPage
         ? next.sizeBytes
         : 0;

@@ -221,7 +221,9 @@ final class CacheShard {
   }
 
   private long memoryBytes() {
-    return entryCount == 0 ? 0 : entries.memoryBytes() + sketch.sizeBytes() + (long) Long.BYTES * slots.length;
+    return entryCount == 0
+        ? 0
+        : entries.memoryBytes() + sketch.sizeBytes() + (long) Long.BYTES * slots.length;
   }
 
   private int sizeOf(long slot) {

@@ -147,11 +147,15 @@ public final class Fetches {
     return round.send();
   }
 
-  /** As {@link #load}, unless the node's reads hold too much already: then every want fails. */
-  public CompletableFuture<Void> loadIfRoom(Urgency urgency) {
-    long bytes = heldBytes + wantedBytes;
+  /**
+   * As {@link #load}, unless the node's reads hold too much already: then every want fails.
+   *
+   * @param replyBytes what else the read holds while it waits
+   */
+  public CompletableFuture<Void> loadIfRoom(Urgency urgency, long replyBytes) {
+    long bytes = heldBytes + wantedBytes + replyBytes;
     if (tiers.fetchBudget().tryReserve(bytes)) {
-      heldBytes = bytes;
+      heldBytes += wantedBytes;
       return load(urgency).whenComplete((_, _) -> tiers.fetchBudget().release(bytes));
     }
     isRefused = true;
@@ -177,7 +181,8 @@ public final class Fetches {
     // A hit spares the filter, whose seven probes are each a miss in the processor's cache.
     PieceCache cache = tiers.cache();
     long hash = Piece.hashOfList(segment, vertex, list);
-    ByteReader cached = cache.get(hash, segment.number, PieceCache.detailOfList(list), held == null);
+    ByteReader cached =
+        cache.get(hash, segment.number, PieceCache.detailOfList(list), held == null);
     if (cached != null && record.find(cached, vertex, footer.shapes())) {
       return true;
     }
@@ -212,7 +217,14 @@ public final class Fetches {
     if (atHand != null) {
       return atHand;
     }
-    ByteReader cached = tiers.cache().get(Piece.hashOfPage(object, offset), object.number, PieceCache.detailOfPage(offset), held == null);
+    ByteReader cached =
+        tiers
+            .cache()
+            .get(
+                Piece.hashOfPage(object, offset),
+                object.number,
+                PieceCache.detailOfPage(offset),
+                held == null);
     if (cached == null) {
       want(Piece.page(object, offset, pageBytes, worthCaching));
     }

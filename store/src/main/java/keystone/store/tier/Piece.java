@@ -69,7 +69,12 @@ final class Piece {
    *     Such a record has no neighbours in its block, so no other miss would bring its row
    */
   static Piece list(
-      Segment segment, SegmentFooter footer, BlockIndex.Block block, VertexKey vertex, int list, boolean readsAhead) {
+      Segment segment,
+      SegmentFooter footer,
+      BlockIndex.Block block,
+      VertexKey vertex,
+      int list,
+      boolean readsAhead) {
     return new Piece(
         segment,
         block.offset(),
@@ -114,7 +119,11 @@ final class Piece {
     ByteReader block = Page.open(page, 0, cut.blockBytes);
     ByteWriter list = cutFrom(block, cut);
     if (cut.list != ListTag.ROW || !offerRows(offset, block, cut, cache)) {
-      cache.offer(hash, object.number, PieceCache.detailOfList(cut.list), new ByteReader(list.array(), 0, list.size()));
+      cache.offer(
+          hash,
+          object.number,
+          PieceCache.detailOfList(cut.list),
+          new ByteReader(list.array(), 0, list.size()));
     }
     if (page.length > cut.blockBytes) {
       ByteReader next = Page.open(page, cut.blockBytes, page.length - cut.blockBytes);
@@ -126,7 +135,8 @@ final class Piece {
   }
 
   private boolean offerRows(long blockOffset, ByteReader block, Cut wanted, PieceCache cache) {
-    return RowGroup.offer(object, blockOffset, block, wanted.vertex.label(), wanted.footer.shapes(), cache);
+    return RowGroup.offer(
+        object, blockOffset, block, wanted.vertex.label(), wanted.footer.shapes(), cache);
   }
 
   /** A record with only the list. It has no parts if the block has no such list. */

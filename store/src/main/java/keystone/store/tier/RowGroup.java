@@ -43,7 +43,11 @@ final class RowGroup {
     ByteWriter group = canName(blockOffset, label) ? cut(block, label, shapes) : null;
     if (group != null) {
       long detail = detail(blockOffset, label);
-      cache.offer(hash(object, detail), object.number, detail, new ByteReader(group.array(), 0, group.size()));
+      cache.offer(
+          hash(object, detail),
+          object.number,
+          detail,
+          new ByteReader(group.array(), 0, group.size()));
     }
     return group != null;
   }
