@@ -338,6 +338,23 @@ class TiersTest {
   }
 
   @Test
+  void aSuccessorWithNoRoomAtAllStillNeedsNoOldSegmentForItsWindow() {
+    TestStore test = withWindow(0);
+    test.restart(store -> {
+      store.setStandby(0, true);
+      store.setSuccessor(0, true);
+    });
+    assertThat(test.store.isWarm(test.partition)).isFalse();
+    maintain(test);
+    assertThat(test.store.isWarm(test.partition)).isTrue();
+
+    String old = test.partition.manifest().segments().getFirst().name();
+    test.await(test.blobs.delete(old).thenApply(_ -> true));
+    Filter recent = new Filter(TIME, Comparison.GREATER_OR_EQUAL, DEGREE - 2L);
+    assertThat(count(test.read(expand(IDS, Limit.NONE, recent), vertices(0, 100)))).isEqualTo(200);
+  }
+
+  @Test
   void keyPagesOutlastListsThatAreReadOnce() {
     TestStore test = loaded(300_000);
     test.read(ReadSpec.Fetch.EXISTENCE, vertices(0, 1));

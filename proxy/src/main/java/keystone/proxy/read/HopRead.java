@@ -1,6 +1,7 @@
 package keystone.proxy.read;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static keystone.proxy.read.Part.NO_NODES;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,7 +33,6 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
   private static final long FIRST_PATIENCE_NANOS = MILLISECONDS.toNanos(1000);
 
   private static final long POSTPONEMENT_NANOS = MILLISECONDS.toNanos(100);
-  private static final int[] NO_NODES = {};
 
   private final ReadRouter router;
   private final ReadView view;
@@ -130,7 +130,7 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
     if (!reply.refused().isEmpty() && part.parent != null && part.parent.requestId != 0) {
       // A refusal must not beat a request that may yet be answered.
       cancelHedges(part.parent);
-      part.parent.forgetHedges(router.nowNanos());
+      part.parent.forgetHedges(part.share.link.node.id(), router.nowNanos());
     } else if (part.early && !view.keepEarly(hop.narrowedTo(part.share.targets), reply)) {
       cancelOverlapping(part);
       router.counts().earlyRepeated++;
@@ -182,12 +182,13 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
    */
   void hedge(Part part, boolean overdue) {
     int[] targets = part.share.targets;
-    List<Share> shares =
-        part.hedgeRefused
-            ? List.of(part.share)
-            : router.choose(hop, targets, part.failedNodesAndOwn(), Unhealthy.NEVER);
+    List<Share> shares = router.choose(hop, targets, part.triedNodes(), Unhealthy.NEVER);
     if (shares == null && overdue) {
-      shares = router.choose(hop, targets, NO_NODES, Unhealthy.LAST_RESORT);
+      shares =
+          part.refusers.length > 0
+              ? List.of(part.share)
+              : router.choose(hop, targets, NO_NODES, Unhealthy.LAST_RESORT);
+      part.refusers = NO_NODES;
     }
     if (shares != null) {
       long patienceNanos = overdue ? 2 * part.patienceNanos : part.patienceNanos;

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Part {
   static final byte[] FROM_THE_START = {};
+  static final int[] NO_NODES = {};
 
   final HopRead read;
   final ReplicaChooser.Share share;
@@ -37,8 +38,8 @@ final class Part {
   /** How long it may take on a node that is alive, before it is hedged. */
   long patienceNanos;
 
-  /** Other nodes refused the last hedge, so the next goes to its own: the request may be lost. */
-  boolean hedgeRefused;
+  /** The nodes that have refused its hedges since it was last overdue. */
+  int[] refusers = NO_NODES;
 
   /** Its node has said that it must wait. */
   boolean setAside;
@@ -74,7 +75,7 @@ final class Part {
 
   /** Whether these targets have been asked of no other node. */
   boolean isOriginal() {
-    return parent == null && hedges == null && failedNodes.length == 0;
+    return parent == null && hedges == null && failedNodes.length == 0 && refusers.length == 0;
   }
 
   /** Whether no other node is worth asking, since the standby still has the request. */
@@ -86,10 +87,10 @@ final class Part {
     return hedges != null;
   }
 
-  /** Its hedges were refused, so it starts to wait out its patience again. */
-  void forgetHedges(long nowNanos) {
+  /** A hedge was refused, so it starts to wait out its patience again. */
+  void forgetHedges(int refuser, long nowNanos) {
     hedges = null;
-    hedgeRefused = !hedgeRefused;
+    refusers = with(refusers, refuser);
     sentAtNanos = nowNanos;
   }
 
@@ -98,8 +99,17 @@ final class Part {
   }
 
   int[] failedNodesAndOwn() {
-    int[] nodes = Arrays.copyOf(failedNodes, failedNodes.length + 1);
-    nodes[failedNodes.length] = share.link.node.id();
-    return nodes;
+    return with(failedNodes, share.link.node.id());
+  }
+
+  /** The nodes that are not worth a hedge. */
+  int[] triedNodes() {
+    return with(failedNodesAndOwn(), refusers);
+  }
+
+  private static int[] with(int[] nodes, int... more) {
+    int[] all = Arrays.copyOf(nodes, nodes.length + more.length);
+    System.arraycopy(more, 0, all, nodes.length, more.length);
+    return all;
   }
 }

@@ -151,8 +151,7 @@ public final class ReadRouter {
   private void hedgeOldestFirst(long nowNanos) {
     List<Part> due = new ArrayList<>();
     for (Part part : inFlight.values()) {
-      boolean stuck =
-          !part.share.link.health.isHealthy() && !part.hedgeRefused && !part.isLastResort();
+      boolean stuck = !part.share.link.health.isHealthy() && !part.isLastResort();
       if (!part.isHedged() && (stuck || isOverdue(part, nowNanos))) {
         due.add(part);
       }

@@ -249,6 +249,15 @@ class ReadRouterTest {
   }
 
   @Test
+  void aHedgeThatIsRefusedGoesToTheThirdReplicaAtOnce() {
+    Cluster cluster = new Cluster(1, 3);
+    Set<Long> ownKeys = cluster.keysOfFirstNodeWhenCold();
+    cluster.replicas.get(1).refuses = key -> ownKeys.contains((long) key);
+    cluster.simulation.network().cut("proxy", "node0");
+    assertThat(cluster.readAndCheck(30)).isLessThan(Duration.ofMillis(20));
+  }
+
+  @Test
   void refusalByEveryReplicaIsAnErrorAndNeverAnEmptyAnswer() {
     Cluster cluster = new Cluster(1, 3);
     cluster.replicas.forEach(replica -> replica.refuses = key -> key == 2);

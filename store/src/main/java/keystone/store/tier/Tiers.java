@@ -175,7 +175,7 @@ public final class Tiers {
     }
     // A standby's footers are left to the next plan, which may have no room for them.
     CompletableFuture<Void> opened =
-        object.heat.isStandby()
+        object.heat.isStandby() && !lacksSummary(object)
             ? CompletableFuture.completedFuture(null)
             : loader.open(object, written, Urgency.DURABILITY);
     if (object.slabs() != null) {
@@ -188,15 +188,16 @@ public final class Tiers {
   /** Whether an object is as near as it is going to get, for the part that this node now has. */
   public synchronized boolean isWarm(StoredObject object) {
     ResidencyPlan.Choice planned = object.planned;
-    boolean unread = !holdsEverything && !DiskCopies.isAwaited(object);
-    return object.slabs() != null
-        || unread
+    if (object.slabs() != null || holdsEverything || lacksSummary(object)) {
+      return object.slabs() != null;
+    }
+    return !DiskCopies.isAwaited(object)
         || (planned != null
             && planned.standby() == object.heat.isStandby()
             && !planned.body()
             && (object.isOpen() || !planned.footer())
-            && (object.diskCopy != null && object.diskCopy.isDone()
-                || !DiskCopies.isAwaited(object)));
+            && object.diskCopy != null
+            && object.diskCopy.isDone());
   }
 
   /**
@@ -365,9 +366,17 @@ public final class Tiers {
       disk.keep(object);
     }
     // A job's output that no manifest took up is deleted before its handle is forgotten.
-    if (!object.isOpen() && object.users > 0 && plan.footers.contains(object) && loader.hasRoom()) {
+    boolean wanted = plan.footers.contains(object) || lacksSummary(object);
+    if (wanted && !object.isOpen() && object.users > 0 && loader.hasRoom()) {
       loader.open(object, List.of(), Urgency.BACKGROUND);
     }
+  }
+
+  /** Every hop in the window needs it, so it is read once even where the footer cannot stay. */
+  private static boolean lacksSummary(StoredObject object) {
+    return object.age() == SegmentRef.Age.OLD
+        && !object.isSummarised()
+        && (!object.heat.isStandby() || object.heat.isSuccessor());
   }
 
   /** Where memory is short, any plan may evict it. */

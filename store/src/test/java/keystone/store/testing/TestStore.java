@@ -97,8 +97,14 @@ public final class TestStore {
 
   /** Starts again from the manifest, with nothing in memory. */
   public void restart() {
+    restart(_ -> {});
+  }
+
+  /** The same, with a say in the new store before it has the manifest. */
+  public void restart(Consumer<Store> setUp) {
     Manifest manifest = partition.manifest();
     store = new Store(backing, settings, process);
+    setUp.accept(store);
     partition = store.newPartition(0, 1);
     reader = store.newReader();
     partition.install(manifest);
