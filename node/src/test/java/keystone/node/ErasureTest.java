@@ -87,6 +87,7 @@ final class ErasureTest {
   @Test
   void itWaitsForTheDeletionsToBeFlushed() throws IOException {
     store();
+    client.await(erase(Set.of()));
     cluster.machines.forEach(machine -> machine.blobsReachable = false);
     delete();
     CompletableFuture<?> erased = erase(Set.of());
