@@ -41,7 +41,7 @@ product as it is now.
 |---|---|
 | [directory](directory.md) | Ticks, commit decisions and the balancer at 1,000 nodes |
 | [directory-restarts](directory-restarts.md) | Readmitting a member whose disk may be old |
-| [slow-leader](slow-leader.md) | Replacing a slow leader, and getting a version in one round trip |
+| [slow-leader](slow-leader.md) | Replacing a slow or lossy leader, what an election and the directory cost, and getting a version in one round trip |
 
 ## Storage
 

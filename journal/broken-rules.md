@@ -66,6 +66,32 @@ matter only by letting a replica cut its log at an inherited manifest that a pow
 the primary's belief: a backup is let through to part of an inherited tail, and none of it may count as replicated. `SoundLogs` checks the same
 at every append, but 100 seeds never left a backup that far behind at a failover.
 
+The rules of conflicts, X1 to X4 in this entry, are H1 to H4 in `rules.txt`, since X came to mean erasure.
+
+## Rules that only a test can judge
+
+Six later rules had no broken variant, because no history of answers shows that they are broken. A variant may now name the test that must catch it. All 15 are caught.
+
+| Rule | Can breaking it give a wrong answer? | Variants | Caught by |
+|---|---|---|---|
+| T5 | No. It only chooses when a member starts an ordinary Raft election, which is safe at any moment | Never stands; stands alone; judges without comparing; yields for the network's loss | `SlowLeaderTest`, by delays and counts of elections |
+| T6 | No. A held or repeated tick is a message that the network might have delayed or repeated, and its answer passes T3 and T4, which have variants of their own. A node takes a new leader's word only as a hint of where to send | A late tick goes no further; held ticks are dropped; nodes are not told | `SlowLeaderTest` |
+| P10b | No. It proposes the same compare-and-set removal as P10a, so P1 to P3 hold whatever it picks | A late link stays; links are blamed in a general stall | `BenchingTest` |
+| E2 | It loses data: edges expire early. Every reader still agrees on the cutoff, and the simulator's clients set cutoffs by hand | The leader's own clock; a jump is believed | `RetentionTest` |
+| X1, X2 | No answer changes, but the command reports an erasure that has not happened | A flush hides rows without saying so; unflushed counts as purged; a pin is ignored; an earlier job is ignored | `ErasureTest` |
+
+Two of the last four survived the tests that we had. Nothing left an old primary's upload hanging, and a poll that ignored unflushed deletions was held up by other
+rewrites for long enough. Each now has a test. The real code passed both.
+
+## Several events in a turn
+
+A real loop handles all ready sockets, then its timers and tasks, and only then ends the turn. The simulator ended a turn after nearly every event, so it could not
+reach [the stuck line](flow-control.md#a-line-that-stuck). Now a turn keeps its process busy for a random time, and what arrives meanwhile shares the next. The longest turn is 0, 0.25, 1 or 4 ms, by the
+seed, and most are far shorter. Unit tests and the timing of writes keep turns that take no time.
+
+Hedged reads would still hide a stuck line, so there is also an invariant: flow control that holds a message must send something within 0.2 s of running time. With the
+bug put back (variant L1), seed 19 failed, out of 100 that were started. The real code passed seeds 1 to 60 and 101 to 250. Time still does not pass within a turn, and a proxy has one loop.
+
 ## On real processes
 
 Apart from [those six runs](verification.md), four changes were put into the real jars, each for one 40-second run of `keystone verify`. It caught all four.

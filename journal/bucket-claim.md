@@ -33,6 +33,12 @@ a proof does not, because then the bucket has changed and the caches may be all 
 The first draft of the hand-over told the directory and then wrote the marker. The new owner's nodes would have met no marker in between, and stopped. Now the marker
 goes first, a lease passes, and the marker is read back, since the old owner's steward may have been in mid-renewal.
 
+## A false alarm
+
+A node that had been cut off from the directory found a marker ahead of its own claim, and told operators that another copy had used the bucket. Its claim was only
+stale. The finding now stops writes at once, as before, but is reported only when the directory has gone on answering for 0.6 s without changing the claim. Numbering heartbeats would
+prove that the claim is fresh, but would change two messages for the sake of a log line.
+
 ## Missing objects
 
 Counting failed reads would have been cheaper than an audit, but it is wrong both ways. A replica that lags reads objects that were rightly deleted, and

@@ -45,7 +45,7 @@ to 19.2 cores. The tails in those runs were set by stalls that came with every v
 With one batch in flight, "no room" became common, and exposed a bug that had been there from the start. After a reply, a line tried to send and ignored the
 answer, so it could be left marked as waiting but on no list. If the batch in flight then drew no reply, as a lone `CancelRead` does not, that proxy never sent to that node
 again. Hedges hid it until all three replicas of a partition were stuck. The independent check found it, as reads that waited 20 s with no fault in force. The simulator
-could not, since it gives each event a turn of its own. The table above was measured with the bug present.
+could not, since it then gave each event a turn of its own. [It can now](broken-rules.md#several-events-in-a-turn). The table above was measured with the bug present.
 
 ## Stalls that are still there
 

@@ -73,3 +73,59 @@ those that the other members' logs name.
 ```
 
 Without the start-up cache, a member's first term begins with loading classes, and has paused writes for up to 0.5 s.
+
+## A leader that loses packets
+
+On twelve machines, a leader that lost 2% of its packets was never replaced, and each run had a second with a p99 of 210 to 240 ms. That is TCP's shortest timeout. Ticks
+overlap, so the next reply repairs most losses within a few milliseconds and nobody finds the leader late. Our reading, which no packet trace has confirmed, is that the repair is
+sometimes lost too.
+
+| Option | Why, or why not |
+|---|---|
+| Count late ticks or late probes | A repaired loss looks like any 4 ms of jitter, and a busy leader has more of that than its followers |
+| Send late ticks through a follower too | It would hide the timeouts from proxies, but not from storage nodes, and the fault would go unnamed. Not built |
+| The kernel's count of resent packets | Built. It sees the cause. Packets that the far end got twice are subtracted, since a receiver that stands still causes those |
+
+The leader reads `TCP_INFO` for its Raft connections, and yields when both have lost 1% of their last 256 packets or so. Followers then accuse it as if it were late. Only the
+leader's links carry enough packets to judge quickly, so it cannot be compared with the others. It is compared with its own past instead: a leader whose links were never
+clean stays for five minutes, and a network that is lossy everywhere costs one election in that time.
+
+## Where an election's time goes
+
+We traced every step of real elections. In two first terms, 11 and 12 ms passed between winning and the loop's next turn. For a member that had led before it was 4 ms.
+
+| Cause | Cure |
+|---|---|
+| The leader's first check, with a whole plan of the balancer, ran before the replies were flushed: 5 to 6 ms | It waits 50 ms |
+| A `switch` on types is linked at its first use, and the start-up cache does not hold it. The encoder of entries took about 5 ms for that, and a deposed leader met another in its first request | One is run at start, and the other is a chain of `if`s |
+| Storage nodes found the new leader only after an unanswered heartbeat, 100 to 200 ms later, and could neither complain nor hear of moves meanwhile. This and the next were found by reading | The winner tells them |
+| Each follower took the margin from its own timeout, which is eight times as long for 10 s after a restart. Both must accuse | The leader's timeout counts |
+
+Twelve faults then followed each other at 11 s, each held for 3 s. The load was `fraud` at 1,500 a second with 192 partitions, on five cores, and a patch delayed every write between servers by 1.1 ms.
+There were twelve elections, no refusal and no wrong answer. The first two rows are members' first terms, and were still in the warm-up, when quiet seconds reached 96 and 149 ms.
+
+| Fault | From doubt to standing, ms | From standing to serving | Worst second's p99: traversals, writes |
+|---|---|---|---|
+| Late | 45 | 36 | 88, 120 |
+| Stands still | 35 | 48 | 68, 109 |
+| Paused; the winner had only founded the cluster | 32 | 25 | 67, 92 |
+| Late, four times | 27 to 47 | 13 to 20 | 48 to 71, 52 to 91 |
+| Stands still, twice | 46, 49 | 17, 25 | 64, 99 at most |
+| Paused | 26 | 13 | 40, 57 |
+| Loses packets, twice | 0.5 and 0.8 s from its onset | 18, 20 | 31, 38 at most |
+
+A warm election is three round trips and three syncs. A first one costs 20 to 30 ms more, in JRaft's code that has never run. We did not cure that: it would take a
+rehearsal of a whole group at each start. Two elections within 10 s still double the margin, and a second doubling takes it past a leader that is 60 ms late.
+
+With every server on two cores, which were saturated, a run of 130 s had no election.
+
+## What the directory costs
+
+At 1,500 traversals a second the three members used 1.17 cores, about as much as at 11,000 on twelve machines. The cost is that of rounds, whose number is paced, and not of queries. By thread:
+loops 42%, at about 95 µs a wake-up; the log's writes and syncs 26%; the compiler 17%; JRaft's hand-offs 12%. Nothing was changed.
+
+| Idea | Why not |
+|---|---|
+| Wake JRaft's replicators on the loop | Its pool is 4% of the directory, and also runs work that blocks |
+| Half as many ticks for versions | About 1% of the cluster's CPU by our estimate, for a longer wait in every statement that cannot start early |
+| Followers acknowledge a commit straight to the proxy, saving half a round trip | A later version could then come from a leader that has not yet applied it, against T2 |

@@ -171,7 +171,20 @@ cure, and all 600 after. No stuck line was inspected in a live process, and seed
 proves less than that script does.
 
 `verify` passed both runs, because the errors were retryable and each client got its five writes within the two minutes. Only the times of recovery gave it
-away. `PROGRESS` should also fail when a request that was sent to a healed cluster waits out its 20 s. That is not built.
+away.
+
+`AVAILABLE` closes that gap. From 10 s after healing, the record gets a mark each second. A request that is open across six marks fails the check, and so does
+any error but a conflict. Requests from before the spell are timed too, since a client that hangs sends nothing new. Marks keep the checker free of clocks, and
+a checker that stands still accuses nobody. Only every fourth round and the last wait for a whole spell: after each, no fault would ever meet a cluster that
+is still settling.
+
+| Server | Run | `PROGRESS` | `AVAILABLE` |
+|---|---|---|---|
+| Unchanged | `--seed 9106 --seconds 90 --clients 64 --rate 2000 --imports` | Passed | Passed, for 17,982 requests |
+| The proxy forgets one request for a version in 4,000, whose queries then wait 20 s | `--seed 1 --seconds 30 --clients 64 --faults kill_leader,late` | Passed, as did every other check | **Failed**, 13 times |
+| With the stuck line put back | Seed 9106 as above, for 300 s | Passed | Passed, for 78,589 requests |
+
+In the last run no read hung, so it says only that the bug needs luck. [The simulator](broken-rules.md#several-events-in-a-turn) now finds it.
 
 ### A second recorder
 
