@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -27,7 +28,8 @@ final class UsageMeter {
   private long lastNanos;
 
   UsageMeter(KeystoneCluster cluster) throws IOException {
-    processes = cluster.processes();
+    // Storage comes first: reads that a stopped proxy or leader holds up would pin versions there.
+    processes = cluster.processes().stream().sorted(Comparator.comparing(ServerProcess::role).reversed()).toList();
     for (ServerProcess process : processes) {
       if (process.role().equals("storage") || process.role().equals("directory")) {
         folders.add(cluster.folderOf(process.name()));

@@ -64,6 +64,7 @@ final class CachedObject {
   boolean remove(Copy copy) {
     boolean current = copies.compareAndSet(copy.entry().block(), copy, null);
     if (current) {
+      copy.region().copies.remove(copy);
       copy.region().livePages -= copy.entry().pages();
     }
     return current;

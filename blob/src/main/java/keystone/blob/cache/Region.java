@@ -1,22 +1,20 @@
 package keystone.blob.cache;
 
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.List;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** A file of the cache, which is filled once and freed whole. For the loop, but for the marks. */
 final class Region {
   /** A block's copy. */
-  record Copy(CachedObject object, Region region, RegionFile.Entry entry) {
-    boolean isLive() {
-      return equals(object.copy(entry.block()));
-    }
-  }
+  record Copy(CachedObject object, Region region, RegionFile.Entry entry) {}
 
   final long id;
   final CompletableFuture<RegionFile> file;
-  final List<Copy> copies = new ArrayList<>();
+
+  /** Only those in use: one of them can keep the file for days, after thousands have died. */
+  final Set<Copy> copies = new LinkedHashSet<>();
 
   /** The pages that are known to have been overwritten since they were last in use. */
   final BitSet blank = new BitSet();
@@ -37,7 +35,7 @@ final class Region {
   boolean isEssential() {
     int pages = 0;
     for (Copy copy : copies) {
-      pages += copy.object.essential && copy.isLive() ? copy.entry.pages() : 0;
+      pages += copy.object.essential ? copy.entry.pages() : 0;
     }
     return 2 * pages >= usedPages;
   }
@@ -48,9 +46,7 @@ final class Region {
     stale.set(0, usedPages);
     stale.andNot(blank);
     for (Copy copy : copies) {
-      if (copy.isLive()) {
-        stale.clear(copy.entry.firstPage(), copy.entry.firstPage() + copy.entry.pages());
-      }
+      stale.clear(copy.entry.firstPage(), copy.entry.firstPage() + copy.entry.pages());
     }
     return stale;
   }

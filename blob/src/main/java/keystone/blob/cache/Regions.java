@@ -198,7 +198,7 @@ final class Regions {
     regions.remove(region);
     seal(region);
     grow(region, -region.usedPages);
-    for (Copy copy : region.copies) {
+    for (Copy copy : List.copyOf(region.copies)) {
       if (copy.object().remove(copy)) {
         onEvicted.accept(copy.object());
       }

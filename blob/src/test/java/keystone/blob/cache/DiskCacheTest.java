@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -79,6 +80,17 @@ class DiskCacheTest {
     checkRead("after", 0, 30_000);
     assertThat(link.gets).isZero();
     checkRead("gone", 0, 40_000);
+  }
+
+  @Test
+  void aFileLetsGoOfItsDeadCopiesWhileOthersInItLive() {
+    Region region = new Region(1, new CompletableFuture<>());
+    List<CachedObject> copied = List.of(new CachedObject("dies", 10), new CachedObject("lives", 10));
+    for (CachedObject object : copied) {
+      object.add(new Region.Copy(object, region, new RegionFile.Entry(object.name, 10, 0, 10, 0)));
+    }
+    copied.getFirst().removeAll();
+    assertThat(region.copies).extracting(Region.Copy::object).containsExactly(copied.getLast());
   }
 
   @Test
