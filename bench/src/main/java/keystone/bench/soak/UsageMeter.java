@@ -29,7 +29,10 @@ final class UsageMeter {
 
   UsageMeter(KeystoneCluster cluster) throws IOException {
     // Storage comes first: reads that a stopped proxy or leader holds up would pin versions there.
-    processes = cluster.processes().stream().sorted(Comparator.comparing(ServerProcess::role).reversed()).toList();
+    processes =
+        cluster.processes().stream()
+            .sorted(Comparator.comparing(ServerProcess::role).reversed())
+            .toList();
     for (ServerProcess process : processes) {
       if (process.role().equals("storage") || process.role().equals("directory")) {
         folders.add(cluster.folderOf(process.name()));

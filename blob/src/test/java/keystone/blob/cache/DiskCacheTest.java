@@ -85,7 +85,8 @@ class DiskCacheTest {
   @Test
   void aFileLetsGoOfItsDeadCopiesWhileOthersInItLive() {
     Region region = new Region(1, new CompletableFuture<>());
-    List<CachedObject> copied = List.of(new CachedObject("dies", 10), new CachedObject("lives", 10));
+    List<CachedObject> copied =
+        List.of(new CachedObject("dies", 10), new CachedObject("lives", 10));
     for (CachedObject object : copied) {
       object.add(new Region.Copy(object, region, new RegionFile.Entry(object.name, 10, 0, 10, 0)));
     }

@@ -84,6 +84,7 @@ final class Attempt implements Graph {
 
   private long statementMillis;
   private long chargedWriteBytes;
+  private boolean hasRead;
 
   /** Null where a vertex may not be deleted in stages. */
   private @Nullable Set<VertexId> stagedDeletes;
@@ -227,6 +228,7 @@ final class Attempt implements Graph {
     lifeline.check();
     reviewRights();
     rights.checkRead(spec, input, catalog);
+    hasRead = true;
     if (joinsNewVertex(input)) {
       return Read.of(null);
     }
@@ -282,15 +284,24 @@ final class Attempt implements Graph {
   @Override
   public boolean awaitCatalog(Predicate<Catalog> test, Duration timeout) {
     long startNanos = lane.loop.nowNanos();
+    boolean letGo = false;
     try (Administration administration = administer()) {
       while (!test.test(administration.catalog())) {
         if (lane.loop.nowNanos() - startNanos >= timeout.toNanos()) {
           return false;
         }
+        // A snapshot would hold flushes back, and then keep replaced segments, for the whole wait.
+        if (!hasRead && writes.isEmpty() && statements.size() == 1 && batches == null) {
+          view.close();
+          letGo = true;
+        }
         lifeline.sleep(CATALOG_POLL_NANOS);
       }
-      return true;
     }
+    if (letGo) {
+      throw new WaitEnded();
+    }
+    return true;
   }
 
   @Override

@@ -91,7 +91,10 @@ final class AttemptSeries {
           if (!history.isReplayable()) {
             throw failure;
           }
-          retries = retries == null ? new Retries(lane.loop, lifeline) : retries;
+          retries =
+              retries == null || failure instanceof WaitEnded
+                  ? new Retries(lane.loop, lifeline)
+                  : retries;
           retries.pauseAfter(failure);
           lane.outcomes.replays++;
           if (failure instanceof Conflict conflict) {

@@ -30,6 +30,7 @@ import keystone.wire.Message;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.Outliers;
 import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.Tick;
 import keystone.wire.storage.Outcome;
 import keystone.wire.storage.Read;
 import keystone.wire.storage.ReadReply;
@@ -53,7 +54,10 @@ final class CalmCluster {
   /** While set, proxy 1 and the directory do not hear each other. */
   boolean losesTicks;
 
-  private final SimCluster cluster;
+  /** Of whichever proxy. */
+  @Nullable Tick latestTick;
+
+  final SimCluster cluster;
   private final List<SimProcess> processes = new ArrayList<>();
   private final List<Database> databases = new ArrayList<>();
   private final List<Address> members;
@@ -76,6 +80,9 @@ final class CalmCluster {
               && !probe
               && !(message instanceof ReadReply)) {
             messages.add(message);
+          }
+          if (message instanceof Tick sent) {
+            latestTick = sent;
           }
           boolean tick = (from + to).contains("proxy-1") && (from + to).contains("directory");
           return !(losesTicks && tick)
