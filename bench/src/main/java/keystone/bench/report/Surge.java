@@ -3,6 +3,7 @@ package keystone.bench.report;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import keystone.bench.load.LoadGenerator;
 import keystone.bench.workload.Outcome;
 import keystone.bench.workload.Schedule;
 import keystone.bench.workload.Traffic;
@@ -26,6 +27,7 @@ public final class Surge {
     Latencies served = new Latencies();
     Latencies refused = new Latencies();
     long traversals = 0;
+    long timelyTraversals = 0;
     long unsent = 0;
     long unknown = 0;
     long lastFailureNanos = 0;
@@ -43,7 +45,10 @@ public final class Surge {
         switch (outcome) {
           case ANSWERED -> {
             served.answered(nanos, true);
-            traversals += schedule.traffic(request) == Traffic.TRAVERSALS ? 1 : 0;
+            if (schedule.traffic(request) == Traffic.TRAVERSALS) {
+              traversals++;
+              timelyTraversals += nanos <= LoadGenerator.LATENCY_LIMIT.toNanos() ? 1 : 0;
+            }
           }
           case REFUSED -> refused.answered(nanos, true);
           case UNSENT -> unsent++;
@@ -64,6 +69,12 @@ public final class Surge {
             peakRate,
             served.text(50),
             served.text(99)),
+        String.format(
+            Locale.ROOT,
+            "Within %d ms: %d traversals/s, %.0f%% of the peak",
+            LoadGenerator.LATENCY_LIMIT.toMillis(),
+            timelyTraversals / seconds,
+            100.0 * timelyTraversals / seconds / peakRate),
         String.format(
             Locale.ROOT,
             "Refused: %d requests/s, p50 %s ms, p99 %s ms; %d/s found no connection; %d unknown",
