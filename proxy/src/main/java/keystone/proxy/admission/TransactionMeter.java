@@ -26,7 +26,7 @@ public final class TransactionMeter implements Meter {
   private static final long CHANGE_NANOS = 15_000;
 
   /** The same for each of its bytes, which are also flushed and merged. */
-  private static final long BYTE_NANOS = 30;
+  private static final long BYTE_NANOS = 150;
 
   private final Loop loop;
   private final TeamLedger ledger;
@@ -76,17 +76,17 @@ public final class TransactionMeter implements Meter {
     stepExcused = stepExcused || reads > 0;
   }
 
-  /** Counts the changes of a commit. They are paid for with its bytes. */
-  public void addChanges(int count) {
-    cpuNanos += count * CHANGE_NANOS;
-  }
-
+  /**
+   * A large commit waits until the team has cleared its debts, and then runs into new ones. To wait
+   * for its own cost would only age its version.
+   */
   @Override
-  public void addWrittenBytes(long bytes) {
-    cpuNanos += bytes * BYTE_NANOS;
-    if (account.isLimited()) {
-      pace(loop.nowNanos());
+  public void addWrites(int changes, long bytes) {
+    long nanos = changes * CHANGE_NANOS + bytes * BYTE_NANOS;
+    if (nanos > INSTALMENT_NANOS && account.isLimited() && !holdsOthersUp) {
+      prepay((double) nanos, 0, loop.nowNanos());
     }
+    cpuNanos += nanos;
   }
 
   /** While other transactions queue behind this one, it runs into debt rather than wait. */

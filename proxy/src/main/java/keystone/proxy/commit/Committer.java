@@ -24,6 +24,7 @@ import keystone.proxy.cluster.Unconfirmed;
 import keystone.proxy.commit.Commit.Phase;
 import keystone.proxy.waiting.Lifeline;
 import keystone.proxy.waiting.Sweeper;
+import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
 import keystone.wire.Network;
 import keystone.wire.directory.Outliers;
@@ -107,7 +108,7 @@ public final class Committer {
       }
     }
     Rounds rounds = new Rounds(shares, roundBytes, lifeline::checkpoint);
-    lifeline.meter().addWrittenBytes(rounds.encodedBytes());
+    lifeline.meter().addWrites(rounds.changeCount(), rounds.encodedBytes());
     List<Outliers> outliers = Outliers.madeBy(shares.values(), snapshot.catalog());
     long sinceNanos = loop.nowNanos();
     while (true) {
@@ -152,9 +153,17 @@ public final class Committer {
     for (List<Rounds.Piece> round = rounds.next(directory.routing());
         !round.isEmpty();
         round = rounds.next(directory.routing())) {
-      long nowNanos = loop.nowNanos();
       commit.unanswered = round.size();
+      long turnBytes = 0;
+      long nowNanos = loop.nowNanos();
       for (Rounds.Piece piece : round) {
+        if (turnBytes >= roundBytes) {
+          // Not a checkpoint, which could wait for the team's share while writes are pending.
+          Fiber.giveWay();
+          turnBytes = 0;
+          nowNanos = loop.nowNanos();
+        }
+        turnBytes += piece.roomBytes();
         List<Premise> own = new ArrayList<>(piece.part().number() == 0 ? premises : List.of());
         own.removeIf(premise -> premise.vertex().partition(partitionCount) != piece.partition());
         Prepare prepare =

@@ -24,12 +24,13 @@ import keystone.wire.storage.Room;
 final class Rounds {
   private final long roundBytes;
   private final List<Share> shares;
+  private int changeCount;
   private long encodedBytes;
   private long roomBytes;
   private int number;
 
-  /** Some changes for the share at this position. */
-  record Piece(int position, int partition, Prepare.Part part, List<Change> changes) {}
+  /** Some changes for the share at this position. A small transaction's room is not counted. */
+  record Piece(int position, int partition, Prepare.Part part, List<Change> changes, long roomBytes) {}
 
   /** One partition's changes, and how many have been sent. */
   private static final class Share {
@@ -59,6 +60,7 @@ final class Rounds {
     byPartition.forEach((partition, changes) -> {
       Share share = new Share(partition, changes);
       shares.add(share);
+      changeCount += changes.size();
       for (int i = 0; i < changes.size(); i++) {
         out.truncate(0);
         ChangeCodec.write(out, changes.get(i));
@@ -83,11 +85,15 @@ final class Rounds {
         "A transaction may write at most " + (Prepare.MAX_BYTES >> 20) + " MiB to one partition");
   }
 
+  int changeCount() {
+    return changeCount;
+  }
+
   long encodedBytes() {
     return encodedBytes;
   }
 
-  boolean isOne() {
+  private boolean isOne() {
     return roomBytes <= roundBytes;
   }
 
@@ -119,11 +125,12 @@ final class Rounds {
       long takenBytes = takenByNode.get(node);
       if (takenBytes < roundBytes && (share.parts == 0 || share.sent < share.changes.size())) {
         int from = share.sent;
-        takenByNode.addTo(node, onlyAsks ? roundBytes : take(share, roundBytes - takenBytes));
+        long bytes = onlyAsks ? 0 : take(share, roundBytes - takenBytes);
+        takenByNode.addTo(node, onlyAsks ? roundBytes : bytes);
         Prepare.Part part =
             new Prepare.Part(share.parts++, share.encodedBytes, remainingBytes, divisible);
         round.add(
-            new Piece(position, share.partition, part, share.changes.subList(from, share.sent)));
+            new Piece(position, share.partition, part, share.changes.subList(from, share.sent), bytes));
       }
     }
     return round;
@@ -132,7 +139,7 @@ final class Rounds {
   private List<Piece> whole() {
     List<Piece> round = new ArrayList<>(shares.size());
     for (Share share : shares) {
-      round.add(new Piece(round.size(), share.partition, Prepare.Part.WHOLE, share.changes));
+      round.add(new Piece(round.size(), share.partition, Prepare.Part.WHOLE, share.changes, 0));
     }
     return round;
   }

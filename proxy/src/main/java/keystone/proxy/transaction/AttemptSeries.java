@@ -184,7 +184,6 @@ final class AttemptSeries {
     if (changes.isEmpty()) {
       return false;
     }
-    meter.addChanges(changes.size());
     Fences.pass(current.writes(), current.snapshot().catalog(), null, lane, lifeline);
     // One that holds locks is what the line is waiting for.
     if (turn == null && history.isReplayable() && !pending.exist()) {

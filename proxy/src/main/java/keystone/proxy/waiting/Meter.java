@@ -13,8 +13,8 @@ public interface Meter {
   /** Counts what a storage node did for it. */
   default void addRemoteWork(long cpuNanos, int coldReads) {}
 
-  /** Counts the bytes of a commit that is about to be sent. A large one may have to wait. */
-  default void addWrittenBytes(long bytes) {}
+  /** Counts a commit that is about to be sent. A large one may have to wait. */
+  default void addWrites(int changes, long bytes) {}
 
   /** Holds the calling fiber back while its team has used more than it may. */
   default void pace(long nowNanos) {}

@@ -69,6 +69,23 @@ class PacingTest {
     assertThat(lane.latenciesOf("a").getFirst()).isBetween(8500L, 9500L);
   }
 
+  /** A quota of a tenth of a core, of which the first second is saved up. */
+  @Test
+  void writesAreChargedByTheirBytesAndHoldBackTheTeamsNextOnes() {
+    lane.define(1, new Team(1, "a", 100, 100, 0, 0));
+    lane.start(
+        "a",
+        (meter, _) -> {
+          for (int commit = 0; commit < 3; commit++) {
+            meter.addWrites(1, 2_000_000);
+          }
+        });
+    lane.simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(lane.latenciesOf("a").getFirst()).isBetween(4900L, 5100L);
+    assertThat(lane.ledger.usage().getFirst().cpuNanos()).isBetween(900_000_000L, 901_000_000L);
+  }
+
   @Test
   void aNewQuotaBindsAStatementThatIsRunning() {
     lane.start("a", (meter, lifeline) -> work(meter, lifeline, 1000, 1000));
