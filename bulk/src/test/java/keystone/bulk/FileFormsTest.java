@@ -122,6 +122,18 @@ class FileFormsTest extends ImportFixture {
   }
 
   @Test
+  void readsParquetOfLongRowsAFewRowGroupsAtATimeOrRefusesIt() throws IOException {
+    types.put("body", "ignore");
+    nodes("A=" + file("one.parquet", resource("long-group.parquet")));
+    assertRefusal().contains("one.parquet takes about 505 MiB", "smaller row groups");
+
+    nodes("A=" + file("a.parquet", resource("long-rows.parquet")));
+    nodes("B=" + file("b.parquet", resource("long-rows.parquet")));
+    load();
+    assertThat(cluster.graph()).hasSize(4800).contains("A(id=0)", "A(id=600)", "B(id=2399)");
+  }
+
+  @Test
   void refusesParquetValuesThatWouldChange() throws IOException {
     String flag = "A=" + file("a.parquet", resource("awkward.parquet"));
     nodes(flag);

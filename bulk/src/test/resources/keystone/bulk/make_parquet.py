@@ -26,3 +26,8 @@ write("awkward.parquet", "gzip",
       id=["1", "2"],
       huge=pa.array([1, 2**64 - 1], pa.uint64()),
       place=[{"x": 1}, None])
+
+# 240 MB when decoded, with each text stored once in each row group.
+repeated = pa.table({"id": range(2400), "body": ["x" * 100_000] * 2400})
+for name, rows in [("long-rows.parquet", 200), ("long-group.parquet", 2400)]:
+    pq.write_table(repeated, Path(__file__).with_name(name), compression="zstd", row_group_size=rows)

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.DoubleAdder;
+import keystone.bulk.BulkException;
 import keystone.bulk.table.InputFile;
 import keystone.bulk.table.Table;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Hands out the chunks of one member's share of some files, once. Cutting a file into chunks is
  * serial, so each worker has a file to itself until none is left, and only then helps with
- * another's. Chunks wait for room, so that long rows are parsed a few at a time.
+ * another's. Chunks wait for room, so that long rows are parsed a few at a time. So do files, whose
+ * buffers may take half of the memory.
  */
 final class FileQueue implements AutoCloseable {
   /** A chunk, and the number of its file. */
@@ -23,6 +25,7 @@ final class FileQueue implements AutoCloseable {
 
   private final Semaphore roomChars;
   private final int maxChunkChars;
+  private final long bufferRoomBytes;
 
   private final List<InputFile> files;
   private final FileShares shares;
@@ -35,13 +38,23 @@ final class FileQueue implements AutoCloseable {
   private int nextFile;
 
   FileQueue(List<InputFile> files, FileShares shares, int workers, long memoryBytes) {
-    int chars = Math.clamp(memoryBytes / BYTES_PER_CHAR, 2, Integer.MAX_VALUE);
+    bufferRoomBytes = Math.min(memoryBytes / 2, files.stream().mapToLong(InputFile::bufferBytes).sum());
+    int chars = Math.clamp((memoryBytes - bufferRoomBytes) / BYTES_PER_CHAR, 2, Integer.MAX_VALUE);
     this.roomChars = new Semaphore(chars, true);
     this.maxChunkChars = Math.min(Table.MAX_ROW_CHARS, chars / 2);
     this.files = files;
     this.shares = shares;
     this.totalBytes = shares.openedBytes();
     this.ofWorker = new Cursor[workers];
+  }
+
+  /** Refuses a file that could not be read even by itself. */
+  static void requireRoom(InputFile file, long memoryBytes) {
+    if (file.bufferBytes() > Math.max(memoryBytes, Table.USUAL_BUFFER_BYTES)) {
+      throw new BulkException(
+          "reading %s takes about %d MiB at once. Write it with smaller row groups, or give the import more --memory."
+              .formatted(file.name(), file.bufferBytes() >> 20));
+    }
   }
 
   /** Null at the end. The caller must give any other result to {@link #finished}. */
@@ -76,7 +89,7 @@ final class FileQueue implements AutoCloseable {
 
   private synchronized @Nullable Cursor following(@Nullable Cursor finished, int worker) {
     started.remove(finished);
-    while (nextFile < files.size()) {
+    while (nextFile < files.size() && hasRoomFor(files.get(nextFile))) {
       int file = nextFile++;
       if (shares.opens(file)) {
         started.add(new Cursor(file));
@@ -84,6 +97,11 @@ final class FileQueue implements AutoCloseable {
       }
     }
     return started.isEmpty() ? null : started.get(worker % started.size());
+  }
+
+  private boolean hasRoomFor(InputFile next) {
+    long openBytes = started.stream().mapToLong(cursor -> files.get(cursor.file).bufferBytes()).sum();
+    return openBytes == 0 || next.bufferBytes() == 0 || openBytes + next.bufferBytes() <= bufferRoomBytes;
   }
 
   private final class Cursor {

@@ -61,6 +61,7 @@ final class FileScan<L extends Layout> {
   void sample() throws IOException {
     shares.requireSameCopies();
     for (L layout : layouts) {
+      FileQueue.requireRoom(layout.cells().file(), memoryBytes);
       try (Table start = layout.cells().file().open()) {
         Table.Chunk chunk =
             inferred.isEmpty() && !layout.cells().file().isTyped() ? null : start.next();

@@ -24,6 +24,7 @@ public final class InputFile {
   private final List<String> header;
   private final CsvTable.@Nullable Format format;
   private final long estimatedBytes;
+  private final long bufferBytes;
 
   private InputFile(Path path, ReadOptions options, CsvTable.@Nullable Format inherited)
       throws IOException {
@@ -37,6 +38,7 @@ public final class InputFile {
     this.estimatedBytes = Files.size(path) * (endsWith(".gz") || isTyped() ? EXPANSION : 1);
     try (Table table = open()) {
       this.header = table.header();
+      this.bufferBytes = table.bufferBytes();
       this.format = table instanceof CsvTable csv ? csv.format() : null;
     }
   }
@@ -61,6 +63,11 @@ public final class InputFile {
   /** About how many bytes its rows take as text. */
   public long estimatedBytes() {
     return estimatedBytes;
+  }
+
+  /** As {@link Table#bufferBytes}. */
+  public long bufferBytes() {
+    return bufferBytes;
   }
 
   /** Reads the whole file, for its CRC-32C. */

@@ -21,13 +21,17 @@ final class ParquetTable implements Table {
   private final ParquetFileReader file;
   private final List<String> header;
   private final boolean[] unsigned;
+  private final List<ParquetSpan> spans;
+  private int nextSpan;
   private @Nullable RowReader rows;
   private long rowsRead;
 
   ParquetTable(Path path) {
     name = path.toString();
     try {
-      file = ParquetFileReader.open(new BoundedParquetFile(dev.hardwood.InputFile.of(path)));
+      BoundedParquetFile bytes = new BoundedParquetFile(dev.hardwood.InputFile.of(path));
+      file = ParquetFileReader.open(bytes);
+      spans = ParquetSpan.of(file.getFileMetaData().rowGroups(), bytes);
       header =
           List.copyOf(
               file.getFileSchema().getRootNode().children().stream()
@@ -59,8 +63,7 @@ final class ParquetTable implements Table {
     long firstRow = rowsRead + 1;
     long lengthChars = 0;
     try {
-      RowReader reader = rows == null ? file.rowReader() : rows;
-      rows = reader;
+      RowReader reader = readerWithRows();
       for (;
           cells.size() < CELLS_PER_CHUNK && lengthChars < CHUNK_CHARS && reader.hasNext();
           rowsRead++) {
@@ -74,6 +77,27 @@ final class ParquetTable implements Table {
       throw unreadable(name, e);
     }
     return cells.isEmpty() ? null : new ParquetChunk(name, header, firstRow, cells, lengthChars);
+  }
+
+  @Override
+  public long bufferBytes() {
+    return spans.stream().mapToLong(ParquetSpan::bufferBytes).max().orElseThrow();
+  }
+
+  /** The reader of the span that the next row is in, or the last if there is no next row. */
+  private RowReader readerWithRows() {
+    while (rows == null || (nextSpan < spans.size() && !rows.hasNext())) {
+      if (rows != null) {
+        rows.close();
+      }
+      ParquetSpan span = spans.get(nextSpan++);
+      if (span.firstRow() != rowsRead) {
+        throw new IllegalStateException("a row group has fewer rows than its footer says");
+      }
+      ParquetFileReader.RowReaderBuilder rest = file.buildRowReader().skip(rowsRead);
+      rows = (nextSpan < spans.size() ? rest.head(span.rows()) : rest).build();
+    }
+    return rows;
   }
 
   private static long lengthOf(@Nullable Object cell) {

@@ -13,11 +13,19 @@ public interface Table extends AutoCloseable {
   /** A chunk ends at about this length, or with its first row. */
   int CHUNK_CHARS = 128 << 10;
 
+  /** A file's buffers are kept within this, unless one part of it needs more. */
+  long USUAL_BUFFER_BYTES = 192 << 20;
+
   /** The columns' names. */
   List<String> header();
 
   /** Cuts off the next chunk, or returns null at the end. One thread at a time calls. */
   @Nullable Chunk next() throws IOException;
+
+  /** About the most heap that it takes while it is read, beside its chunks. */
+  default long bufferBytes() {
+    return 0;
+  }
 
   /** About how much of the file has been cut off. */
   double fractionRead() throws IOException;
