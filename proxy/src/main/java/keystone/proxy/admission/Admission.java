@@ -154,14 +154,6 @@ public final class Admission {
       usualColdReads += (coldReads - usualColdReads) / COST_SMOOTHING;
     }
 
-    /** In an overload, refuses new work that would be refused later, before it costs anything. */
-    void screen(long nowNanos) {
-      if (flow.size() >= concurrency.limit() && isOverloaded(nowNanos)) {
-        noteRefusal(nowNanos);
-        throw refusal();
-      }
-    }
-
     /**
      * Waits for a place for new work, and returns how long that took, or throws a retryable error.
      */

@@ -21,9 +21,7 @@ final class Ceiling {
 
   private static final double LATE_SHARE = 0.01;
   private static final double CUT = 0.7;
-  private static final double CAREFUL_RISE = 1.02;
-  private static final double BOLD_RISE = 1.1;
-  private static final int REVIEWS_BEFORE_BOLD = 30;
+  private static final double RISE = 1.07;
   private static final int REVIEWS_TO_PROVE = 5;
   private static final double HEADROOM = 2;
 
@@ -50,7 +48,7 @@ final class Ceiling {
 
   private final int loops;
   private double level = Bucket.UNLIMITED;
-  private int calmReviews = REVIEWS_BEFORE_BOLD;
+  private int calmReviews = REVIEWS_TO_PROVE;
   private double strain;
 
   Ceiling(int loops) {
@@ -82,7 +80,7 @@ final class Ceiling {
             Math.max(cores - coldCores, loops) / (MAX_RIVALS * shares / active.size()));
     boolean alone = active.size() < 2;
     boolean late = !alone && areLate(active, entitled);
-    calmReviews = late ? 0 : Math.min(calmReviews + 1, REVIEWS_BEFORE_BOLD);
+    calmReviews = late ? 0 : Math.min(calmReviews + 1, REVIEWS_TO_PROVE);
     strain = late ? Math.min(strain + 1, MAX_STRAIN) : strain * STRAIN_FADE;
     level = alone ? Bucket.UNLIMITED : Math.max(entitled, nextLevel(late, demand));
     active.forEach(team -> team.provenCores = proven(team, late));
@@ -97,8 +95,7 @@ final class Ceiling {
     if (late) {
       return CUT * Math.min(level, demand);
     }
-    double rise = calmReviews == REVIEWS_BEFORE_BOLD ? BOLD_RISE : CAREFUL_RISE;
-    return Math.min(level * rise, HEADROOM * demand);
+    return Math.min(level * RISE, HEADROOM * demand);
   }
 
   private double proven(Standing team, boolean late) {

@@ -105,7 +105,6 @@ public final class TransactionMeter implements Meter {
       return;
     }
     ledger.reviewIfDue(stepSinceNanos);
-    team.screen(stepSinceNanos);
     if (account.isLimited()) {
       double nanos = Math.max(MIN_ADVANCE_NANOS, team.usualCpuNanos);
       double part =
