@@ -51,6 +51,8 @@ public final class Committer {
   /** A primary that never hears of an abort asks the directory, so delivery may give up. */
   private static final long ABORT_DELIVERY_NANOS = SECONDS.toNanos(2);
 
+  private static final int CHANGES_PER_CHECKPOINT = 1024;
+
   private final Loop loop;
   private final DirectoryAccess directory;
   private final Primaries primaries;
@@ -69,9 +71,13 @@ public final class Committer {
 
   /** Sorts changes into their partitions, keeping their order within each. */
   public static SortedMap<Integer, List<Change>> byPartition(
-      List<Change> changes, int partitionCount) {
+      List<Change> changes, int partitionCount, Lifeline lifeline) {
     SortedMap<Integer, List<Change>> shares = new TreeMap<>();
+    int sorted = 0;
     for (Change change : changes) {
+      if (++sorted % CHANGES_PER_CHECKPOINT == 0) {
+ lifeline.checkpoint();
+}
       shares
           .computeIfAbsent(change.vertex().partition(partitionCount), _ -> new ArrayList<>(2))
           .add(change);

@@ -63,7 +63,7 @@ final class PendingWrites {
     commit =
         lane.committer.prepare(
             snapshot,
-            Committer.byPartition(changes, snapshot.partitionCount()),
+            Committer.byPartition(changes, snapshot.partitionCount(), lifeline),
             attempt.premises(),
             lifeline);
     preparedChanges += changes.size();
