@@ -38,7 +38,8 @@ final class FileQueue implements AutoCloseable {
   private int nextFile;
 
   FileQueue(List<InputFile> files, FileShares shares, int workers, long memoryBytes) {
-    bufferRoomBytes = Math.min(memoryBytes / 2, files.stream().mapToLong(InputFile::bufferBytes).sum());
+    bufferRoomBytes =
+        Math.min(memoryBytes / 2, files.stream().mapToLong(InputFile::bufferBytes).sum());
     int chars = Math.clamp((memoryBytes - bufferRoomBytes) / BYTES_PER_CHAR, 2, Integer.MAX_VALUE);
     this.roomChars = new Semaphore(chars, true);
     this.maxChunkChars = Math.min(Table.MAX_ROW_CHARS, chars / 2);
@@ -100,8 +101,11 @@ final class FileQueue implements AutoCloseable {
   }
 
   private boolean hasRoomFor(InputFile next) {
-    long openBytes = started.stream().mapToLong(cursor -> files.get(cursor.file).bufferBytes()).sum();
-    return openBytes == 0 || next.bufferBytes() == 0 || openBytes + next.bufferBytes() <= bufferRoomBytes;
+    long openBytes =
+        started.stream().mapToLong(cursor -> files.get(cursor.file).bufferBytes()).sum();
+    return openBytes == 0
+        || next.bufferBytes() == 0
+        || openBytes + next.bufferBytes() <= bufferRoomBytes;
   }
 
   private final class Cursor {

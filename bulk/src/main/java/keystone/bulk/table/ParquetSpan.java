@@ -41,7 +41,9 @@ record ParquetSpan(long firstRow, long rows, long bufferBytes) {
         double rowBytes = rowBytes(group, file);
         long rows = span.rows + group.numRows();
         widestRowBytes = Math.max(widestRowBytes, rowBytes);
-        if (span.rows > 0 && bufferBytes(rows, widestRowBytes, columns) > Math.max(Table.USUAL_BUFFER_BYTES, span.bufferBytes)) {
+        if (span.rows > 0
+            && bufferBytes(rows, widestRowBytes, columns)
+                > Math.max(Table.USUAL_BUFFER_BYTES, span.bufferBytes)) {
           spans.add(span);
           span = new ParquetSpan(span.firstRow + span.rows, 0, 0);
           rows = group.numRows();
@@ -66,22 +68,28 @@ record ParquetSpan(long firstRow, long rows, long bufferBytes) {
     for (int i = 0; i < group.columns().size(); i++) {
       ColumnMetaData column = group.columns().get(i).metaData();
       double valueBytes = Long.BYTES + meanDictionaryEntryBytes(column, file);
-      bytes += Math.max((double) column.totalUncompressedSize(), (double) column.numValues() * valueBytes);
+      bytes +=
+          Math.max(
+              (double) column.totalUncompressedSize(), (double) column.numValues() * valueBytes);
     }
     return bytes / (double) group.numRows();
   }
 
   /** The footer counts a dictionary's text once, but the library copies it for each row. */
-  private static double meanDictionaryEntryBytes(ColumnMetaData column, InputFile file) throws IOException {
-    if (column.type() != PhysicalType.BYTE_ARRAY && column.type() != PhysicalType.FIXED_LEN_BYTE_ARRAY) {
+  private static double meanDictionaryEntryBytes(ColumnMetaData column, InputFile file)
+      throws IOException {
+    if (column.type() != PhysicalType.BYTE_ARRAY
+        && column.type() != PhysicalType.FIXED_LEN_BYTE_ARRAY) {
       return 0;
     }
     Long dictionary = column.dictionaryPageOffset();
     long offset = dictionary != null && dictionary > 0 ? dictionary : column.dataPageOffset();
     int length = (int) Math.min(MAX_HEADER_BYTES, column.totalCompressedSize());
-    PageHeader first = PageHeaderReader.read(new ThriftCompactReader(file.readRange(offset, length)));
+    PageHeader first =
+        PageHeaderReader.read(new ThriftCompactReader(file.readRange(offset, length)));
     return first.dictionaryPageHeader() == null
         ? 0
-        : (double) first.uncompressedPageSize() / Math.max(1, first.dictionaryPageHeader().numValues());
+        : (double) first.uncompressedPageSize()
+            / Math.max(1, first.dictionaryPageHeader().numValues());
   }
 }

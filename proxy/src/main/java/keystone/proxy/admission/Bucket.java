@@ -38,11 +38,16 @@ final class Bucket {
 
   /** How long until it is out of debt. */
   long waitNanos(long nowNanos) {
+    return waitNanos(nowNanos, 0);
+  }
+
+  /** How long until it also has what it gains in so many seconds. */
+  long waitNanos(long nowNanos, double savedSeconds) {
     if (!isLimited()) {
       return 0;
     }
     fill(nowNanos);
-    return balance >= 0 ? 0 : (long) Math.ceil(-balance / perSecond * 1e9);
+    return (long) Math.ceil(Math.max(0, savedSeconds - balance / perSecond) * 1e9);
   }
 
   private void fill(long nowNanos) {

@@ -11,7 +11,8 @@ import keystone.runtime.Loop;
 
 /**
  * Where one team's transactions wait, on one loop, while the team is in debt. Only the first in
- * line watches the account. Work under way has a line of its own, and is never refused.
+ * line watches the account. Work under way has a line of its own, and is never refused. It pays
+ * from what new work leaves, so one long statement does not keep its team's short ones waiting.
  */
 final class DebtQueue {
   private static final long MIN_NAP_NANOS = MICROSECONDS.toNanos(500);
@@ -37,10 +38,10 @@ final class DebtQueue {
   }
 
   /** Pays for work in advance if the team can, and nobody is waiting. */
-  boolean tryToPay(double cpuNanos, double coldReads, long nowNanos) {
-    return underWay.isEmpty()
+  boolean tryToPay(double cpuNanos, double coldReads, boolean isNew, long nowNanos) {
+    return underWay.size() < (isNew ? MAX_UNDER_WAY : 1)
         && fresh.isEmpty()
-        && account.tryToPay(cpuNanos, coldReads, nowNanos) == 0;
+        && account.tryToPay(cpuNanos, coldReads, !isNew, nowNanos) == 0;
   }
 
   /** Waits until it can pay, or for new work throws a retryable error. */
@@ -59,7 +60,7 @@ final class DebtQueue {
         long nowNanos = loop.nowNanos();
         long waitNanos =
             !isNew || underWay.size() < MAX_UNDER_WAY
-                ? account.tryToPay(cpuNanos, coldReads, nowNanos)
+                ? account.tryToPay(cpuNanos, coldReads, !isNew && fresh.isEmpty(), nowNanos)
                 : MAX_NAP_NANOS;
         if (waitNanos == 0) {
           return;

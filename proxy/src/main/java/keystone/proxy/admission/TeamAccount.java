@@ -88,9 +88,19 @@ public final class TeamAccount {
     coldQuota.take(reads, nowNanos);
   }
 
-  /** Pays in advance and returns 0, or returns how long the team's debts will take to clear. */
-  synchronized long tryToPay(double nanos, double reads, long nowNanos) {
-    long waitNanos = Math.max(share.waitNanos(nowNanos), quotaWaitNanos(nowNanos));
+  /**
+   * Pays in advance and returns 0, or returns how long the team's debts will take to clear.
+   *
+   * @param fromSurplus leave enough for the team's other statements to start without waiting
+   */
+  synchronized long tryToPay(double nanos, double reads, boolean fromSurplus, long nowNanos) {
+    double savedSeconds = fromSurplus ? SHARE_BURST_SECONDS / 2 : 0;
+    long waitNanos =
+        Math.max(
+            share.waitNanos(nowNanos, savedSeconds),
+            Math.max(
+                cpuQuota.waitNanos(nowNanos, savedSeconds),
+                coldQuota.waitNanos(nowNanos, savedSeconds)));
     if (waitNanos == 0) {
       pay(nanos, reads, nowNanos);
     }
@@ -103,10 +113,6 @@ public final class TeamAccount {
       return "its quota of cold reads";
     }
     return cpuQuota.waitNanos(nowNanos) > 0 ? "its quota of processor time" : "its fair share";
-  }
-
-  private long quotaWaitNanos(long nowNanos) {
-    return Math.max(cpuQuota.waitNanos(nowNanos), coldQuota.waitNanos(nowNanos));
   }
 
   private void noteLimits() {

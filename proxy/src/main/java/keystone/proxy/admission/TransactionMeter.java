@@ -181,9 +181,10 @@ public final class TransactionMeter implements Meter {
     count();
     ledger.reviewIfDue(nowNanos);
     if (cpuNanos > paidCpuNanos || coldReads > paidColdReads) {
-      settle(nowNanos);
       if (account.isLimited() && !holdsOthersUp) {
-        prepay(INSTALMENT_NANOS, 0, nowNanos);
+        payInInstalments(nowNanos);
+      } else {
+        settle(nowNanos);
       }
     }
   }
@@ -202,8 +203,20 @@ public final class TransactionMeter implements Meter {
     }
   }
 
+  /** One reply can report a second of work. Paid at once, that would stop the whole team. */
+  private void payInInstalments(long nowNanos) {
+    account.pay(-depositNanos, 0, nowNanos);
+    depositNanos = 0;
+    double nanos = Math.max(0, (double) cpuNanos - paidCpuNanos) + INSTALMENT_NANOS;
+    double reads = Math.max(0, (double) coldReads - paidColdReads);
+    long count = (long) (TeamAccount.workNanos(nanos, reads) / INSTALMENT_NANOS);
+    for (long paid = 0; paid < count; paid++) {
+      prepay(nanos / (double) count, reads / (double) count, loop.nowNanos());
+    }
+  }
+
   private void prepay(double nanos, double reads, long nowNanos) {
-    if (!team.debtQueue.tryToPay(nanos, reads, nowNanos)) {
+    if (!team.debtQueue.tryToPay(nanos, reads, !admitted, nowNanos)) {
       stepExcused = true;
       boolean wasRunning = stop();
       team.debtQueue.awaitAndPay(lifeline, nanos, reads, !admitted);

@@ -76,8 +76,8 @@ public final class Committer {
     int sorted = 0;
     for (Change change : changes) {
       if (++sorted % CHANGES_PER_CHECKPOINT == 0) {
- lifeline.checkpoint();
-}
+        lifeline.checkpoint();
+      }
       shares
           .computeIfAbsent(change.vertex().partition(partitionCount), _ -> new ArrayList<>(2))
           .add(change);

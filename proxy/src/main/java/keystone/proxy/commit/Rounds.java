@@ -30,7 +30,8 @@ final class Rounds {
   private int number;
 
   /** Some changes for the share at this position. A small transaction's room is not counted. */
-  record Piece(int position, int partition, Prepare.Part part, List<Change> changes, long roomBytes) {}
+  record Piece(
+      int position, int partition, Prepare.Part part, List<Change> changes, long roomBytes) {}
 
   /** One partition's changes, and how many have been sent. */
   private static final class Share {
@@ -130,7 +131,8 @@ final class Rounds {
         Prepare.Part part =
             new Prepare.Part(share.parts++, share.encodedBytes, remainingBytes, divisible);
         round.add(
-            new Piece(position, share.partition, part, share.changes.subList(from, share.sent), bytes));
+            new Piece(
+                position, share.partition, part, share.changes.subList(from, share.sent), bytes));
       }
     }
     return round;

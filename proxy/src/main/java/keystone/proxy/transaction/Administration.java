@@ -164,7 +164,9 @@ public final class Administration implements Transactor, AutoCloseable {
         if (!changes.isEmpty()) {
           Fences.pass(attempt.writes(), snapshot.catalog(), fence, lane, lifeline);
           lane.committer.commit(
-              snapshot, Committer.byPartition(changes, snapshot.partitionCount(), lifeline), lifeline);
+              snapshot,
+              Committer.byPartition(changes, snapshot.partitionCount(), lifeline),
+              lifeline);
         }
         return result;
       } finally {

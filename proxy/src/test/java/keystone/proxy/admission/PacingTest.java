@@ -87,6 +87,28 @@ class PacingTest {
   }
 
   @Test
+  void oneDearStatementDoesNotKeepItsTeamsCheapOnesWaiting() {
+    lane.define(1, new Team(1, "a", 100, 500, 0, 0));
+    lane.start(
+        "a",
+        (meter, _) -> {
+          for (int hop = 0; hop < 3; hop++) {
+            meter.addRemoteWork(1_000_000_000, 0);
+            meter.pace(lane.loop.nowNanos());
+          }
+        });
+    for (int cheap = 0; cheap < 4000; cheap++) {
+      lane.start("a", 200, 0);
+      lane.simulation.runFor(Duration.ofMillis(2));
+    }
+
+    assertThat(lane.refusals).isEmpty();
+    assertThat(lane.latenciesOf("a").stream().filter(millis -> millis > 20))
+        .singleElement()
+        .satisfies(millis -> assertThat(millis).isBetween(5500L, 7000L));
+  }
+
+  @Test
   void aNewQuotaBindsAStatementThatIsRunning() {
     lane.start("a", (meter, lifeline) -> work(meter, lifeline, 1000, 1000));
     lane.simulation.runFor(Duration.ofMillis(400));
