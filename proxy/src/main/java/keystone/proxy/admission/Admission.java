@@ -149,9 +149,18 @@ public final class Admission {
       concurrency.noteStep(waitedNanos);
     }
 
+    /** One statement can at most double the estimate, since the next is seldom like it. */
     void noteCost(long cpuNanos, long coldReads) {
-      usualCpuNanos += (cpuNanos - usualCpuNanos) / COST_SMOOTHING;
-      usualColdReads += (coldReads - usualColdReads) / COST_SMOOTHING;
+      double usual =
+          Math.max(FIRST_GUESS_NANOS, TeamAccount.workNanos(usualCpuNanos, usualColdReads));
+      double part =
+          Math.min(
+              1,
+              COST_SMOOTHING
+                  * usual
+                  / TeamAccount.workNanos((double) cpuNanos, (double) coldReads));
+      usualCpuNanos += (part * (double) cpuNanos - usualCpuNanos) / COST_SMOOTHING;
+      usualColdReads += (part * (double) coldReads - usualColdReads) / COST_SMOOTHING;
     }
 
     /**
