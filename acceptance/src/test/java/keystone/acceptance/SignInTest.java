@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import keystone.proxy.ProxyServer;
 import keystone.proxy.ProxySettings;
+import keystone.proxy.read.RelayChoice;
 import keystone.proxy.transaction.TransactionLimits;
 import keystone.wire.Address;
 import keystone.wire.netty.Security;
@@ -181,6 +182,7 @@ class SignInTest {
             1,
             TransactionLimits.DEFAULT,
             ProxySettings.DEFAULT_SILENCE_SECONDS,
+            RelayChoice.Mode.AUTO,
             new ProxySettings.Certificate(
                 files.resolve(Security.CERTIFICATE_FILE), files.resolve(Security.KEY_FILE)));
     Config trusting =

@@ -1,59 +1,82 @@
 package keystone.node;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import keystone.model.io.ByteReader;
 import keystone.model.io.FormatException;
 import keystone.runtime.Loop;
 import keystone.wire.Address;
+import keystone.wire.Message;
 import keystone.wire.Network;
 import keystone.wire.Peer;
 import keystone.wire.Receiver;
 import keystone.wire.directory.ClusterImage;
+import keystone.wire.directory.NodeInfo;
 import keystone.wire.flow.FlowControl;
 import keystone.wire.storage.Relayed;
 import keystone.wire.storage.StorageTags;
 
 /**
- * Carries writes between a proxy and a primary that it cannot reach (R10). It keeps only the way
- * back, and may drop anything: the proxy sends again.
+ * Carries writes between a proxy and a primary that it cannot reach (R10), and reads between a proxy
+ * and the nodes of a group (R12). It keeps only the way back, and may drop anything: the proxy sends
+ * again. For one loop.
  */
 final class Relay {
   private static final long IDLE_NANOS = SECONDS.toNanos(10);
   private static final long MAX_BACKLOG_BYTES = 4 << 20;
+
+  /** Answers come from many nodes, and go back together at most this often. */
+  private static final long GATHER_NANOS = MILLISECONDS.toNanos(1);
 
   private final Loop loop;
   private final Network network;
   private final Supplier<ClusterImage> image;
   private final Map<Ends, Route> routes = new HashMap<>();
 
-  private record Ends(Peer proxy, Address primary) {}
+  private final List<Answer> gathered = new ArrayList<>();
+  private long returnedAtNanos;
+
+  private record Ends(Peer proxy, Address node) {}
+
+  private record Answer(Peer proxy, Message message) {}
 
   Relay(Loop loop, Network network, Supplier<ClusterImage> image) {
     this.loop = loop;
     this.network = new FlowControl(loop, network).networkOf(loop);
     this.image = image;
+    returnedAtNanos = loop.nowNanos();
   }
 
   /** Takes the body of a {@link Relayed}. */
   void forward(Peer from, ByteReader body) {
     int node = body.readVarInt();
     int tag = body.readByte();
-    if (tag != StorageTags.PREPARE && tag != StorageTags.OUTCOME) {
+    boolean read = tag == StorageTags.READ || tag == StorageTags.CANCEL_READ;
+    if (!read && tag != StorageTags.PREPARE && tag != StorageTags.OUTCOME) {
       throw new FormatException("a message of the tag " + tag + " cannot be relayed");
     }
     if (node < 0 || node >= image.get().nodes().size()) {
       return;
     }
-    Ends ends = new Ends(from, image.get().node(node).coreAddress());
+    NodeInfo to = image.get().node(node);
+    Ends ends = new Ends(from, read ? to.readAddress() : to.coreAddress());
     Route route = routes.computeIfAbsent(ends, Route::new);
     route.used = true;
     if (route.link.backlogBytes() < MAX_BACKLOG_BYTES) {
       route.link.send(new Relayed.Encoded(tag, body.readRaw(body.remaining())));
     }
+  }
+
+  private void returnAnswers() {
+    returnedAtNanos = loop.nowNanos();
+    gathered.forEach(answer -> answer.proxy.send(answer.message));
+    gathered.clear();
   }
 
   private final class Route implements Receiver {
@@ -63,13 +86,16 @@ final class Relay {
 
     Route(Ends ends) {
       this.ends = ends;
-      this.link = network.connect(ends.primary, this);
+      this.link = network.connect(ends.node, this);
       loop.schedule(IDLE_NANOS, this::closeIfIdle);
     }
 
     @Override
     public void receive(Peer from, int tag, ByteReader body) {
-      ends.proxy.send(new Relayed.Encoded(tag, body.readRaw(body.remaining())));
+      if (gathered.isEmpty()) {
+        loop.schedule(returnedAtNanos + GATHER_NANOS - loop.nowNanos(), Relay.this::returnAnswers);
+      }
+      gathered.add(new Answer(ends.proxy, new Relayed.Encoded(tag, body.readRaw(body.remaining()))));
     }
 
     private void closeIfIdle() {

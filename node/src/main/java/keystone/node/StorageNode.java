@@ -180,8 +180,24 @@ public final class StorageNode {
   }
 
   /** Makes what serves the read address on one loop, which may be the node's own. */
-  public Receiver newReadService(Loop readLoop) {
-    return new ReadService(readLoop, parts, warmUp);
+  public Receiver newReadService(Loop readLoop, Network readNetwork) {
+    Receiver reads = new ReadService(readLoop, parts, warmUp);
+    Relay readRelay = new Relay(readLoop, readNetwork, agent::image);
+    return new Receiver() {
+      @Override
+      public void receive(Peer from, int tag, ByteReader body) {
+        if (tag == StorageTags.RELAYED) {
+          readRelay.forward(from, body);
+        } else {
+          reads.receive(from, tag, body);
+        }
+      }
+
+      @Override
+      public void disconnected(Peer peer) {
+        reads.disconnected(peer);
+      }
+    };
   }
 
   /** For looking at copies, logs and promises. */

@@ -77,7 +77,7 @@ public final class StorageServer implements Server, Monitored {
             .toList();
     tiers.attach(readLoops);
     NettyNetwork.listen(
-        settings.readListen(), readLoops, readLoops.stream().map(node::newReadService).toList());
+        settings.readListen(), readLoops, readLoops.stream().map(loop -> node.newReadService(loop, new NettyNetwork(loop))).toList());
     node.start(settings.listen());
   }
 

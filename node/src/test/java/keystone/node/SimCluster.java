@@ -102,7 +102,7 @@ final class SimCluster {
               });
       try {
         StorageNode started = new StorageNode(host, profile, DIRECTORY, settings);
-        run.listen(profile.readAddress(), started.newReadService(run));
+        run.listen(profile.readAddress(), started.newReadService(run, run));
         started.start(profile.coreAddress());
         return started;
       } catch (IOException e) {

@@ -81,6 +81,7 @@ public final class ProxyServer implements Server, Monitored {
             settings.limits(),
             new Workers(workers),
             settings.certificate() != null && !settings.listen().isLoopback());
+    core.relays().setMode(settings.relays());
     for (int i = 0; i < Math.ceilDiv(loops.size(), LOOPS_PER_IO_THREAD); i++) {
       ioLoops.add(new NettyLoop("io-" + i));
     }

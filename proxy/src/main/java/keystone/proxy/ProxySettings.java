@@ -2,6 +2,7 @@ package keystone.proxy;
 
 import java.nio.file.Path;
 import java.util.List;
+import keystone.proxy.read.RelayChoice;
 import keystone.proxy.transaction.TransactionLimits;
 import keystone.wire.Address;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ public record ProxySettings(
     int threads,
     TransactionLimits limits,
     int silenceSeconds,
+    RelayChoice.Mode relays,
     @Nullable Certificate certificate) {
   /**
    * Far above any pause for garbage collection, since a driver that gives up may lose a commit's

@@ -4,6 +4,7 @@ import java.io.PrintWriter;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import keystone.proxy.read.RelayChoice;
 import keystone.sim.latency.Latencies;
 import keystone.sim.latency.Trial;
 import keystone.sim.latency.Trouble;
@@ -60,6 +61,9 @@ public final class Main implements Callable<Integer> {
       description = "With --packets, what befalls one node: ${COMPLETION-CANDIDATES}.")
   private Trouble trouble = Trouble.NONE;
 
+  @Option(names = "--relays", description = "With --packets: ${COMPLETION-CANDIDATES}.")
+  private RelayChoice.Mode relays = RelayChoice.Mode.AUTO;
+
   @Spec private CommandSpec spec;
 
   public static void main(String[] args) {
@@ -108,11 +112,11 @@ public final class Main implements Callable<Integer> {
     }
     Census.Result result =
         Census.of(
-            new Census.Plan(firstSeed, census[0], census[1], census[2], census[3], CENSUS_MILLIS),
+            new Census.Plan(firstSeed, census[0], census[1], census[2], census[3], relays, CENSUS_MILLIS),
             trouble);
     PrintWriter out = spec.commandLine().getOut();
     out.println("For one traversal and its share of writes:");
-    result.counts().forEach((what, count) -> out.printf("%8.2f %s%n", count, what));
+    result.counts().forEach((what, count) -> out.printf("%8.3f %s%n", count, what));
     out.println("Packets a second from the busiest machine: " + result.busiest());
     out.println(summary("Traversals", result.traversals()));
     out.println(summary("Writes", result.writes()));

@@ -11,6 +11,7 @@ import keystone.model.VertexId;
 import keystone.monitor.page.StatusPage;
 import keystone.proxy.ProxyServer;
 import keystone.proxy.ProxySettings;
+import keystone.proxy.read.RelayChoice;
 import keystone.proxy.transaction.TransactionLimits;
 import keystone.query.QueryEngine;
 import keystone.runtime.Loop;
@@ -86,6 +87,13 @@ public final class ProxyCommand implements Callable<Integer> {
   private int runningPerLoop = TransactionLimits.DEFAULT.runningPerLoop();
 
   @Option(
+      names = "--relays",
+      paramLabel = "WHEN",
+      description =
+          "Whether reads go through one node of each group, which saves packets and costs time: auto (default), always or never.")
+  private RelayChoice.Mode relays = RelayChoice.Mode.AUTO;
+
+  @Option(
       names = "--bolt-certificate",
       paramLabel = "FILE",
       description =
@@ -124,6 +132,7 @@ public final class ProxyCommand implements Callable<Integer> {
             threads,
             new TransactionLimits(memoryBytes, timeout.toMillis(), runningPerLoop),
             (int) silence.toSeconds(),
+            relays,
             certificate == null || key == null
                 ? Security.boltCertificates().map(ProxyCommand::certificateIn).orElse(null)
                 : new ProxySettings.Certificate(certificate, key));

@@ -103,7 +103,7 @@ public final class NodeAgent {
   private List<PartitionRequest> requests = new ArrayList<>();
   private List<Complaint> complaints = new ArrayList<>();
   private boolean heartbeatDue;
-  private ClusterImage image = ClusterImage.EMPTY;
+  private volatile ClusterImage image = ClusterImage.EMPTY;
   private @Nullable NodeIdentity identity;
   private long processNonce;
   private int node;

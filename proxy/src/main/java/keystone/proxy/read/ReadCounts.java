@@ -13,6 +13,7 @@ public final class ReadCounts {
   long earlyRechecked;
   long refused;
   long hedged;
+  long relayed;
   long coldReads;
   long wastedColdReads;
   long workNanos;
@@ -53,6 +54,10 @@ public final class ReadCounts {
   /** Requests that were also sent to other replicas. */
   public long hedged() {
     return hedged;
+  }
+
+  public long relayed() {
+    return relayed;
   }
 
   /** Ranges that nodes fetched for the answers that they sent. */

@@ -69,7 +69,8 @@ final class ReadLinks {
         new ReadLink(
             node,
             network.connect(node.readAddress(), receiver),
-            monitor.add(node.profile().zone()));
+            monitor.add(node.profile().zone()), receiver);
+    link.directUntilNanos = loop.nowNanos();
     receiver.link = link;
     byNode.put(node.id(), link);
     if (old != null) {
@@ -86,10 +87,8 @@ final class ReadLinks {
     return ++lastRequestId;
   }
 
-  void send(ReadLink link, Read request, long nowNanos) {
+  void countRequest(ReadLink link) {
     link.outstanding++;
-    link.peer.send(request);
-    link.health.sent(request.requestId(), nowNanos);
     if (link.batched++ == 0) {
       if (usedThisTurn.isEmpty()) {
         loop.atEndOfTurn(endTurn);
@@ -102,24 +101,20 @@ final class ReadLinks {
   void probeIfDue(ReadLink link, long nowNanos) {
     if (link.health.isDueProbe(nowNanos)) {
       long id = newRequestId();
-      int[] none = {};
-      link.peer.send(
-          new Read(
-              id,
-              0,
-              0,
-              1000,
-              false,
-              NOTHING,
-              ReadInput.NONE,
-              none,
-              0,
-              none,
-              Map.of(),
-              List.of(),
-              ReadCursor.START));
+      link.peer.send(probe(id));
       link.health.sent(id, nowNanos);
     }
+  }
+
+  static Read probe(long id) {
+    int[] none = {};
+    return new Read(
+        id, 0, 0, 1000, false, NOTHING, ReadInput.NONE, none, 0, none, Map.of(), List.of(),
+        ReadCursor.START);
+  }
+
+  HealthMonitor monitor() {
+    return monitor;
   }
 
   /** The names of the nodes that this loop is passing over as slow. */

@@ -1,5 +1,6 @@
 package keystone.proxy.read;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -34,6 +35,7 @@ public final class ReadRouter {
   private final Loop loop;
   private final Supplier<Routing> routing;
   private final ReadLinks links;
+  private final ReadPaths paths;
   private final ReplicaChooser chooser;
   private final Sweeper sweeper;
   private final Long2ObjectOpenHashMap<Part> inFlight = new Long2ObjectOpenHashMap<>();
@@ -42,10 +44,11 @@ public final class ReadRouter {
   private final HedgeBudget hedgeBudget = new HedgeBudget();
   private boolean hedgingPlanned;
 
-  public ReadRouter(Loop loop, Network network, Supplier<Routing> routing) {
+  public ReadRouter(Loop loop, Network network, Supplier<Routing> routing, RelayChoice relays) {
     this.loop = loop;
     this.routing = routing;
     this.links = new ReadLinks(loop, network, new Replies());
+    this.paths = new ReadPaths(loop, network, routing, links.monitor(), relays, this::leaveFailedRelays);
     this.chooser = new ReplicaChooser(links, standbys);
     this.sweeper = new Sweeper(loop, SWEEP_NANOS, this::sweep);
   }
@@ -99,13 +102,15 @@ public final class ReadRouter {
     part.sentAtNanos = nowNanos;
     inFlight.put(part.requestId, part);
     standbys.add(part.share.detoured);
-    links.send(part.share.link, request, nowNanos);
+    links.countRequest(part.share.link);
+    paths.send(part, request, nowNanos);
+    counts.relayed += part.relay == null ? 0 : 1;
     sweeper.ensureRunning();
   }
 
   void cancel(Part part) {
     if (!part.share.link.health.isBroken()) {
-      part.share.link.peer.send(new CancelRead(part.requestId));
+      ReadPaths.follow(part, new CancelRead(part.requestId));
     }
     forget(part);
   }
@@ -126,6 +131,17 @@ public final class ReadRouter {
         hedgeOldestFirst(loop.nowNanos());
       });
     }
+  }
+
+  /** The nodes behind such a relay owe nothing for what it holds, which is sent another way. */
+  private void leaveFailedRelays() {
+    List<Part> stranded =
+        inFlight.values().stream()
+            .filter(part -> part.relay != null && !part.relay.health.isHealthy())
+            .sorted(Comparator.comparingLong(part -> part.requestId))
+            .toList();
+    stranded.forEach(part -> part.share.link.health.forgive());
+    stranded.forEach(part -> paths.send(part, requireNonNull(part.relayedRequest), loop.nowNanos()));
   }
 
   private boolean sweep() {
@@ -154,6 +170,7 @@ public final class ReadRouter {
       boolean stuck = !part.share.link.health.isHealthy() && !part.isLastResort();
       if (!part.isHedged() && (stuck || isOverdue(part, nowNanos))) {
         due.add(part);
+        ReadPaths.noteLate(part, nowNanos);
       }
     }
     due.sort(Comparator.comparingLong(part -> part.requestId));

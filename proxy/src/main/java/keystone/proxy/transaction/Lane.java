@@ -22,6 +22,7 @@ import keystone.proxy.outliers.OutlierFilters;
 import keystone.proxy.outliers.OutlierUpkeep;
 import keystone.proxy.read.ReadCounts;
 import keystone.proxy.read.ReadRouter;
+import keystone.proxy.read.RelayChoice;
 import keystone.proxy.records.Janitor;
 import keystone.proxy.waiting.Lifeline;
 import keystone.proxy.waiting.Watchdog;
@@ -58,6 +59,7 @@ public final class Lane implements Database {
       Planning planning,
       Contention contention,
       OutlierFilters outliers,
+      RelayChoice relays,
       MemoryBudget memory,
       TeamLedger teams,
       Roster roster,
@@ -70,7 +72,7 @@ public final class Lane implements Database {
     this.loop = loop;
     this.shared = shared;
     this.directory = new DirectoryAccess(loop, shared.hub());
-    this.reads = new ReadRouter(loop, network, shared.hub()::routing);
+    this.reads = new ReadRouter(loop, network, shared.hub()::routing, shared.relays());
     this.committer = new Committer(loop, network, directory, shared.limits().roundBytes());
     this.ids = new IdLeases(directory);
     this.watchdog = new Watchdog(loop);

@@ -9,6 +9,7 @@ import keystone.proxy.admission.TeamLedger;
 import keystone.proxy.cluster.DirectoryHub;
 import keystone.proxy.commit.Contention;
 import keystone.proxy.outliers.OutlierFilters;
+import keystone.proxy.read.RelayChoice;
 import keystone.proxy.waiting.Workers;
 import keystone.runtime.Loop;
 import keystone.wire.Address;
@@ -67,6 +68,7 @@ public final class ProxyCore {
             new Planning(workers),
             new Contention(),
             outliers,
+            new RelayChoice(hub::sessionId, home.nowNanos()),
             new MemoryBudget(limits.memoryBytes()),
             new TeamLedger(home, () -> teamSettings(hub.routing().image())),
             new Roster(),
@@ -93,6 +95,10 @@ public final class ProxyCore {
 
   public OutlierFilters outliers() {
     return shared.outliers();
+  }
+
+  public RelayChoice relays() {
+    return shared.relays();
   }
 
   public MemoryBudget memory() {

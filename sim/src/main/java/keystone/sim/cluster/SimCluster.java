@@ -27,6 +27,7 @@ import keystone.directory.consensus.MemoryLogGroup;
 import keystone.directory.consensus.ReplicatedLog;
 import keystone.node.StorageNode;
 import keystone.node.replica.NodeSettings;
+import keystone.proxy.read.RelayChoice;
 import keystone.proxy.transaction.Database;
 import keystone.proxy.transaction.Lane;
 import keystone.proxy.transaction.ProxyCore;
@@ -63,6 +64,9 @@ public final class SimCluster {
   /** Under faults, one proxy sends a change or two in each round, so that parts meet them too. */
   private static final String PROXY_OF_SMALL_ROUNDS = "proxy-1";
 
+  /** Under faults, this one reads through relays, however few the nodes. */
+  private static final String PROXY_OF_RELAYS = "proxy-1";
+
   private static final long SMALL_ROUND_BYTES = 150;
   private static final long BLOB_DELAY_NANOS = MILLISECONDS.toNanos(60);
   private static final long DISK_CACHE_BYTES = 64 << 10;
@@ -86,6 +90,7 @@ public final class SimCluster {
   private CompletableFuture<?> lastOrder = CompletableFuture.completedFuture(true);
   private double blobErrorRate;
   private int lanes = 1;
+  private RelayChoice.Mode relays = RelayChoice.Mode.AUTO;
   private BiFunction<BlobStore, Loop, Store> stores =
       (bucket, loop) -> new Store(bucket, storeSettings(), loop);
 
@@ -179,6 +184,11 @@ public final class SimCluster {
   /** Gives each proxy that starts from now on this many lanes, which share its connections. */
   public void setLanes(int count) {
     lanes = count;
+  }
+
+  /** For the proxies that start from now on. */
+  public void setRelays(RelayChoice.Mode mode) {
+    relays = mode;
   }
 
   public void setBlobErrorRate(double rate) {
@@ -291,7 +301,7 @@ public final class SimCluster {
             new Address(machine.name(), READ_PORT));
     try {
       StorageNode node = new StorageNode(host, profile, directory, nodeSettings);
-      process.listen(profile.readAddress(), node.newReadService(process));
+      process.listen(profile.readAddress(), node.newReadService(process, process));
       node.start(profile.coreAddress());
       machine.onStop(node::handOver);
       booted.put(machine.name(), new Booted(process, node));
@@ -340,6 +350,8 @@ public final class SimCluster {
             : TransactionLimits.DEFAULT;
     ProxyCore core =
         new ProxyCore(process, process, directory, new Address(process.name(), 1), limits);
+    boolean insists = machine.name().equals(PROXY_OF_RELAYS) && !scenario.faults().isEmpty();
+    core.relays().setMode(insists ? RelayChoice.Mode.ALWAYS : relays);
     machine.onStop(() -> core.handOver(() -> true));
     Network network = process.newBatchingNetwork();
     List<Lane> made = Stream.generate(() -> core.newLane(process, network)).limit(lanes).toList();

@@ -22,6 +22,8 @@ public enum Trouble {
   ZONE_CUT,
   /** One proxy cannot reach it, while every other process can. */
   PROXY_CUT,
+  /** It cannot reach the other nodes of its zone, which only a relay would notice. */
+  NEIGHBOURS_CUT,
   ALL_LATE,
   ALL_DISKS_SLOW;
 
@@ -57,6 +59,12 @@ public enum Trouble {
       case PROXY_CUT -> {
         network.cut("proxy-0", node.name());
         network.cut(node.name(), "proxy-0");
+        yield network::healCuts;
+      }
+      case NEIGHBOURS_CUT -> {
+        cluster.zoneOf(node).stream()
+            .filter(other -> !other.equals(node) && cluster.storage().contains(other))
+            .forEach(other -> network.cut(node.name(), other.name()));
         yield network::healCuts;
       }
       case ZONE_CUT -> {

@@ -17,6 +17,9 @@ import keystone.blob.BlobStore;
 import keystone.directory.client.NodeAgent;
 import keystone.model.KeystoneException;
 import keystone.node.replica.NodeSettings;
+import keystone.proxy.read.RelayChoice;
+import keystone.proxy.read.ReadCounts;
+import keystone.proxy.transaction.Lane;
 import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
 import keystone.sim.Scenario;
@@ -33,7 +36,6 @@ import keystone.store.Store;
 import keystone.store.StoreSettings;
 import keystone.store.tier.Heats;
 import keystone.wire.directory.AdminCommand;
-import keystone.wire.storage.Read;
 
 /**
  * Offers a cluster 400 traversals and 300 writes a second for each storage node while partitions
@@ -46,7 +48,7 @@ public final class Census {
   private static final int LANES_A_PROXY = 3;
   private static final int MOVING_PERCENT = 2;
   private static final long UNFLUSHED_BYTES = 256 << 20;
-  private static final long WARM_UP_NANOS = MILLISECONDS.toNanos(300);
+  private static final long WARM_UP_NANOS = MILLISECONDS.toNanos(600);
   private static final Duration LIMIT = Duration.ofSeconds(90);
 
   /** A round trip of about 2 ms. */
@@ -68,7 +70,7 @@ public final class Census {
    * @param packetMicros what a packet costs its two ends together
    */
   public record Plan(
-      long seed, int nodes, int partitions, int proxies, int packetMicros, int millis) {}
+      long seed, int nodes, int partitions, int proxies, int packetMicros, RelayChoice.Mode relays, int millis) {}
 
   /**
    * What a census found.
@@ -94,6 +96,7 @@ public final class Census {
             observer,
             (process, database) -> proxies.add(new Statements(process, database)));
     cluster.setStores(Census::overfullStore);
+    cluster.setRelays(plan.relays);
     cluster.setLanes(LANES_A_PROXY);
   }
 
@@ -115,14 +118,6 @@ public final class Census {
         .network()
         .setPackets(
             new PacketQueues(simulation, MICROSECONDS.toNanos(plan.packetMicros) / 2, this::count));
-    simulation
-        .network()
-        .setTap((_, _, message) -> {
-          if (message instanceof Read) {
-            counts.merge("read requests", 1.0, Double::sum);
-          }
-          return true;
-        });
     for (Machine machine : cluster.machines()) {
       simulation.schedule(simulation.random().nextLong(NodeAgent.HEARTBEAT_NANOS), machine::start);
     }
@@ -162,6 +157,7 @@ public final class Census {
     Latencies writes = new Latencies(startNanos, seconds);
     double gapNanos = 1e9 / (TRAVERSALS_A_NODE * (1 + WRITES_A_TRAVERSAL) * plan.nodes);
     int offered = 0;
+    countReads(-1);
     while (simulation.nowNanos() - startNanos < nanos) {
       if (random.nextDouble(1 + WRITES_A_TRAVERSAL) < 1) {
         offered++;
@@ -171,6 +167,7 @@ public final class Census {
       }
       simulation.runFor(Duration.ofNanos((long) (random.nextExponential() * gapNanos)));
     }
+    countReads(1);
     SortedMap<String, Double> each = new TreeMap<>();
     for (Map.Entry<String, Double> count : counts.entrySet()) {
       each.put(count.getKey(), count.getValue() / offered);
@@ -194,6 +191,15 @@ public final class Census {
       }
       running--;
     });
+  }
+
+  private void countReads(double sign) {
+    for (Statements proxy : proxies) {
+      ReadCounts reads = ((Lane) proxy.database()).readCounts();
+      counts.merge("reads", sign * (double) reads.requests(), Double::sum);
+      counts.merge("reads: hedged", sign * (double) reads.hedged(), Double::sum);
+      counts.merge("reads: relayed", sign * (double) reads.relayed(), Double::sum);
+    }
   }
 
   private void count(PacketQueues.Sent packet) {

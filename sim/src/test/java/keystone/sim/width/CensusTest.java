@@ -1,20 +1,52 @@
 package keystone.sim.width;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import keystone.proxy.read.RelayChoice.Mode;
 import keystone.sim.latency.Trouble;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The clock is simulated, so counts and times are exact. */
 final class CensusTest {
+  private static final String READ_PACKETS = "packets: proxy to storage, reads";
+  private static final Census.Plan RELAYED = new Census.Plan(1, 24, 96, 4, 55, Mode.ALWAYS, 300);
+
   @Test
   void dearerPacketsAreFewerAndEveryRequestIsStillAnswered() {
-    Census.Result cheap = Census.of(new Census.Plan(1, 6, 24, 1, 0, 200), Trouble.NONE);
-    Census.Result dear = Census.of(new Census.Plan(1, 6, 24, 1, 300, 200), Trouble.NONE);
+    Census.Result cheap = Census.of(new Census.Plan(1, 6, 24, 1, 0, Mode.AUTO, 200), Trouble.NONE);
+    Census.Result dear = Census.of(new Census.Plan(1, 6, 24, 1, 300, Mode.AUTO, 200), Trouble.NONE);
 
-    assertThat(dear.counts().get("packets: proxy to storage, reads"))
-        .isLessThan(0.8 * cheap.counts().getOrDefault("packets: proxy to storage, reads", 0.0));
+    assertThat(count(dear, READ_PACKETS)).isLessThan(0.8 * count(cheap, READ_PACKETS));
     assertThat(dear.traversals().medianMillis()).isGreaterThan(cheap.traversals().medianMillis());
     assertThat(dear.traversals().failures() + dear.writes().failures()).isZero();
+    assertThat(count(dear, "reads: relayed")).as("with too few nodes to gain").isZero();
+  }
+
+  /** The first node relays for its zone, whose other nodes must not be blamed for it. */
+  @ParameterizedTest
+  @EnumSource(names = {"LATE", "PAUSE", "RESTART", "PROXY_CUT"})
+  void readsLeaveATroubledRelayAndStayWithTheNodesBehindIt(Trouble trouble) {
+    Census.Result result = Census.of(RELAYED, trouble);
+
+    assertThat(result.traversals().failures()).isZero();
+    assertThat(result.traversals().p99Millis()).isLessThan(50);
+    assertThat(count(result, "reads: relayed")).isGreaterThan(0.8 * count(result, "reads"));
+    assertThat(count(result, "reads: hedged")).isLessThan(0.005 * count(result, "reads"));
+  }
+
+  @Test
+  void aNodeThatItsRelayCannotReachIsAskedDirectly() {
+    Census.Result result = Census.of(RELAYED, Trouble.NEIGHBOURS_CUT);
+
+    assertThat(result.traversals().failures()).isZero();
+    assertThat(result.traversals().p99Millis()).isLessThan(50);
+    assertThat(count(result, "reads: hedged")).isLessThan(0.015 * count(result, "reads"));
+  }
+
+  private static double count(Census.Result result, String name) {
+    return requireNonNull(result.counts().get(name));
   }
 }

@@ -77,6 +77,11 @@ public final class HealthMonitor {
     return usualNanos;
   }
 
+  /** How many peers have owed an answer since the last review. */
+  public int owing() {
+    return watched.size();
+  }
+
   /** Whether a peer that is late may be counted as slow too, given those that are already. */
   public boolean mayHoldOut(PeerHealth candidate) {
     if (candidate.isSlow()) {

@@ -80,6 +80,11 @@ public final class PeerHealth {
     late = true;
   }
 
+  /** Something between has held up what was sent, so the peer owes nothing. */
+  public void forgive() {
+    unanswered.clear();
+  }
+
   /** Counts the peer as slow from now, for a caller that has acted on its lateness already. */
   public void holdOut(long nowNanos) {
     hold.extend(nowNanos);

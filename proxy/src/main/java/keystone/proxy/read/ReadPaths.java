@@ -1,0 +1,95 @@
+package keystone.proxy.read;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.function.Supplier;
+import keystone.proxy.cluster.Routing;
+import keystone.runtime.Loop;
+import keystone.wire.Message;
+import keystone.wire.Network;
+import keystone.wire.health.HealthMonitor;
+import keystone.wire.storage.Read;
+import keystone.wire.storage.Relayed;
+import org.jspecify.annotations.Nullable;
+
+/** Sends each of one loop's reads straight to its node, or through a relay (R12). */
+final class ReadPaths {
+  /** A larger read fills packets of its own, and would hold up others at a relay. */
+  private static final int MAX_RELAYED_TARGETS = 64;
+
+  /** A node that was late behind a relay is judged without one for this long. */
+  private static final long DIRECT_NANOS = SECONDS.toNanos(5);
+
+  private final Supplier<Routing> routing;
+  private final HealthMonitor nodes;
+  private final RelayChoice choice;
+  private final Relays relays;
+  private long reportedAtNanos;
+  private int unreported;
+
+  /**
+   * @param nodes judges the nodes, whichever way their reads went
+   * @param onRelayFailure is told that some relay is late or broken
+   */
+  ReadPaths(
+      Loop loop,
+      Network network,
+      Supplier<Routing> routing,
+      HealthMonitor nodes,
+      RelayChoice choice,
+      Runnable onRelayFailure) {
+    this.routing = routing;
+    this.nodes = nodes;
+    this.choice = choice;
+    relays = new Relays(loop, network, onRelayFailure);
+    reportedAtNanos = loop.nowNanos();
+  }
+
+  /** Sends a part's request, perhaps for the second time, by the way that is best now. */
+  void send(Part part, Read request, long nowNanos) {
+    unreported++;
+    if (nowNanos - reportedAtNanos >= RelayChoice.PERIOD_NANOS) {
+      int groups = relays.groupCount(routing.get().image().nodes());
+      choice.report(unreported, nodes.usualDelayNanos(), nodes.owing() / groups, nowNanos);
+      reportedAtNanos = nowNanos;
+      unreported = 0;
+    }
+    ReadLink link = part.share.link;
+    part.relay = choice.isRelayed() && isSmall(request) ? relayFor(link, nowNanos) : null;
+    part.relayedRequest = part.relay == null ? null : request;
+    follow(part, request);
+    link.health.sent(request.requestId(), nowNanos);
+  }
+
+  /** Sends a message the way that the part's request went. */
+  static void follow(Part part, Message message) {
+    ReadLink link = part.share.link;
+    if (part.relay == null) {
+      link.peer.send(message);
+    } else {
+      part.relay.wayTo(link).send(new Relayed(link.node.id(), message));
+    }
+  }
+
+  /** The fault may lie between the relay and the node, so the node is asked directly for a while. */
+  static void noteLate(Part part, long nowNanos) {
+    if (part.relay != null) {
+      part.share.link.directUntilNanos = nowNanos + DIRECT_NANOS;
+    }
+  }
+
+  private Relays.@Nullable Relay relayFor(ReadLink link, long nowNanos) {
+    if (!link.health.isHealthy() || nowNanos - link.directUntilNanos < 0) {
+      return null;
+    }
+    Relays.Relay relay =
+        relays.of(link.node, routing.get().image(), choice.session(), nowNanos);
+    return relay == null || relay.node.id() == link.node.id() ? null : relay;
+  }
+
+  private static boolean isSmall(Read request) {
+    return request.serials().length <= MAX_RELAYED_TARGETS
+        && request.ownChanges().isEmpty()
+        && !request.spec().isScan();
+  }
+}
