@@ -23,9 +23,9 @@ import keystone.wire.storage.Relayed;
 import keystone.wire.storage.StorageTags;
 
 /**
- * Carries writes between a proxy and a primary that it cannot reach (R10), and reads between a proxy
- * and the nodes of a group (R12). It keeps only the way back, and may drop anything: the proxy sends
- * again. For one loop.
+ * Carries writes between a proxy and a primary that it cannot reach (R10), and reads between a
+ * proxy and the nodes of a group (R12). It keeps only the way back, and may drop anything: the
+ * proxy sends again. For one loop.
  */
 final class Relay {
   private static final long IDLE_NANOS = SECONDS.toNanos(10);
@@ -95,7 +95,8 @@ final class Relay {
       if (gathered.isEmpty()) {
         loop.schedule(returnedAtNanos + GATHER_NANOS - loop.nowNanos(), Relay.this::returnAnswers);
       }
-      gathered.add(new Answer(ends.proxy, new Relayed.Encoded(tag, body.readRaw(body.remaining()))));
+      gathered.add(
+          new Answer(ends.proxy, new Relayed.Encoded(tag, body.readRaw(body.remaining()))));
     }
 
     private void closeIfIdle() {

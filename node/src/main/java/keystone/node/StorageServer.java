@@ -77,7 +77,9 @@ public final class StorageServer implements Server, Monitored {
             .toList();
     tiers.attach(readLoops);
     NettyNetwork.listen(
-        settings.readListen(), readLoops, readLoops.stream().map(loop -> node.newReadService(loop, new NettyNetwork(loop))).toList());
+        settings.readListen(),
+        readLoops,
+        readLoops.stream().map(loop -> node.newReadService(loop, new NettyNetwork(loop))).toList());
     node.start(settings.listen());
   }
 

@@ -112,7 +112,8 @@ public final class Main implements Callable<Integer> {
     }
     Census.Result result =
         Census.of(
-            new Census.Plan(firstSeed, census[0], census[1], census[2], census[3], relays, CENSUS_MILLIS),
+            new Census.Plan(
+                firstSeed, census[0], census[1], census[2], census[3], relays, CENSUS_MILLIS),
             trouble);
     PrintWriter out = spec.commandLine().getOut();
     out.println("For one traversal and its share of writes:");

@@ -69,7 +69,8 @@ final class ReadLinks {
         new ReadLink(
             node,
             network.connect(node.readAddress(), receiver),
-            monitor.add(node.profile().zone()), receiver);
+            monitor.add(node.profile().zone()),
+            receiver);
     link.directUntilNanos = loop.nowNanos();
     receiver.link = link;
     byNode.put(node.id(), link);
@@ -109,7 +110,18 @@ final class ReadLinks {
   static Read probe(long id) {
     int[] none = {};
     return new Read(
-        id, 0, 0, 1000, false, NOTHING, ReadInput.NONE, none, 0, none, Map.of(), List.of(),
+        id,
+        0,
+        0,
+        1000,
+        false,
+        NOTHING,
+        ReadInput.NONE,
+        none,
+        0,
+        none,
+        Map.of(),
+        List.of(),
         ReadCursor.START);
   }
 

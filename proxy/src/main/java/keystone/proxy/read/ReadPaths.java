@@ -71,7 +71,9 @@ final class ReadPaths {
     }
   }
 
-  /** The fault may lie between the relay and the node, so the node is asked directly for a while. */
+  /**
+   * The fault may lie between the relay and the node, so the node is asked directly for a while.
+   */
   static void noteLate(Part part, long nowNanos) {
     if (part.relay != null) {
       part.share.link.directUntilNanos = nowNanos + DIRECT_NANOS;
@@ -82,8 +84,7 @@ final class ReadPaths {
     if (!link.health.isHealthy() || nowNanos - link.directUntilNanos < 0) {
       return null;
     }
-    Relays.Relay relay =
-        relays.of(link.node, routing.get().image(), choice.session(), nowNanos);
+    Relays.Relay relay = relays.of(link.node, routing.get().image(), choice.session(), nowNanos);
     return relay == null || relay.node.id() == link.node.id() ? null : relay;
   }
 

@@ -48,7 +48,8 @@ public final class ReadRouter {
     this.loop = loop;
     this.routing = routing;
     this.links = new ReadLinks(loop, network, new Replies());
-    this.paths = new ReadPaths(loop, network, routing, links.monitor(), relays, this::leaveFailedRelays);
+    this.paths =
+        new ReadPaths(loop, network, routing, links.monitor(), relays, this::leaveFailedRelays);
     this.chooser = new ReplicaChooser(links, standbys);
     this.sweeper = new Sweeper(loop, SWEEP_NANOS, this::sweep);
   }
@@ -141,7 +142,8 @@ public final class ReadRouter {
             .sorted(Comparator.comparingLong(part -> part.requestId))
             .toList();
     stranded.forEach(part -> part.share.link.health.forgive());
-    stranded.forEach(part -> paths.send(part, requireNonNull(part.relayedRequest), loop.nowNanos()));
+    stranded.forEach(
+        part -> paths.send(part, requireNonNull(part.relayedRequest), loop.nowNanos()));
   }
 
   private boolean sweep() {

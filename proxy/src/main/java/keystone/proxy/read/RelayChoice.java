@@ -9,9 +9,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether a process's reads take relays (R12), by what its packets are measured to cost.
- * Where they are dear they queue, and round trips lengthen with the load. Relays are then tried, and
- * are kept while they are quicker and the load lasts. Any thread may
- * call.
+ * Where they are dear they queue, and round trips lengthen with the load. Relays are then tried,
+ * and are kept while they are quicker and the load lasts. Any thread may call.
  */
 public final class RelayChoice {
   private static final Logger LOG = LoggerFactory.getLogger(RelayChoice.class);

@@ -27,7 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class Relays {
   private static final int GROUP_NODES = 32;
 
-  /** With more, a relay fills its packets to the nodes better, but returns more than it can send. */
+  /**
+   * With more, a relay fills its packets to the nodes better, but returns more than it can send.
+   */
   private static final int PROXIES_A_RELAY = 8;
 
   private static final long LATE_MARGIN_NANOS = MILLISECONDS.toNanos(4);
@@ -40,6 +42,7 @@ final class Relays {
 
   /** By node, those of its group that could relay. */
   private final List<List<NodeInfo>> groups = new ArrayList<>();
+
   private List<NodeInfo> nodes = List.of();
   private int groupCount;
 
@@ -73,7 +76,10 @@ final class Relays {
     /** A break of the link that this returns is the relay's, and says nothing of the node. */
     Peer wayTo(ReadLink link) {
       return ways.computeIfAbsent(
-          link, _ -> network.connect(node.readAddress(), (from, tag, body) -> link.receiver.receive(from, tag, body)));
+          link,
+          _ ->
+              network.connect(
+                  node.readAddress(), (from, tag, body) -> link.receiver.receive(from, tag, body)));
     }
 
     /** A relay that is in use always owes an answer, which travels with the reads. */
@@ -96,7 +102,9 @@ final class Relays {
   @Nullable Relay of(NodeInfo node, ClusterImage image, long session, long nowNanos) {
     regroup(image.nodes());
     List<NodeInfo> group = groups.get(node.id());
-    int count = Math.min(Math.max(2, Math.ceilDiv(image.knownProxies().size(), PROXIES_A_RELAY)), group.size());
+    int count =
+        Math.min(
+            Math.max(2, Math.ceilDiv(image.knownProxies().size(), PROXIES_A_RELAY)), group.size());
     for (int step = 0; step < count; step++) {
       Relay relay = relayOn(group.get((int) ((session + step) % count)));
       relay.probeIfDue(nowNanos);

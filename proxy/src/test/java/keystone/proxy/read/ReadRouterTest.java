@@ -304,7 +304,8 @@ class ReadRouterTest {
       snapshot = new Snapshot(new ReadVersion(9, 2, image, decisions), 0, new AtomicLong());
       Routing routing = Routing.EMPTY.at(image);
       proxy = simulation.newProcess("proxy");
-      router = new ReadRouter(proxy, proxy, () -> routing, new RelayChoice(() -> 0, proxy.nowNanos()));
+      router =
+          new ReadRouter(proxy, proxy, () -> routing, new RelayChoice(() -> 0, proxy.nowNanos()));
     }
 
     /** Makes every node short of memory, and finds which of the first 30 keys node 0 serves. */

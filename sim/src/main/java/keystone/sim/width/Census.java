@@ -17,8 +17,8 @@ import keystone.blob.BlobStore;
 import keystone.directory.client.NodeAgent;
 import keystone.model.KeystoneException;
 import keystone.node.replica.NodeSettings;
-import keystone.proxy.read.RelayChoice;
 import keystone.proxy.read.ReadCounts;
+import keystone.proxy.read.RelayChoice;
 import keystone.proxy.transaction.Lane;
 import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
@@ -70,7 +70,13 @@ public final class Census {
    * @param packetMicros what a packet costs its two ends together
    */
   public record Plan(
-      long seed, int nodes, int partitions, int proxies, int packetMicros, RelayChoice.Mode relays, int millis) {}
+      long seed,
+      int nodes,
+      int partitions,
+      int proxies,
+      int packetMicros,
+      RelayChoice.Mode relays,
+      int millis) {}
 
   /**
    * What a census found.
