@@ -63,7 +63,6 @@ final class SlowNodes {
     final int incarnation;
     final Hold hold;
     String lastWitness = "";
-    String lastZone = "";
 
     // The ends of the latest unbroken run of complaints.
     long firstNanos;
@@ -101,20 +100,15 @@ final class SlowNodes {
      * Counts a late link, and returns whether an earlier one bears it out.
      *
      * @param witness the link's other end
-     * @param zone unless it is empty, links into this zone don't bear each other out
      */
-    boolean add(String witness, String zone, long nowNanos) {
+    boolean add(String witness, long nowNanos) {
       long gapNanos = nowNanos - lastNanos;
       boolean any = !lastWitness.isEmpty();
       boolean seconded =
-          any
-              && !witness.equals(lastWitness)
-              && (zone.isEmpty() || !zone.equals(lastZone))
-              && gapNanos < RECENT_NANOS;
+any && !witness.equals(lastWitness) && gapNanos < RECENT_NANOS;
       weight = weight * fading(nowNanos) + 1;
       noise *= fading(nowNanos);
       lastWitness = witness;
-      lastZone = zone;
       lastNanos = nowNanos;
       return seconded;
     }
@@ -123,7 +117,7 @@ final class SlowNodes {
     boolean accuse(String witness, long nowNanos) {
       firstNanos = nowNanos - accusedAtNanos < BREAK_NANOS ? firstNanos : nowNanos;
       accusedAtNanos = nowNanos;
-      return add(witness, "", nowNanos) || hasLasted();
+      return add(witness, nowNanos) || hasLasted();
     }
 
     boolean hasLasted() {
@@ -197,12 +191,11 @@ final class SlowNodes {
 
   /**
    * Either end of one late link may be at fault. A node that loses what it sends has one after
-   * another, so each counts against it too. A zone may fail as a whole, so its nodes count as one.
+   * another, so each counts against it too.
    */
   private void blameLink(NodeInfo witness, NodeInfo accused) {
     if (blamedLinks.add(List.of(witness.id(), accused.id())) && !areManyAccused()) {
-      String zone = accused.profile().zone();
-      judge(witness, caseOf(witness).add(accused.name(), zone, loop.nowNanos()));
+      judge(witness, caseOf(witness).add(accused.name(), loop.nowNanos()));
       if (!caseOf(witness).isBenched()) {
         separate(witness, accused);
       }
