@@ -104,8 +104,7 @@ final class SlowNodes {
     boolean add(String witness, long nowNanos) {
       long gapNanos = nowNanos - lastNanos;
       boolean any = !lastWitness.isEmpty();
-      boolean seconded =
-any && !witness.equals(lastWitness) && gapNanos < RECENT_NANOS;
+      boolean seconded = any && !witness.equals(lastWitness) && gapNanos < RECENT_NANOS;
       weight = weight * fading(nowNanos) + 1;
       noise *= fading(nowNanos);
       lastWitness = witness;
