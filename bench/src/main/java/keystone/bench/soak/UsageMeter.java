@@ -20,6 +20,9 @@ final class UsageMeter {
   private static final Pattern RESIDENT_KIB = Pattern.compile("VmRSS:\\s+(\\d+) kB");
   private static final Pattern LIVE_BYTES = Pattern.compile("Total\\s+\\d+\\s+(\\d+)");
 
+  /** Garbage that a collector leaves in place, rather than move what follows it. */
+  private static final Pattern FILLER_BYTES = Pattern.compile("(\\d+)\\s+\\S+FillerElement");
+
   private final List<ServerProcess> processes;
   private final List<Path> folders = new ArrayList<>();
   private final BlobService blobs;
@@ -78,7 +81,8 @@ final class UsageMeter {
     for (ServerProcess process : processes) {
       String classes =
           Programs.run(List.of(jcmd, "" + process.handle().pid(), "GC.class_histogram"));
-      bytes += number(LIVE_BYTES, classes, process);
+      Matcher filler = FILLER_BYTES.matcher(classes);
+      bytes += number(LIVE_BYTES, classes, process) - (filler.find() ? Long.parseLong(filler.group(1)) : 0);
     }
     return bytes;
   }
