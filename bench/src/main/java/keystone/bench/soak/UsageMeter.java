@@ -82,7 +82,9 @@ final class UsageMeter {
       String classes =
           Programs.run(List.of(jcmd, "" + process.handle().pid(), "GC.class_histogram"));
       Matcher filler = FILLER_BYTES.matcher(classes);
-      bytes += number(LIVE_BYTES, classes, process) - (filler.find() ? Long.parseLong(filler.group(1)) : 0);
+      bytes +=
+          number(LIVE_BYTES, classes, process)
+              - (filler.find() ? Long.parseLong(filler.group(1)) : 0);
     }
     return bytes;
   }

@@ -135,9 +135,7 @@ public final class Committer {
       if (loop.nowNanos() - sinceNanos > Lifeline.PATIENCE_NANOS) {
         throw noRoom();
       }
-      // Rivals that each got room at some nodes must not meet again.
-      lifeline.sleep(
-          loop.random().nextLong(AFTER_OVERLOADED_NANOS / 2, AFTER_OVERLOADED_NANOS * 3 / 2));
+      lifeline.sleep(NoRoom.drawPauseNanos(loop.random()));
       rounds.rewind();
     }
   }
@@ -277,11 +275,16 @@ public final class Committer {
         }
       }
       case NOT_PRIMARY -> primaries.refused(participant, AFTER_NOT_PRIMARY_NANOS);
-      case OVERLOADED, NO_ROOM -> {
+      case OVERLOADED -> {
         commit.metFullNode = true;
-        commit.mustStartAgain |=
-            reply.status() == PrepareReply.Status.NO_ROOM && !sent.part().isWhole();
         primaries.refused(participant, AFTER_OVERLOADED_NANOS);
+      }
+      case NO_ROOM -> {
+        if (sent.part().isWhole()) {
+          commit.refusal = new NoRoom();
+        } else {
+          commit.mustStartAgain = true;
+        }
       }
       case CONFLICT -> commit.refusal = new Conflict(Contention.suspect(sent.changes()));
       case TOO_OLD ->

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import keystone.proxy.cluster.StaleSnapshot;
 import keystone.proxy.commit.Conflict;
 import keystone.proxy.commit.Contention;
+import keystone.proxy.commit.NoRoom;
 import keystone.proxy.waiting.Lifeline;
 import keystone.runtime.Loop;
 
@@ -34,7 +35,9 @@ final class Retries {
     if (loop.nowNanos() - firstFailureNanos > Lifeline.PATIENCE_NANOS) {
       throw failure;
     }
-    if (pauseNanos > 0) {
+    if (failure instanceof NoRoom) {
+      lifeline.sleep(NoRoom.drawPauseNanos(loop.random()));
+    } else if (pauseNanos > 0) {
       boolean linedUp =
           failure instanceof Conflict conflict && conflict.element() != Contention.NONE;
       lifeline.sleep(

@@ -1,0 +1,52 @@
+package keystone.sim.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Map;
+import keystone.node.replica.NodeSettings;
+import org.junit.jupiter.api.Test;
+
+/** Writers that wait for room must not keep flushes from making any. */
+class FullRoomTest {
+  private static final String LINK = "CREATE (:Item {n: 1})-[:NEXT]->(:Item {n: 2})";
+  private static final int WRITES_PER_SECOND = 200;
+  private static final int CONNECTIONS = 800;
+
+  private final CalmCluster calm = new CalmCluster(8, NodeSettings.withMemory(256 << 10));
+  private int waiting;
+  private int committed;
+
+  @Test
+  void writesRecoverAsSoonAsTheBlobStoreDoes() {
+    assertThat(offerFor(3)).isGreaterThan(3 * WRITES_PER_SECOND * 9 / 10);
+    calm.cluster.setBlobErrorRate(1);
+    offerFor(3);
+    assertThat(offerFor(1)).isZero();
+    calm.cluster.setBlobErrorRate(0);
+    offerFor(3);
+
+    assertThat(waiting).isLessThan(20);
+    assertThat(offerFor(3)).isGreaterThan(3 * WRITES_PER_SECOND * 9 / 10);
+    calm.simulation.runFor(Duration.ofSeconds(2));
+    assertThat(calm.run(1, "MATCH ()-[n:NEXT]->() RETURN count(n)"))
+        .isEqualTo("[" + committed + "]");
+  }
+
+  /** Returns how many writes committed meanwhile. */
+  private int offerFor(int seconds) {
+    int before = committed;
+    for (int write = 0; write < seconds * WRITES_PER_SECOND; write++) {
+      if (waiting < CONNECTIONS) {
+        waiting++;
+        calm.start(write % 2, transaction -> CalmCluster.autoCommit(transaction, LINK, Map.of()))
+            .whenComplete((_, failure) -> {
+              waiting--;
+              committed += failure == null ? 1 : 0;
+            });
+      }
+      calm.simulation.runFor(Duration.ofSeconds(1).dividedBy(WRITES_PER_SECOND));
+    }
+    return committed - before;
+  }
+}
