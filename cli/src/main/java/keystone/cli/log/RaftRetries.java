@@ -4,16 +4,23 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.core.spi.FilterReply;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Marker;
 
 /**
- * JRaft warns of every tenth failed call to a member, which is several times a second for as long
- * as that is down. This keeps the first warning, and then about one a minute.
+ * JRaft warns of failed calls several times a second, for as long as a member is down or cut off.
+ * This keeps the first warning of each kind, and then one a minute.
  */
 final class RaftRetries extends TurboFilter {
-  private static final String WARNING = "Fail to issue RPC to {}, consecutiveErrorTimes={}";
-  private static final int FAILURES_PER_WARNING = 2_000;
+  private static final List<String> WARNINGS =
+      List.of("Fail to issue RPC to {}, consecutiveErrorTimes={}", "Node {} PreVote to {} error");
+  private static final long GAP_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  private final Map<String, Long> warnedAtNanos = new ConcurrentHashMap<>();
 
   @Override
   public FilterReply decide(
@@ -23,12 +30,15 @@ final class RaftRetries extends TurboFilter {
       @Nullable String format,
       Object @Nullable [] arguments,
       @Nullable Throwable cause) {
-    return format != null
-            && format.startsWith(WARNING)
-            && arguments != null
-            && arguments[1] instanceof Integer failures
-            && failures % FAILURES_PER_WARNING != 1
-        ? FilterReply.DENY
-        : FilterReply.NEUTRAL;
+    if (format == null || WARNINGS.stream().noneMatch(format::startsWith)) {
+      return FilterReply.NEUTRAL;
+    }
+    long nowNanos = System.nanoTime();
+    Long lastNanos = warnedAtNanos.get(format);
+    if (lastNanos != null && nowNanos - lastNanos < GAP_NANOS) {
+      return FilterReply.DENY;
+    }
+    warnedAtNanos.put(format, nowNanos);
+    return FilterReply.NEUTRAL;
   }
 }
