@@ -36,6 +36,7 @@ public final class TransactionMeter implements Meter {
   private final Fiber fiber = Fiber.current();
   private long fiberNanos;
   private long cpuNanos;
+  private long writeNanos;
   private long coldReads;
   private long countedCpuNanos;
   private long countedColdReads;
@@ -76,17 +77,23 @@ public final class TransactionMeter implements Meter {
     stepExcused = stepExcused || reads > 0;
   }
 
-  /**
-   * A large commit waits until the team has cleared its debts, and then runs into new ones. To wait
-   * for its own cost would only age its version.
-   */
+  /** They are paid for after the commit, since a wait now would hold locks and flushes. */
   @Override
   public void addWrites(int changes, long bytes) {
-    long nanos = changes * CHANGE_NANOS + bytes * BYTE_NANOS;
-    if (nanos > INSTALMENT_NANOS && account.isLimited() && !holdsOthersUp) {
-      prepay((double) nanos, 0, loop.nowNanos());
+    writeNanos += changes * CHANGE_NANOS + bytes * BYTE_NANOS;
+  }
+
+  /**
+   * Delays the answer to a large commit until it is paid for. That slows the writer, where a debt
+   * would have its team's next statements refused.
+   */
+  public void payForWrites() {
+    boolean large = writeNanos > INSTALMENT_NANOS;
+    cpuNanos += writeNanos;
+    writeNanos = 0;
+    if (large) {
+      pace(loop.nowNanos());
     }
-    cpuNanos += nanos;
   }
 
   /** While other transactions queue behind this one, it runs into debt rather than wait. */
@@ -192,6 +199,7 @@ public final class TransactionMeter implements Meter {
   /** Ends the transaction's account. */
   public void close() {
     closed = true;
+    cpuNanos += writeNanos;
     long nowNanos = loop.nowNanos();
     addOwnWork(nowNanos);
     count();
@@ -203,14 +211,19 @@ public final class TransactionMeter implements Meter {
     }
   }
 
-  /** One reply can report a second of work. Paid at once, that would stop the whole team. */
+  /**
+   * One reply can report a second of work. Paid at once, that would stop the whole team. A
+   * committed transaction cannot be interrupted, so no wait outlasts patience.
+   */
   private void payInInstalments(long nowNanos) {
     account.pay(-depositNanos, 0, nowNanos);
     depositNanos = 0;
     double nanos = Math.max(0, (double) cpuNanos - paidCpuNanos) + INSTALMENT_NANOS;
     double reads = Math.max(0, (double) coldReads - paidColdReads);
     long count = (long) (TeamAccount.workNanos(nanos, reads) / INSTALMENT_NANOS);
-    for (long paid = 0; paid < count; paid++) {
+    for (long paid = 0;
+        paid < count && loop.nowNanos() - nowNanos < Lifeline.PATIENCE_NANOS;
+        paid++) {
       prepay(nanos / (double) count, reads / (double) count, loop.nowNanos());
     }
   }

@@ -114,7 +114,6 @@ public final class Committer {
       }
     }
     Rounds rounds = new Rounds(shares, roundBytes, lifeline::checkpoint);
-    lifeline.meter().addWrites(rounds.changeCount(), rounds.encodedBytes());
     List<Outliers> outliers = Outliers.madeBy(shares.values(), snapshot.catalog());
     long sinceNanos = loop.nowNanos();
     while (true) {
@@ -125,6 +124,9 @@ public final class Committer {
       try {
         prepared = sendRounds(commit, rounds, premises, partitionCount);
       } finally {
+        if (rounds.hasSentChanges()) {
+          lifeline.meter().addWrites(rounds.changeCount(), rounds.encodedBytes());
+        }
         if (!prepared) {
           abort(commit);
         }

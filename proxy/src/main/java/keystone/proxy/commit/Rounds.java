@@ -94,6 +94,10 @@ final class Rounds {
     return encodedBytes;
   }
 
+  boolean hasSentChanges() {
+    return number > (isOne() ? 0 : 1);
+  }
+
   private boolean isOne() {
     return roomBytes <= roundBytes;
   }

@@ -197,6 +197,7 @@ final class AttemptSeries {
     if (pending.areReady() || prepareWrites(current())) {
       version = pending.publish();
       releaseAll();
+      meter.payForWrites();
     }
     return version;
   }

@@ -13,7 +13,7 @@ public interface Meter {
   /** Counts what a storage node did for it. */
   default void addRemoteWork(long cpuNanos, int coldReads) {}
 
-  /** Counts a commit that is about to be sent. A large one may have to wait. */
+  /** Counts changes that have been sent to their primaries. */
   default void addWrites(int changes, long bytes) {}
 
   /** Holds the calling fiber back while its team has used more than it may. */

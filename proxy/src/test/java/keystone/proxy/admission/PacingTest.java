@@ -71,19 +71,21 @@ class PacingTest {
 
   /** A quota of a tenth of a core, of which the first second is saved up. */
   @Test
-  void writesAreChargedByTheirBytesAndHoldBackTheTeamsNextOnes() {
+  void aLargeCommitIsChargedByItsBytesAndDelaysOnlyItsOwnAnswer() {
     lane.define(1, new Team(1, "a", 100, 100, 0, 0));
     lane.start(
         "a",
         (meter, _) -> {
-          for (int commit = 0; commit < 3; commit++) {
-            meter.addWrites(1, 2_000_000);
-          }
+          meter.addWrites(1, 4_000_000);
+          meter.payForWrites();
         });
+    lane.simulation.runFor(Duration.ofSeconds(1));
+    lane.start("a", 0, 0);
     lane.simulation.runFor(Duration.ofSeconds(20));
 
-    assertThat(lane.latenciesOf("a").getFirst()).isBetween(4900L, 5100L);
-    assertThat(lane.ledger.usage().getFirst().cpuNanos()).isBetween(900_000_000L, 901_000_000L);
+    assertThat(lane.latenciesOf("a").getFirst()).isEqualTo(10);
+    assertThat(lane.latenciesOf("a").getLast()).isBetween(4900L, 5200L);
+    assertThat(lane.ledger.usage().getFirst().cpuNanos()).isBetween(600_000_000L, 601_000_000L);
   }
 
   @Test
