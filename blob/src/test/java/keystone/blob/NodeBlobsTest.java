@@ -97,6 +97,27 @@ class NodeBlobsTest extends BlobStoreContract {
     assertThat(queries.getLast()).failsWithin(Duration.ofMinutes(1));
   }
 
+  @Test
+  void readsOfOnePageAreAnsweredWhicheverOfThemAreWithdrawn() throws IOException {
+    byte[] content = kept(1_000_001);
+    server.close();
+    List<CompletableFuture<byte[]>> reads =
+        onReadLoop(() -> {
+          List<CompletableFuture<byte[]>> all =
+              IntStream.range(0, 1000).mapToObj(i -> read(i * 1000L, 9, Priority.QUERY)).toList();
+          IntStream.range(0, 1000).filter(i -> i % 7 < 5).forEach(i -> all.get(i).cancel(false));
+          return all;
+        });
+
+    for (int i = 0; i < 1000; i++) {
+      CompletableFuture<byte[]> read = reads.get(i);
+      long offset = i * 1000L;
+      byte[] bytes =
+          (read.isCancelled() ? onReadLoop(() -> read(offset, 9, Priority.QUERY)) : read).join();
+      assertThat(bytes).isEqualTo(Arrays.copyOfRange(content, i * 1000, i * 1000 + 9));
+    }
+  }
+
   private <T> T onReadLoop(Supplier<T> work) {
     return CompletableFuture.supplyAsync(work, readLoop).join();
   }

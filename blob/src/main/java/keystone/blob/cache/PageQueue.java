@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
+import keystone.blob.BlobException;
 import keystone.blob.Priority;
 import keystone.runtime.DirectReads;
 import keystone.wire.netty.NettyLoop;
@@ -36,6 +37,7 @@ final class PageQueue implements EpollIoHandle {
   private final DirectReads device;
   private final FileDescriptor signal = Native.newEventFd();
   private final LongToIntFunction descriptors;
+  private final SharedReads shared = new SharedReads();
   private final WaitingReads lookups;
   private final WaitingReads queries;
   private final @Nullable PageRead[] bySlot;
@@ -64,8 +66,10 @@ final class PageQueue implements EpollIoHandle {
   }
 
   void add(PageRead read) {
-    (read.urgency.priority() == Priority.LOOKUP ? lookups : queries).add(read);
-    planSubmit();
+    if (shared.join(read)) {
+      (read.urgency.priority() == Priority.LOOKUP ? lookups : queries).add(read);
+      planSubmit();
+    }
   }
 
   @Override
@@ -110,15 +114,17 @@ final class PageQueue implements EpollIoHandle {
   }
 
   private void prepare(WaitingReads waiting, int reservedSlots) {
-    waiting.shedIfFull();
+    waiting.shedIfFull(this::refuse);
     while (!waiting.isEmpty() && freeSlots.size() > reservedSlots) {
       PageRead read = waiting.remove();
-      if (read.result.isDone()) {
+      if (read.result.isDone() || shared.isStarted(read)) {
+        shared.leave(read);
         continue;
       }
+      shared.start(read);
       int file = descriptors.applyAsInt(read.fileId);
       if (file < 0) {
-        read.failed();
+        shared.end(read).forEach(PageRead::failed);
       } else {
         int slot = freeSlots.pop();
         bySlot[slot] = read;
@@ -128,13 +134,30 @@ final class PageQueue implements EpollIoHandle {
     }
   }
 
+  private void refuse(PageRead read) {
+    // Pages that another read has asked for cost nothing more.
+    if (!shared.isStarted(read)) {
+      read.result.completeExceptionally(
+          new BlobException(BlobException.Kind.THROTTLED, "too many reads are waiting for the disk"));
+      shared.leave(read);
+    }
+  }
+
   private void ended(int slot, long bytesRead) {
-    PageRead read = Objects.requireNonNull(bySlot[slot]);
+    PageRead starter = Objects.requireNonNull(bySlot[slot]);
     bySlot[slot] = null;
     freeSlots.push(slot);
     if (!lookups.isEmpty() || !queries.isEmpty()) {
       planSubmit();
     }
+    for (PageRead read : shared.end(starter)) {
+      if (!read.result.isDone()) {
+        deliver(read, slot, bytesRead);
+      }
+    }
+  }
+
+  private void deliver(PageRead read, int slot, long bytesRead) {
     try {
       if (bytesRead == read.span.fileBytes()) {
         read.arrived(device.buffer(slot));

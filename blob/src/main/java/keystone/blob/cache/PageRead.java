@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import keystone.blob.Urgency;
+import org.jspecify.annotations.Nullable;
 
 /** A read of a few pages of a cache file, for a {@link PageQueue}, whose loop calls its methods. */
 abstract class PageRead {
@@ -13,6 +14,7 @@ abstract class PageRead {
   final RegionFile.Span span;
   final Urgency urgency;
   final long deadlineNanos;
+  SharedReads.@Nullable Group group;
 
   PageRead(long fileId, RegionFile.Span span, Urgency urgency, long nowNanos) {
     this.fileId = fileId;

@@ -1,7 +1,7 @@
 package keystone.blob.cache;
 
 import java.util.ArrayDeque;
-import keystone.blob.BlobException;
+import java.util.function.Consumer;
 import keystone.blob.TeamQueue;
 
 /**
@@ -41,15 +41,10 @@ final class WaitingReads {
     return read;
   }
 
-  void shedIfFull() {
+  void shedIfFull(Consumer<PageRead> refuse) {
     boolean shed = true;
     while (shed && queue.size() > limit) {
-      shed = queue.shedLastQuery(WaitingReads::refuse);
+      shed = queue.shedLastQuery(refuse);
     }
-  }
-
-  private static void refuse(PageRead read) {
-    read.result.completeExceptionally(
-        new BlobException(BlobException.Kind.THROTTLED, "too many reads are waiting for the disk"));
   }
 }
