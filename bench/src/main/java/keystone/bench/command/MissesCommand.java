@@ -11,7 +11,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Runs a {@link MissTimer}: a warm-up, and then passes under three kinds of load. */
+/** Runs a {@link MissTimer}: a warm-up, and then passes under four kinds of load. */
 @Command(
     name = "misses",
     description = "Count and time the disk reads of whole-history traversals, in one store.")
@@ -43,6 +43,7 @@ final class MissesCommand implements Callable<Integer> {
       for (int pass = 0; pass < 3; pass++) {
         System.out.println("32 at once      " + timer.run(traversals, BUSY, 0));
       }
+      System.out.println("512 at once     " + timer.run(traversals, 512, 0));
       System.out.println("2 at once       " + timer.run(traversals / 4, 2, 0));
       System.out.println("beside 16 merges" + timer.run(traversals / 12, 2, 16));
     } finally {

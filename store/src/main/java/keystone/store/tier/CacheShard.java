@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.store.page.Page;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A piece's <em>worth</em> is its uses for each byte. Once the shard is over its share it is
  * compacted in place, without those that are worth least. From then on a piece gets in only if it
- * is worth more than they were, so a scan cannot flush the shard. Uses are halved as misses go by.
+ * is worth more than they were, so a scan cannot flush the shard; or if it missed a moment ago too, so
+ * that the lists of a vertex that has just turned hot need not first outcount the others. Uses are halved as misses go by.
  * Thread-safe.
  */
 final class CacheShard {
@@ -32,6 +34,7 @@ final class CacheShard {
   private static final long ONE_USE = 1L << Integer.SIZE;
   private static final int MISSES_PER_ENTRY_BEFORE_AGEING = 8;
   private static final int BYTES_PER_COUNTER = 32;
+  private static final int LATE_MISSES = 64;
 
   /** What a compaction leaves. More would hold a little more, and be compacted far more often. */
   private static final double KEPT_SHARE = 0.95;
@@ -45,12 +48,13 @@ final class CacheShard {
 
   private final AtomicLong totalBytes;
   private final PagedBytes entries = new PagedBytes();
+  private final int[] lateMisses = new int[LATE_MISSES];
   private long[] slots = NO_SLOTS;
   private int entryCount;
   private UseSketch sketch = new UseSketch(0);
   private double evictedWorth;
   private int missesSinceAgeing;
-  private int missesSinceCompacting;
+  private int missesSincePurging;
 
   /** It keeps its size added to the total. */
   CacheShard(AtomicLong totalBytes) {
@@ -72,25 +76,31 @@ final class CacheShard {
     long bytesBefore = memoryBytes();
     fitSketch(shareBytes);
     int uses = sketch.use(hash);
+    boolean missedLately = lateMisses[hash & (LATE_MISSES - 1)] == hash;
+    lateMisses[hash & (LATE_MISSES - 1)] = hash;
     double weight = piece.remaining() + SLOT_BYTES;
     if (bytesBefore + weight <= shareBytes * KEPT_SHARE
         || uses / weight > evictedWorth
-        || uses == UseSketch.MAX_USES) {
+        || uses == UseSketch.MAX_USES
+        || missedLately) {
       add(hash, object, detail, piece, uses);
     }
     missesSinceAgeing++;
-    // A shard that turns everything away must still find the entries that nobody wants any more.
-    if (memoryBytes() > shareBytes || ++missesSinceCompacting > entryCount) {
-      compact(shareBytes, isWanted);
+    // Finding the entries that nobody wants any more reads them all, which costs the most.
+    if (++missesSincePurging > entryCount) {
+      missesSincePurging = 0;
+      compact(shareBytes, slot -> isWanted.test(objectOf(slot)));
+    } else if (memoryBytes() > shareBytes) {
+      compact(shareBytes, _ -> true);
     }
     totalBytes.addAndGet(memoryBytes() - bytesBefore);
   }
 
-  synchronized void fit(int shareBytes, IntPredicate isWanted) {
+  synchronized void fit(int shareBytes) {
     long bytesBefore = memoryBytes();
     if (bytesBefore > shareBytes) {
       fitSketch(shareBytes);
-      compact(shareBytes, isWanted);
+      compact(shareBytes, _ -> true);
       totalBytes.addAndGet(memoryBytes() - bytesBefore);
     }
   }
@@ -124,7 +134,7 @@ final class CacheShard {
     entries.append(piece.array(), piece.position(), piece.remaining());
   }
 
-  private void compact(int shareBytes, IntPredicate isWanted) {
+  private void compact(int shareBytes, LongPredicate isWanted) {
     long[] held = usedSlots().toLongArray();
     Arrays.sort(held);
     boolean[] stays = choose(held, shareBytes, isWanted);
@@ -132,14 +142,13 @@ final class CacheShard {
     int end = 0;
     for (int at = 0; at < held.length; at++) {
       if (stays[at]) {
-        int sizeBytes = sizeOf(held[at]);
+        int sizeBytes = sizeOf(held, at);
         entries.moveDown(offsetOf(held[at]), end, sizeBytes);
         kept.add(placed(held[at], end));
         end += sizeBytes;
       }
     }
     entries.truncate(end);
-    missesSinceCompacting = 0;
     if (missesSinceAgeing > MISSES_PER_ENTRY_BEFORE_AGEING * kept.size()) {
       missesSinceAgeing = 0;
       kept.replaceAll(CacheShard::aged);
@@ -150,13 +159,13 @@ final class CacheShard {
   }
 
   /** Says which entries stay, and leaves the uses of the other wanted ones in the sketch. */
-  private boolean[] choose(long[] held, int shareBytes, IntPredicate isWanted) {
+  private boolean[] choose(long[] held, int shareBytes, LongPredicate isWanted) {
     // Each is a position, inverted, under its worth: so of equals, the older stays.
     long[] ranks = new long[held.length];
     int count = 0;
     for (int at = 0; at < held.length; at++) {
-      if (isWanted.test(objectOf(held[at]))) {
-        long worth = Float.floatToIntBits((float) worthOf(held[at]));
+      if (isWanted.test(held[at])) {
+        long worth = Float.floatToIntBits((float) worthOf(held, at));
         ranks[count++] = worth << Integer.SIZE | Integer.toUnsignedLong(~at);
       }
     }
@@ -166,10 +175,10 @@ final class CacheShard {
     double bestEvicted = 0;
     while (count > 0) {
       int at = ~(int) ranks[--count];
-      leftBytes -= sizeOf(held[at]) + SLOT_BYTES;
+      leftBytes -= sizeOf(held, at) + SLOT_BYTES;
       stays[at] = leftBytes >= 0;
       if (!stays[at]) {
-        bestEvicted = Math.max(bestEvicted, worthOf(held[at]));
+        bestEvicted = Math.max(bestEvicted, worthOf(held, at));
         sketch.raise((int) held[at], usesOf(held[at]));
       }
     }
@@ -181,7 +190,8 @@ final class CacheShard {
     if (slot == 0) {
       return null;
     }
-    int sizeBytes = sizeOf(slot);
+    int length = entries.readVarInt(offsetOf(slot));
+    int sizeBytes = ByteWriter.varIntBytes(length) + length;
     byte[] copy = new byte[sizeBytes + Page.TRAILER_BYTES];
     entries.read(offsetOf(slot), copy, sizeBytes);
     ByteReader entry = new ByteReader(copy, 0, sizeBytes);
@@ -226,18 +236,18 @@ final class CacheShard {
         : entries.memoryBytes() + sketch.sizeBytes() + (long) Long.BYTES * slots.length;
   }
 
-  private int sizeOf(long slot) {
-    int length = entries.readVarInt(offsetOf(slot));
-    return ByteWriter.varIntBytes(length) + length;
-  }
-
   private int objectOf(long slot) {
     int offset = offsetOf(slot);
     return entries.readVarInt(offset + ByteWriter.varIntBytes(entries.readVarInt(offset)));
   }
 
-  private double worthOf(long slot) {
-    return usesOf(slot) / (sizeOf(slot) + SLOT_BYTES);
+  /** Of slots in order. It reads no entry, and counts in any replaced entry that follows. */
+  private int sizeOf(long[] held, int at) {
+    return (at + 1 < held.length ? offsetOf(held[at + 1]) : entries.size()) - offsetOf(held[at]);
+  }
+
+  private double worthOf(long[] held, int at) {
+    return usesOf(held[at]) / (sizeOf(held, at) + SLOT_BYTES);
   }
 
   private static int offsetOf(long slot) {

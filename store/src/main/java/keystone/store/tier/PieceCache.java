@@ -70,7 +70,7 @@ final class PieceCache {
     shareBytes = Math.clamp(capacityBytes / shards.length, 0, CacheShard.MAX_SHARE_BYTES);
     for (int left = shards.length; left > 0 && sizeBytes.get() > capacityBytes; left--) {
       hand = (hand + 1) % shards.length;
-      shards[hand].fit(shareBytes, isWanted);
+      shards[hand].fit(shareBytes);
     }
   }
 

@@ -156,7 +156,7 @@ final class ResidencyPlan {
     for (StoredObject object : objects) {
       if (use == Use.PINNED) {
         addBody(object, RESIDENT_SHARE);
-      } else if (object.isYoung()) {
+      } else if (object.isYoung() && (use != Use.STANDBY || mostlyFits)) {
         addBody(object, inWindow ? WINDOW_SHARE : worthRoom ? RESIDENT_SHARE : otherShare);
       }
     }

@@ -403,7 +403,9 @@ public final class Tiers {
 
       return neededBytes <= budgetBytes * (1 + BORROWED_SHARE);
     }
-    return object.isYoung() && neededBytes <= budgetBytes * ResidencyPlan.SPARE_SHARE;
+    return object.isYoung()
+        && (!heat.isStandby() || heat.isSuccessor())
+        && neededBytes <= budgetBytes * ResidencyPlan.SPARE_SHARE;
   }
 
   private CompletableFuture<Void> load(StoredObject object, List<byte[]> written) {

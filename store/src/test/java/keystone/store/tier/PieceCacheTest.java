@@ -78,6 +78,17 @@ class PieceCacheTest {
     assertThat(cached(1, 100_000, 104_000)).isEqualTo(4000);
   }
 
+  @Test
+  void aListThatTurnsHotGetsInAtItsSecondMiss() {
+    for (int round = 0; round < 6; round++) {
+      IntStream.range(0, 20_000).forEach(piece -> use(1, piece, 60));
+    }
+
+    assertThat(use(2, 0, 2000)).isFalse();
+    assertThat(use(2, 0, 2000)).isFalse();
+    assertThat(use(2, 0, 2000)).isTrue();
+  }
+
   /** Checks a hit, or offers the piece. Returns whether it hit. */
   private boolean use(int object, int piece, int sizeBytes) {
     byte[] bytes = new byte[sizeBytes];
