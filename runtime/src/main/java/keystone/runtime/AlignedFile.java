@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /**
- * Passes a direct file's bytes through an aligned buffer of the calling thread. Given a heap
+ * Passes a direct file's heap bytes through an aligned buffer of the calling thread. Given a heap
  * buffer, JDK 25 allocates an aligned one itself, and on most calls never frees it.
  */
 record AlignedFile(Disk.File file) implements Disk.File {
@@ -17,6 +17,9 @@ record AlignedFile(Disk.File file) implements Disk.File {
 
   @Override
   public int read(long position, ByteBuffer target) throws IOException {
+    if (target.isDirect()) {
+      return file.read(position, target);
+    }
     int total = 0;
     for (boolean more = true; more && target.hasRemaining(); ) {
       ByteBuffer aligned = bufferFor(target);
@@ -29,6 +32,10 @@ record AlignedFile(Disk.File file) implements Disk.File {
 
   @Override
   public void write(long position, ByteBuffer source) throws IOException {
+    if (source.isDirect()) {
+      file.write(position, source);
+      return;
+    }
     for (long at = position; source.hasRemaining(); ) {
       ByteBuffer aligned = bufferFor(source);
       int count = aligned.limit();
@@ -58,7 +65,11 @@ record AlignedFile(Disk.File file) implements Disk.File {
     file.close();
   }
 
+  static ByteBuffer threadBuffer(int sizeBytes) {
+    return BUFFERS.get().clear().limit(sizeBytes);
+  }
+
   private static ByteBuffer bufferFor(ByteBuffer bytes) {
-    return BUFFERS.get().clear().limit(Math.min(BUFFER_BYTES, bytes.remaining()));
+    return threadBuffer(Math.min(BUFFER_BYTES, bytes.remaining()));
   }
 }

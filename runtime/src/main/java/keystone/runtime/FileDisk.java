@@ -56,6 +56,14 @@ public final class FileDisk implements Disk {
     return disk;
   }
 
+  /**
+   * The calling thread's aligned buffer, of up to 512 KiB, which a direct file uses without a copy.
+   * It holds whatever it held before, and any other access to such a file overwrites it.
+   */
+  public static ByteBuffer threadBuffer(int sizeBytes) {
+    return AlignedFile.threadBuffer(sizeBytes);
+  }
+
   /** Whether the files bypass the page cache. */
   public boolean isDirect() {
     return direct;

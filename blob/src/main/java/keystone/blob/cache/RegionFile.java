@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.zip.CRC32C;
 import keystone.runtime.Disk;
+import keystone.runtime.FileDisk;
 
 /**
  * One file of the disk cache: entries, each a block of an object, one after another. It is never
@@ -32,6 +33,7 @@ record RegionFile(long id, Disk.File file) {
   private static final int CONTENT_BYTES = CachingBlobStore.PAGE_BYTES;
   private static final int MAX_GAP_PAGES = 256;
   private static final int FIXED_HEADER_BYTES = 18;
+  private static final byte[] ZEROS = new byte[CONTENT_BYTES];
 
   /** Where a block is, and what it is. */
   record Entry(String name, long objectBytes, int block, int length, int firstPage) {
@@ -78,12 +80,16 @@ record RegionFile(long id, Disk.File file) {
 
   void write(Entry entry, byte[] block) throws IOException {
     byte[] name = entry.name.getBytes(UTF_8);
-    ByteBuffer content = ByteBuffer.allocate(entry.pages() * CONTENT_BYTES);
-    content.putLong(entry.objectBytes).putInt(entry.block).putInt(entry.length);
-    content.putShort((short) name.length).put(name).position(CONTENT_BYTES).put(block);
-    ByteBuffer pages = ByteBuffer.allocate(entry.pages() * PAGE_BYTES);
+    ByteBuffer pages = FileDisk.threadBuffer(entry.pages() * PAGE_BYTES);
+    pages.putLong(entry.objectBytes).putInt(entry.block).putInt(entry.length);
+    pages.putShort((short) name.length).put(name);
     for (int page = 0; page < entry.pages(); page++) {
-      pages.put(content.array(), page * CONTENT_BYTES, CONTENT_BYTES);
+      if (page > 0) {
+        int from = (page - 1) * CONTENT_BYTES;
+        pages.put(block, from, Math.min(CONTENT_BYTES, block.length - from));
+      }
+      // The buffer has held other objects' bytes, which erasure would never find here.
+      pages.put(ZEROS, 0, page * PAGE_BYTES + CONTENT_BYTES - pages.position());
       pages.putInt(checksum(id, entry.firstPage + page, pages, page * PAGE_BYTES));
     }
     file.write((long) entry.firstPage * PAGE_BYTES, pages.flip());
@@ -144,10 +150,13 @@ record RegionFile(long id, Disk.File file) {
     }
   }
 
+  /** Valid until the thread's next read or write. */
   private ByteBuffer readPages(int firstPage, int count) throws IOException {
-    ByteBuffer pages = ByteBuffer.allocate(count * PAGE_BYTES);
-    file.read((long) firstPage * PAGE_BYTES, pages);
-    return pages.clear();
+    ByteBuffer pages = FileDisk.threadBuffer(count * PAGE_BYTES);
+    if (file.read((long) firstPage * PAGE_BYTES, pages) < count * PAGE_BYTES) {
+      throw new DamagedPage(fileName(id) + " ends before page " + (firstPage + count));
+    }
+    return pages.flip();
   }
 
   private static void check(long id, int page, ByteBuffer pages, int at) throws DamagedPage {

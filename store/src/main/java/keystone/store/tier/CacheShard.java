@@ -21,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A piece's <em>worth</em> is its uses for each byte. Once the shard is over its share it is
  * compacted in place, without those that are worth least. From then on a piece gets in only if it
- * is worth more than they were, so a scan cannot flush the shard; or if it missed a moment ago too, so
- * that the lists of a vertex that has just turned hot need not first outcount the others. Uses are halved as misses go by.
- * Thread-safe.
+ * is worth more than they were, so a scan cannot flush the shard; or if it missed a moment ago too,
+ * so that the lists of a vertex that has just turned hot need not first outcount the others. Uses
+ * are halved as misses go by. Thread-safe.
  */
 final class CacheShard {
   /** An offset must fit a slot's place, and leave its sign alone. */
