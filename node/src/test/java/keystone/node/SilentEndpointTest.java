@@ -12,6 +12,7 @@ import keystone.blob.BlobStore;
 import keystone.blob.Endpoint;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
+import keystone.blob.cache.DiskCache;
 import keystone.blob.claim.Markers;
 import keystone.blob.schedule.BlobScheduler;
 import keystone.node.replica.NodeSettings;
@@ -109,6 +110,21 @@ final class SilentEndpointTest {
     for (int at = 0; at < names.size(); at++) {
       assertThat(reads.get(at).isDone()).isEqualTo(endpointOf(names.get(at)) != 1);
     }
+  }
+
+  @Test
+  void essentialCopiesFromOtherEndpointsReachTheDisk() {
+    SimProcess node = cluster.simulation.newProcess("node");
+    DiskCache cache =
+        new DiskCache(layers(cluster.blobs, node), cluster.simulation.newDisk(), 64 << 20, node, node);
+    List<String> names = IntStream.range(0, 60).mapToObj(at -> "o" + at).toList();
+    paused.set(1);
+    for (String name : names) {
+      cluster.blobs.put(name, ByteBuffer.allocate(1000), Priority.BACKGROUND);
+      cache.keepEssential(name, 1000);
+    }
+    cluster.runFor(100);
+    assertThat(names).allMatch(name -> cache.cachedBytes(name) == (endpointOf(name) == 1 ? 0 : 1000));
   }
 
   private Ledger writing() {

@@ -418,7 +418,7 @@ public final class DiskCache extends ForwardingBlobStore implements CachingBlobS
       }
     }
     regions.freeUnused();
-    filler.resume();
+    filler.start();
     return null;
   }
 }

@@ -1,6 +1,7 @@
 package keystone.blob.cache;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import keystone.blob.BlobException;
 import keystone.blob.BlobStore;
+import keystone.blob.Endpoint;
 import keystone.blob.Urgency;
 import keystone.blob.cache.Region.Copy;
 import keystone.runtime.Disk;
@@ -21,8 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Copies blocks to the disk in the background: first those that reads keep missing, then the rest
- * of each kept object, for as long as there is room. Essential objects have a queue of their own,
- * so they never wait for the others. For the cache's loop.
+ * of each kept object, for as long as there is room. Essential objects have a queue for each endpoint, so they wait neither for the others nor for an endpoint that has stalled. For the cache's loop.
  */
 final class Filler {
   private static final Logger LOG = LoggerFactory.getLogger(Filler.class);
@@ -41,6 +42,7 @@ final class Filler {
     final SequencedSet<CachedObject> incomplete = new LinkedHashSet<>();
     int inFlight;
     boolean full;
+    boolean failing;
 
     Queue(Urgency urgency) {
       this.urgency = urgency;
@@ -50,8 +52,9 @@ final class Filler {
   final Regions regions;
   private final BlobStore store;
   private final Loop loop;
-  private final Queue essential = new Queue(Urgency.DURABILITY);
   private final Queue ordinary = new Queue(Urgency.BACKGROUND);
+  private final List<Queue> essentialByEndpoint;
+  private final List<Queue> queues = new ArrayList<>();
   private boolean paused = true;
 
   Filler(
@@ -63,25 +66,27 @@ final class Filler {
       LongConsumer onFileDeleted) {
     this.store = store;
     this.loop = loop;
+    essentialByEndpoint = store.endpoints().stream().map(_ -> new Queue(Urgency.DURABILITY)).toList();
+    queues.addAll(essentialByEndpoint);
+    queues.add(ordinary);
     this.regions =
         new Regions(disk, loop, diskThreads, capacityBytes, this::enqueue, onFileDeleted);
   }
 
-  /** Begins, or goes on after space was freed. */
-  void resume() {
+  /** Begins, once the disk's files are known. */
+  void start() {
     paused = false;
     spaceFreed();
   }
 
   void spaceFreed() {
-    essential.full = false;
-    ordinary.full = false;
+    queues.forEach(queue -> queue.full = false);
     fill();
   }
 
   void stop() {
     paused = true;
-    for (Queue queue : List.of(essential, ordinary)) {
+    for (Queue queue : queues) {
       queue.incomplete.clear();
       queue.demands.clear();
     }
@@ -115,10 +120,11 @@ final class Filler {
 
   /** Stores an object whose bytes are at hand, as far as there is room. */
   void store(CachedObject object, byte[] content) {
-    for (int block = 0; block < object.blocks() && !paused; block++) {
+    Queue queue = queueOf(object);
+    for (int block = 0; block < object.blocks() && !paused && !queue.failing; block++) {
       int from = block * CachedObject.BLOCK_BYTES;
       Copy copy =
-          queueOf(object).inFlight < 8 * MAX_IN_FLIGHT && object.lacks(block)
+          queue.inFlight < 8 * MAX_IN_FLIGHT && object.lacks(block)
               ? allocate(object, block, false)
               : null;
       if (copy != null) {
@@ -136,16 +142,15 @@ final class Filler {
   }
 
   private Queue queueOf(CachedObject object) {
-    return object.essential ? essential : ordinary;
+    return object.essential ? essentialByEndpoint.get(Endpoint.indexOf(object.name, essentialByEndpoint.size())) : ordinary;
   }
 
   private void fill() {
-    fill(essential);
-    fill(ordinary);
+    queues.forEach(this::fill);
   }
 
   private void fill(Queue queue) {
-    while (!paused && queue.inFlight < MAX_IN_FLIGHT) {
+    while (!paused && !queue.failing && queue.inFlight < MAX_IN_FLIGHT) {
       if (!queue.demands.isEmpty()) {
         Demand demand = queue.demands.removeLast();
         fetch(demand.object, demand.block, true);
@@ -229,7 +234,7 @@ final class Filler {
     object.arriving.clear(copy.entry().block());
     if (failure != null) {
       regions.seal(copy.region());
-      failed(object, BlobException.of(failure));
+      failed(queue, object, BlobException.of(failure));
     } else if (!object.forgotten) {
       object.add(copy);
       settleIfWhole(object);
@@ -241,16 +246,19 @@ final class Filler {
   }
 
   /** A failure of the store or the disk passes, but an object that is gone stays gone. */
-  private void failed(CachedObject object, BlobException failure) {
+  private void failed(Queue queue, CachedObject object, BlobException failure) {
     if (!failure.retryable()) {
       remove(object);
       return;
     }
     enqueue(object);
-    if (!paused) {
+    if (!queue.failing) {
       LOG.warn("Pausing the disk cache's fill: {}", failure.getMessage());
-      paused = true;
-      loop.schedule(PAUSE_AFTER_FAILURE_NANOS, this::resume);
+      queue.failing = true;
+      loop.schedule(PAUSE_AFTER_FAILURE_NANOS, () -> {
+        queue.failing = false;
+        spaceFreed();
+      });
     }
   }
 

@@ -245,7 +245,7 @@ final class SlowNodes {
 
   /** Takes a backup out of one primary's sets, where they can spare it. */
   private void separate(NodeInfo primary, NodeInfo backup) {
-    LOG.info("Node {} goes on without {}, which it finds late", primary.name(), backup.name());
+    boolean any = false;
     for (Placement placement : state.image().placements()) {
       CopyId copy =
           placement.primary().node() == primary.id() ? placement.copyOn(backup.id()) : null;
@@ -253,7 +253,11 @@ final class SlowNodes {
         rounds.propose(
             new Command.Change(
                 new PartitionRequest.RemoveCopy(placement.partition(), placement.epoch(), copy)));
+        any = true;
       }
+    }
+    if (any) {
+      LOG.info("Node {} goes on without {}, which it finds late", primary.name(), backup.name());
     }
   }
 

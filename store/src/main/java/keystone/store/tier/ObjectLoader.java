@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -42,6 +43,7 @@ final class ObjectLoader {
   private final Footers footers;
   private final Loop worker;
   private final Map<StoredObject, Load> loads = new ConcurrentHashMap<>();
+  private final Set<StoredObject> openingAhead = ConcurrentHashMap.newKeySet();
   private final AtomicInteger unfinished = new AtomicInteger();
 
   // The worker's own.
@@ -75,6 +77,13 @@ final class ObjectLoader {
     unfinished.incrementAndGet();
     submit(true, written, () -> attempt(object, done, task));
     return done;
+  }
+
+  /** The same, for a caller that asks again and again. A slow footer takes only one task. */
+  void openAhead(StoredObject object) {
+    if (openingAhead.add(object)) {
+      open(object, List.of(), Urgency.BACKGROUND).thenRun(() -> openingAhead.remove(object));
+    }
   }
 
   /**

@@ -368,7 +368,7 @@ public final class Tiers {
     // A job's output that no manifest took up is deleted before its handle is forgotten.
     boolean wanted = plan.footers.contains(object) || lacksSummary(object);
     if (wanted && !object.isOpen() && object.users > 0 && loader.hasRoom()) {
-      loader.open(object, List.of(), Urgency.BACKGROUND);
+      loader.openAhead(object);
     }
   }
 
