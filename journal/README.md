@@ -32,6 +32,8 @@ product as it is now.
 | [replica-sets](replica-sets.md) | Keeping a node's peers few |
 | [peer-health](peer-health.md) | One measure of whether a peer is late or slow |
 | [benching](benching.md) | Keeping writes fast beside a slow node |
+| [warm-failover](warm-failover.md) | Keeping a successor warm, and handing back only to a node that is |
+| [silent-endpoint](silent-endpoint.md) | Going round one blob endpoint that stops answering |
 | [read-routing](read-routing.md) | Choosing a replica, and hedging reads |
 | [graceful-shutdown](graceful-shutdown.md) | Stopping a process without an error |
 

@@ -51,7 +51,7 @@ The simulator holds a connection up for 200 ms after half of its losses. At firs
 
 At 500 writes a second, an innocent peer was still benched in three ways: two losses on one link passed for a lasting fault, one link passed for two
 witnesses, and a node's own complaints made its case a lasting one. With those mended, only the lossy node was benched in twelve seeds. Eleven had a worst
-second of 19 to 59 ms. **One had 111, which misses the aim of 100**, so `TrialTest` has no lossy case yet. A lossy node's complaints are lost too,
+second of 19 to 59 ms. One had 111, which misses the aim of 100, so `TrialTest` has no lossy case. A lossy node's complaints are lost too,
 and a set that has parted with one backup cannot spare the other.
 
 Parting had a flaw of its own: the backup caught up at once, was waited for again, and was added just as it was benched. A joiner is now waited for
@@ -77,9 +77,26 @@ margin of 25 ms, a directory entry and a new term. A smaller margin would bench 
 - **A busy machine.** With all eight real processes and the load on two cores that other work shared, a node was benched three times in 80 s, for 0.7
   to 0.8 s each.
 
+## Needless benchings
+
+A single stall of 40 ms benches a node as a lasting fault does, since they look alike at the onset. On 12 real machines with no fault injected, at 16,000 traversals a second,
+there were 12 benchings in 160 s, of 0.5 to 0.7 s each. I expected them to be costly, and had planned a longer margin for primaries. But in the seconds after the two that came alone, the p99s were 33 to 38 ms
+for traversals and 42 to 50 for writes, like their neighbours'. The bad seconds were those in which several nodes were late together, often just after an index was dropped. So the margin stays.
+
+What did last was the stay of the primaries on their successors, which [warm-failover.md](warm-failover.md#handing-back) ends. Where a successor was still warming after a restart, one benching had reads refused for 14 s,
+so such a node is benched only for a fault that lasts.
+
+With all eight processes and the load on two cores, `fraud` at size 0.1, from the servers' start to the end, one run each:
+
+| Offered | Cores busy | Benchings | The longest |
+|---|---|---|---|
+| 300 traversals a second, for 104 s | 1.4 | 4 | 0.9 s |
+| 1,500, far past the peak, for about 140 s | 1.9 | 7 | 2.2 s |
+
 ## What is open
 
-A single stall of 40 ms benches a node as a lasting fault does, since they look alike at the onset. On 12 real machines with no fault injected, some
-node was benched about every ten seconds. Its primaries used to return five seconds after it did, and now start back at once, at the balancer's pace.
-Where a successor was still warming after a restart, one such benching had reads refused for 14 s, so such a
-node is now benched only for a fault that lasts. What these needless benchings cost a warm cluster under `churn` has not been measured.
+- **Two losses in a row.** Only a lossy primary can see that its link to a backup has stalled, and its complaint may be lost too. In the simulator, with 24 nodes and 500 writes a second, 5 of 144 seeds have a second of 128 to 177 ms.
+  There, half of all losses wait 200 ms whatever follows them, where TCP repairs a loss once another packet has. Links to one zone used to count as one against their owner; without that exception, one more such seed fell from 111 ms to 25, and zone cuts were unchanged.
+  A second connection, to the leader or to each backup, would cure the rest. I did not build it: real machines with 2% loss had a worst second of 105 ms, and that one came with another node's stall.
+- **A zone's last nodes.** Without the rule that one witness is enough in a failing zone, 6 of 32 seeds had a first second over 100 ms, the worst 154. With it, 64 seeds range from 52 to 86. At 100 writes a second on 24 nodes, too few links are in use, and 5 of 16 seeds pass 100.
+- **The one place may be taken.** Under 16 nodes only one may be benched, unless others are of its zone. A fault that begins during a needless benching waits up to half a second.

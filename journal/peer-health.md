@@ -51,3 +51,27 @@ nodes, the worst second's p99 for writes during such a cut is 29.8 ms, against 2
 
 The probe after silence and its leniency, the easing in of new nodes, the recall of reads, and `SlowReplicas`' lag and shunning. The easing in was
 deleted without a measurement of its own; the restart row of [the slow-machine results](../docs/failures.md) is what checks it.
+
+## The heuristics that remain
+
+These are all that deal with slow, absent and returning machines, other than the directory's leader. Queues and admission are in [flow-control.md](flow-control.md).
+
+| | Heuristic | Why it stays |
+|---|---|---|
+| 1 | `HealthMonitor`: late beside the median, and slow once that adds up | The measure itself |
+| 2 | `Hold`: out for longer with each relapse, and only a few at once | Faults that come and go |
+| 3 | `HedgeBudget` | Without it, an overload hedges itself deeper |
+| 4 | `StandbyLimit` | [A collapse](cold-collapse.md) wherever standbys are cold, as they are without a disk cache |
+| 5 | A read that is cold at a standby is also sent to its late primary | The same clusters, and cold queries everywhere |
+| 6 | A standby waits 100 ms before it fetches a footer | The same. Warm hops no longer meet it where there is a disk cache |
+| 7 | A request's second of patience | Lost requests |
+| 8 | Benching on two witnesses, or one after 300 ms or in a failing zone | [Measured without the last](benching.md#what-is-open): 6 of 32 seeds miss |
+| 9 | A node must stand out from the cluster's noise | Busy machines |
+| 10 | No quick benching onto a warming successor | Restarts |
+| 11 | Parting a late link, unless many are late | Loss, and a cut between two nodes |
+| 12 | Removal or resignation after 600 ms, and 30 s of distrust after the latter | What benching has no room for |
+| 13 | The bounds on waiting for warmth | A copy that never warms |
+| 14 | Probing blob endpoints | [silent-endpoint.md](silent-endpoint.md) |
+
+Gone since the first list: three waits before a hand-over (5 s, none after a stall of under a second, and 4 to 30 s by size), the warm-up's rounds, the zones' exception for late links, and the alternation after a refused hedge.
+Numbers 4 to 6 could become one, a standby that says what it lacks, but that needs runs without a disk cache, which were not made.

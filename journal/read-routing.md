@@ -65,7 +65,7 @@ Two mistakes:
   a storm that would throw away work that was nearly done. A refusal now cancels only the hedges.
 - That fix made a lost request hang when no other replica would answer, since every new hedge went to
   the same refuser. The randomised test caught it; after a refusal the next try goes to the first
-  node again.
+  node again, once the third replica [has been tried](warm-failover.md#a-hedge-that-was-refused).
 
 ## Asking again
 

@@ -116,7 +116,8 @@ final class SilentEndpointTest {
   void essentialCopiesFromOtherEndpointsReachTheDisk() {
     SimProcess node = cluster.simulation.newProcess("node");
     DiskCache cache =
-        new DiskCache(layers(cluster.blobs, node), cluster.simulation.newDisk(), 64 << 20, node, node);
+        new DiskCache(
+            layers(cluster.blobs, node), cluster.simulation.newDisk(), 64 << 20, node, node);
     List<String> names = IntStream.range(0, 60).mapToObj(at -> "o" + at).toList();
     paused.set(1);
     for (String name : names) {
@@ -124,7 +125,8 @@ final class SilentEndpointTest {
       cache.keepEssential(name, 1000);
     }
     cluster.runFor(100);
-    assertThat(names).allMatch(name -> cache.cachedBytes(name) == (endpointOf(name) == 1 ? 0 : 1000));
+    assertThat(names)
+        .allMatch(name -> cache.cachedBytes(name) == (endpointOf(name) == 1 ? 0 : 1000));
   }
 
   private Ledger writing() {

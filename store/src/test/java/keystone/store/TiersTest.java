@@ -21,6 +21,7 @@ import keystone.blob.BlobStore;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
 import keystone.blob.cache.CachingBlobStore;
+import keystone.blob.cache.DiskCache;
 import keystone.model.Direction;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
@@ -350,6 +351,29 @@ class TiersTest {
 
     String old = test.partition.manifest().segments().getFirst().name();
     test.await(test.blobs.delete(old).thenApply(_ -> true));
+    Filter recent = new Filter(TIME, Comparison.GREATER_OR_EQUAL, DEGREE - 2L);
+    assertThat(count(test.read(expand(IDS, Limit.NONE, recent), vertices(0, 100)))).isEqualTo(200);
+  }
+
+  @Test
+  void aResidentWindowIsOnDiskTooSoThatAnEvictionNeedsNoBlobStore() {
+    TestStore test = withWindow(1_500_000);
+    SegmentRef window = test.partition.manifest().segments().getLast();
+    DiskCache disk =
+        test.restartWithDisk(
+            window.sizeBytes() + (1 << 20),
+            store -> {
+              store.setStandby(0, true);
+              store.setSuccessor(0, true);
+            });
+    maintain(test);
+    assertThat(test.store.status().residentBytes()).isPositive();
+    assertThat(disk.cachedBytes(window.name())).isEqualTo(window.sizeBytes());
+
+    test.await(test.blobs.delete(window.name()).thenApply(_ -> true));
+    test.store.borrow(-1_400_000);
+    maintain(test);
+    assertThat(test.store.status().residentBytes()).isZero();
     Filter recent = new Filter(TIME, Comparison.GREATER_OR_EQUAL, DEGREE - 2L);
     assertThat(count(test.read(expand(IDS, Limit.NONE, recent), vertices(0, 100)))).isEqualTo(200);
   }

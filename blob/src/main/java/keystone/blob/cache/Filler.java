@@ -23,7 +23,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Copies blocks to the disk in the background: first those that reads keep missing, then the rest
- * of each kept object, for as long as there is room. Essential objects have a queue for each endpoint, so they wait neither for the others nor for an endpoint that has stalled. For the cache's loop.
+ * of each kept object, for as long as there is room. Essential objects have a queue for each
+ * endpoint, so they wait neither for the others nor for an endpoint that has stalled. For the
+ * cache's loop.
  */
 final class Filler {
   private static final Logger LOG = LoggerFactory.getLogger(Filler.class);
@@ -66,7 +68,8 @@ final class Filler {
       LongConsumer onFileDeleted) {
     this.store = store;
     this.loop = loop;
-    essentialByEndpoint = store.endpoints().stream().map(_ -> new Queue(Urgency.DURABILITY)).toList();
+    essentialByEndpoint =
+        store.endpoints().stream().map(_ -> new Queue(Urgency.DURABILITY)).toList();
     queues.addAll(essentialByEndpoint);
     queues.add(ordinary);
     this.regions =
@@ -142,7 +145,9 @@ final class Filler {
   }
 
   private Queue queueOf(CachedObject object) {
-    return object.essential ? essentialByEndpoint.get(Endpoint.indexOf(object.name, essentialByEndpoint.size())) : ordinary;
+    return object.essential
+        ? essentialByEndpoint.get(Endpoint.indexOf(object.name, essentialByEndpoint.size()))
+        : ordinary;
   }
 
   private void fill() {
@@ -255,10 +260,12 @@ final class Filler {
     if (!queue.failing) {
       LOG.warn("Pausing the disk cache's fill: {}", failure.getMessage());
       queue.failing = true;
-      loop.schedule(PAUSE_AFTER_FAILURE_NANOS, () -> {
-        queue.failing = false;
-        spaceFreed();
-      });
+      loop.schedule(
+          PAUSE_AFTER_FAILURE_NANOS,
+          () -> {
+            queue.failing = false;
+            spaceFreed();
+          });
     }
   }
 

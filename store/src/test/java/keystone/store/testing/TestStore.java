@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import keystone.blob.BlobStore;
 import keystone.blob.MemoryBlobStore;
 import keystone.blob.Priority;
+import keystone.blob.cache.DiskCache;
 import keystone.model.TransactionId;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
@@ -102,12 +103,23 @@ public final class TestStore {
 
   /** The same, with a say in the new store before it has the manifest. */
   public void restart(Consumer<Store> setUp) {
+    restart(backing, setUp);
+  }
+
+  private void restart(BlobStore over, Consumer<Store> setUp) {
     Manifest manifest = partition.manifest();
-    store = new Store(backing, settings, process);
+    store = new Store(over, settings, process);
     setUp.accept(store);
     partition = store.newPartition(0, 1);
     reader = store.newReader();
     partition.install(manifest);
+  }
+
+  /** Restarts over an empty disk cache, which it returns. */
+  public DiskCache restartWithDisk(long capacityBytes, Consumer<Store> setUp) {
+    DiskCache cache = new DiskCache(backing, simulation.newDisk(), capacityBytes, process, process);
+    restart(cache, setUp);
+    return cache;
   }
 
   public <T> T await(CompletableFuture<T> future) {
