@@ -56,6 +56,7 @@ product as it is now.
 | [cold-collapse](cold-collapse.md) | A collapse under sustained writes with most data cold |
 | [value-cache](value-cache.md) | A cache of single properties |
 | [indexes](indexes.md) | Index files for each segment, so that a build has nothing to race |
+| [unique-constraints](unique-constraints.md) | Entries partitioned by value, kept exact, and built beside writes |
 | [supernodes](supernodes.md) | A vertex with 50 million edges, end to end |
 | [expiry](expiry.md) | Expiring edges without a write for each |
 | [erasure](erasure.md) | Bounding how long deleted data survives |

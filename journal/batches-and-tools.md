@@ -10,6 +10,10 @@ It also makes a hazard that Neo4j does not have. A conflict check looks only at 
 saw, and that was deleted before the batch began, would take a new edge unchallenged, and leave half an edge. So a batch reads every element that it
 is given again, at the price of one round, or two with edges. An edge needs it for a second reason: a write replaces its whole row, and would put back old values.
 
+Reading them again was not enough. The planner leaves out a test of a label that it already knows, and takes a key from the id, so `MATCH (a:Account)` and
+`MATCH (a {id: 1})` still matched a deleted vertex, in a later batch and in a later clause alike. Comparing 27 forms of `MATCH` with Neo4j, in four settings each,
+showed it. Such tests now stay wherever a statement that writes matches a variable again.
+
 | Choice | Other option | Why |
 |---|---|---|
 | A batch is an ordinary auto-commit transaction | A loop around the committer | Admission, replay, short writes and rights are then written once |
@@ -41,7 +45,7 @@ records, and its mutual exclusion is the second of those. Accepting them unenfor
 They are enforced with parts that were there. The constraint is an index with a flag. A writer looks its values up through that index, at its own version, and
 holds their name as a `MERGE` without a key does, so of two racing writers the later conflicts, is replayed, and finds the first. It is declared behind a
 fence on an empty label, as a key is, so there is no build to race. The lookup asks every partition. Entries partitioned by value would cure that, and a build beside
-writes would lift the rule about empty labels; neither is built.
+writes would lift the rule about empty labels. [Both came later](unique-constraints.md), and replaced this.
 
 ## Measured
 

@@ -65,12 +65,12 @@ class LabelsTest {
   }
 
   private void aKeyNeedsItsLabelToBeUnused() throws IOException {
-    String key = "CREATE CONSTRAINT FOR (s:Shop) REQUIRE s.id IS UNIQUE";
-    assertThatThrownBy(() -> cluster.query(key)).hasMessageContaining("already has vertices");
+    String key = "CREATE CONSTRAINT FOR (s:Shop) REQUIRE s.id IS KEY";
+    assertThatThrownBy(() -> cluster.query(key)).hasMessageContaining("a label that has vertices");
     cluster.query("MATCH (s:Shop) REMOVE s:Shop");
     cluster.query(key);
     assertThatThrownBy(() -> cluster.query("MATCH (c:Client) SET c:Shop"))
-        .hasMessageContaining("has a constraint");
+        .hasMessageContaining("has a key");
     Path more = Files.writeString(files.path().resolve("more.csv"), "id\n9\n");
     Keystone.Outcome refused = cluster.run("import", "--nodes", "Client:Shop=" + more);
     assertThat(refused.err()).contains("Shop as a second label");

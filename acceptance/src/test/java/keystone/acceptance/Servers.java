@@ -100,6 +100,24 @@ public final class Servers implements AutoCloseable {
     return askKeystone(statement, parameters, ordered).differenceFromNeo4j(statement);
   }
 
+  /** As {@link #difference}, but both may refuse it for a constraint, with the same code. */
+  public Optional<String> differenceInAnswerOrRefusal(String statement) {
+    return reply(
+            statement,
+            Map.of(),
+            (driver, text) -> {
+              try {
+                return answer(driver, text, Map.of(), false);
+              } catch (Neo4jException e) {
+                if (!e.code().contains(".Schema.Constraint")) {
+                  throw e;
+                }
+                return new Answer(List.of(e.code()), List.of(), List.of());
+              }
+            })
+        .differenceFromNeo4j(statement);
+  }
+
   /** Keystone's one answer to a statement. */
   public interface Reply {
     /** Runs the statement, or an equivalent one, on Neo4j, and describes any difference. */

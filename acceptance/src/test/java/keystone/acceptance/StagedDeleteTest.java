@@ -30,6 +30,7 @@ class StagedDeleteTest {
   @BeforeAll
   static void createPayers() {
     cluster.query("CREATE CONSTRAINT FOR (m:Merchant) REQUIRE m.id IS UNIQUE");
+    cluster.query("CREATE CONSTRAINT tills FOR (m:Merchant) REQUIRE m.till IS UNIQUE");
     cluster.query("CREATE CONSTRAINT FOR (p:Payer) REQUIRE p.id IS UNIQUE");
     cluster.query("UNWIND range(1, $n) AS id CREATE (:Payer {id: id})", Map.of("n", PAYERS));
   }
@@ -82,7 +83,7 @@ class StagedDeleteTest {
 
   private static Map<String, Object> createMerchant(int key) {
     Map<String, Object> id = Map.of("id", key);
-    cluster.query("CREATE (m:Merchant {id: $id})-[:OWNS]->(m)", id);
+    cluster.query("CREATE (m:Merchant {id: $id, till: $id})-[:OWNS]->(m)", id);
     for (int batch = 0; batch < EDGES / PAYERS / 25; batch++) {
       cluster.query(
           "MATCH (m:Merchant {id: $id}), (p:Payer) UNWIND range(1, 25) AS i CREATE (p)-[:PAID]->(m)",
@@ -94,6 +95,8 @@ class StagedDeleteTest {
   private static void assertNothingIsLeft() {
     assertThat(count("MATCH (m:Merchant) RETURN count(m)")).isZero();
     assertThat(count("MATCH (:Payer)-[e]->() RETURN count(e)")).isZero();
+    assertThat(count("CALL keystone.checkConstraint('tills') YIELD entries RETURN entries"))
+        .isZero();
   }
 
   /** A managed transaction, so that it survives the proxy's restart. */

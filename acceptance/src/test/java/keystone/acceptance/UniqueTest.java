@@ -14,6 +14,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.neo4j.driver.AuthTokens;
+import org.neo4j.driver.Driver;
+import org.neo4j.driver.GraphDatabase;
+import org.neo4j.driver.Value;
 import org.neo4j.driver.exceptions.ClientException;
 
 /** Unique constraints beside a label's key. */
@@ -21,7 +25,7 @@ class UniqueTest {
   @AutoClose private static final TestCluster CLUSTER = TestCluster.start(8);
 
   @Test
-  void noStatementMakesADuplicate(@TempDir Path files) throws IOException {
+  void noStatementMakesADuplicate() {
     CLUSTER.query("CREATE CONSTRAINT FOR (p:Person) REQUIRE p.id IS UNIQUE");
     CLUSTER.query("CREATE CONSTRAINT mail FOR (p:Person) REQUIRE p.mail IS UNIQUE");
     CLUSTER.query("CREATE CONSTRAINT FOR (p:Person) REQUIRE (p.bank, p.number) IS UNIQUE");
@@ -40,8 +44,6 @@ class UniqueTest {
       assertThatThrownBy(() -> CLUSTER.query(duplicate), "%s", duplicate)
           .hasMessageContaining("constraint");
     }
-    Path more = Files.writeString(files.resolve("more.csv"), "id,mail\n9,a\n");
-    assertThat(CLUSTER.run("import", "--nodes", "Person=" + more).err()).contains("constraint");
     assertThatThrownBy(() -> CLUSTER.query("DROP INDEX mail"))
         .hasMessageContaining("DROP CONSTRAINT");
 
@@ -51,7 +53,96 @@ class UniqueTest {
     CLUSTER.query("CREATE (:Person {id: 6, mail: 'a'})");
     assertThatThrownBy(
             () -> CLUSTER.query("CREATE CONSTRAINT FOR (p:Person) REQUIRE p.mail IS UNIQUE"))
-        .hasMessageContaining("already has vertices");
+        .hasMessageContainingAll(":5'", ":6'", "`mail` = 'a'");
+  }
+
+  @Test
+  void anImportIsCheckedAgainstItselfAndTheCluster(@TempDir Path files) throws IOException {
+    CLUSTER.query("CREATE CONSTRAINT FOR (c:Client) REQUIRE c.id IS UNIQUE");
+    CLUSTER.query("CREATE (:Client:Mule {id: 1, phone: 1.0, case: 'a'})");
+    CLUSTER.query("CREATE CONSTRAINT phone FOR (c:Client) REQUIRE c.phone IS UNIQUE");
+    CLUSTER.query("CREATE CONSTRAINT cases FOR (m:Mule) REQUIRE m.case IS UNIQUE");
+    String header = "id:ID(Client){id-type:long},phone:long,case,:LABEL\n";
+    Map<String, String> refusals =
+        Map.of(
+            "2,1,,\n", "constraint phone is already in the cluster",
+            "2,2,,\n3,2,,\n", "constraint phone is also in",
+            "2,2,a,Mule\n", "constraint cases is already in the cluster");
+    for (Map.Entry<String, String> refusal : refusals.entrySet()) {
+      Path file = Files.writeString(files.resolve("bad.csv"), header + refusal.getKey());
+      assertThat(CLUSTER.run("import", "--nodes", "Client=" + file).err())
+          .contains(refusal.getValue(), "Nothing was loaded");
+    }
+
+    Path file =
+        Files.writeString(files.resolve("good.csv"), header + "2,2,a,\n3,3,b,Mule\n4,,,Mule\n");
+    assertThat(CLUSTER.run("import", "--nodes", "Client=" + file).succeeded().out())
+        .contains("3 vertices");
+    assertThat(check(CLUSTER, "phone")).containsExactly(3L, 3L, 0L, 0L);
+    assertThat(check(CLUSTER, "cases")).containsExactly(2L, 2L, 0L, 0L);
+    assertThat(CLUSTER.query("MATCH (m:Mule {case: 'b'}) RETURN m.id").getFirst().get(0).asInt())
+        .isEqualTo(3);
+    assertThatThrownBy(() -> CLUSTER.query("MATCH (c:Client {phone: 2}) SET c:Mule"))
+        .hasMessageContaining("`case` = 'a'");
+
+    long vertices = CLUSTER.query("MATCH (n) RETURN count(n)").getFirst().get(0).asLong();
+    assertThat(CLUSTER.run("export", "--to", files.resolve("export")).succeeded().out())
+        .as("no entry is exported")
+        .contains(" %,d vertices".formatted(vertices));
+  }
+
+  @Test
+  void aRestoredConstraintHoldsAndTellsALimitedUserNothing(@TempDir Path backups) {
+    CLUSTER.query("UNWIND range(1, 500) AS n CREATE (:Card {number: n})");
+    CLUSTER.query("CREATE CONSTRAINT cards FOR (c:Card) REQUIRE c.number IS UNIQUE");
+    CLUSTER.run("backup", "--to", backups).succeeded();
+    try (TestCluster restored = TestCluster.start(8)) {
+      restored.run("restore", "--from", backups).succeeded();
+      assertThat(check(restored, "cards")).containsExactly(500L, 500L, 0L, 0L);
+      assertThatThrownBy(() -> restored.query("CREATE (:Card {number: 7.0})"))
+          .hasMessageContaining("constraint `cards`");
+
+      restored.query("CALL keystone.setUser('root', {password: 'root-secret', role: 'admin'})");
+      try (Driver root = signIn(restored, "root");
+          Driver ana = signIn(restored, "ana");
+          Driver bo = signIn(restored, "bo")) {
+        root.executableQuery(
+                "CALL keystone.setUser('ana', {password: 'ana-secret', team: 'a', role: 'write', labels: ['Card']})")
+            .execute();
+        root.executableQuery(
+                "CALL keystone.setUser('bo', {password: 'bo-secret', team: 'b', role: 'write', labels: ['Other']})")
+            .execute();
+        assertThat(
+                ana.executableQuery("MATCH (c:Card {number: 7}) SET c.number = 0 RETURN c")
+                    .execute()
+                    .records())
+            .hasSize(1);
+        for (String probe :
+            List.of(
+                "MATCH (c:Card {number: 8}) RETURN 1",
+                "MATCH (c:Card {number: -1}) RETURN 1",
+                "CREATE (:Card {number: 8})",
+                "CREATE (:Card {number: -1})",
+                "CALL keystone.checkConstraint('cards')")) {
+          assertThatThrownBy(() -> bo.executableQuery(probe).execute(), "%s", probe)
+              .hasMessageContaining("may not");
+        }
+      }
+    }
+  }
+
+  private static Driver signIn(TestCluster cluster, String user) {
+    return GraphDatabase.driver(cluster.uri(), AuthTokens.basic(user, user + "-secret"));
+  }
+
+  private static List<Object> check(TestCluster cluster, String name) {
+    return cluster
+        .query("CALL keystone.checkConstraint($name)", Map.of("name", name))
+        .getFirst()
+        .values()
+        .stream()
+        .map(Value::asObject)
+        .toList();
   }
 
   @Test

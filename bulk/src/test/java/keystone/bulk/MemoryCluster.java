@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import keystone.blob.MemoryBlobStore;
 import keystone.model.Direction;
 import keystone.model.ErrorCode;
@@ -21,6 +22,7 @@ import keystone.model.TransactionId;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Tokens;
+import keystone.model.catalog.Unique;
 import keystone.model.change.Change;
 import keystone.model.column.VertexColumn;
 import keystone.model.column.VertexSet;
@@ -47,6 +49,8 @@ final class MemoryCluster implements ImportTarget {
 
   final MemoryBlobStore blobs = new MemoryBlobStore(Runnable::run);
   boolean fenced;
+  Runnable beforeFence = () -> {};
+  int[] fencedLabels = {};
   Runnable beforeAttach = () -> {};
   final Set<Long> enlisted = ConcurrentHashMap.newKeySet();
 
@@ -62,6 +66,7 @@ final class MemoryCluster implements ImportTarget {
       IntStream.range(0, PARTITIONS)
           .mapToObj(id -> store.newPartition(id, PARTITIONS))
           .toArray(Partition[]::new);
+  private final List<Unique> uniques = new ArrayList<>();
   private Catalog catalog = Catalog.EMPTY;
   private @Nullable Thread fencer;
   private long nextId = 1;
@@ -149,6 +154,8 @@ final class MemoryCluster implements ImportTarget {
 
   @Override
   public synchronized Catalog fence(int[] labels, int[] types) {
+    beforeFence.run();
+    fencedLabels = labels;
     fenced = true;
     fencer = Thread.currentThread();
     return catalog;
@@ -202,9 +209,46 @@ final class MemoryCluster implements ImportTarget {
     return lines;
   }
 
-  private static Catalog catalogOf(
+  /** Gives an empty label a unique constraint beside its key. */
+  synchronized void declareUnique(String label, String... names) {
+    defineNames(List.of(label), List.of(), List.of(names));
+    List<Integer> properties = Stream.of(names).map(catalog.properties()::token).toList();
+    int id = uniques.size();
+    uniques.add(
+        new Unique(
+            id,
+            "unique" + id,
+            catalog.labels().token(label),
+            properties,
+            Unique.FIRST_ENTRY_LABEL + id,
+            Unique.State.READY,
+            0,
+            Unique.NO_WORKER));
+    defineNames(List.of(), List.of(), List.of());
+  }
+
+  synchronized int entryCount() {
+    return uniques.stream()
+        .flatMap(unique -> scan(unique.entryLabel()).stream())
+        .mapToInt(Rows::size)
+        .sum();
+  }
+
+  private Catalog catalogOf(
       Tokens labels, Tokens types, Tokens properties, List<Catalog.Key> keys) {
-    return new Catalog(0, 0, labels, types, properties, keys, List.of(), List.of());
+    return new Catalog(
+        0,
+        0,
+        labels,
+        types,
+        properties,
+        keys,
+        List.of(),
+        List.of(),
+        List.of(),
+        List.copyOf(uniques),
+        List.of(),
+        List.of());
   }
 
   private Map<Long, String> halves(VertexColumn vertices, Direction direction) {

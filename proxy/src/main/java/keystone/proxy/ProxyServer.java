@@ -129,6 +129,7 @@ public final class ProxyServer implements Server, Monitored {
       throw e;
     }
     server.lanes.getLast().startJanitor();
+    server.lanes.getLast().startUniqueUpkeep();
     server.lanes.getLast().startOutlierUpkeep();
     server.workers.execute(() -> new QueryEngine().prepare(WARM_UP, Catalog.EMPTY));
     LOG.info("Serving Bolt on {} with {} threads", settings.listen(), settings.threads());

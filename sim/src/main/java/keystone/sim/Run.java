@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import keystone.model.catalog.Unique;
 import keystone.node.replica.NodeSettings;
 import keystone.proxy.transaction.Database;
 import keystone.runtime.Fiber;
@@ -21,6 +22,7 @@ import keystone.sim.fault.Nemesis;
 import keystone.sim.fault.Slowness;
 import keystone.sim.workload.Client;
 import keystone.sim.workload.History;
+import keystone.sim.workload.Seating;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
 
@@ -106,6 +108,10 @@ public final class Run {
     rollGracefully();
     rollHastily();
     demandOfAClient("every index is ready", Client::buildAllIndexes);
+    demandOfAClient("the unique constraint is checked", client -> new Seating(client).settle());
+    demand(
+        "dropped entries are deleted",
+        () -> observer.image().catalog().uniques().stream().allMatch(Unique::isReady));
     recover();
     // With each node away in turn, the other replicas must have everything too.
     for (Machine node : nodesToRoll()) {
@@ -203,6 +209,7 @@ public final class Run {
     }
     proxy.process.execute(() -> Fiber.start(proxy.process, () -> changeIndexes(proxy.client)));
     proxy.process.execute(() -> Fiber.start(proxy.process, () -> keepAsking(proxy.client)));
+    proxy.process.execute(() -> Fiber.start(proxy.process, () -> changeSeating(proxy.client)));
   }
 
   private void keepAsking(Client client) {
@@ -217,6 +224,13 @@ public final class Run {
       var _ =
           client.random().nextInt(6) == 0 ? client.declareCommonFlag() : client.changeAnyIndex();
       Fiber.sleep(client.random().nextLong(10 * MAX_THINK_NANOS));
+    }
+  }
+
+  private void changeSeating(Client client) {
+    while (storming) {
+      var _ = new Seating(client).doAnything();
+      Fiber.sleep(client.random().nextLong(3 * MAX_THINK_NANOS));
     }
   }
 

@@ -17,10 +17,21 @@ class DifferentialTest {
    */
   private static final int STATEMENTS_PER_EXCUSE = 5000;
 
+  private final long first = Long.getLong("differential.firstSeed", 1);
+  private final int seeds = Integer.getInteger("differential.seeds", 1);
+
+  @Test
+  void uniqueConstraintsAgreeWithNeo4j() throws IOException {
+    try (Servers servers = Servers.start()) {
+      servers.onBoth("CREATE CONSTRAINT FOR (v:P) REQUIRE v.id IS UNIQUE");
+      for (long seed = first; seed < first + seeds; seed++) {
+        assertThat(new UniqueCampaign(servers, seed).run()).as("seed %d", seed).isEmpty();
+      }
+    }
+  }
+
   @Test
   void generatedStatementsAgreeWithNeo4j() throws IOException {
-    long first = Long.getLong("differential.firstSeed", 1);
-    int seeds = Integer.getInteger("differential.seeds", 1);
     try (Servers servers = Servers.start()) {
       servers.onBoth("CREATE CONSTRAINT FOR (v:A) REQUIRE v.id IS UNIQUE");
       servers.onBoth("CREATE CONSTRAINT FOR (v:B) REQUIRE v.id IS UNIQUE");

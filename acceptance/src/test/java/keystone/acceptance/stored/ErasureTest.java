@@ -1,6 +1,7 @@
 package keystone.acceptance.stored;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -14,6 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import keystone.acceptance.Keystone;
 import keystone.acceptance.TestCluster;
+import keystone.model.catalog.Unique;
+import keystone.model.catalog.UniqueEntries;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,6 +26,9 @@ import org.junit.jupiter.api.io.TempDir;
 final class ErasureTest {
   private static final String SECRET = "Erased-Person";
   private static final String KEPT = "Kept-Person";
+  private static final Unique ANY_CONSTRAINT =
+      new Unique(
+          1, "", 1, List.of(0), Unique.FIRST_ENTRY_LABEL, Unique.State.READY, 0, Unique.NO_WORKER);
 
   @Test
   void whatWasDeletedOrOverwrittenIsInNoFile(@TempDir Path backups) throws IOException {
@@ -30,6 +36,10 @@ final class ErasureTest {
       Map<String, Object> names = Map.of("secret", SECRET, "kept", KEPT);
       cluster.query("CREATE CONSTRAINT FOR (p:Person) REQUIRE p.email IS UNIQUE");
       cluster.query("CREATE INDEX FOR (p:Person) ON (p.name)");
+      cluster.query("CREATE CONSTRAINT FOR (p:Person) REQUIRE p.name IS UNIQUE");
+      // An entry holds a digest of its value, and its owner's key.
+      String digest =
+          requireNonNull(requireNonNull(UniqueEntries.of(ANY_CONSTRAINT, List.of(SECRET))).text());
       cluster.query(
           "UNWIND range(1, 20000) AS n CREATE (:Person {email: 'e' + n, name: $kept + n})", names);
       cluster.query(
@@ -46,6 +56,8 @@ final class ErasureTest {
           .anyMatch(file -> file.contains("/cache/"))
           .anyMatch(file -> file.contains("/wal-"));
 
+      assertThat(filesWith(digest, backups.resolve("before"))).isNotEmpty();
+
       cluster.kill("storage-1"::equals);
       CompletableFuture<Keystone.Outcome> erase =
           CompletableFuture.supplyAsync(() -> cluster.run("admin erase", "--timeout", "3m"));
@@ -55,6 +67,7 @@ final class ErasureTest {
       erase.join().succeeded();
 
       assertThat(filesWith(SECRET, cluster.folder())).isEmpty();
+      assertThat(filesWith(digest, cluster.folder())).isEmpty();
       cluster.run("backup", "--to", backups.resolve("after")).succeeded();
       assertThat(filesWith(SECRET, backups.resolve("after"))).isEmpty();
       assertThat(filesWith(KEPT, backups.resolve("after"))).isNotEmpty();

@@ -4,12 +4,18 @@ import static keystone.model.VertexHash.mix;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import keystone.model.Direction;
 import keystone.model.VertexHash;
+import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Expiry;
+import keystone.model.catalog.Unique;
+import keystone.model.catalog.UniqueCover;
+import keystone.model.catalog.UniqueEntries;
 import keystone.store.column.Chunk;
 import keystone.store.column.Shape;
 import keystone.store.job.StoredRows;
@@ -31,6 +37,7 @@ public final class PartitionAudit {
   private final Tally tally;
   private final int account;
   private final int risk;
+  private final Map<Integer, List<UniqueCover>> covers = new HashMap<>();
 
   // From the segments read so far, which are newer than the one in hand.
   private final LongSet decidedRows = new LongOpenHashSet();
@@ -101,7 +108,13 @@ public final class PartitionAudit {
         expectedDigests[i] += entryDigest(file, vertex.hash(), row, 0);
       }
     }
-    if (decidedRows.add(vertex.hash())) {
+    if (!decidedRows.add(vertex.hash())) {
+      return;
+    }
+    if (UniqueEntries.isEntry(vertex.label())) {
+      visitEntry(vertex.toId(), row);
+    } else {
+      visitClaims(vertex, row);
       tally.vertices++;
       int column = vertex.label() == account ? row.shape().findLongs(risk) : -1;
       long level = column < 0 ? -1 : row.bits(column, 0);
@@ -110,6 +123,45 @@ public final class PartitionAudit {
         tally.idSumsByRisk[(int) level] += vertex.key();
       }
     }
+  }
+
+  private void visitEntry(VertexId entry, Chunk row) {
+    Unique unique =
+        catalog.uniques().stream()
+            .filter(each -> each.entryLabel() == entry.label())
+            .findAny()
+            .orElse(null);
+    if (unique == null) {
+      tally.report("partition " + partition + " holds an entry of no constraint");
+    } else if (unique.isReady()) {
+      tally.uniqueEntries++;
+      VertexId owner =
+          UniqueEntries.ownerOf(
+              valueOf(row, UniqueEntries.OWNER_LABEL), valueOf(row, UniqueEntries.OWNER_KEY));
+      tally.unmatchedEntries[partition] -= mix(mix(entry.hash()) + owner.hash());
+    }
+  }
+
+  private void visitClaims(VertexKey vertex, Chunk row) {
+    if (catalog.uniques().isEmpty() || vertex.label() >= Catalog.FIRST_INTERNAL_LABEL) {
+      return;
+    }
+    for (UniqueCover cover :
+        covers.computeIfAbsent(vertex.label(), label -> UniqueCover.ofCarrier(label, catalog))) {
+      VertexId entry =
+          cover.unique().isReady()
+              ? cover.entryOf(vertex.toId(), token -> valueOf(row, token))
+              : null;
+      if (entry != null) {
+        tally.unmatchedEntries[entry.partition(tally.unmatchedEntries.length)] +=
+            mix(mix(entry.hash()) + vertex.hash());
+      }
+    }
+  }
+
+  private static @Nullable Object valueOf(Chunk row, int token) {
+    int column = row.shape().find(token);
+    return column < 0 ? null : row.value(column, 0);
   }
 
   private void visitEdges(VertexKey vertex, int tag, Chunk rows) {

@@ -17,17 +17,22 @@ public final class Tally {
   /** By the partition of an edge's start: its outgoing half's digest, less its incoming half's. */
   final long[] imbalances;
 
+  /** By the partition of a unique value's entry: the digest of its vertex's claim, less its own. */
+  final long[] unmatchedEntries;
+
   final long[] accountsByRisk = new long[FraudGraph.RISK_LEVELS];
   final long[] idSumsByRisk = new long[FraudGraph.RISK_LEVELS];
   long vertices;
   long outgoing;
   long incoming;
   long indexEntries;
+  long uniqueEntries;
   long storedBytes;
   private final List<String> problems = new ArrayList<>();
 
   public Tally(int partitionCount) {
     imbalances = new long[partitionCount];
+    unmatchedEntries = new long[partitionCount];
   }
 
   public long vertices() {
@@ -46,6 +51,10 @@ public final class Tally {
     return indexEntries;
   }
 
+  public long uniqueEntries() {
+    return uniqueEntries;
+  }
+
   public long storedBytes() {
     return storedBytes;
   }
@@ -62,6 +71,12 @@ public final class Tally {
         .filter(partition -> imbalances[partition] != 0)
         .limit(MAX_PROBLEMS)
         .forEach(p -> all.add("the halves of the edges that leave partition " + p + " differ"));
+    IntStream.range(0, unmatchedEntries.length)
+        .filter(partition -> unmatchedEntries[partition] != 0)
+        .limit(MAX_PROBLEMS)
+        .forEach(p ->
+            all.add(
+                "the unique entries in partition " + p + " differ from their vertices' values"));
     return all;
   }
 
@@ -72,7 +87,8 @@ public final class Tally {
   }
 
   public void write(ByteWriter out) {
-    LongStream.of(vertices, outgoing, incoming, indexEntries, storedBytes).forEach(out::writeLong);
+    LongStream.of(vertices, outgoing, incoming, indexEntries, uniqueEntries, storedBytes)
+        .forEach(out::writeLong);
     for (long[] sums : arrays()) {
       LongStream.of(sums).forEach(out::writeLong);
     }
@@ -85,6 +101,7 @@ public final class Tally {
     outgoing += in.readLong();
     incoming += in.readLong();
     indexEntries += in.readLong();
+    uniqueEntries += in.readLong();
     storedBytes += in.readLong();
     for (long[] sums : arrays()) {
       for (int i = 0; i < sums.length; i++) {
@@ -101,6 +118,6 @@ public final class Tally {
   }
 
   private List<long[]> arrays() {
-    return List.of(imbalances, accountsByRisk, idSumsByRisk);
+    return List.of(imbalances, unmatchedEntries, accountsByRisk, idSumsByRisk);
   }
 }

@@ -50,12 +50,13 @@ final class AuditCommand implements Callable<Integer> {
     progress.note(
         String.format(
             Locale.ROOT,
-            "Read %,d vertices, %,d outgoing halves, %,d incoming halves and %,d index entries, in"
-                + " %,d bytes",
+            "Read %,d vertices, %,d outgoing halves, %,d incoming halves, %,d index entries"
+                + " and %,d unique ones, in %,d bytes",
             tally.vertices(),
             tally.outgoing(),
             tally.incoming(),
             tally.indexEntries(),
+            tally.uniqueEntries(),
             tally.storedBytes()));
     List<String> problems = new ArrayList<>(tally.problems());
     if (proxy != null && member.crew().leads()) {

@@ -1,5 +1,6 @@
 package keystone.bench.audit;
 
+import static java.util.Objects.requireNonNull;
 import static keystone.model.Direction.IN;
 import static keystone.model.Direction.OUT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,10 +12,13 @@ import java.util.function.Consumer;
 import keystone.blob.MemoryBlobStore;
 import keystone.blob.Priority;
 import keystone.model.Direction;
+import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Cutoffs;
 import keystone.model.catalog.Expiry;
 import keystone.model.catalog.Tokens;
+import keystone.model.catalog.Unique;
+import keystone.model.catalog.UniqueEntries;
 import keystone.runtime.Fiber;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
@@ -90,6 +94,50 @@ class PartitionAuditTest {
     segments.add(withRow(2).withIndexFiles(List.of(indexOf(rows))));
     assertThat(audit().problems()).singleElement().asString().contains("differs from the rows");
     assertThat(audit().vertices()).isEqualTo(1);
+  }
+
+  @Test
+  void aUniqueEntryThatIsMissingOrStaleIsFound() {
+    Unique unique =
+        new Unique(
+            1,
+            "u",
+            LABEL,
+            List.of(PROPERTY),
+            Unique.FIRST_ENTRY_LABEL,
+            Unique.State.READY,
+            0,
+            Unique.NO_WORKER);
+    Tokens labels = new Tokens(List.of("", "L"));
+    catalog =
+        new Catalog(
+            1,
+            0,
+            labels,
+            Tokens.EMPTY,
+            Tokens.EMPTY,
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(unique),
+            List.of(),
+            List.of());
+    segments.add(withRow(1));
+    assertThat(audit().problems()).singleElement().asString().contains("unique entries");
+
+    VertexId entry = requireNonNull(UniqueEntries.of(unique, List.of(1.0)));
+    SegmentWriter writer = new SegmentWriter(newSink(), Catalog.EMPTY);
+    writer.vertex(entry.label(), entry.key(), entry.text());
+    writer.row();
+    writer.putLong(UniqueEntries.OWNER_LABEL, LABEL);
+    writer.putLong(UniqueEntries.OWNER_KEY, 7);
+    segments.add(writer.finish());
+    assertThat(audit().problems()).isEmpty();
+    assertThat(List.of(audit().vertices(), audit().uniqueEntries())).containsExactly(1L, 1L);
+
+    segments.add(withRow(2));
+    assertThat(audit().problems()).singleElement().asString().contains("unique entries");
   }
 
   private void expireBefore(long time) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.blob.BlobStore;
 import keystone.bulk.ImportRequest;
@@ -42,6 +43,7 @@ public final class Importer {
   private final Uploads uploads;
   private final Labels labels;
   private final Mapping mapping;
+  private final Entries entries;
 
   private Importer(
       ImportRequest request, ImportTarget target, BlobStore blobs, Crew crew, Progress progress)
@@ -53,6 +55,7 @@ public final class Importer {
     this.workers = new Workers(request.threads(), progress, crew::checkAlive);
     this.uploads = new Uploads(blobs, target, crew, request.memoryBytes() / 8);
     this.labels = new Labels(target);
+    this.entries = new Entries(target.catalog());
     this.mapping = new Mapping(request, labels);
   }
 
@@ -90,7 +93,8 @@ public final class Importer {
         Stream.<Layout>concat(mapping.vertices().stream(), mapping.edges().stream()).toList();
     try (Buckets buckets = new Buckets(request, files, target.partitionCount(), crew)) {
       Names names = new Names(target, mapping, labels);
-      vertexScan.run(workers, new VertexSink(target, mapping.vertices(), labels, names, buckets));
+      vertexScan.run(
+          workers, new VertexSink(target, mapping.vertices(), labels, names, entries, buckets));
       mapping.poolVertices(crew);
       Shuffle.complete(crew, workers, buckets, buckets.vertices, "vertices");
       EdgeSink edges = new EdgeSink(names, buckets);
@@ -110,12 +114,17 @@ public final class Importer {
   private ImportSummary load(Names names, Buckets buckets, Problems dangling) {
     int[] usedLabels = labels.names().stream().mapToInt(names::label).toArray();
     if (crew.leads()) {
-      target.fence(usedLabels, names.usedTypes());
+      target.fence(
+          IntStream.concat(
+                  IntStream.of(usedLabels), Entries.labelsFor(usedLabels, target.catalog()))
+              .toArray(),
+          names.usedTypes());
     }
     // No member gets past this before the leader has the fence.
     long edgesRead = crew.numbers(buckets.total(buckets.outgoing) + dangling.count()).sum();
     Catalog catalog = target.catalog();
     labels.recheck(catalog);
+    entries.requireCurrent(usedLabels, catalog);
     mapping.requireStoredTypes(target);
     EdgeIds edgeIds = new EdgeIds(target, buckets);
     Linker linker = link(catalog, buckets, edgeIds, dangling);
@@ -150,12 +159,18 @@ public final class Importer {
     labels.names().stream()
         .filter(labels::isPopulated)
         .forEach(label -> populated.set(catalog.labels().token(label)));
+    catalog.uniques().forEach(unique -> populated.set(unique.entryLabel()));
     Problems duplicates = new Problems();
     StoredVertices stored = new StoredVertices(target, populated);
     Twins twins = new Twins(stored, catalog, buckets, new Problems());
     Linker linker = new Linker(stored, catalog, buckets, edgeIds, duplicates, dangling, twins);
     forEachBucket("Checking keys", buckets, linker::linkStarts);
-    duplicates.pool(crew).throwIfAny("Keys must be unique. Repeats: " + duplicates.count() + ".");
+    duplicates
+        .pool(crew)
+        .throwIfAny(
+            "Keys must be unique, as must the values of unique constraints. Repeats: "
+                + duplicates.count()
+                + ".");
     Shuffle.complete(crew, workers, buckets, buckets.incoming, "ends");
     return linker;
   }

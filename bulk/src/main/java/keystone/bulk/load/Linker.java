@@ -10,6 +10,7 @@ import keystone.bulk.spill.Spill;
 import keystone.bulk.table.Problems;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.UniqueEntries;
 import keystone.model.column.VertexColumn;
 
 /**
@@ -119,6 +120,15 @@ record Linker(
   private void reportDuplicate(Origin origin, VertexId vertex, String problem) {
     Layout.Vertices file = (Layout.Vertices) buckets.file(origin.file());
     int column = file.id() == null ? 0 : file.id().column();
+    if (UniqueEntries.isEntry(vertex.label())) {
+      List<Integer> properties = Entries.constraintOf(vertex, catalog).properties();
+      column =
+          file.cells().properties().stream()
+              .filter(property -> properties.contains(catalog.properties().token(property.name())))
+              .mapToInt(Layout.Property::column)
+              .findFirst()
+              .orElse(column);
+    }
     file.cells().report(duplicates, origin.line(), column, describe(vertex) + " " + problem);
   }
 
@@ -131,6 +141,9 @@ record Linker(
   }
 
   private String describe(VertexId vertex) {
+    if (UniqueEntries.isEntry(vertex.label())) {
+      return "its value for the constraint " + Entries.constraintOf(vertex, catalog).name();
+    }
     return catalog.labels().name(vertex.label()) + " " + RowContext.show(vertex);
   }
 }

@@ -4,6 +4,8 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import keystone.model.VertexId;
+import keystone.model.catalog.Unique;
+import keystone.model.catalog.UniqueEntries;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,11 @@ final class RecordFormat {
   private static final int TOKEN_MASK = (1 << TOKEN_BITS) - 1;
   private static final int TEXT_SHIFT = 3 * TOKEN_BITS;
 
+  /** The labels of unique constraints' entries are moved here, above those that have names. */
+  private static final int FIRST_ENTRY = 1 << (TOKEN_BITS - 1);
+
+  private static final int ENTRY_OFFSET = Unique.FIRST_ENTRY_LABEL - FIRST_ENTRY;
+
   /** The two vertices of a record. */
   static final int START = 0;
 
@@ -63,7 +70,8 @@ final class RecordFormat {
   /** The same for keys of any kind. */
   static int begin(ByteWriter out, int type, VertexId start, VertexId end, long origin) {
     long texts = (start.text() == null ? 0 : 1) | (end.text() == null ? 0 : 2);
-    long tokens = tokens(type, start.label(), end.label()) | texts << TEXT_SHIFT;
+    int label = UniqueEntries.isEntry(start.label()) ? start.label() - ENTRY_OFFSET : start.label();
+    long tokens = tokens(type, label, end.label()) | texts << TEXT_SHIFT;
     int mark = begin(out, tokens, start.key(), end.key(), origin);
     if (start.text() != null) {
       out.writeString(start.text());
@@ -95,7 +103,8 @@ final class RecordFormat {
   }
 
   static int label(long tokens, int side) {
-    return (int) (tokens >>> (TOKEN_BITS * (1 + side))) & TOKEN_MASK;
+    int label = (int) (tokens >>> (TOKEN_BITS * (1 + side))) & TOKEN_MASK;
+    return label < FIRST_ENTRY ? label : label + ENTRY_OFFSET;
   }
 
   static long key(byte[] bytes, int record, int side) {

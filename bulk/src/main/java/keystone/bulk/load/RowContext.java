@@ -60,6 +60,16 @@ final class RowContext {
     return null;
   }
 
+  /** The row's value of a property, or null. */
+  @Nullable Object value(int property, int row) {
+    for (int i = 0; i < tokens.length; i++) {
+      if (tokens[i] == property && !properties[i].isNull(row)) {
+        return properties[i].get(row);
+      }
+    }
+    return null;
+  }
+
   long origin(int row) {
     return Origin.pack(file, batch.lines()[row]);
   }

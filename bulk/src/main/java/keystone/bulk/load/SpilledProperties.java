@@ -1,5 +1,6 @@
 package keystone.bulk.load;
 
+import keystone.model.PropertyMap;
 import keystone.model.column.ValueColumn;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
@@ -46,6 +47,14 @@ final class SpilledProperties {
         }
         default -> {}
       }
+    }
+  }
+
+  static void write(ByteWriter out, PropertyMap row) {
+    for (int i = 0; i < row.size(); i++) {
+      ValueColumn value = new ValueColumn(1);
+      value.add(row.valueAt(i));
+      write(out, new int[] {row.keyAt(i)}, new ValueColumn[] {value}, 0);
     }
   }
 

@@ -7,6 +7,7 @@ import keystone.bulk.mapping.Layout;
 import keystone.bulk.table.Problems;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.UniqueEntries;
 import keystone.model.column.VertexColumn;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +51,10 @@ record Twins(StoredVertices cluster, Catalog catalog, Buckets buckets, Problems 
     VertexColumn twins = new VertexColumn(vertices.size());
     BitSet asked = new BitSet();
     for (int row = 0; row < vertices.size(); row++) {
-      VertexId twin = rows.get(row) ? twinOf(vertices.get(row)) : null;
+      VertexId twin =
+          rows.get(row) && !UniqueEntries.isEntry(vertices.label(row))
+              ? twinOf(vertices.get(row))
+              : null;
       asked.set(row, twin != null);
       twins.add(twin == null ? vertices.get(row) : twin);
     }

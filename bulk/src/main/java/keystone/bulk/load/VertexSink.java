@@ -13,15 +13,24 @@ import keystone.bulk.spill.Spill;
 import keystone.bulk.table.Batch;
 import keystone.bulk.table.Problems;
 import keystone.model.VertexId;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Unique;
+import keystone.model.catalog.UniqueEntries;
 import keystone.model.io.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /** Gives each row of a vertex file its identity, and spills it to that vertex's bucket. */
 record VertexSink(
-    ImportTarget target, List<Layout.Vertices> files, Labels labels, Names names, Buckets buckets)
+    ImportTarget target,
+    List<Layout.Vertices> files,
+    Labels labels,
+    Names names,
+    Entries entries,
+    Buckets buckets)
     implements FileScan.Sink<Layout.Vertices> {
   private static final VertexId NO_END = VertexId.of(0, 0);
 
-  private record RowLabels(String identifying, int token, int[] marks) {}
+  private record RowLabels(String identifying, int token, int[] marks, List<Unique> uniques) {}
 
   @Override
   public void accept(int worker, Layout.Vertices layout, Batch batch, Problems problems)
@@ -48,6 +57,9 @@ record VertexSink(
         SpilledProperties.writeTrue(out, mark);
       }
       rows.end(out, start, row);
+      for (Unique unique : own.uniques) {
+        spillEntry(worker, unique, vertex, layout, rows, row);
+      }
     }
   }
 
@@ -63,6 +75,26 @@ record VertexSink(
         .map(Layout.Vertices::id)
         .filter(Objects::nonNull)
         .forEach(ids -> ids.space().clear());
+  }
+
+  private void spillEntry(
+      int worker, Unique unique, VertexId owner, Layout.Vertices layout, RowContext rows, int row)
+      throws IOException {
+    int key = layout.keyProperty() == null ? Catalog.UNKNOWN : names.property(layout.keyProperty());
+    VertexId entry =
+        UniqueEntries.of(
+            unique,
+            unique.properties().stream()
+                .<@Nullable Object>map(
+                    property -> property == key ? owner.keyValue() : rows.value(property, row))
+                .toList());
+    if (entry != null) {
+      // It does not count as a vertex.
+      ByteWriter out = buckets.vertices.add(worker, buckets.of(entry), 0);
+      int start = RecordFormat.begin(out, 0, entry, NO_END, rows.origin(row));
+      SpilledProperties.write(out, UniqueEntries.rowFor(owner));
+      RecordFormat.end(out, start);
+    }
   }
 
   private static boolean define(
@@ -93,13 +125,14 @@ record VertexSink(
             : all.contains(space) ? space : names.identifying(all);
     String file = layout.cells().file().name();
     labels.check(identifying, layout.keyProperty(), file);
-    labels.checkGetsVertices(identifying, file);
+
     int token = names.label(identifying);
     List<String> seconds = all.stream().filter(label -> !label.equals(identifying)).toList();
     seconds.forEach(label -> labels.checkSecond(label, file));
     return new RowLabels(
         identifying,
         token,
-        seconds.stream().mapToInt(label -> names.mark(identifying, label)).toArray());
+        seconds.stream().mapToInt(label -> names.mark(identifying, label)).toArray(),
+        entries.constraintsOn(Stream.concat(Stream.of(identifying), seconds.stream()).toList()));
   }
 }

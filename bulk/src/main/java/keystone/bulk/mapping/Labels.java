@@ -23,7 +23,7 @@ public final class Labels {
 
   private final ImportTarget target;
   private final Map<String, Use> used = new TreeMap<>();
-  private final Map<String, String> vertexFiles = new TreeMap<>();
+
   private final Map<String, String> secondLabelFiles = new TreeMap<>();
   private final Map<String, Optional<VertexId>> samples = new HashMap<>();
   private Catalog catalog;
@@ -49,24 +49,13 @@ public final class Labels {
     }
   }
 
-  /** Notes that a file has vertices that the label identifies. */
-  public synchronized void checkGetsVertices(String label, String file) {
-    vertexFiles.putIfAbsent(label, file);
-    List<Catalog.Index> unique = catalog.uniqueIndexes(catalog.labels().token(label));
-    if (!unique.isEmpty()) {
-      throw new BulkException(
-          "%s has %s vertices, and an import cannot check their constraint %s. Write them with Cypher."
-              .formatted(file, label, unique.getFirst().name()));
-    }
-  }
-
   /** Notes that a file gives the label to vertices that another identifies. */
   public synchronized void checkSecond(String label, String file) {
     secondLabelFiles.putIfAbsent(label, file);
     Use use = used.get(label);
-    if (LabelMarks.isConstrained(label, catalog) || (use != null && use.key != null)) {
+    if (LabelMarks.hasKey(label, catalog) || (use != null && use.key != null)) {
       throw new BulkException(
-          ("%s gives vertices %s as a second label, but it has a constraint. A vertex can have one such"
+          ("%s gives vertices %s as a second label, but it has a key. A vertex can have one such"
                   + " label: name it first, as in --nodes %s=%s")
               .formatted(file, label, label, file));
     }
@@ -95,7 +84,7 @@ public final class Labels {
     catalog = fenced;
     samples.clear();
     secondLabelFiles.forEach(this::checkSecond);
-    vertexFiles.forEach(this::checkGetsVertices);
+
     used.forEach((label, use) -> checkAgainstCluster(label, use.key, use.file));
   }
 

@@ -131,6 +131,8 @@ public enum Procedure {
       "labelsOrTypes",
       "properties",
       "owningConstraint"),
+  /** Takes the name of a unique constraint, and compares its entries with a scan. */
+  CHECK_CONSTRAINT("keystone.checkConstraint", 1, 1, "vertices", "entries", "missing", "stray"),
   /** What {@code SHOW CONSTRAINTS} calls. */
   CONSTRAINTS(
       "keystone.constraints",

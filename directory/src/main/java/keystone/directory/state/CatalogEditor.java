@@ -39,6 +39,7 @@ final class CatalogEditor {
   private final TimeProperties times;
   private final List<Catalog.Fence> fences;
   private final List<Catalog.Index> indexes;
+  private final Uniques uniques;
   private final List<User> users;
   private final List<Team> teams;
   private boolean addedRule;
@@ -53,6 +54,7 @@ final class CatalogEditor {
     times = new TimeProperties(old, version);
     fences = new ArrayList<>(old.fences());
     indexes = new ArrayList<>(old.indexes());
+    uniques = new Uniques(old);
     users = new ArrayList<>(old.users());
     teams = new ArrayList<>(old.teams());
   }
@@ -62,7 +64,11 @@ final class CatalogEditor {
    * invalidate planned writes.
    */
   Catalog result() {
-    boolean fenced = addedRule || !keys.equals(old.keys()) || !fences.equals(old.fences());
+    boolean fenced =
+        addedRule
+            || uniques.outdatesWriters(properties)
+            || !keys.equals(old.keys())
+            || !fences.equals(old.fences());
     Catalog edited = stamped(old.version(), old.fenceVersion());
     return edited.equals(old) ? old : stamped(version, fenced ? version : old.fenceVersion());
   }
@@ -78,6 +84,7 @@ final class CatalogEditor {
         times.result(),
         List.copyOf(fences),
         List.copyOf(indexes),
+        uniques.result(),
         List.copyOf(users),
         List.copyOf(teams));
   }
@@ -128,8 +135,10 @@ final class CatalogEditor {
             && Arrays.equals(fence.types(), named.types()));
   }
 
+  /** Frees all that a session holds. */
   void openAll(long session) {
     fences.removeIf(fence -> fence.session() == session);
+    uniques.releaseAll(session);
   }
 
   void declareKey(long fenceSession, Catalog.Key key) {
@@ -158,17 +167,16 @@ final class CatalogEditor {
     return times;
   }
 
-  void declareUnique(int id, SessionCommand.DeclareUnique unique) {
-    requireFenceWithCarriers(unique.fenceSession(), unique.index().labelOrType());
-    addIndex(id, unique.index(), true);
-    addedRule = true;
+  Uniques uniques() {
+    return uniques;
+  }
+
+  void declareUnique(int id, SessionCommand.DeclareUnique unique, long session) {
+    requireFreeName(unique.name());
+    uniques.declare(id, unique, session);
   }
 
   void createIndex(int id, SessionCommand.CreateIndex index) {
-    addIndex(id, index, false);
-  }
-
-  private void addIndex(int id, SessionCommand.CreateIndex index, boolean unique) {
     requireFreeName(index.name());
     for (Catalog.Index other : indexes) {
       if (other.onEdges() == index.onEdges()
@@ -185,14 +193,7 @@ final class CatalogEditor {
     }
     indexes.add(
         new Catalog.Index(
-            id,
-            index.name(),
-            index.onEdges(),
-            index.labelOrType(),
-            index.properties(),
-            0,
-            null,
-            unique));
+            id, index.name(), index.onEdges(), index.labelOrType(), index.properties(), 0));
   }
 
   /**
@@ -204,7 +205,6 @@ final class CatalogEditor {
       int label = labels.token(mark.label());
       for (Catalog.Index whole : List.copyOf(indexes)) {
         if (whole.onEdges()
-            || whole.unique()
             || whole.labelOrType() != label
             || label == mark.carrier()
             || LabelMarks.isMark(properties.name(whole.properties().getFirst()))) {
@@ -297,6 +297,7 @@ final class CatalogEditor {
     keys.addAll(backup.keys());
     times.adopt(backup);
     indexes.addAll(backup.indexes());
+    uniques.adopt(backup);
     if (!backup.users().isEmpty()) {
       users.clear();
       users.addAll(backup.users());
@@ -322,7 +323,8 @@ final class CatalogEditor {
   }
 
   private void requireFreeName(String name) {
-    if (keys.stream().anyMatch(key -> key.name().equals(name))
+    if (old.unique(name) != null
+        || keys.stream().anyMatch(key -> key.name().equals(name))
         || indexes.stream().anyMatch(index -> index.name().equals(name))) {
       throw new KeystoneException(
           ErrorCode.SCHEMA_RULE_EXISTS,

@@ -4,10 +4,12 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
+import keystone.model.catalog.Unique;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.wire.Address;
@@ -289,9 +291,14 @@ public final class DirectoryState {
           extendIndexes();
         }
         case SessionCommand.DeclareUnique unique -> {
-          edit(editor -> editor.declareUnique(lastIndexId + 1, unique));
+          edit(editor -> editor.declareUnique(lastIndexId + 1, unique, session));
           value = ++lastIndexId;
         }
+        case SessionCommand.DropUnique drop -> value = editUniques(uniques -> uniques.drop(drop));
+        case SessionCommand.AssignUnique turn ->
+            value = editUniques(uniques -> uniques.assign(turn, session));
+        case SessionCommand.AdvanceUnique step ->
+            value = editUniques(uniques -> uniques.advance(step));
         case SessionCommand.DropIndex(String name) -> {
           value =
               catalog.indexes().stream()
@@ -325,7 +332,19 @@ public final class DirectoryState {
     }
     edit(editor -> editor.adopt(session, backup.catalog()));
     nextId = Math.max(nextId, backup.firstId());
-    lastIndexId = catalog.indexes().stream().mapToInt(Catalog.Index::id).max().orElse(0);
+    lastIndexId =
+        IntStream.concat(
+                catalog.indexes().stream().mapToInt(Catalog.Index::id),
+                catalog.uniques().stream().mapToInt(Unique::id))
+            .max()
+            .orElse(0);
+  }
+
+  /** Returns 1 if anything changed, and otherwise 0. */
+  private int editUniques(Consumer<Uniques> change) {
+    List<Unique> before = catalog.uniques();
+    edit(editor -> change.accept(editor.uniques()));
+    return catalog.uniques().equals(before) ? 0 : 1;
   }
 
   private void extendIndexes() {

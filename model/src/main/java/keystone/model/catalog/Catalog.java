@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.io.FormatException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ public record Catalog(
     List<TimeProperty> timeProperties,
     List<Fence> fences,
     List<Index> indexes,
+    List<Unique> uniques,
     List<User> users,
     List<Team> teams) {
   /** The token of a name that nothing has. */
@@ -43,6 +45,8 @@ public record Catalog(
    */
   public static final int FIRST_INTERNAL_LABEL = 1 << 24;
 
+  private static final long FORMAT = 2;
+
   public static final Catalog EMPTY =
       new Catalog(
           0,
@@ -54,7 +58,7 @@ public record Catalog(
           List.of(),
           List.of());
 
-  /** A catalog with no user. */
+  /** A catalog with no user, and no constraint but keys. */
   public Catalog(
       long version,
       long fenceVersion,
@@ -75,6 +79,7 @@ public record Catalog(
         timeProperties,
         fences,
         indexes,
+        List.of(),
         List.of(),
         List.of());
   }
@@ -99,7 +104,6 @@ public record Catalog(
    * @param populationPercent the share of partitions that have built it; 100 only once all have
    * @param common what nearly all of the vertices have, if commits list those that get another
    *     value
-   * @param unique whether it is also a constraint: no two vertices have all the same values
    */
   public record Index(
       int id,
@@ -108,11 +112,10 @@ public record Catalog(
       int labelOrType,
       List<Integer> properties,
       int populationPercent,
-      @Nullable CommonValue common,
-      boolean unique) {
+      @Nullable CommonValue common) {
     private static final int FORMAT = 2;
 
-    /** An index with no common value, and no constraint. */
+    /** An index with no common value. */
     public Index(
         int id,
         String name,
@@ -120,16 +123,15 @@ public record Catalog(
         int labelOrType,
         List<Integer> properties,
         int populationPercent) {
-      this(id, name, onEdges, labelOrType, properties, populationPercent, null, false);
+      this(id, name, onEdges, labelOrType, properties, populationPercent, null);
     }
 
     public Index withProgress(int percent) {
-      return new Index(id, name, onEdges, labelOrType, properties, percent, common, unique);
+      return new Index(id, name, onEdges, labelOrType, properties, percent, common);
     }
 
     public Index withCommon(@Nullable CommonValue value) {
-      return new Index(
-          id, name, onEdges, labelOrType, properties, populationPercent, value, unique);
+      return new Index(id, name, onEdges, labelOrType, properties, populationPercent, value);
     }
 
     public boolean canHaveCommonValue() {
@@ -154,8 +156,7 @@ public record Catalog(
           in.readVarInt(),
           List.copyOf(in.readList(ByteReader::readVarInt)),
           in.readVarInt(),
-          format == 1 ? null : in.readOptional(CommonValue::read),
-          format > 1 && in.readBoolean());
+          format == 1 ? null : in.readOptional(CommonValue::read));
     }
 
     public void write(ByteWriter out) {
@@ -168,7 +169,6 @@ public record Catalog(
       out.writeList(properties, (property, to) -> to.writeVarInt(property));
       out.writeVarInt(populationPercent);
       out.writeOptional(common, CommonValue::write);
-      out.writeBoolean(unique);
     }
   }
 
@@ -226,9 +226,19 @@ public record Catalog(
   }
 
   /** Labels and edge types that one session has closed to every other session's writes. */
-  public record Fence(long session, int[] labels, int[] types) {}
+  public record Fence(long session, int[] labels, int[] types) {
+    public boolean closes(int label) {
+      return contains(labels, label);
+    }
+  }
 
-  Catalog with(long newVersion, List<TimeProperty> times, List<Index> newIndexes) {
+  /** Whether any fence closes the label. */
+  public boolean isClosed(int label) {
+    return fences.stream().anyMatch(fence -> fence.closes(label));
+  }
+
+  Catalog with(
+      long newVersion, List<TimeProperty> times, List<Index> newIndexes, List<Unique> newUniques) {
     return new Catalog(
         newVersion,
         fenceVersion,
@@ -239,6 +249,7 @@ public record Catalog(
         times,
         fences,
         newIndexes,
+        newUniques,
         users,
         teams);
   }
@@ -248,11 +259,14 @@ public record Catalog(
     return labels.names().size() > 1 || !types.names().isEmpty() || !properties.names().isEmpty();
   }
 
-  /** A fence around every label and type. */
+  /** A fence around every label, type and entry. */
   public Fence fenceOfAll(long session) {
     return new Fence(
         session,
-        IntStream.range(0, labels.names().size()).toArray(),
+        IntStream.concat(
+                IntStream.range(0, labels.names().size()),
+                uniques.stream().mapToInt(Unique::entryLabel))
+            .toArray(),
         IntStream.range(0, types.names().size()).toArray());
   }
 
@@ -272,9 +286,22 @@ public record Catalog(
     return List.copyOf(byName.values());
   }
 
-  /** The label's unique constraints, besides its key. */
-  public List<Index> uniqueIndexes(int label) {
-    return indexes.stream().filter(index -> index.unique && index.labelOrType == label).toList();
+  /** The unique constraints that users see: those that are ready, or being built. */
+  public List<Unique> declaredUniques() {
+    return uniques.stream().filter(unique -> !unique.isDropped()).toList();
+  }
+
+  /** The unique constraint with that id, or null. */
+  public @Nullable Unique unique(int id) {
+    return uniques.stream().filter(unique -> unique.id() == id).findAny().orElse(null);
+  }
+
+  /** The declared unique constraint of that name, or null. */
+  public @Nullable Unique unique(String name) {
+    return declaredUniques().stream()
+        .filter(unique -> unique.name().equals(name))
+        .findAny()
+        .orElse(null);
   }
 
   /** The label's key constraint, or null if its vertices get generated keys. */
@@ -359,9 +386,17 @@ public record Catalog(
     return false;
   }
 
+  /**
+   * Format 1 starts with the version, which is never negative. Later ones start with their number,
+   * negated.
+   */
   public static Catalog read(ByteReader in) {
+    long first = in.readVarLong();
+    if (first < 0 && first != -FORMAT) {
+      throw new FormatException("a catalog is in the unknown format " + -first);
+    }
     return new Catalog(
-        in.readVarLong(),
+        first < 0 ? in.readVarLong() : first,
         in.readVarLong(),
         Tokens.read(in),
         Tokens.read(in),
@@ -371,11 +406,13 @@ public record Catalog(
         in.readList(
             from -> new Fence(from.readVarLong(), from.readIntArray(), from.readIntArray())),
         in.readList(Index::read),
+        first < 0 ? in.readList(Unique::read) : List.of(),
         in.readList(User::read),
         in.readList(Team::read));
   }
 
   public void write(ByteWriter out) {
+    out.writeVarLong(-FORMAT);
     out.writeVarLong(version);
     out.writeVarLong(fenceVersion);
     labels.write(out);
@@ -397,6 +434,7 @@ public record Catalog(
           to.writeIntArray(fence.types);
         });
     out.writeList(indexes, Index::write);
+    out.writeList(uniques, Unique::write);
     out.writeList(users, User::write);
     out.writeList(teams, Team::write);
   }

@@ -26,7 +26,7 @@ public final class Editions {
     this.timeThatMatters = timeThatMatters;
   }
 
-  /** Editions that ignore how far an unfinished index has come. */
+  /** Editions that ignore how far an unfinished index or constraint has come. */
   public static Editions forAnswers() {
     return new Editions(time -> time);
   }
@@ -52,9 +52,11 @@ public final class Editions {
         catalog.indexes().stream()
             .map(index -> index.ready() ? index : index.withProgress(0))
             .toList();
+    List<Unique> uniques =
+        catalog.uniques().stream().map(unique -> unique.entering(unique.state())).toList();
     ByteWriter out = new ByteWriter();
     catalog
-        .with(0, catalog.timeProperties().stream().map(timeThatMatters).toList(), indexes)
+        .with(0, catalog.timeProperties().stream().map(timeThatMatters).toList(), indexes, uniques)
         .write(out);
     byte[] contents = out.toArray();
     long edition = Arrays.equals(contents, latest.contents) ? latest.edition : catalog.version();

@@ -13,8 +13,7 @@ import keystone.model.PropertyMap;
  * an identifying label, its <em>carrier</em>, and a label. A vertex with the mark has that label,
  * unless it is the carrier itself: then the mark says that the vertex has lost it. Since a name is
  * made before any vertex uses it, the catalog always tells whose vertices can have a label, and a
- * label that no mark names is tested by the id alone. No mark is ever set for a label with a
- * constraint.
+ * label that no mark names is tested by the id alone. No mark is ever set for a label with a key.
  */
 public final class LabelMarks {
   private static final String SEPARATOR = "\0:";
@@ -84,29 +83,27 @@ public final class LabelMarks {
   }
 
   /**
-   * Which of a new vertex's labels identifies it: the first with a constraint, or else the first
-   * that has a token, so that a label which has only ever been a second one stays so, or else the
-   * first.
+   * Which of a new vertex's labels identifies it: the first with a key, or else the first that has
+   * a token, so that a label which has only ever been a second one stays so, or else the first.
    */
   public static String identifying(List<String> labels, Catalog catalog) {
     return labels.stream()
-        .filter(label -> isConstrained(label, catalog))
+        .filter(label -> hasKey(label, catalog))
         .findFirst()
         .or(() -> labels.stream().filter(label -> catalog.labels().token(label) >= 0).findFirst())
         .orElse(labels.getFirst());
   }
 
-  public static boolean isConstrained(String label, Catalog catalog) {
-    int token = catalog.labels().token(label);
-    return catalog.key(token) != null || !catalog.uniqueIndexes(token).isEmpty();
+  public static boolean hasKey(String label, Catalog catalog) {
+    return catalog.key(catalog.labels().token(label)) != null;
   }
 
-  /** Refuses a label that has a constraint, as one to be added or removed. */
-  public static void requireUnconstrained(String label, Catalog catalog) {
-    if (isConstrained(label, catalog)) {
+  /** Refuses a label that has a key, as one to be added or removed. */
+  public static void requireNoKey(String label, Catalog catalog) {
+    if (hasKey(label, catalog)) {
       throw new KeystoneException(
           ErrorCode.CONSTRAINT_VIOLATED,
-          ("The label `%s` has a constraint, and so identifies its nodes. It cannot be added to a node or"
+          ("The label `%s` has a key constraint, and so identifies its nodes. It cannot be added to a node or"
                   + " removed from one, and a node can have only one such label")
               .formatted(label));
     }

@@ -39,12 +39,12 @@ class EditionsTest {
 
   private static Catalog building(long version, int percent) {
     Index index = new Index(1, "risk", false, 0, List.of(0), percent);
-    return Catalog.EMPTY.with(version, List.of(), List.of(index));
+    return Catalog.EMPTY.with(version, List.of(), List.of(index), List.of());
   }
 
   private static Catalog expiring(long version, long before) {
     Cutoffs cutoffs = Cutoffs.NONE.raisedTo(new Expiry(0, 0, before, Expiry.NEVER), version);
     return Catalog.EMPTY.with(
-        version, List.of(new TimeProperty(0, 0).with(null, cutoffs)), List.of());
+        version, List.of(new TimeProperty(0, 0).with(null, cutoffs)), List.of(), List.of());
   }
 }

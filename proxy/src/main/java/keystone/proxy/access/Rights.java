@@ -98,7 +98,7 @@ public record Rights(User.Role role, @Nullable List<String> labels, @Nullable Li
     }
   }
 
-  private void checkLabel(int label, Catalog catalog) {
+  public void checkLabel(int label, Catalog catalog) {
     // A label without a name is the system's own, or comes from an element id that nothing has.
     if (labels == null || label == Catalog.UNKNOWN || label >= catalog.labels().names().size()) {
       return;

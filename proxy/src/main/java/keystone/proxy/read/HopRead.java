@@ -58,9 +58,10 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
     this.verdicts = view.verdicts();
   }
 
-  void start() {
-    int[] targets = new int[hop.targetCount()];
-    Arrays.setAll(targets, target -> target);
+  /** Asks for a range of the targets. */
+  void start(int from, int to) {
+    int[] targets = new int[to - from];
+    Arrays.setAll(targets, target -> from + target);
     ask(targets, Part.FROM_THE_START, NO_NODES, Reason.WRONG_COPY);
   }
 

@@ -63,6 +63,18 @@ public final class ReadRouter {
     return start(view, hop);
   }
 
+  /** Starts a scan of a range of the partitions, in a view that did not start early. */
+  public keystone.query.graph.Read scan(ReadView view, ReadSpec scan, int from, int to) {
+    counts.hops++;
+    HopRead read =
+        new HopRead(
+            this,
+            view,
+            new Hop(scan, ReadInput.NONE, List.of(), routing.get().partitionCount(), true));
+    read.start(from, to);
+    return read;
+  }
+
   public ReadCounts counts() {
     return counts;
   }
@@ -74,7 +86,7 @@ public final class ReadRouter {
 
   HopRead start(ReadView view, Hop hop) {
     HopRead read = new HopRead(this, view, hop);
-    read.start();
+    read.start(0, hop.targetCount());
     return read;
   }
 

@@ -7,6 +7,8 @@ import keystone.model.Direction;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.UniqueCover;
+import keystone.model.catalog.UniqueEntries;
 import keystone.model.change.Change;
 import keystone.model.column.VertexColumn;
 import keystone.model.read.Limit;
@@ -14,6 +16,7 @@ import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
+import keystone.query.graph.EntryTable;
 import keystone.query.graph.Graph;
 import keystone.query.graph.Read;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +52,8 @@ public final class StagedDelete {
   public static void cancelFor(List<Change> changes, Graph graph) {
     DeleteList list = null;
     for (Change change : changes) {
-      if (change instanceof Change.DeleteVertex) {
+      if (change instanceof Change.DeleteVertex
+          && !UniqueEntries.isEntry(change.vertex().label())) {
         list = list == null ? new DeleteList(graph) : list;
         list.remove(change.vertex());
       }
@@ -101,12 +105,21 @@ public final class StagedDelete {
     }
     boolean last = halves < BATCH_EDGES && ids.equals(IdRange.ALL);
     if (last && mayFinish) {
+      releaseEntries(graph);
       graph.writes().deleteVertex(vertex);
       list.remove(vertex);
     } else {
       list.add(vertex, deleted.size());
     }
     return new Batch(deleted.size(), ids.next(halves, BATCH_EDGES), last);
+  }
+
+  private void releaseEntries(Graph graph) {
+    List<UniqueCover> covers = UniqueCover.ofCarrier(vertex.label(), graph.catalog());
+    PropertyMap row = covers.isEmpty() ? null : Records.fetch(graph, vertex);
+    if (row != null) {
+      new EntryTable(graph).release(EntryTable.claimsOf(vertex, row, covers));
+    }
   }
 
   private static ReadSpec edgesIn(IdRange ids) {

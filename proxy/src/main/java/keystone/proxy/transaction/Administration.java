@@ -40,7 +40,30 @@ public final class Administration implements Transactor, AutoCloseable {
   }
 
   /** A version that stays readable, with its catalog. */
-  public record Pinned(long version, Catalog catalog, Reader reader) {}
+  public final class Pinned {
+    private final ReadView view;
+
+    private Pinned(Snapshot snapshot) {
+      this.view = new ReadView(snapshot, lifeline, () -> {});
+    }
+
+    public long version() {
+      return view.snapshot().version();
+    }
+
+    public Catalog catalog() {
+      return view.snapshot().catalog();
+    }
+
+    public Reader reader() {
+      return readerAt(view.snapshot());
+    }
+
+    /** For scans of vertices in a range of the partitions. */
+    Reader ofPartitions(int from, int to) {
+      return (scan, _) -> lane.reads.scan(view, scan, from, to);
+    }
+  }
 
   Administration(Lane lane) {
     this.lane = lane;
@@ -87,8 +110,12 @@ public final class Administration implements Transactor, AutoCloseable {
 
   @Override
   public void reopen(Catalog.Fence fence) {
-    lane.directory.submit(
-        new SessionCommand.OpenFence(fence.session(), fence.labels(), fence.types()), _ -> {});
+    submit(new SessionCommand.OpenFence(fence.session(), fence.labels(), fence.types()));
+  }
+
+  /** Does not wait. The command is resent for as long as the session lives. */
+  void submit(SessionCommand command) {
+    lane.directory.submit(command, _ -> {});
   }
 
   /** Publishes a key. The caller must have found the label empty behind this fence. */
@@ -130,7 +157,7 @@ public final class Administration implements Transactor, AutoCloseable {
   public <T> T readPinned(Function<Pinned, T> work) {
     return atNewVersion(snapshot -> {
       snapshot.makeLasting();
-      return work.apply(new Pinned(snapshot.version(), snapshot.catalog(), readerAt(snapshot)));
+      return work.apply(new Pinned(snapshot));
     });
   }
 

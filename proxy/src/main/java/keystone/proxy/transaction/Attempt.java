@@ -252,6 +252,16 @@ final class Attempt implements Graph {
   }
 
   @Override
+  public void requireReadable(int label) {
+    rights.checkLabel(label, catalog);
+  }
+
+  @Override
+  public void requireWritesAllowed() {
+    rights.checkWrites(writes.changes(), catalog);
+  }
+
+  @Override
   public WriteSet writes() {
     return writes;
   }
@@ -307,7 +317,11 @@ final class Attempt implements Graph {
   @Override
   public boolean changeSchema(SchemaCommand command) {
     try (Administration administration = administer()) {
-      boolean changed = new SchemaChanges(administration).apply(command);
+      // A build may take hours, and the attempt reads nothing more.
+      view.close();
+      boolean changed =
+          new SchemaChanges(administration, new UniqueChanges(administration, lane.loop, lifeline))
+              .apply(command);
       if (changed) {
         Audit.record(identity, "ran " + command);
       }

@@ -44,7 +44,7 @@ final class IndexChanges {
 
   /** Returns false if IF EXISTS left nothing to do. */
   boolean drop(SchemaCommand.DropIndex drop) {
-    if (isConstraint(drop.name(), administration.catalog())) {
+    if (administration.catalog().unique(drop.name()) != null) {
       throw new KeystoneException(
           ErrorCode.INDEX_DROP_FAILED,
           "The index " + drop.name() + " belongs to a constraint. Use DROP CONSTRAINT");
@@ -55,11 +55,6 @@ final class IndexChanges {
           ErrorCode.INDEX_DROP_FAILED, "There is no index named " + drop.name());
     }
     return dropped;
-  }
-
-  static boolean isConstraint(String name, Catalog catalog) {
-    return catalog.indexes().stream()
-        .anyMatch(index -> index.unique() && index.name().equals(name));
   }
 
   /** Different for each definition, so that IF NOT EXISTS never mistakes one for another. */

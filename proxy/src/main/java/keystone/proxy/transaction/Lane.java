@@ -136,6 +136,19 @@ public final class Lane implements Database {
     });
   }
 
+  /** Has this lane take up unfinished work on unique constraints. Any thread may call, once. */
+  public void startUniqueUpkeep() {
+    loop.execute(() -> {
+      Administration administration = administer();
+      Janitor janitor = new Janitor(loop, administration);
+      Fiber.start(
+          loop,
+          () ->
+              janitor.repeat(
+                  UniqueChanges.PAUSE_NANOS, () -> UniqueChanges.resumeAny(administration, loop)));
+    });
+  }
+
   /** Has this lane keep the process's filters of outliers. Any thread may call, once. */
   public void startOutlierUpkeep() {
     loop.execute(() -> {

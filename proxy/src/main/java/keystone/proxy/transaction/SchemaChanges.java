@@ -8,6 +8,7 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
+import keystone.model.catalog.Unique;
 import keystone.model.read.Comparison;
 import keystone.model.read.Filter;
 import keystone.model.read.Limit;
@@ -24,9 +25,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class SchemaChanges {
   private final Administration administration;
+  private final UniqueChanges uniques;
 
-  SchemaChanges(Administration administration) {
+  SchemaChanges(Administration administration, UniqueChanges uniques) {
     this.administration = administration;
+    this.uniques = uniques;
   }
 
   /** Returns false if IF EXISTS or IF NOT EXISTS left nothing to do. */
@@ -39,7 +42,7 @@ final class SchemaChanges {
     };
   }
 
-  /** A label's first constraint on one property is its key. Any other is a unique index. */
+  /** An empty label's first constraint on one property is its key. Any other has entries. */
   private boolean create(SchemaCommand.CreateConstraint create) {
     Catalog catalog =
         administration.createTokens(List.of(create.label()), List.of(), create.properties());
@@ -49,52 +52,71 @@ final class SchemaChanges {
     String name =
         Objects.requireNonNullElse(
             create.name(), create.label() + "_" + String.join("_", create.properties()));
-    if (existsAlready(create, name, properties, catalog)) {
+    if (!existsAlready(create, name, properties, catalog)
+        && properties.size() == 1
+        && declareKey(new Catalog.Key(name, label, properties.getFirst()), catalog)) {
+      return true;
+    }
+    Catalog latest = administration.catalog();
+    if (existsAlready(create, name, properties, latest)) {
+      latest.declaredUniques().stream()
+          .filter(
+              unique -> unique.name().equals(create.name()) || isLike(unique, label, properties))
+          .forEach(unique -> uniques.join(unique.id()));
       return false;
     }
+    if (create.required()) {
+      throw KeystoneException.unsupported(
+          "IS KEY on several properties, beside a label's key, or on a label that has vertices (IS UNIQUE works),");
+    }
+    try {
+      uniques.create(new SessionCommand.DeclareUnique(name, label, properties));
+      return true;
+    } catch (KeystoneException e) {
+      if (e.code() == ErrorCode.SCHEMA_RULE_EXISTS
+          && existsAlready(create, name, properties, administration.catalog())) {
+        return create(create);
+      }
+      throw e;
+    }
+  }
+
+  /** Returns false if the label has a key, or vertices. One that has is not closed to find out. */
+  private boolean declareKey(Catalog.Key key, Catalog catalog) {
     List<LabelMarks.Mark> marks =
-        LabelMarks.giving(create.label(), catalog.labels(), catalog.properties());
+        LabelMarks.giving(
+            catalog.labels().name(key.label()), catalog.labels(), catalog.properties());
+    if (!canTake(key, marks, catalog)) {
+      return false;
+    }
     int[] closed =
-        IntStream.concat(IntStream.of(label), marks.stream().mapToInt(LabelMarks.Mark::carrier))
+        IntStream.concat(
+                IntStream.of(key.label()), marks.stream().mapToInt(LabelMarks.Mark::carrier))
             .toArray();
     Catalog.Fence fence = administration.closeNames(closed, new int[0]);
     try {
-      Catalog fenced = administration.catalog();
-      if (existsAlready(create, name, properties, fenced)) {
-        return false;
+      boolean free = canTake(key, marks, administration.catalog());
+      if (free) {
+        administration.declareKey(fence, key);
       }
-      boolean isKey = properties.size() == 1 && fenced.key(label) == null;
-      if (create.required() && !isKey) {
-        throw KeystoneException.unsupported(
-            "IS KEY on several properties, or beside a label's key (IS UNIQUE works),");
-      }
-      if (!isEmpty(label) || !marks.stream().allMatch(this::isUnused)) {
-        throw new KeystoneException(
-            ErrorCode.CONSTRAINT_CREATION_FAILED,
-            "The label "
-                + create.label()
-                + " already has vertices. A constraint must be declared before the first is created");
-      }
-      if (isKey) {
-        administration.declareKey(fence, new Catalog.Key(name, label, properties.getFirst()));
-      } else {
-        administration.change(
-            new SessionCommand.DeclareUnique(
-                fence.session(), new SessionCommand.CreateIndex(name, false, label, properties)));
-      }
-      return true;
+      return free;
     } finally {
       administration.reopen(fence);
     }
+  }
+
+  private boolean canTake(Catalog.Key key, List<LabelMarks.Mark> marks, Catalog catalog) {
+    return catalog.key(key.label()) == null
+        && isEmpty(key.label())
+        && marks.stream().allMatch(this::isUnused);
   }
 
   private boolean drop(SchemaCommand.DropConstraint drop) {
     Catalog catalog = administration.catalog();
     Catalog.Key key = named(catalog, drop.name());
     if (key == null) {
-      return (IndexChanges.isConstraint(drop.name(), catalog)
-              && administration.change(new SessionCommand.DropIndex(drop.name())).value() != 0)
-          || absent(drop);
+      Unique unique = catalog.unique(drop.name());
+      return (unique != null && uniques.drop(unique.id())) || absent(drop);
     }
     Catalog.Fence fence = administration.closeNames(new int[] {key.label()}, new int[0]);
     try {
@@ -140,18 +162,21 @@ final class SchemaChanges {
     int label = catalog.labels().token(create.label());
     boolean same =
         properties.equals(List.of(catalog.keyProperty(label)))
-            || catalog.uniqueIndexes(label).stream()
-                .anyMatch(index -> index.properties().equals(properties));
+            || catalog.declaredUniques().stream()
+                .anyMatch(unique -> isLike(unique, label, properties));
     // Two generated names may be alike, as for a_b and (a, b), and that must not pass for existing.
     boolean namesake =
-        create.name() != null
-            && (named(catalog, name) != null || IndexChanges.isConstraint(name, catalog));
+        create.name() != null && (named(catalog, name) != null || catalog.unique(name) != null);
     if ((same || namesake) && !create.ifNotExists()) {
       throw new KeystoneException(
           ErrorCode.SCHEMA_RULE_EXISTS,
           "The constraint " + name + ", or one like it, already exists");
     }
     return same || namesake;
+  }
+
+  private static boolean isLike(Unique unique, int label, List<Integer> properties) {
+    return unique.label() == label && unique.properties().equals(properties);
   }
 
   private static boolean absent(SchemaCommand.DropConstraint drop) {

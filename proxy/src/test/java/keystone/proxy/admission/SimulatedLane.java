@@ -47,7 +47,7 @@ final class SimulatedLane {
         new TeamLedger.Settings(
             new Catalog(
                 ++version, 0, none, none, none, List.of(), List.of(), List.of(), List.of(),
-                List.of(), sorted),
+                List.of(), List.of(), sorted),
             proxies);
   }
 

@@ -171,6 +171,11 @@ public final class Execution implements Environment, AutoCloseable {
     return mutations;
   }
 
+  /** Whether this part of the run has begun to write. */
+  public boolean hasMutations() {
+    return mutations != null;
+  }
+
   /** Makes the checks that wait for the statement's end, and returns its update counters. */
   public Map<Counter, Long> complete() {
     return mutations == null ? committed : mutations.complete();

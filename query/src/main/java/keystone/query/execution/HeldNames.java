@@ -11,9 +11,8 @@ import keystone.model.catalog.LabelMarks;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The name that a MERGE holds when it creates a vertex that has no key, or a writer of unique
- * values. Equal properties give equal names in every process, so two such writers conflict. A
- * collision only causes a needless replay.
+ * The name that a MERGE holds when it creates a vertex that has no key. Equal properties give equal
+ * names in every process, so two such writers conflict. A collision only causes a needless replay.
  */
 public final class HeldNames {
   private HeldNames() {}

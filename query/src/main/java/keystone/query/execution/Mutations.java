@@ -49,6 +49,10 @@ public final class Mutations {
     this.expired = new ExpiredWrites(execution);
   }
 
+  public UniqueValues uniqueValues() {
+    return unique;
+  }
+
   /** Lets expressions read a vertex that {@link #createVertex} is about to be called for. */
   public void announceVertex(VertexId vertex, PropertyMap row) {
     if (halvesLeft.containsKey(vertex)) {
@@ -91,7 +95,7 @@ public final class Mutations {
     announceVertex(vertex, row);
     entities.keyGiven(standIn, vertex);
     unique.forget(standIn);
-    unique.note(vertex, row);
+    unique.creating(vertex);
     writes.putVertex(vertex, row);
     for (EdgeValue old : edges) {
       EdgeValue edge = replacements.edge(old, replacements.count());
@@ -107,7 +111,7 @@ public final class Mutations {
       marks += isMark(row.keyAt(i)) ? 1 : 0;
     }
     writes.putVertex(vertex, row);
-    unique.note(vertex, row);
+    unique.creating(vertex);
     boolean keyed = execution.catalog().key(vertex.label()) != null && !entities.isKeyless(vertex);
     count(Counter.NODES_CREATED, 1);
     count(Counter.LABELS_ADDED, marks + (vertex.label() == Catalog.UNLABELLED ? 0 : 1));
@@ -144,9 +148,9 @@ public final class Mutations {
     if (stored.size() == 0) {
       writes.noteLock();
     }
+    unique.patching(vertex, stored);
     writes.patchVertex(vertex, stored);
     entities.patched(vertex, stored);
-    unique.note(vertex, stored);
     count(Counter.PROPERTIES_SET, stored.size());
   }
 
@@ -171,7 +175,7 @@ public final class Mutations {
     PropertyMap patch = PropertyMap.EMPTY;
     for (String label : labels) {
       if (entities.labels(vertex).contains(label) != present) {
-        LabelMarks.requireUnconstrained(label, execution.catalog());
+        LabelMarks.requireNoKey(label, execution.catalog());
         patch =
             patch.with(markToken(carrier, label), present == label.equals(carrier) ? null : true);
       }
@@ -179,6 +183,7 @@ public final class Mutations {
     if (patch.size() == 0) {
       writes.noteLock();
     }
+    unique.patching(vertex, patch);
     writes.patchVertex(vertex, patch);
     entities.patched(vertex, patch);
     count(present ? Counter.LABELS_ADDED : Counter.LABELS_REMOVED, patch.size());
@@ -200,6 +205,7 @@ public final class Mutations {
    * @param halves how many edge halves it still stores; the statement must go on to delete them
    */
   public void delete(VertexId vertex, long halves) {
+    unique.changing(vertex);
     if (entities.markDeleted(vertex)) {
       expired.takeAt(vertex).forEach(this::delete);
       writes.deleteVertex(vertex);
@@ -232,7 +238,7 @@ public final class Mutations {
           "Cannot delete a node that still has relationships. Delete them in the same statement,"
               + " or use DETACH DELETE.");
     }
-    unique.check();
+    unique.settle();
     Map<Counter, Long> counters = new EnumMap<>(Counter.class);
     for (Counter counter : COUNTERS) {
       if (counts[counter.ordinal()] != 0) {

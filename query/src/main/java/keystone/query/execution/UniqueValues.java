@@ -1,145 +1,214 @@
 package keystone.query.execution;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.UniqueCover;
 import keystone.model.column.Column;
-import keystone.model.read.Comparison;
-import keystone.model.read.Filter;
-import keystone.model.read.Limit;
-import keystone.model.read.Projection;
-import keystone.model.read.ReadInput;
-import keystone.model.read.ReadSpec;
-import keystone.model.read.Rows;
-import keystone.model.value.Values;
 import keystone.query.batch.Batch;
-import keystone.query.batch.Grouper;
-import keystone.query.graph.Footprint;
-import keystone.query.graph.Read;
+import keystone.query.graph.EntryTable;
+import keystone.query.graph.EntryTable.Claim;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps unique constraints, at the end of a statement. A writer looks its values up at its own
- * version, and holds their name. So of two that give the same values, the later either finds the
- * first's vertex, or conflicts with it and finds it when replayed.
+ * Keeps the entries of unique constraints in step with one statement's writes (U1). It notes what
+ * each vertex claimed before the statement first changed that, and settles the differences at the
+ * statement's end, so vertices may swap their values.
  */
-final class UniqueValues {
+public final class UniqueValues {
   private final Execution execution;
-  private final Map<Catalog.Index, Set<VertexId>> written = new LinkedHashMap<>();
+  private final Map<VertexId, List<Claim>> claimedBefore = new LinkedHashMap<>();
+
+  // For lookups: who may have come to claim each entry, except the vertices changed since.
+  private final Map<VertexId, Set<VertexId>> claimants = new HashMap<>();
+  private final Set<VertexId> unlisted = new LinkedHashSet<>();
+
+  private final Map<Integer, List<UniqueCover>> coversByCarrier = new HashMap<>();
+  private long coversAsOf;
 
   UniqueValues(Execution execution) {
     this.execution = execution;
-    for (Catalog.Index index : execution.catalog().indexes()) {
-      if (index.unique()) {
-        written.put(index, new LinkedHashSet<>());
+  }
+
+  /** Fetches, in one round, the rows of those that a constraint may bind. */
+  public void prepareToDelete(Collection<VertexId> vertices) {
+    execution
+        .entities()
+        .load(vertices.stream().filter(vertex -> !coversOf(vertex).isEmpty()).toList());
+  }
+
+  /** The same for a column of values, some of which are about to get these patches. */
+  public void prepareToPatch(Column targets, IntFunction<PropertyMap> patches) {
+    if (execution.catalog().uniques().isEmpty()) {
+      return;
+    }
+    List<VertexId> affected = new ArrayList<>();
+    for (int row = 0; row < targets.size(); row++) {
+      if (targets.value(row) instanceof VertexId vertex
+          && !coversOf(vertex).isEmpty()
+          && affects(vertex, patches.apply(row))) {
+        affected.add(vertex);
       }
+    }
+    execution.entities().load(affected);
+  }
+
+  /** Call it for a vertex that was absent until now. */
+  void creating(VertexId vertex) {
+    if (!coversOf(vertex).isEmpty()) {
+      claimedBefore.putIfAbsent(vertex, List.of());
+      unlisted.add(vertex);
     }
   }
 
-  /** Notes that a vertex has been given these properties. */
-  void note(VertexId vertex, PropertyMap given) {
-    written.forEach((index, vertices) -> {
-      if (index.labelOrType() == vertex.label()
-          && index.properties().stream().anyMatch(property -> given.get(property) != null)) {
-        vertices.add(vertex);
+  /** Call it before the write. Reading the row also keeps the transaction from being blind. */
+  void patching(VertexId vertex, PropertyMap patch) {
+    if (affects(vertex, patch)) {
+      changing(vertex);
+    }
+  }
+
+  /** Call it before the write. */
+  void changing(VertexId vertex) {
+    if (!coversOf(vertex).isEmpty()) {
+      if (!claimedBefore.containsKey(vertex)) {
+        claimedBefore.put(vertex, claimsOf(vertex));
       }
-    });
+      unlisted.add(vertex);
+    }
   }
 
   /** For a stand-in that has been replaced. */
-  void forget(VertexId vertex) {
-    written.values().forEach(vertices -> vertices.remove(vertex));
+  void forget(VertexId standIn) {
+    claimedBefore.remove(standIn);
+    unlisted.remove(standIn);
   }
 
-  /** Throws if a noted vertex now has the same values as another. */
-  void check() {
-    written.forEach((index, vertices) -> {
-      List<VertexId> alive =
-          vertices.stream().filter(vertex -> !execution.entities().isDeleted(vertex)).toList();
-      for (int from = 0; from < alive.size(); from += Batch.ROWS) {
-        try (Memory.Scope _ = execution.memory().enter()) {
-          check(index, alive.subList(from, Math.min(alive.size(), from + Batch.ROWS)));
-        }
-      }
-    });
-  }
-
-  private void check(Catalog.Index index, List<VertexId> vertices) {
-    execution.entities().load(vertices);
-    List<Object> entries = new ArrayList<>();
-    for (VertexId vertex : vertices) {
-      PropertyMap row = execution.entities().row(vertex);
-      List<@Nullable Object> entry =
-          index.properties().stream().<@Nullable Object>map(row::get).toList();
-      // Null and NaN equal nothing.
-      if (Boolean.TRUE.equals(Values.equal(entry, entry))) {
-        entries.add(entry);
-        PropertyMap named = PropertyMap.EMPTY;
-        for (int property : index.properties()) {
-          named = named.with(property, row.get(property));
-        }
-        execution
-            .graph()
-            .writes()
-            .holdName(HeldNames.of(vertex.label(), named, execution.catalog()));
-      }
+  /** At least the vertices that the statement has so far given an entry's values (U3). */
+  public List<VertexId> claimantsOf(VertexId entry) {
+    if (!unlisted.isEmpty()) {
+      // A subquery beside this one may come here while the rows are being read.
+      List<VertexId> changed = List.copyOf(unlisted);
+      inBatches(
+          changed,
+          some -> {
+            execution.entities().load(some);
+            for (VertexId vertex : some) {
+              for (Claim claim : claimsOf(vertex)) {
+                claimants.computeIfAbsent(claim.entry(), _ -> new LinkedHashSet<>(2)).add(vertex);
+              }
+            }
+          });
+      unlisted.clear();
     }
-    if (!entries.isEmpty()) {
-      requireOneOwnerEach(index, entries);
-    }
+    return claimants.getOrDefault(entry, Set.of()).stream()
+        .filter(claimedBefore::containsKey)
+        .toList();
   }
 
-  /** The read sees the transaction's own writes, so it finds each entry at least once. */
-  private void requireOneOwnerEach(Catalog.Index index, List<Object> entries) {
-    int[] properties = index.properties().stream().mapToInt(Integer::intValue).toArray();
-    List<Filter> filters =
-        IntStream.range(0, properties.length)
-            .mapToObj(i ->
-                new Filter(
-                    properties[i],
-                    Comparison.IN,
-                    entries.stream().map(entry -> ((List<?>) entry).get(i)).toList()))
-            .toList();
-    ReadSpec lookup =
-        new ReadSpec.Scan(
-            index.labelOrType(),
-            filters,
-            Limit.NONE,
-            new Projection(false, false, properties, false, false));
-    Grouper owners = new Grouper(properties.length);
-    int found = 0;
-    try (Read read = execution.open(lookup, ReadInput.NONE)) {
-      for (Rows rows = read.next(); rows != null; rows = read.next()) {
-        execution.memory().scope().grow(Footprint.ofChunk(rows));
-        Column[] values =
-            IntStream.range(0, properties.length).mapToObj(rows::property).toArray(Column[]::new);
-        int[] groups = owners.addAll(null, values);
-        for (int row = 0; row < rows.size(); row++) {
-          if (groups[row] != found++) {
-            throw duplicate(index);
+  /** Moves the entries, or throws if two vertices would have the same. */
+  void settle() {
+    if (claimedBefore.isEmpty()) {
+      return;
+    }
+    List<Claim> released = new ArrayList<>();
+    List<Claim> taken = new ArrayList<>();
+    inBatches(
+        List.copyOf(claimedBefore.keySet()),
+        some -> {
+          execution.entities().load(some);
+          for (VertexId vertex : some) {
+            List<Claim> before = requireNonNull(claimedBefore.get(vertex));
+            List<Claim> after = claimsOf(vertex);
+            before.stream().filter(claim -> !isAmong(claim, after)).forEach(released::add);
+            after.stream()
+                .filter(claim -> !claim.unique().isDropped() && !isAmong(claim, before))
+                .forEach(taken::add);
           }
+        });
+    EntryTable entries = new EntryTable(execution::open, execution.graph().writes());
+    inBatches(released, entries::release);
+    inBatches(
+        taken,
+        some -> {
+          Claim refused = entries.take(some);
+          if (refused != null) {
+            // The error would tell of a value in use, even to one who may not write this.
+            execution.graph().requireWritesAllowed();
+            throw duplicate(refused);
+          }
+        });
+  }
+
+  private boolean affects(VertexId vertex, PropertyMap patch) {
+    for (UniqueCover cover : coversOf(vertex)) {
+      for (int i = 0; i < patch.size(); i++) {
+        if (cover.dependsOn(patch.keyAt(i))) {
+          return true;
         }
       }
     }
+    return false;
   }
 
-  private KeystoneException duplicate(Catalog.Index index) {
+  private List<Claim> claimsOf(VertexId vertex) {
+    Entities entities = execution.entities();
+    return entities.isDeleted(vertex)
+        ? List.of()
+        : EntryTable.claimsOf(vertex, entities.row(vertex), coversOf(vertex));
+  }
+
+  private List<UniqueCover> coversOf(VertexId vertex) {
     Catalog catalog = execution.catalog();
+    if (catalog.uniques().isEmpty()) {
+      return List.of();
+    }
+    if (coversAsOf != catalog.version()) {
+      coversAsOf = catalog.version();
+      coversByCarrier.clear();
+    }
+    return coversByCarrier.computeIfAbsent(
+        vertex.label(), carrier -> UniqueCover.ofCarrier(carrier, catalog));
+  }
+
+  private <T> void inBatches(List<T> all, Consumer<List<T>> work) {
+    for (int from = 0; from < all.size(); from += Batch.ROWS) {
+      execution.checkpoint();
+      work.accept(all.subList(from, Math.min(all.size(), from + Batch.ROWS)));
+    }
+  }
+
+  private static boolean isAmong(Claim claim, List<Claim> others) {
+    return others.stream().anyMatch(other -> other.entry().equals(claim.entry()));
+  }
+
+  private KeystoneException duplicate(Claim claim) {
+    UniqueCover cover =
+        coversOf(claim.owner()).stream()
+            .filter(each -> each.unique().id() == claim.unique().id())
+            .findAny()
+            .orElseThrow();
+    List<@Nullable Object> values =
+        cover.values(claim.owner(), execution.entities().row(claim.owner())::get);
     return new KeystoneException(
         ErrorCode.CONSTRAINT_VIOLATED,
-        "A node already exists with label `%s` and the same %s, which the constraint `%s` forbids"
+        "A node already exists with %s, which the constraint `%s` forbids"
             .formatted(
-                catalog.labels().name(index.labelOrType()),
-                index.properties().stream().map(catalog.properties()::name).toList(),
-                index.name()));
+                EntryTable.describe(claim.unique(), values, execution.catalog()),
+                claim.unique().name()));
   }
 }

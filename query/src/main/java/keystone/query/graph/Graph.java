@@ -38,6 +38,12 @@ public interface Graph {
     return open(spec, input);
   }
 
+  /** Throws if the user may not read the vertices of an identifying label. */
+  default void requireReadable(int label) {}
+
+  /** Throws now if the user may not make the changes so far, as the commit would. */
+  default void requireWritesAllowed() {}
+
   /** The transaction's buffered changes. The same object for all of its statements. */
   WriteSet writes();
 

@@ -96,7 +96,7 @@ final class CreatePlanner {
     PropertyMap marks = PropertyMap.EMPTY;
     for (String other : names) {
       if (!other.equals(identifying)) {
-        LabelMarks.requireUnconstrained(other, context.catalog);
+        LabelMarks.requireNoKey(other, context.catalog);
         marks = marks.with(context.propertyToWrite(LabelMarks.name(identifying, other)), true);
       }
     }

@@ -161,7 +161,7 @@ final class Effects {
         case Assignment.SetLabels change -> {
           labelChanges.add(change);
           change.labels().stream()
-              .filter(label -> !LabelMarks.isConstrained(label, context.catalog))
+              .filter(label -> !LabelMarks.hasKey(label, context.catalog))
               .forEach(label -> changed.add(new Part(Kind.LABEL, label)));
         }
         case Assignment.SetComputed one -> {

@@ -68,7 +68,7 @@ final class LabelPlanner {
   }
 
   private void noteMark(int carrier, String label) {
-    if (!LabelMarks.isConstrained(label, catalog)) {
+    if (!LabelMarks.hasKey(label, catalog)) {
       carriers.computeIfAbsent(label, _ -> new BitSet()).set(carrier);
     }
   }

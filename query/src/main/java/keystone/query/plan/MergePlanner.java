@@ -141,8 +141,7 @@ final class MergePlanner {
     return merge.pattern().nodes().stream()
         .flatMap(node -> Stream.ofNullable(node.labels()))
         .flatMap(test -> test.names().stream())
-        .anyMatch(
-            label -> changed.contains(label) && !LabelMarks.isConstrained(label, context.catalog));
+        .anyMatch(label -> changed.contains(label) && !LabelMarks.hasKey(label, context.catalog));
   }
 
   /** Whether one row's actions could change what a later row matches, or see what it creates. */

@@ -1,6 +1,7 @@
 package keystone.query.plan;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -47,6 +48,8 @@ final class Predicates {
 
   private final Builder builder;
   private final Set<String> fresh;
+  // Each node's tests of labels as they were written, before any became a test of marks.
+  private final Map<String, List<LabelExpression>> labelTests = new HashMap<>();
   private final Set<Term> pending = new LinkedHashSet<>();
   private final Map<String, List<Term>> pendingByVariable = new HashMap<>();
 
@@ -55,6 +58,7 @@ final class Predicates {
     this.fresh = pattern.fresh;
     pattern.predicates.forEach(this::add);
     for (String node : pattern.nodes) {
+      labelTests.put(node, labelTermsOf(node).stream().map(Predicates::labelsIn).toList());
       labelTermsOf(node)
           .forEach(
               term -> builder.context.noteRead(UnknownName.Kind.LABEL, labelsIn(term).names()));
@@ -115,6 +119,23 @@ final class Predicates {
   int labelOf(String node) {
     return builder.context.labels.soleLabel(
         labelTermsOf(node).stream().map(Predicates::labelsIn).toList());
+  }
+
+  /** The identifying labels that a node may have. */
+  BitSet possibleLabels(String node) {
+    return builder
+        .context
+        .labels
+        .passing(new LabelExpression.AllOf(labelTests.getOrDefault(node, List.of())))
+        .may();
+  }
+
+  /** Whether only vertices that have the label can match a node. */
+  boolean mustHave(String node, String label) {
+    LabelExpression name = new LabelExpression.Name(label);
+    int sole = labelOf(node);
+    return labelTests.getOrDefault(node, List.of()).contains(name)
+        || (sole >= 0 && builder.context.labels.passing(name).must().get(sole));
   }
 
   /** The terms that only test a node's labels. */

@@ -21,7 +21,10 @@ import keystone.query.expression.VertexByKey;
 import keystone.query.expression.VerticesById;
 import org.jspecify.annotations.Nullable;
 
-/** Binds the nodes of a MATCH that no link leads to: by their keys, or else by a scan. */
+/**
+ * Binds the nodes of a MATCH that no link leads to: by their keys or unique values, or else by a
+ * scan.
+ */
 final class StartPlanner {
   private final Builder builder;
   private final PlanContext context;
@@ -79,6 +82,7 @@ final class StartPlanner {
     Predicates.Test keys = keyTest(node, Comparison.IN);
     Expression elementIds = idTest(node, ScalarFunction.ELEMENT_ID);
     Expression numbers = idTest(node, ScalarFunction.ID);
+    UniqueSeek seek = UniqueSeek.find(node, context, predicates);
     if (candidates != null) {
       bind(node, builder.unwind(builder.compile(candidates), node), ReadSpec.ANY_LABEL);
     } else if (keys != null) {
@@ -95,6 +99,8 @@ final class StartPlanner {
               (v, execution) -> verticesOf(v[0], execution.catalog()));
       bind(node, builder.unwind(ids, node), ReadSpec.ANY_LABEL);
       checkExists(node);
+    } else if (seek != null) {
+      bind(node, seek.plan(builder, predicates), predicates.labelOf(node));
     } else if (numbers != null) {
       Evaluator ids = new VerticesById(predicates.labelOf(node), builder.compile(numbers));
       bind(node, builder.unwind(ids, node), ReadSpec.ANY_LABEL);
@@ -115,7 +121,8 @@ final class StartPlanner {
     }
     if (keyTest(node, Comparison.IN) != null
         || idTest(node, ScalarFunction.ELEMENT_ID) != null
-        || idTest(node, ScalarFunction.ID) != null) {
+        || idTest(node, ScalarFunction.ID) != null
+        || UniqueSeek.find(node, context, predicates) != null) {
       return Integer.MAX_VALUE - 1;
     }
     return scans.merit(node);

@@ -6,9 +6,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Unique;
 import keystone.query.batch.Columns;
 import keystone.query.execution.Execution;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +21,34 @@ final class IndexProcedures {
 
   private IndexProcedures() {}
 
-  static List<?> describe(Catalog.Index index, Catalog catalog) {
+  /** The entries of a unique constraint are listed as an index, which it owns. */
+  static List<List<?>> list(Catalog catalog) {
+    return Stream.<List<?>>concat(
+            catalog.declaredIndexes().stream().map(index -> describe(index, null, catalog)),
+            catalog.declaredUniques().stream()
+                .map(unique -> describe(asIndex(unique), unique.name(), catalog)))
+        .toList();
+  }
+
+  private static Catalog.Index asIndex(Unique unique) {
+    return new Catalog.Index(
+        unique.id(),
+        unique.name(),
+        false,
+        unique.label(),
+        unique.properties(),
+        unique.isReady() ? 100 : unique.percent());
+  }
+
+  private static List<Catalog.Index> parts(Catalog catalog) {
+    return Stream.concat(
+            catalog.indexes().stream(),
+            catalog.declaredUniques().stream().map(IndexProcedures::asIndex))
+        .toList();
+  }
+
+  private static List<?> describe(
+      Catalog.Index index, @Nullable String constraint, Catalog catalog) {
     return Arrays.<@Nullable Object>asList(
         (long) index.id(),
         index.name(),
@@ -29,7 +58,7 @@ final class IndexProcedures {
         index.onEdges() ? "RELATIONSHIP" : "NODE",
         List.of((index.onEdges() ? catalog.types() : catalog.labels()).name(index.labelOrType())),
         index.properties().stream().map(catalog.properties()::name).toList(),
-        index.unique() ? index.name() : null);
+        constraint);
   }
 
   /**
@@ -39,7 +68,7 @@ final class IndexProcedures {
    */
   static List<List<?>> await(Execution execution, @Nullable String name, List<?> timeout) {
     Set<Integer> awaited = new HashSet<>();
-    for (Catalog.Index index : execution.catalog().indexes()) {
+    for (Catalog.Index index : parts(execution.catalog())) {
       if (name == null || index.name().equals(name)) {
         awaited.add(index.id());
       }
@@ -51,10 +80,19 @@ final class IndexProcedures {
     if (!(given instanceof Long seconds)) {
       throw Columns.mismatch("a whole number of seconds", given);
     }
+    Unique named = name == null ? null : execution.catalog().unique(name);
     Predicate<Catalog> ready =
-        catalog ->
-            catalog.indexes().stream()
-                .allMatch(index -> index.ready() || !awaited.contains(index.id()));
+        catalog -> {
+          if (named != null
+              && catalog.declaredUniques().stream()
+                  .noneMatch(unique -> unique.id() == named.id())) {
+            throw new KeystoneException(
+                ErrorCode.INDEX_NOT_FOUND,
+                "The constraint " + name + " has been dropped, or its build has found duplicates");
+          }
+          return parts(catalog).stream()
+              .allMatch(index -> index.ready() || !awaited.contains(index.id()));
+        };
     if (!execution
         .graph()
         .awaitCatalog(ready, Duration.ofSeconds(Math.clamp(seconds, 0, Integer.MAX_VALUE)))) {

@@ -12,6 +12,7 @@ import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.NameLimits;
 import keystone.model.catalog.Team;
 import keystone.model.catalog.Tokens;
+import keystone.model.catalog.Unique;
 import keystone.model.catalog.User;
 import keystone.query.batch.Columns;
 import keystone.query.execution.Execution;
@@ -100,8 +101,8 @@ final class Procedures {
                 arguments.size() > 2 ? window(arguments.get(2)) : 0);
         yield List.of();
       }
-      case INDEXES ->
-          rows(catalog.declaredIndexes(), index -> IndexProcedures.describe(index, catalog));
+      case INDEXES -> IndexProcedures.list(catalog);
+      case CHECK_CONSTRAINT -> List.of(EntryCheck.run(execution, name(arguments.getFirst())));
       case SET_RETENTION -> {
         execution.graph().changeExpiry(ExpiryProcedures.retention(arguments));
         yield List.of();
@@ -138,17 +139,17 @@ final class Procedures {
               List.of(catalog.labels().name(key.label())),
               List.of(catalog.properties().name(key.property()))));
     }
-    for (Catalog.Index index : catalog.indexes()) {
-      if (index.unique()) {
+    for (Unique unique : catalog.uniques()) {
+      if (unique.isReady()) {
         // A key's id is its label's token.
         all.add(
             List.of(
-                (long) NameLimits.MAX_NAMES + index.id(),
-                index.name(),
+                (long) NameLimits.MAX_NAMES + unique.id(),
+                unique.name(),
                 "UNIQUENESS",
                 "NODE",
-                List.of(catalog.labels().name(index.labelOrType())),
-                index.properties().stream().map(catalog.properties()::name).toList()));
+                List.of(catalog.labels().name(unique.label())),
+                unique.properties().stream().map(catalog.properties()::name).toList()));
       }
     }
     return all;

@@ -13,12 +13,16 @@ import keystone.query.expression.Elements;
 public final class UnwindStep extends StreamingStep {
   private final Evaluator list;
   private final int slot;
-  private final String name;
+  private final Description description;
 
   public UnwindStep(Evaluator list, int slot, String name) {
+    this(list, slot, new Description("Unwind", name));
+  }
+
+  public UnwindStep(Evaluator list, int slot, Description description) {
     this.list = list;
     this.slot = slot;
-    this.name = name;
+    this.description = description;
   }
 
   @Override
@@ -36,6 +40,6 @@ public final class UnwindStep extends StreamingStep {
 
   @Override
   public Description describe() {
-    return new Description("Unwind", name);
+    return description;
   }
 }

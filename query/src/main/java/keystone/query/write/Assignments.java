@@ -102,6 +102,11 @@ public record Assignments(List<Item> items, boolean dependent, List<Evaluator> v
     Column[] values = Evaluator.evaluateAll(item.properties().evaluators(), batch, execution);
     if (batch.size() > 1 && (item.replace() || mayRemove(values))) {
       execution.entities().load(targets);
+    } else if (batch.size() > 1) {
+      execution
+          .mutations()
+          .uniqueValues()
+          .prepareToPatch(targets, row -> item.properties().patch(execution, values, row));
     }
     return row -> {
       Object target = targets.value(row);

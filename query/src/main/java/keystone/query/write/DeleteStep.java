@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import keystone.model.Direction;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
@@ -89,6 +90,10 @@ public final class DeleteStep extends WritingStep {
     List<Rows> chunks = new ArrayList<>();
     Memory.Reservation memory = execution.reserve();
     try (Read read = execution.open(allEdges(), ReadInput.of(vertices))) {
+      execution
+          .mutations()
+          .uniqueValues()
+          .prepareToDelete(IntStream.range(0, vertices.size()).mapToObj(vertices::get).toList());
       for (Rows rows = read.next(); rows != null; rows = read.next()) {
         for (int group = 0; group < rows.groupCount(); group++) {
           halves[rows.input(group)] += rows.end(group) - rows.start(group);

@@ -6,11 +6,13 @@ import java.util.Objects;
 import keystone.cypher.ast.SchemaCommand;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Unique;
 
 /** A catalog that changes at once, with none of the directory's checks. */
 final class MemorySchema {
   private final List<Catalog.Key> keys = new ArrayList<>();
   private final List<Catalog.TimeProperty> timeProperties = new ArrayList<>();
+  private final List<Unique> uniques = new ArrayList<>();
   private Catalog catalog = Catalog.EMPTY;
 
   Catalog catalog() {
@@ -27,6 +29,10 @@ final class MemorySchema {
             catalog.properties().with(properties),
             List.copyOf(keys),
             List.copyOf(timeProperties),
+            List.of(),
+            List.of(),
+            List.copyOf(uniques),
+            List.of(),
             List.of());
   }
 
@@ -36,8 +42,25 @@ final class MemorySchema {
     }
     createTokens(List.of(key.label()), List.of(), key.properties());
     int label = catalog.labels().token(key.label());
-    if (catalog.key(label) != null) {
+    List<Integer> properties = key.properties().stream().map(catalog.properties()::token).toList();
+    if (properties.equals(List.of(catalog.keyProperty(label)))) {
       return false;
+    }
+    if (catalog.key(label) != null || properties.size() > 1) {
+      // Nothing is built, so the label must be empty.
+      int id = uniques.size();
+      uniques.add(
+          new Unique(
+              id,
+              "unique" + id,
+              label,
+              properties,
+              Unique.FIRST_ENTRY_LABEL + id,
+              Unique.State.READY,
+              0,
+              Unique.NO_WORKER));
+      publish();
+      return true;
     }
     String name = Objects.requireNonNullElse(key.name(), key.label() + "_key");
     keys.add(new Catalog.Key(name, label, catalog.properties().token(key.properties().getFirst())));

@@ -41,7 +41,7 @@ public final class CommitOrder {
    * Call it after each entry of the directory's log, with a lookup that gives 0 for "not
    * committed".
    */
-  List<Commit> newlyCommitted(ToLongFunction<TransactionId> commitVersion) {
+  void onEntry(ToLongFunction<TransactionId> commitVersion) {
     List<Commit> found = new ArrayList<>();
     undecided.forEach((id, operation) -> {
       long version = commitVersion.applyAsLong(id);
@@ -53,7 +53,6 @@ public final class CommitOrder {
       undecided.remove(commit.id);
       commits.put(commit.id, commit);
     }
-    return found;
   }
 
   /** An expiry takes effect where its cutoff, which gives away its number, enters the catalog. */

@@ -42,26 +42,65 @@ public final class HistoryCheck {
     }
     advance(graph, future, Long.MAX_VALUE, history);
     checkWhatWritesRead(history, commits);
+    checkSeats(history, commits);
+  }
+
+  /**
+   * Seats are never shared while the constraint is ready, and each clash that was reported is real.
+   */
+  private static void checkSeats(History history, List<Commit> commits) {
+    List<History.Clash> open = new ArrayList<>(history.clashes());
+    replay(
+        history,
+        commits,
+        (graph, from, until) -> {
+          open.removeIf(clash ->
+              clash.floor() < until
+                  && clash.ceiling() >= from
+                  && (clash.write() == null
+                      ? graph.hasSharedSeat()
+                      : clash.write().couldClash(graph)));
+          if (graph.hasSharedSeat()
+              && history.readyVersions().stream()
+                  .anyMatch(ready -> ready >= from && ready < until)) {
+            throw new AssertionError(
+                "two members share a seat at version " + from + ", under a unique constraint");
+          }
+        });
+    if (!open.isEmpty()) {
+      throw new AssertionError(open.getFirst() + " is true of no version that it could have read");
+    }
+  }
+
+  /** Looks at the graph as it is from one version until just before another. */
+  private interface Stretch {
+    void visit(Graph graph, long from, long until);
+  }
+
+  private static void replay(History history, List<Commit> commits, Stretch each) {
+    Graph graph = new Graph();
+    ArrayDeque<Commit> future = new ArrayDeque<>(commits);
+    long from = 0;
+    while (!future.isEmpty()) {
+      long until = future.getFirst().version();
+      each.visit(graph, from, until);
+      advance(graph, future, until, history);
+      from = until;
+    }
+    each.visit(graph, from, Long.MAX_VALUE);
   }
 
   /** A write must have read a version that holds every write acknowledged before it began. */
   private static void checkWhatWritesRead(History history, List<Commit> commits) {
-    Graph graph = new Graph();
-    ArrayDeque<Commit> future = new ArrayDeque<>(commits);
     List<History.Reply> open = new ArrayList<>(history.replies());
-    for (long version = 0; ; ) {
-      long from = version;
-      long until = future.isEmpty() ? Long.MAX_VALUE : future.getFirst().version();
-      open.removeIf(reply ->
-          reply.floor() < until
-              && reply.ceiling() >= from
-              && reply.write().couldReply(graph, reply.changed(), reply.saw()));
-      if (future.isEmpty()) {
-        break;
-      }
-      version = until;
-      advance(graph, future, version, history);
-    }
+    replay(
+        history,
+        commits,
+        (graph, from, until) ->
+            open.removeIf(reply ->
+                reply.floor() < until
+                    && reply.ceiling() >= from
+                    && reply.write().couldReply(graph, reply.changed(), reply.saw())));
     if (!open.isEmpty()) {
       throw new AssertionError(open.getFirst() + " is true of no version that it could have read");
     }

@@ -68,10 +68,8 @@ public final class Observer {
       completeCopies.onEntry(before, truth);
       order.onCatalog(before.catalog(), truth.image().catalog());
       placements.onEntry(truth.image());
-      for (CommitOrder.Commit commit :
-          order.newlyCommitted(truth.sessions().decisions()::commitVersion)) {
-        preparedFirst.onCommit(commit.id(), commit.version());
-      }
+      order.onEntry(truth.sessions().decisions()::commitVersion);
+      preparedFirst.onEntry(truth.sessions().decisions()::commitVersion);
     }
   }
 

@@ -356,6 +356,7 @@ public final class SimCluster {
     Network network = process.newBatchingNetwork();
     List<Lane> made = Stream.generate(() -> core.newLane(process, network)).limit(lanes).toList();
     made.getLast().startOutlierUpkeep();
+    made.getLast().startUniqueUpkeep();
     made.forEach(lane -> onLane.accept(process, lane));
   }
 }

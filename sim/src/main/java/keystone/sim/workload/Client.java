@@ -98,7 +98,7 @@ public record Client(Database database, History history, RandomGenerator random)
     return ask(List.of(Question.values()));
   }
 
-  private boolean administer(String statement) {
+  boolean administer(String statement) {
     return administer(statement, Map.of());
   }
 
@@ -155,7 +155,10 @@ public record Client(Database database, History history, RandomGenerator random)
       }
       return true;
     } catch (KeystoneException e) {
-      if (e.code() != ErrorCode.OUTCOME_UNKNOWN) {
+      if (e.code() == ErrorCode.CONSTRAINT_VIOLATED) {
+        history.clashes().add(new History.Clash(write, floor, history.newestVersionSeen()));
+        history.denied().put(write.number(), e.getMessage());
+      } else if (e.code() != ErrorCode.OUTCOME_UNKNOWN) {
         requireExcusable(e, write);
         history.denied().put(write.number(), e.code() + ": " + e.getMessage());
       }
@@ -218,7 +221,7 @@ public record Client(Database database, History history, RandomGenerator random)
     Fiber.sleep(random.nextLong(random.nextInt(25) == 0 ? LONG_PAUSE_NANOS : USUAL_PAUSE_NANOS));
   }
 
-  private static void requireExcusable(KeystoneException failure, Object what) {
+  static void requireExcusable(KeystoneException failure, Object what) {
     if (!failure.code().isTransient() && failure.code() != ErrorCode.TIMED_OUT) {
       throw new AssertionError(what + " failed with an error that is not retryable", failure);
     }

@@ -1,11 +1,15 @@
 package keystone.sim.workload;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The workload's graph as plain maps: what the cluster should hold, one commit after another. */
@@ -18,6 +22,9 @@ public final class Graph {
 
   final NavigableMap<Long, Claim.Ticket> tickets = new TreeMap<>();
 
+  // Accounts by their numbers, and guests by their names.
+  final Map<Object, Long> seats = new LinkedHashMap<>();
+  final Set<Object> members = new LinkedHashSet<>();
   private final Map<String, Long> cutoffs = new TreeMap<>();
 
   record Account(long balance, long mark) {}
@@ -27,6 +34,20 @@ public final class Graph {
 
   List<Edge> edges(Predicate<Edge> test) {
     return new ArrayList<>(edges.values().stream().filter(test).toList());
+  }
+
+  Stream<Object> seatedMembers() {
+    return members.stream().filter(seats::containsKey);
+  }
+
+  boolean isTaken(long seat, Object asker) {
+    return seatedMembers()
+        .anyMatch(member -> !member.equals(asker) && Long.valueOf(seat).equals(seats.get(member)));
+  }
+
+  /** Whether two members have the same seat. */
+  public boolean hasSharedSeat() {
+    return seatedMembers().map(seats::get).distinct().count() < seatedMembers().count();
   }
 
   @Nullable Boolean flag(Object account) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** What every client asked and was told. */
 public final class History {
@@ -14,6 +15,8 @@ public final class History {
   private final Map<Long, String> deniedWith = new TreeMap<>();
   private final List<Answer> answers = new ArrayList<>();
   private final List<Reply> replies = new ArrayList<>();
+  private final List<Clash> clashes = new ArrayList<>();
+  private final List<Long> readyVersions = new ArrayList<>();
   private long newestVersionSeen;
   private long claims;
 
@@ -22,6 +25,22 @@ public final class History {
 
   /** What a write's client was told, which must be true of some version between two. */
   public record Reply(Write write, long floor, long ceiling, boolean changed, String saw) {}
+
+  /**
+   * An error that reported two members in one seat, which must be true of some version between two.
+   *
+   * @param write the write that was refused, or null for a build that failed
+   */
+  public record Clash(@Nullable Write write, long floor, long ceiling) {}
+
+  public List<Clash> clashes() {
+    return clashes;
+  }
+
+  /** Versions at which a client has seen the unique constraint to be ready. */
+  public List<Long> readyVersions() {
+    return readyVersions;
+  }
 
   public List<Reply> replies() {
     return replies;

@@ -33,6 +33,12 @@ public enum Question {
       "UNWIND range(0, $last) AS id MATCH (:Account {id: id})-[:PAID]->(b:Account) RETURN DISTINCT b.id, b.flag"),
   FLAGGED_PAYEES(
       "UNWIND range(0, $last) AS id MATCH (:Account {id: id})-[:PAID]->(b:Account) WHERE b.flag = true RETURN DISTINCT b.id, b.balance"),
+  // These go through the entries of a unique constraint while it is ready.
+  SEATED(
+      "UNWIND range(0, "
+          + Write.SEATS
+          + ") AS seat MATCH (m:Member {seat: seat}) RETURN seat, m.id"),
+  FRONT_ROW("MATCH (m:Member) WHERE m.seat IN [0.0, 1, 1.0] RETURN toInteger(m.seat), m.id"),
   // These go through an index where a segment has its file, and must not be able to tell.
   IN_CREDIT("MATCH (a:Account) WHERE a.balance > 0.0 RETURN a.id, a.balance"),
   POOREST("MATCH (a:Account) RETURN a.id, a.balance ORDER BY a.balance, a.id LIMIT 1"),
@@ -69,6 +75,12 @@ public enum Question {
           case DEGREES ->
               graph.guestsBornBy.keySet().stream()
                   .map(id -> List.of(id, graph.edges(edge -> edge.to().equals(id)).size()));
+          case SEATED -> graph.seatedMembers().map(id -> Arrays.asList(graph.seats.get(id), id));
+          case FRONT_ROW ->
+              graph
+                  .seatedMembers()
+                  .filter(id -> graph.seats.getOrDefault(id, 0L) < 2)
+                  .map(id -> Arrays.asList(graph.seats.get(id), id));
           case TICKETS ->
               graph.tickets.entrySet().stream().map(t -> List.of(t.getKey(), t.getValue().saw()));
           case LATER_PAYMENTS -> Stream.of(laterPayments(graph));

@@ -32,17 +32,19 @@ public record Write(
   public static final int KEPT_OPERATIONS = 60;
 
   static final int ACCOUNTS = 8;
+  static final int SEATS = 12;
   static final List<String> GUESTS = List.of("ash", "birch", "cedar");
 
   private static final String RECORDED = " CREATE (:Op {id: $op})";
   private static final String BOTH = "MATCH (a:Account {id: $a}), (b:Account {id: $b}) ";
   private static final String WITH_GUEST = "MATCH (a:Account {id: $a}), (g:Guest {id: $guest}) ";
+  private static final String SEAT_NUMBER = "$amount % " + SEATS + " * [1, 1.0][$op % 2]";
   private static final String ANY_CHANGED = " WITH count(*) AS changed WHERE changed > 0";
 
   /** What a write does. One with several statements is an explicit transaction. */
   public enum Kind {
     OPEN_ACCOUNTS(
-        "UNWIND range(0, "
+        "CREATE (:Member) WITH 1 AS one UNWIND range(0, "
             + (ACCOUNTS - 1)
             + ") AS id CREATE (:Account {id: id, balance: 0, mark: 0, flag: false})"
             + ANY_CHANGED
@@ -78,6 +80,11 @@ public record Write(
             + "MERGE (a)-[e:LINKED]->(g) ON CREATE SET e.op = $op, e.touches = 0 WITH e WHERE e.op = $op"
             + RECORDED),
     LEAVE("MATCH (g:Guest {id: $guest}) DETACH DELETE g" + RECORDED),
+    // These contend for a few values, which a constraint on the second label may keep unique.
+    SEAT("MATCH (g:Guest {id: $guest}) SET g.seat = " + SEAT_NUMBER + RECORDED),
+    ENROL("MATCH (g:Guest {id: $guest}) SET g:Member" + RECORDED),
+    SEAT_ACCOUNT("MATCH (a:Account {id: $a}) SET a:Member, a.seat = " + SEAT_NUMBER + RECORDED),
+    EXPEL("MATCH (a:Account {id: $a}) REMOVE a:Member" + RECORDED),
     /** Its {@link Claim} gives the statements. */
     CLAIM,
     // These are changes of the catalog, and no transactions.
@@ -175,14 +182,39 @@ public record Write(
         require(edges(graph, "LINKED", guest) == 0, "the link existed");
         graph.add(new Edge("LINKED", a, guest, number, 0));
       }
+      case SEAT, ENROL -> {
+        require(graph.guestsBornBy.containsKey(guest), "the guest had left");
+        if (kind == Kind.SEAT) {
+          graph.seats.put(guest, amount % SEATS);
+        } else {
+          graph.members.add(guest);
+        }
+      }
+      case SEAT_ACCOUNT -> {
+        graph.seats.put(a, amount % SEATS);
+        graph.members.add(a);
+      }
+      case EXPEL -> graph.members.remove(a);
       case EXPIRE_TIPS -> graph.expire("TIPPED", number - KEPT_OPERATIONS);
       case EXPIRE_LINKS -> graph.expire("LINKED", number - KEPT_OPERATIONS);
       case CLAIM -> requireNonNull(claim).applyTo(graph);
       case LEAVE -> {
         require(graph.guestsBornBy.remove(guest) != null, "the guest had left");
         graph.edges.values().removeIf(edge -> edge.to().equals(guest));
+        graph.seats.remove(guest);
+        graph.members.remove(guest);
       }
     }
+  }
+
+  /** Whether, had it read that graph, it would have given a member the seat of another. */
+  public boolean couldClash(Graph graph) {
+    return switch (kind) {
+      case SEAT -> graph.members.contains(guest) && graph.isTaken(amount % SEATS, guest);
+      case ENROL -> graph.isTaken(graph.seats.getOrDefault(guest, -1L), guest);
+      case SEAT_ACCOUNT -> graph.isTaken(amount % SEATS, a);
+      default -> false;
+    };
   }
 
   /** Whether its client could have been told this, had it read that graph. */
@@ -193,7 +225,7 @@ public record Write(
           saw.equals(List.of(graph.account(b).balance(), edges(graph, "PAID", b)).toString());
       case TOUCH, UNPAY -> changed == graph.edges.containsKey(amount);
       case ARRIVE -> changed != guestIsIn;
-      case TIP, LEAVE -> changed == guestIsIn;
+      case TIP, LEAVE, SEAT, ENROL -> changed == guestIsIn;
       case LINK -> changed == (guestIsIn && edges(graph, "LINKED", guest) == 0);
       default -> changed;
     };

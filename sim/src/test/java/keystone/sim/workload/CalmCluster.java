@@ -7,7 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import keystone.directory.client.ProxySession;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CommonValue;
@@ -32,8 +34,10 @@ import keystone.wire.directory.Outliers;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.Tick;
 import keystone.wire.storage.Outcome;
+import keystone.wire.storage.Prepare;
 import keystone.wire.storage.Read;
 import keystone.wire.storage.ReadReply;
+import keystone.wire.storage.Relayed;
 import org.jspecify.annotations.Nullable;
 
 /** A simulated cluster with two proxies and no faults, for tests that arrange their own races. */
@@ -57,6 +61,10 @@ final class CalmCluster {
   /** Of whichever proxy. */
   @Nullable Tick latestTick;
 
+  /** Each prepare that passes is lost. */
+  Predicate<Prepare> losesPrepares = _ -> false;
+
+  private final Observer observer = new Observer();
   final SimCluster cluster;
   private final List<SimProcess> processes = new ArrayList<>();
   private final List<Database> databases = new ArrayList<>();
@@ -68,7 +76,6 @@ final class CalmCluster {
   }
 
   CalmCluster(int partitions, NodeSettings settings) {
-    Observer observer = new Observer();
     Scenario scenario = new Scenario(3, 0, partitions, 2, false, List.of());
     cluster = new SimCluster(simulation, scenario, settings, observer, this::proxyStarted);
     simulation
@@ -85,6 +92,11 @@ final class CalmCluster {
             latestTick = sent;
           }
           boolean tick = (from + to).contains("proxy-1") && (from + to).contains("directory");
+          if ((message instanceof Relayed relayed ? relayed.message() : message)
+                  instanceof Prepare prepare
+              && losesPrepares.test(prepare)) {
+            return false;
+          }
           return !(losesTicks && tick)
               && !(deaf && to.equals(processes.get(1).name()))
               && !(losesOutcomes && message instanceof Outcome);
@@ -128,6 +140,30 @@ final class CalmCluster {
     }
   }
 
+  Catalog catalog() {
+    return observer.image().catalog();
+  }
+
+  void killProxy(int proxy) {
+    cluster.proxies().get(proxy).kill();
+  }
+
+  void runUntil(BooleanSupplier reached) {
+    simulation.runUntil(reached, LIMIT);
+  }
+
+  /** Does something below Cypher through proxy 0. */
+  <T> T administer(Function<Administration, T> work) {
+    return await(
+        Fiber.submit(
+            processes.getFirst(),
+            () -> {
+              try (Administration administration = ((Lane) databases.getFirst()).administer()) {
+                return work.apply(administration);
+              }
+            }));
+  }
+
   <T> T await(CompletableFuture<T> result) {
     return simulation.await(result, LIMIT);
   }
@@ -153,20 +189,14 @@ final class CalmCluster {
 
   /** Declares an index's common value through proxy 0, or with null withdraws it. */
   void setCommonValue(String name, @Nullable Boolean value) {
-    await(
-        Fiber.submit(
-            processes.getFirst(),
-            () -> {
-              try (Administration administration = ((Lane) databases.getFirst()).administer()) {
-                for (Catalog.Index index : administration.catalog().indexes()) {
-                  if (index.name().equals(name)) {
-                    administration.setCommonValue(
-                        index.id(), value == null ? null : new CommonValue(value));
-                  }
-                }
-                return true;
-              }
-            }));
+    administer(administration -> {
+      for (Catalog.Index index : administration.catalog().indexes()) {
+        if (index.name().equals(name)) {
+          administration.setCommonValue(index.id(), value == null ? null : new CommonValue(value));
+        }
+      }
+      return true;
+    });
   }
 
   /** Lists so many outliers of another index that the directory forgets all earlier ones. */

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
 import keystone.verify.check.GroupHistory.Floor;
+import keystone.verify.record.Badge;
 import keystone.verify.record.Claim;
 import keystone.verify.record.Event;
 import keystone.verify.record.Event.Outcome;
@@ -43,6 +44,7 @@ public final class Checker implements Consumer<Event> {
   private final LotCheck lots;
   private final ClaimCheck claims;
   private final LeaseCheck leases;
+  private final BadgeCheck badges;
   private final ServiceCheck service;
   private final Map<Long, Open> open = new HashMap<>();
   private final Map<Integer, GroupHistory> live = new HashMap<>();
@@ -57,6 +59,7 @@ public final class Checker implements Consumer<Event> {
     this.lots = new LotCheck(verdict);
     this.claims = new ClaimCheck(verdict);
     this.leases = new LeaseCheck(verdict);
+    this.badges = new BadgeCheck(verdict);
     this.gauges = new GaugeCheck(verdict);
     this.service = new ServiceCheck(verdict);
   }
@@ -114,6 +117,9 @@ public final class Checker implements Consumer<Event> {
     if (operation instanceof Claim claim) {
       claims.sent(claim);
     }
+    if (operation instanceof Badge badge) {
+      badges.sent(id, badge);
+    }
     if (operation instanceof Operation.Turn turn) {
       gauges.sent(turn.bank());
     }
@@ -167,6 +173,7 @@ public final class Checker implements Consumer<Event> {
         }
       }
       case Operation.OnLeases onLeases -> leases.ended(onLeases, reply);
+      case Badge badge -> badges.ended(badge, reply);
       case Operation.Schema _, Operation.OpenLot _ -> {}
     }
   }

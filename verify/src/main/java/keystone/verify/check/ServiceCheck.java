@@ -9,6 +9,7 @@ import static keystone.verify.record.Promise.SEAMLESS;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import keystone.verify.record.Badge;
 import keystone.verify.record.Claim;
 import keystone.verify.record.Event;
 import keystone.verify.record.Operation;
@@ -76,8 +77,14 @@ final class ServiceCheck {
     Operation operation = request.operation;
     String error = reply.error();
     String code = error.split(":", 2)[0];
+    boolean constrained =
+        (code.equals(Badge.VIOLATED) && operation instanceof Badge.IssueBadge)
+            || (code.equals(Badge.NOT_CREATED)
+                && operation instanceof Badge.ConstrainBadges change
+                && change.create());
     boolean served =
         error.isEmpty()
+            || constrained
             || (mayConflict(operation) && (code.equals(CONFLICT) || code.equals(ALREADY_APPLIED)));
     if (onlyPlanned && !(operation instanceof Operation.Import)) {
       verdict.require(SEAMLESS, served, () -> operation + ": " + error);
@@ -88,7 +95,8 @@ final class ServiceCheck {
     if (!error.isEmpty()) {
       verdict.tally("error " + code);
       boolean allowed =
-          !code.startsWith("Neo.")
+          constrained
+              || !code.startsWith("Neo.")
               || code.startsWith("Neo.TransientError.")
               || code.equals(OUTCOME_UNKNOWN)
               || (code.equals(ALREADY_APPLIED) && operation instanceof Operation.Repeat);
@@ -99,6 +107,9 @@ final class ServiceCheck {
   private static boolean mayConflict(Operation operation) {
     return operation instanceof Write
         || operation instanceof Claim
+        || operation instanceof Badge.IssueBadge
+        || operation instanceof Badge.RetireBadge
+        || operation instanceof Badge.ThinBadges
         || operation instanceof Operation.Repeat
         || operation instanceof Operation.Turn;
   }
@@ -106,7 +117,13 @@ final class ServiceCheck {
   /** Commands start a JVM, and scans grow with the run, so neither has a limit. */
   private static int allowedSeconds(Operation operation) {
     return switch (operation) {
-      case Operation.Import _, Operation.Census _, Operation.Lookup _ -> Integer.MAX_VALUE;
+      case Operation.Import _,
+          Operation.Census _,
+          Operation.Lookup _,
+          Badge.InspectBadges _,
+          Badge.ConstrainBadges _,
+          Badge.ThinBadges _ ->
+          Integer.MAX_VALUE;
       case Operation.Audit audit ->
           switch (audit.way()) {
             case AT_ONCE, HELD -> ANSWER_SECONDS + audit.seconds();

@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import keystone.verify.record.Badge;
 import keystone.verify.record.Claim;
 import keystone.verify.record.Event;
 import keystone.verify.record.Event.Outcome;
@@ -55,6 +56,7 @@ final class Exchange {
       switch (operation) {
         case Write write -> write(session, write);
         case Claim claim -> claim(session, claim);
+        case Badge badge -> onBadges(session, badge);
         case Operation.Repeat repeat -> write(session, repeat.write());
         case Operation.Read read -> read(session, read);
         case Operation.Turn turn -> {
@@ -90,7 +92,10 @@ final class Exchange {
               ? failure.code()
               : e.getClass().getSimpleName();
       boolean refused =
-          !askedToCommit || code.startsWith("Neo.TransientError.") || neverConnected(e);
+          !askedToCommit
+              || code.startsWith("Neo.TransientError.")
+              || code.equals(Badge.VIOLATED)
+              || neverConnected(e);
       return new Event.Reply(
           id,
           refused ? Outcome.NOT_APPLIED : Outcome.UNKNOWN,
@@ -151,6 +156,31 @@ final class Exchange {
           statements.forEach(statement -> saw.addAll(rows(tx, statement)));
           results.put(Step.SAW, saw);
         });
+  }
+
+  private void onBadges(Session session, Badge operation) {
+    switch (operation) {
+      case Badge.IssueBadge issue -> {
+        parameters.putAll(Map.of("serial", issue.serial(), "badge", issue.badge()));
+        results.put(Step.SAW, autoCommit(session, BadgeStatements.ISSUES.get(issue.way())));
+      }
+      case Badge.RetireBadge retire -> {
+        parameters.put("badge", retire.badge());
+        autoCommit(session, BadgeStatements.RETIREMENTS.get(retire.way()));
+      }
+      case Badge.ThinBadges _ -> autoCommit(session, BadgeStatements.THIN);
+      case Badge.ConstrainBadges change -> autoCommit(session, BadgeStatements.of(change));
+      case Badge.InspectBadges inspect -> {
+        parameters.putAll(Map.of("from", inspect.from(), "to", inspect.to()));
+        explicit(
+            session,
+            tx -> {
+              results.put(Step.SOUGHT, rows(tx, BadgeStatements.SOUGHT));
+              results.put(Step.SCANNED, rows(tx, BadgeStatements.SCANNED));
+              results.put(Step.ENTRIES, rows(tx, BadgeStatements.ENTRIES));
+            });
+      }
+    }
   }
 
   private void onLot(Session session, int lot, String statement) {

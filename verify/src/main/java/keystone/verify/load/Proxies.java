@@ -66,7 +66,11 @@ public final class Proxies implements AutoCloseable {
   /** Declares the keys and creates the hub. These may be repeated, so the driver retries them. */
   void setUp() {
     recorder.note("labels and types end in " + suffix);
-    Stream.of(Statements.SET_UP, ClaimStatements.SET_UP, LeaseStatements.SET_UP)
+    Stream.of(
+            Statements.SET_UP,
+            ClaimStatements.SET_UP,
+            LeaseStatements.SET_UP,
+            BadgeStatements.SET_UP)
         .flatMap(List::stream)
         .map(statement -> statement.replace("#", suffix))
         .forEach(statement -> drivers.getFirst().executableQuery(statement).execute());

@@ -47,6 +47,7 @@ public final class Workload {
   private final Generator generator;
   private final Auditor auditor;
   private final Warehouse warehouse;
+  private final BadgeOffice badges;
   private final int clients;
   private final AtomicLongArray acknowledged;
   private final List<Thread> threads = new ArrayList<>();
@@ -59,6 +60,7 @@ public final class Workload {
     this.generator = new Generator(seed);
     this.auditor = new Auditor(seed, generator);
     this.warehouse = new Warehouse(proxies, seed);
+    this.badges = new BadgeOffice(proxies, seed);
     this.clients = clients;
     this.acknowledged = new AtomicLongArray(clients);
   }
@@ -76,12 +78,14 @@ public final class Workload {
       spawn(() -> work(client, gapNanos));
     }
     spawn(() -> survey(indexes));
+    spawn(this::changeConstraints);
     for (int i = 0; i < proxies.count(); i++) {
       int proxy = i;
       spawn(() -> repeat(proxy, auditor::nextOnGauges, BETWEEN_READINGS));
       spawn(() -> repeat(proxy, auditor::nextOnLeases, BETWEEN_LEASES));
       for (int rival = 0; rival < CLAIMANTS_PER_PROXY; rival++) {
         spawn(() -> repeat(proxy, auditor::nextClaim, BETWEEN_CLAIMS));
+        spawn(() -> repeat(proxy, badges::next, BETWEEN_CLAIMS));
       }
       spawn(() -> repeat(proxy, () -> auditor.nextLongRead(longest), BETWEEN_SURVEYS));
     }
@@ -111,6 +115,7 @@ public final class Workload {
   /** A backup also holds the indexes' files, and the idempotency keys. */
   private List<Operation> onRestored() {
     List<Operation> operations = new ArrayList<>(auditor.nextLookups());
+    operations.add(badges.inspection(true));
     Write keyed = lastKeyed;
     if (keyed != null) {
       operations.add(new Operation.Repeat(keyed));
@@ -235,6 +240,13 @@ public final class Workload {
       proxies.send(turn % proxies.count(), generator.nextSurvey(indexes));
       long restNanos = Math.min(System.nanoTime() - start, Duration.ofSeconds(5).toNanos());
       Thread.sleep(BETWEEN_SURVEYS.plusNanos(restNanos));
+    }
+  }
+
+  private void changeConstraints() throws InterruptedException {
+    for (int turn = 0; !stopped; turn++) {
+      badges.changeConstraint(turn % proxies.count());
+      Thread.sleep(BETWEEN_SURVEYS);
     }
   }
 

@@ -83,6 +83,11 @@ public sealed interface Event {
     STOCK,
     /** Rows of a way of reading (out, in, scanned) and a serial, and last of 3 and the degree. */
     LEASES,
+    /**
+     * If the unique constraint exists, a row of whether it is ready, and its missing and stray
+     * entries.
+     */
+    ENTRIES,
     /** An answer that may come from an index or the hub, to be compared with the scan. */
     SOUGHT,
     SCANNED,

@@ -9,6 +9,11 @@ import java.util.List;
 @JsonSubTypes({
   @JsonSubTypes.Type(Write.class),
   @JsonSubTypes.Type(Claim.class),
+  @JsonSubTypes.Type(Badge.IssueBadge.class),
+  @JsonSubTypes.Type(Badge.RetireBadge.class),
+  @JsonSubTypes.Type(Badge.ThinBadges.class),
+  @JsonSubTypes.Type(Badge.ConstrainBadges.class),
+  @JsonSubTypes.Type(Badge.InspectBadges.class),
   @JsonSubTypes.Type(Operation.Repeat.class),
   @JsonSubTypes.Type(Operation.Read.class),
   @JsonSubTypes.Type(Operation.Turn.class),
@@ -27,6 +32,7 @@ import java.util.List;
 public sealed interface Operation
     permits Write,
         Claim,
+        Badge,
         Operation.Repeat,
         Operation.Read,
         Operation.Turn,

@@ -24,6 +24,8 @@ public enum Promise {
   IMPORT("an import shows whole or not at all, as it said, and leaves no edge without its end"),
   EXPIRY("edges expire at one cutoff, neither early nor late, however they are read"),
   INDEX("an index answers as a scan does"),
+  UNIQUE(
+      "a unique constraint admits no duplicate, refuses nothing else, and answers as a scan does"),
   ERRORS("every error is retryable, or says that the outcome is unknown"),
   SEAMLESS("rolling restarts and moves cause no error"),
   NO_CRASH("no process ends unless it is killed"),

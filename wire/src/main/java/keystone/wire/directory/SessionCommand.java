@@ -172,10 +172,6 @@ public sealed interface SessionCommand {
     @Override
     public void write(ByteWriter out) {
       out.writeByte(7);
-      writeDefinition(out);
-    }
-
-    private void writeDefinition(ByteWriter out) {
       out.writeString(name);
       out.writeBoolean(onEdges);
       out.writeVarInt(labelOrType);
@@ -183,13 +179,51 @@ public sealed interface SessionCommand {
     }
   }
 
-  /** Creates an index that is also a unique constraint, on a label found empty behind a fence. */
-  record DeclareUnique(long fenceSession, CreateIndex index) implements SessionCommand {
+  /**
+   * Starts the build of a unique constraint, with this session as its worker. The result's value is
+   * its id.
+   */
+  record DeclareUnique(String name, int label, List<Integer> properties) implements SessionCommand {
     @Override
     public void write(ByteWriter out) {
       out.writeByte(70);
-      out.writeVarLong(fenceSession);
-      index.writeDefinition(out);
+      out.writeString(name);
+      out.writeVarInt(label);
+      out.writeList(properties, (property, to) -> to.writeVarInt(property));
+    }
+  }
+
+  /** Drops a unique constraint. A build that has failed drops it only if it is not ready. */
+  record DropUnique(int id, boolean evenIfReady) implements SessionCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(71);
+      out.writeVarInt(id);
+      out.writeBoolean(evenIfReady);
+    }
+  }
+
+  /**
+   * Makes this session the worker of a unique constraint that needs one, or ends its turn. The
+   * result's value is 1 if that changed anything.
+   */
+  record AssignUnique(int id, boolean take) implements SessionCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(72);
+      out.writeVarInt(id);
+      out.writeBoolean(take);
+    }
+  }
+
+  /** Records how far a build, or else the deletion of entries, has come. At 100 it is over. */
+  record AdvanceUnique(int id, boolean building, int percent) implements SessionCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(73);
+      out.writeVarInt(id);
+      out.writeBoolean(building);
+      out.writeVarInt(percent);
     }
   }
 
@@ -293,7 +327,12 @@ public sealed interface SessionCommand {
       case 5 -> new DropKey(in.readVarLong(), in.readVarInt());
       case 6 -> new SetTimeProperty(in.readVarInt(), in.readVarInt(), in.readVarLong());
       case 7 -> CreateIndex.read(in);
-      case 70 -> new DeclareUnique(in.readVarLong(), CreateIndex.read(in));
+      case 70 ->
+          new DeclareUnique(
+              in.readString(), in.readVarInt(), List.copyOf(in.readList(ByteReader::readVarInt)));
+      case 71 -> new DropUnique(in.readVarInt(), in.readBoolean());
+      case 72 -> new AssignUnique(in.readVarInt(), in.readBoolean());
+      case 73 -> new AdvanceUnique(in.readVarInt(), in.readBoolean(), in.readVarInt());
       case 8 -> new DropIndex(in.readString());
       case 12 -> new ReplaceTeam(Team.read(in), in.readOptional(Team::read));
       case 9 ->

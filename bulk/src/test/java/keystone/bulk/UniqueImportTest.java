@@ -1,0 +1,45 @@
+package keystone.bulk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import keystone.model.catalog.Unique;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An import makes the entries of unique constraints (U7). */
+class UniqueImportTest extends ImportFixture {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void entriesAreMadeFencedAndCheckedHoweverManyProcessesShareTheRows(int processes)
+      throws IOException {
+    parts = processes;
+    cluster.declareUnique("P", "mail");
+    cluster.declareUnique("P", "id", "bank");
+    String rows =
+        IntStream.range(0, 3_000)
+            .mapToObj(i -> i + ",m" + i + "," + (i % 2 == 0 ? "b" : "") + "\n")
+            .collect(Collectors.joining());
+    nodes("P=" + file("first.csv", "id,mail,bank\n" + rows));
+    assertThat(load().vertices()).isEqualTo(3_000);
+    assertThat(cluster.entryCount()).isEqualTo(4_500);
+    assertThat(cluster.fencedLabels)
+        .contains(Unique.FIRST_ENTRY_LABEL, Unique.FIRST_ENTRY_LABEL + 1);
+
+    nodes("P=" + file("second.csv", "id,mail\n-1,new\n-2,m7\n-3,new\n"));
+    assertThatThrownBy(this::load).hasStackTraceContaining("Repeats: 2");
+    assertThat(cluster.graph()).hasSize(3_000);
+  }
+
+  @Test
+  void aConstraintThatComesWhileTheFilesAreReadFailsIt() throws IOException {
+    cluster.beforeFence = () -> cluster.declareUnique("P", "mail");
+    nodes("P=" + file("people.csv", "id,mail\n1,a\n"));
+    assertThatThrownBy(this::load).hasMessageContaining("Import them again");
+    assertThat(cluster.graph()).isEmpty();
+  }
+}

@@ -1,0 +1,134 @@
+package keystone.directory.state;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.LabelMarks;
+import keystone.model.catalog.Tokens;
+import keystone.model.catalog.Unique;
+import keystone.model.catalog.UniqueCover;
+import keystone.wire.directory.SessionCommand;
+
+/** The unique constraints of a catalog that is being edited. */
+final class Uniques {
+  private final Catalog old;
+  private final List<Unique> all;
+
+  Uniques(Catalog old) {
+    this.old = old;
+    this.all = new ArrayList<>(old.uniques());
+  }
+
+  List<Unique> result() {
+    return List.copyOf(all);
+  }
+
+  /**
+   * Whether a writer that planned with the old catalog could now leave an entry out, or one too
+   * many (U4). A new mark for a constraint's label brings further vertices under it.
+   */
+  boolean outdatesWriters(Tokens properties) {
+    List<String> names = properties.names();
+    return !statesOf(all).equals(statesOf(old.uniques()))
+        || names.subList(old.properties().names().size(), names.size()).stream()
+            .filter(LabelMarks::isMark)
+            .map(mark -> old.labels().token(LabelMarks.labelOf(mark)))
+            .anyMatch(label -> all.stream().anyMatch(unique -> unique.label() == label));
+  }
+
+  void declare(int id, SessionCommand.DeclareUnique declared, long session) {
+    for (Unique other : old.declaredUniques()) {
+      if (other.label() == declared.label() && other.properties().equals(declared.properties())) {
+        throw new KeystoneException(
+            ErrorCode.SCHEMA_RULE_EXISTS,
+            "An equivalent constraint, '" + other.name() + "', already exists");
+      }
+    }
+    Unique unique =
+        new Unique(
+            id,
+            declared.name(),
+            declared.label(),
+            declared.properties(),
+            freeEntryLabel(),
+            Unique.State.BUILDING,
+            0,
+            session);
+    // An import's segments would come without entries.
+    if (UniqueCover.ofConstraint(unique, old).stream()
+        .anyMatch(cover -> old.isClosed(cover.carrier()))) {
+      throw new KeystoneException(
+          ErrorCode.UNAVAILABLE,
+          "The label is closed by an import or a schema change. Nothing was applied; retry");
+    }
+    all.add(unique);
+  }
+
+  void drop(SessionCommand.DropUnique drop) {
+    change(
+        drop.id(),
+        unique ->
+            unique.isDropped() || (unique.isReady() && !drop.evenIfReady())
+                ? unique
+                : unique.entering(Unique.State.DROPPING));
+  }
+
+  void assign(SessionCommand.AssignUnique turn, long session) {
+    change(
+        turn.id(),
+        unique ->
+            !unique.isReady() && unique.worker() == (turn.take() ? Unique.NO_WORKER : session)
+                ? unique.withWorker(turn.take() ? session : Unique.NO_WORKER)
+                : unique);
+  }
+
+  void advance(SessionCommand.AdvanceUnique step) {
+    Unique unique = old.unique(step.id());
+    Unique.State meant = step.building() ? Unique.State.BUILDING : Unique.State.DROPPING;
+    if (unique == null || unique.state() != meant || unique.percent() >= step.percent()) {
+      return;
+    }
+    if (step.percent() < 100) {
+      change(step.id(), _ -> unique.withPercent(step.percent()));
+    } else if (step.building()) {
+      change(step.id(), _ -> unique.entering(Unique.State.READY));
+    } else {
+      all.remove(unique);
+    }
+  }
+
+  /** For a session that has ended. */
+  void releaseAll(long session) {
+    all.replaceAll(
+        unique -> unique.worker() == session ? unique.withWorker(Unique.NO_WORKER) : unique);
+  }
+
+  void adopt(Catalog backup) {
+    backup.uniques().forEach(unique -> all.add(unique.withWorker(Unique.NO_WORKER)));
+  }
+
+  private void change(int id, UnaryOperator<Unique> change) {
+    all.replaceAll(unique -> unique.id() == id ? change.apply(unique) : unique);
+  }
+
+  private int freeEntryLabel() {
+    BitSet taken = new BitSet();
+    all.forEach(unique -> taken.set(unique.entryLabel() - Unique.FIRST_ENTRY_LABEL));
+    if (all.size() >= Unique.MAX_COUNT) {
+      throw new KeystoneException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "A database may have at most " + Unique.MAX_COUNT + " unique constraints besides keys");
+    }
+    return Unique.FIRST_ENTRY_LABEL + taken.nextClearBit(0);
+  }
+
+  private static Map<Integer, Unique.State> statesOf(List<Unique> uniques) {
+    return uniques.stream().collect(Collectors.toMap(Unique::id, Unique::state));
+  }
+}

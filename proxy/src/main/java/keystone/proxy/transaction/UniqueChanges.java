@@ -1,0 +1,116 @@
+package keystone.proxy.transaction;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Unique;
+import keystone.proxy.waiting.Lifeline;
+import keystone.runtime.Loop;
+import keystone.wire.directory.SessionCommand;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Creates and drops unique constraints. The statement that creates one does its build. If that
+ * statement or its proxy ends first, {@link #resumeAny} goes on with it in some proxy, and that
+ * also deletes the entries of a constraint that was dropped.
+ */
+final class UniqueChanges {
+  private static final Logger LOG = LoggerFactory.getLogger(UniqueChanges.class);
+
+  /** Between looks for unfinished work, and between tries when the cluster refuses it. */
+  static final long PAUSE_NANOS = SECONDS.toNanos(1);
+
+  private final Administration administration;
+  private final Loop loop;
+  private final Lifeline statement;
+
+  /** Takes the lifeline of the statement that waits, whose end stops the wait. */
+  UniqueChanges(Administration administration, Loop loop, Lifeline statement) {
+    this.administration = administration;
+    this.loop = loop;
+    this.statement = statement;
+  }
+
+  /** Returns once the constraint is ready. */
+  void create(SessionCommand.DeclareUnique declaration) {
+    int id = Math.toIntExact(administration.change(declaration).value());
+    try {
+      join(id);
+    } finally {
+      administration.submit(new SessionCommand.AssignUnique(id, false));
+    }
+  }
+
+  /**
+   * Builds a constraint until it is ready. Two that do so at once only repeat each other's reads.
+   */
+  void join(int id) {
+    UniquePass build =
+        new UniquePass(administration, loop, id, Unique.State.BUILDING, statement::check);
+    try {
+      while (!tryToFinish(build)) {
+        statement.sleep(PAUSE_NANOS);
+      }
+    } catch (KeystoneException e) {
+      throw e.code() == ErrorCode.CONSTRAINT_CREATION_FAILED
+          ? e
+          : new KeystoneException(
+              ErrorCode.OUTCOME_UNKNOWN,
+              "The constraint is still being built, and SHOW INDEXES tells how far it is. The wait ended: "
+                  + e.getMessage(),
+              e);
+    }
+    Unique built = administration.image().catalog().unique(id);
+    if (built == null || !built.isReady()) {
+      throw new KeystoneException(
+          ErrorCode.CONSTRAINT_CREATION_FAILED,
+          "The constraint was dropped while it was being built, or another proxy found duplicates");
+    }
+  }
+
+  /** Returns false if it was gone already. */
+  boolean drop(int id) {
+    return administration.change(new SessionCommand.DropUnique(id, true)).value() != 0;
+  }
+
+  /** Does the builds and deletions that have no worker. */
+  static void resumeAny(Administration administration, Loop loop) {
+    Catalog catalog = administration.image().catalog();
+    for (Unique unique : catalog.uniques()) {
+      if (unique.isReady()
+          || unique.worker() != Unique.NO_WORKER
+          || catalog.isClosed(unique.entryLabel())) {
+        continue;
+      }
+      try {
+        if (administration.change(new SessionCommand.AssignUnique(unique.id(), true)).value()
+            != 0) {
+          new UniquePass(administration, loop, unique.id(), unique.state(), () -> {}).finish();
+        }
+      } catch (KeystoneException e) {
+        if (e.code() != ErrorCode.CONSTRAINT_CREATION_FAILED) {
+          throw e;
+        }
+        // The example is users' data, which the log does not get.
+        LOG.warn("The constraint {} is dropped, since its build found duplicates", unique.name());
+      } finally {
+        administration.submit(new SessionCommand.AssignUnique(unique.id(), false));
+      }
+    }
+  }
+
+  private boolean tryToFinish(UniquePass build) {
+    try {
+      build.finish();
+      return true;
+    } catch (KeystoneException e) {
+      if (!e.code().isTransient() && e.code() != ErrorCode.OUTCOME_UNKNOWN) {
+        throw e;
+      }
+      return false;
+    }
+  }
+}

@@ -1,0 +1,159 @@
+package keystone.query.graph;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.StringJoiner;
+import keystone.model.PropertyMap;
+import keystone.model.VertexId;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Unique;
+import keystone.model.catalog.UniqueCover;
+import keystone.model.catalog.UniqueEntries;
+import keystone.model.column.VertexColumn;
+import keystone.model.read.Projection;
+import keystone.model.read.ReadInput;
+import keystone.model.read.ReadSpec;
+import keystone.model.read.Rows;
+import org.jspecify.annotations.Nullable;
+
+/** The entries of unique constraints, as one transaction reads and changes them. */
+public final class EntryTable {
+  private static final ReadSpec OWNERS =
+      new ReadSpec.Fetch(
+          List.of(),
+          new Projection(
+              false,
+              false,
+              new int[] {UniqueEntries.OWNER_LABEL, UniqueEntries.OWNER_KEY},
+              false,
+              false));
+
+  /** Starts the transaction's reads. */
+  public interface Reader {
+    Read open(ReadSpec spec, ReadInput input, Guess guess);
+  }
+
+  /** A vertex, and the entry that its values give it. */
+  public record Claim(Unique unique, VertexId entry, VertexId owner) {}
+
+  private final Reader reader;
+  private final WriteSet writes;
+
+  public EntryTable(Reader reader, WriteSet writes) {
+    this.reader = reader;
+    this.writes = writes;
+  }
+
+  /** For the system's own transactions. */
+  public EntryTable(Graph graph) {
+    this(graph::open, graph.writes());
+  }
+
+  /** The claims of a vertex with this row. */
+  public static List<Claim> claimsOf(VertexId vertex, PropertyMap row, List<UniqueCover> covers) {
+    List<Claim> claims = new ArrayList<>(covers.size());
+    for (UniqueCover cover : covers) {
+      VertexId entry = cover.entryOf(vertex, row::get);
+      if (entry != null) {
+        claims.add(new Claim(cover.unique(), entry, vertex));
+      }
+    }
+    return claims;
+  }
+
+  /** The owner of each of these entries that exists, in one round. */
+  public Map<VertexId, VertexId> ownersOf(List<VertexId> entries) {
+    Map<VertexId, VertexId> owners = new HashMap<>();
+    if (!entries.isEmpty()) {
+      try (Read read = reader.open(OWNERS, inputOf(entries), Guess.NONE)) {
+        for (Rows rows = read.next(); rows != null; rows = read.next()) {
+          for (int row = 0; row < rows.groupCount(); row++) {
+            owners.put(
+                entries.get(rows.input(row)),
+                UniqueEntries.ownerOf(rows.property(0).get(row), rows.property(1).get(row)));
+          }
+        }
+      }
+    }
+    return owners;
+  }
+
+  /**
+   * Gives up claims that their vertices have had until now. While a constraint is not ready, such
+   * an entry may be absent, or a duplicate's. It is written all the same, so that a build which is
+   * about to add it conflicts (U2).
+   */
+  public void release(List<Claim> claims) {
+    Map<VertexId, VertexId> owners =
+        ownersOf(
+            claims.stream().filter(claim -> !claim.unique.isReady()).map(Claim::entry).toList());
+    for (Claim claim : claims) {
+      if (claim.unique.isReady()) {
+        writes.deleteVertex(claim.entry);
+        continue;
+      }
+      VertexId owner = owners.getOrDefault(claim.entry, claim.owner);
+      writes.putVertex(claim.entry, UniqueEntries.rowFor(owner));
+      if (owner.equals(claim.owner)) {
+        writes.deleteVertex(claim.entry);
+        owners.remove(claim.entry);
+      }
+    }
+  }
+
+  /** Adds entries, unless one of them exists or is claimed twice. Then it returns such a claim. */
+  public @Nullable Claim take(List<Claim> claims) {
+    List<VertexId> entries = claims.stream().map(Claim::entry).toList();
+    try (Read read = reader.open(ReadSpec.Fetch.EXISTENCE, inputOf(entries), Guess.ABSENT)) {
+      for (Rows rows = read.next(); rows != null; rows = read.next()) {
+        if (rows.groupCount() > 0) {
+          return claims.get(rows.input(0));
+        }
+      }
+    }
+    Set<VertexId> taken = new HashSet<>();
+    for (Claim claim : claims) {
+      if (!taken.add(claim.entry)) {
+        return claim;
+      }
+      put(claim);
+    }
+    return null;
+  }
+
+  /** Adds an entry that the transaction has seen to be absent. */
+  public void put(Claim claim) {
+    writes.putVertex(claim.entry, UniqueEntries.rowFor(claim.owner));
+  }
+
+  /** Such as {@code label `Person` and property `email` = 'a'}, for an error's message. */
+  public static String describe(Unique unique, List<@Nullable Object> values, Catalog catalog) {
+    StringJoiner text = new StringJoiner(", ");
+    for (int i = 0; i < values.size(); i++) {
+      String name = catalog.properties().name(unique.properties().get(i));
+      text.add("`" + name + "` = " + shown(values.get(i)));
+    }
+    return "label `%s` and %s %s"
+        .formatted(
+            catalog.labels().name(unique.label()),
+            values.size() == 1 ? "property" : "properties",
+            text);
+  }
+
+  private static String shown(@Nullable Object value) {
+    return switch (value) {
+      case String string -> "'%.200s'".formatted(string);
+      case byte[] bytes -> bytes.length + " bytes";
+      case List<?> list -> list.stream().limit(20).map(EntryTable::shown).toList().toString();
+      case null, default -> String.valueOf(value);
+    };
+  }
+
+  private static ReadInput inputOf(List<VertexId> entries) {
+    return ReadInput.of(VertexColumn.of(entries.toArray(VertexId[]::new)));
+  }
+}

@@ -1,0 +1,237 @@
+package keystone.sim.workload;
+
+import static keystone.sim.workload.CalmCluster.autoCommit;
+import static keystone.sim.workload.CalmCluster.step;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Unique;
+import keystone.model.read.Limit;
+import keystone.model.read.Projection;
+import keystone.model.read.ReadInput;
+import keystone.model.read.ReadSpec;
+import keystone.model.read.Rows;
+import keystone.proxy.transaction.Transaction;
+import keystone.runtime.Fiber;
+import keystone.wire.storage.Read;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Builds and drops of unique constraints, with their races arranged (U1 to U7). */
+class UniqueRaceTest {
+  private static final String CREATE =
+      "CREATE CONSTRAINT mail FOR (p:Person) REQUIRE p.mail IS UNIQUE";
+  private static final String CHECK = "CALL keystone.checkConstraint('mail')";
+  private static final int[] NO_TYPES = {};
+
+  private final CalmCluster cluster = new CalmCluster(16);
+
+  @BeforeEach
+  void load() {
+    cluster.run(0, "CREATE CONSTRAINT FOR (p:Person) REQUIRE p.id IS UNIQUE");
+    cluster.run(0, "UNWIND range(0, 19) AS id CREATE (:Person {id: id, mail: 'm' + id})");
+  }
+
+  @Test
+  void aLookupOrAMergeReadsOneEntryAndOneVertex() {
+    cluster.run(0, CREATE);
+    for (String clause : List.of("MATCH", "MERGE")) {
+      cluster.messages.clear();
+      assertThat(cluster.run(1, clause + " (p:Person {mail: 'm7'}) RETURN p.id")).isEqualTo("[7]");
+      List<Read> reads =
+          cluster.messages.stream().filter(Read.class::isInstance).map(Read.class::cast).toList();
+      assertThat(reads).noneMatch(read -> read.spec().isScan());
+      assertThat(reads.stream().map(read -> read.input().vertices().get(0)).distinct()).hasSize(2);
+    }
+  }
+
+  @Test
+  void creatingAVertexWithANewValueReadsNothing() {
+    cluster.run(0, CREATE);
+    cluster.messages.clear();
+    cluster.run(0, "CREATE (:Person {id: 20, mail: 'new'})");
+    assertThat(cluster.messages).noneMatch(Read.class::isInstance);
+    assertThat(cluster.run(1, CHECK)).isEqualTo("[21, 21, 0, 0]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SET p.mail = 'x' + p.id", "DELETE p"})
+  void aValueThatGoesWhileTheBuildAddsItLeavesNoEntry(String change) {
+    CompletableFuture<?> build = startBuildAndHoldItsWrites();
+    cluster.run(1, "MATCH (p:Person) " + change);
+    cluster.losesPrepares = _ -> false;
+    cluster.await(build);
+    assertThat(cluster.run(1, CHECK)).endsWith(", 0, 0]");
+  }
+
+  @Test
+  void aDuplicateThatIsWrittenDuringTheBuildFailsItWithAnExample() {
+    CompletableFuture<?> build = startBuildAndHoldItsWrites();
+    assertThat(cluster.run(1, "MATCH (p:Person {mail: 'm3'}) RETURN p.id")).isEqualTo("[3]");
+    cluster.run(1, "CREATE (:Person {id: 20, mail: 'm3'})");
+    cluster.losesPrepares = _ -> false;
+    assertThatThrownBy(() -> cluster.await(build))
+        .hasStackTraceContaining("both have the label `Person` and property `mail` = 'm3'");
+    cluster.runUntil(() -> cluster.catalog().uniques().isEmpty());
+    assertThat(storedEntries()).isZero();
+  }
+
+  @Test
+  void aWriteThatWasPlannedBeforeTheDeclarationGetsItsEntry() {
+    runAround("CREATE (:Person {id: 20, mail: 'late'})", () -> cluster.run(0, CREATE));
+    assertThat(cluster.run(1, CHECK)).isEqualTo("[21, 21, 0, 0]");
+  }
+
+  @Test
+  void aBlindWriteMeetsTheFirstUseOfASecondLabel() {
+    cluster.run(0, "CREATE CONSTRAINT FOR (s:Shop) REQUIRE s.id IS UNIQUE");
+    cluster.run(0, "CREATE (:Mule), (:Shop {id: 1, case: 1})");
+    cluster.run(0, "CREATE CONSTRAINT cases FOR (m:Mule) REQUIRE m.case IS UNIQUE");
+    runAround(
+        "MATCH (s:Shop {id: 1}) SET s.case = 2",
+        () -> cluster.run(0, "MATCH (s:Shop {id: 1}) SET s:Mule"));
+    assertThat(cluster.run(1, "CALL keystone.checkConstraint('cases')")).isEqualTo("[1, 1, 0, 0]");
+  }
+
+  @Test
+  void aWriteThatWasPlannedBeforeTheDropLeavesNoEntry() {
+    cluster.run(0, CREATE);
+    runAround(
+        "CREATE (:Person {id: 20, mail: 'late'})",
+        () -> {
+          cluster.run(0, "DROP CONSTRAINT mail");
+          cluster.runUntil(() -> cluster.catalog().uniques().isEmpty());
+        });
+    assertThat(storedEntries()).isZero();
+  }
+
+  @Test
+  void aDeletedVertexLosesItsEntryEvenAfterTheDrop() {
+    cluster.run(0, CREATE);
+    cluster.run(0, "DROP CONSTRAINT mail");
+    cluster.run(0, "MATCH (p:Person) DELETE p");
+    assertThat(cluster.catalog().uniques())
+        .singleElement()
+        .matches(unique -> unique.worker() == Unique.NO_WORKER);
+    assertThat(storedEntries()).isZero();
+  }
+
+  @Test
+  void anotherProxyFinishesTheBuildOfOneThatDies() {
+    var _ = startBuildAndHoldItsWrites();
+    cluster.killProxy(0);
+    cluster.losesPrepares = _ -> false;
+    cluster.run(1, "CALL db.awaitIndex('mail', 50)");
+    assertThat(cluster.run(1, CHECK)).isEqualTo("[20, 20, 0, 0]");
+  }
+
+  @Test
+  void aBuildOutlivesItsStatement() {
+    CompletableFuture<Transaction> running = new CompletableFuture<>();
+    CompletableFuture<?> build =
+        cluster.start(
+            0,
+            transaction -> {
+              running.complete(transaction);
+              return autoCommit(transaction, CREATE, Map.of());
+            });
+    cluster.runUntil(() -> !cluster.catalog().uniques().isEmpty());
+    cluster.await(
+        cluster.start(
+            0,
+            _ -> {
+              running.join().terminate(new KeystoneException(ErrorCode.TIMED_OUT, "late"));
+              return true;
+            }));
+    assertThatThrownBy(() -> cluster.await(build)).hasStackTraceContaining("still being built");
+    cluster.run(1, "CALL db.awaitIndex('mail', 50)");
+    assertThat(cluster.run(1, CHECK)).isEqualTo("[20, 20, 0, 0]");
+  }
+
+  @Test
+  void noConstraintIsDeclaredBehindAnImportsFence() {
+    int label = cluster.catalog().labels().token("Person");
+    cluster.administer(administration -> administration.closeNames(new int[] {label}, NO_TYPES));
+    assertThatThrownBy(() -> cluster.run(1, CREATE)).hasStackTraceContaining("closed by an import");
+  }
+
+  @Test
+  void noPassScansWhileAnImportMayAttachEntries() {
+    cluster.run(0, "CREATE CONSTRAINT mail FOR (p:Person) REQUIRE p.unused IS UNIQUE");
+    Catalog.Fence fence =
+        cluster.administer(administration ->
+            administration.closeNames(new int[] {Unique.FIRST_ENTRY_LABEL}, NO_TYPES));
+    cluster.run(0, "DROP CONSTRAINT mail");
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    assertThat(cluster.catalog().uniques()).hasSize(1);
+    cluster.administer(administration -> {
+      administration.reopen(fence);
+      return true;
+    });
+    cluster.runUntil(() -> cluster.catalog().uniques().isEmpty());
+  }
+
+  /** Returns once the build has read some vertices, and is about to add their entries. */
+  private CompletableFuture<?> startBuildAndHoldItsWrites() {
+    List<Long> sessions = new ArrayList<>();
+    cluster.losesPrepares =
+        prepare -> {
+          sessions.add(prepare.id().session());
+          return prepare.id().session() == sessions.getFirst();
+        };
+    CompletableFuture<?> build =
+        cluster.start(0, transaction -> autoCommit(transaction, CREATE, Map.of()));
+    cluster.runUntil(() -> !sessions.isEmpty());
+    return build;
+  }
+
+  /** Runs a write on proxy 1, does something else, and only then commits the write. */
+  private void runAround(String write, Runnable meanwhile) {
+    CompletableFuture<Boolean> planned = new CompletableFuture<>();
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    CompletableFuture<?> done =
+        cluster.start(
+            1,
+            transaction -> {
+              step(transaction, "RETURN 1", Map.of());
+              step(transaction, write, Map.of());
+              planned.complete(true);
+              Fiber.await(release);
+              transaction.commit();
+              return true;
+            });
+    cluster.await(planned);
+    meanwhile.run();
+    release.complete(true);
+    cluster.await(done);
+  }
+
+  private long storedEntries() {
+    ReadSpec scan =
+        new ReadSpec.Scan(
+            Unique.FIRST_ENTRY_LABEL,
+            List.of(),
+            Limit.NONE,
+            new Projection(true, false, new int[0], false, false));
+    return cluster.administer(administration ->
+        administration.read(reader -> {
+          long count = 0;
+          try (var read = reader.open(scan, ReadInput.NONE)) {
+            for (Rows rows = read.next(); rows != null; rows = read.next()) {
+              count += rows.size();
+            }
+          }
+          return count;
+        }));
+  }
+}
