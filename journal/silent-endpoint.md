@@ -32,8 +32,9 @@ that share a bucket: they then have an endpoint in common. A process that has ju
 With `churn` at 11,000 a second and one service paused for 20 s, in one run of c4fba515, the p99s were 32 and 38 ms, and the worst second 53. Flushes went on throughout.
 Two cold queries were refused, and the slowest write took 18.9 s; it presumably needed a key page from that endpoint.
 
-One node's memory for writes rose from 25 to 31 MB of 33, and after a short benching it did not offer to lead again. The disk cache had one queue for essential copies, which eight blocks of the paused
-endpoint can fill; the node then waits for every new segment. That is inferred from its counters, and reproduced in `SilentEndpointTest`. There is now a queue for each endpoint.
+One node was benched briefly during the pause, and did not offer to lead again until it ended. It was making almost no GETs but retries. The disk cache had one queue for essential copies, which eight blocks of the paused
+endpoint can fill, so that no new segment arrives. That is inferred from its counters, and reproduced in `SilentEndpointTest`. There is now a queue for each endpoint.
+I first blamed the same thing for that node's memory for writes, which reached 31 MB of 33. But it was at 25 before the pause, and a node that full does not wait for segments.
 
 ## Not done
 

@@ -57,3 +57,4 @@ No answer was wrong, and no warm traversal or write was refused. With no fault t
 | A zone is cut off, with the 11 s after its return | Refusals, 649 | 32, 42 | 84, the first |
 
 The zone's nodes were answering reads again 1 to 5 s after they were heard. Each p99 also covers the 11 s after its fault.
+The nodes' memory for writes was nearly full for much of that run, so successors seldom waited before switching manifests, and that cure was hardly tried.
