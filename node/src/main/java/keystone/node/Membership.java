@@ -105,7 +105,7 @@ final class Membership {
       replica.takeSerial(id.serial());
     }
     if (replica.copy() == null) {
-      replica.adopt(new PartitionLog());
+      replica.adopt(replica.newCopy(new PartitionLog()));
     }
   }
 

@@ -21,12 +21,15 @@ import keystone.wire.storage.JoinReply;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newcomer's side of joins (P5, P6). An image gathers in memory, and replaces the old copy in
- * one entry of the write-ahead log, so a partial copy never exists. Call it on the node's loop
+ * The newcomer's side of joins (P5, P6). An image gathers in memory, is replayed between the
+ * loop's other work, and replaces the old copy in one entry of the write-ahead log, so a partial copy never exists. Call it on the node's loop
  * only.
  */
 public final class Joiners {
   private static final long WARMTH_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** About a millisecond of work. */
+  private static final int REPLAY_STEP_BYTES = 64 << 10;
 
   private final NodeParts node;
   private final IntConsumer leaveOffice;
@@ -39,6 +42,7 @@ public final class Joiners {
     final JoinReply reply;
     @Nullable ByteWriter image;
     int receivedBytes;
+    boolean replaying;
     boolean warmingStarted;
     boolean warm;
 
@@ -85,14 +89,24 @@ public final class Joiners {
       return;
     }
     Replica replica = node.replicas().get(chunk.partition());
-    if (chunk.epoch() < replica.promisedEpoch()) {
+    if (chunk.epoch() < replica.promisedEpoch() || attempt.replaying) {
       return;
     }
-    if (chunk.offset() == attempt.receivedBytes && !take(replica, attempt, chunk)) {
+    if (chunk.offset() != attempt.receivedBytes) {
+      acknowledge(from, attempt);
       return;
     }
-    from.send(
-        new ImageReply(chunk.partition(), chunk.epoch(), chunk.attempt(), attempt.receivedBytes));
+    ByteWriter image = attempt.image == null ? new ByteWriter(chunk.bytes().length) : attempt.image;
+    image.writeRaw(chunk.bytes(), 0, chunk.bytes().length);
+    attempt.receivedBytes = image.size();
+    attempt.replaying = image.size() >= chunk.totalBytes();
+    attempt.image = attempt.replaying ? null : image;
+    if (attempt.replaying) {
+      PartitionLog log = PartitionLog.readImage(new ByteReader(image.array(), 0, image.size()));
+      replay(from, attempt, replica, replica.newCopy(log));
+    } else {
+      acknowledge(from, attempt);
+    }
   }
 
   /**
@@ -169,24 +183,29 @@ public final class Joiners {
     return attempt;
   }
 
-  /** Returns false if the image is whole but the old copy is ahead of it, and so must stay. */
-  private boolean take(Replica replica, Attempt attempt, ImageChunk chunk) {
-    ByteWriter image = attempt.image == null ? new ByteWriter(chunk.bytes().length) : attempt.image;
-    image.writeRaw(chunk.bytes(), 0, chunk.bytes().length);
-    attempt.image = image;
-    attempt.receivedBytes = image.size();
-    if (image.size() < chunk.totalBytes()) {
-      return true;
-    }
-    attempt.image = null;
-    PartitionLog log = PartitionLog.readImage(new ByteReader(image.array(), 0, image.size()));
+  /** The old copy stays if it is ahead of the image, or if the join has ended meanwhile. */
+  private void replay(Peer primary, Attempt attempt, Replica replica, Copy next) {
     Copy old = replica.copy();
-    if (old != null && old.log().isAheadOf(log)) {
+    if (!attempt.equals(attempts.get(replica.partition()))
+        || attempt.offer.epoch() < replica.promisedEpoch()
+        || attempt.reply.serial() != replica.serial()
+        || (old != null && old.log().isAheadOf(next.log()))) {
+      next.data().close();
+      attempt.replaying = false;
       attempt.receivedBytes = 0;
-      return false;
+    } else if (next.catchUp(REPLAY_STEP_BYTES)) {
+      replica.adopt(next);
+      node.wal().syncLater();
+      attempt.replaying = false;
+      acknowledge(primary, attempt);
+    } else {
+      node.loop().schedule(0, () -> replay(primary, attempt, replica, next));
     }
-    replica.adopt(log);
-    node.wal().syncLater();
-    return true;
+  }
+
+  private static void acknowledge(Peer primary, Attempt attempt) {
+    JoinOffer offer = attempt.offer;
+    primary.send(
+        new ImageReply(offer.partition(), offer.epoch(), offer.attempt(), attempt.receivedBytes));
   }
 }

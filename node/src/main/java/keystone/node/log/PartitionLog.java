@@ -2,10 +2,10 @@ package keystone.node.log;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import keystone.model.TransactionId;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
@@ -39,6 +39,9 @@ public final class PartitionLog {
 
   /** Every record from here on has the last term. Earlier ones may too. */
   private long lastTermFromIndex;
+
+  /** A transaction with so many prepares, the first at that index or, if sealed, at the base. */
+  public record Undecided(TransactionId id, long snapshot, int parts, long firstIndex) {}
 
   /** The log of a new partition. */
   public PartitionLog() {
@@ -139,6 +142,12 @@ public final class PartitionLog {
     return new Records(bytes, offset, sizeBytes() - offset);
   }
 
+  /** Both ends are included. A start at or before the base takes in the sealed records. */
+  public Records recordsBetween(long fromIndex, long toIndex) {
+    int offset = fromIndex <= baseIndex ? 0 : offsetAfter(fromIndex - 1);
+    return new Records(bytes, offset, offsetAfter(toIndex) - offset);
+  }
+
   public Records allRecords() {
     return new Records(bytes, 0, sizeBytes());
   }
@@ -175,13 +184,54 @@ public final class PartitionLog {
    * Returns this log sealed through a replicated manifest record (F2). Of the transactions before
    * that record, it keeps those that were pending there and those that committed above the
    * manifest's version, in their order.
+   *
+   * @param fromIndex none of those has an earlier record
    */
-  public PartitionLog sealedThrough(long manifestIndex, long manifestVersion) {
+  public PartitionLog sealedThrough(long manifestIndex, long manifestVersion, long fromIndex) {
+    List<Span> kept = new ArrayList<>();
+    Outcomes keepLater =
+        (prepare, outcome, version) -> {
+          if (version > manifestVersion) {
+            kept.addAll(prepare);
+            kept.add(outcome);
+          }
+        };
+    pair(fromIndex, manifestIndex - 1, keepLater).values().forEach(kept::addAll);
+    kept.sort(Comparator.comparingInt(Span::start));
     int manifestStart = offsetAfter(manifestIndex - 1);
     int manifestEnd = offsetAfter(manifestIndex);
-    Map<TransactionId, List<Span>> pending = new HashMap<>();
-    Map<Integer, Span> kept = new TreeMap<>();
-    for (Records records = new Records(bytes, 0, manifestStart); records.next(); ) {
+    ByteWriter out = new ByteWriter();
+    out.writeRaw(bytes, manifestStart, manifestEnd - manifestStart);
+    kept.forEach(span -> out.writeRaw(bytes, span.start, span.end - span.start));
+    int sealedBytes = out.size();
+    out.writeRaw(bytes, manifestEnd, sizeBytes() - manifestEnd);
+    return new PartitionLog(
+        manifestIndex, termAt(manifestIndex), out.toArray(), sealedBytes, out.size());
+  }
+
+  /**
+   * The transactions that have no outcome, oldest first.
+   *
+   * @param fromIndex none of them has an earlier record
+   */
+  public List<Undecided> undecided(long fromIndex) {
+    List<Undecided> found = new ArrayList<>();
+    pair(fromIndex, lastIndex(), (_, _, _) -> {})
+        .forEach((id, prepare) -> {
+          Span first = prepare.getFirst();
+          Records record = new Records(bytes, first.start, first.end - first.start);
+          record.next();
+          ByteReader body = record.body();
+          TransactionId.read(body);
+          found.add(new Undecided(id, body.readVarLong(), prepare.size(), indexAt(first.start)));
+        });
+    return found;
+  }
+
+  /** Matches a range's outcomes with their prepares, and returns the prepares that have none. */
+  private Map<TransactionId, List<Span>> pair(long fromIndex, long toIndex, Outcomes outcomes) {
+    Map<TransactionId, List<Span>> pending = new LinkedHashMap<>();
+    for (Records records = recordsBetween(fromIndex, toIndex); records.next(); ) {
       if (records.kind() == RecordKind.PREPARE) {
         pending
             .computeIfAbsent(TransactionId.read(records.body()), _ -> new ArrayList<>(1))
@@ -189,20 +239,19 @@ public final class PartitionLog {
       } else if (records.kind() == RecordKind.OUTCOME) {
         ByteReader body = records.body();
         List<Span> prepare = pending.remove(TransactionId.read(body));
-        if (prepare != null && body.readVarLong() > manifestVersion) {
-          prepare.forEach(part -> kept.put(part.start, part));
-          kept.put(records.start(), new Span(records.start(), records.end()));
+        if (prepare != null) {
+          outcomes.accept(prepare, new Span(records.start(), records.end()), body.readVarLong());
         }
       }
     }
-    pending.values().forEach(prepare -> prepare.forEach(part -> kept.put(part.start, part)));
-    ByteWriter out = new ByteWriter();
-    out.writeRaw(bytes, manifestStart, manifestEnd - manifestStart);
-    kept.values().forEach(span -> out.writeRaw(bytes, span.start, span.end - span.start));
-    int sealedBytes = out.size();
-    out.writeRaw(bytes, manifestEnd, sizeBytes() - manifestEnd);
-    return new PartitionLog(
-        manifestIndex, termAt(manifestIndex), out.toArray(), sealedBytes, out.size());
+    return pending;
+  }
+
+  /** The index of the record that starts at an offset, or the base if it is sealed. */
+  private long indexAt(int offset) {
+    return offset < starts[0]
+        ? baseIndex
+        : baseIndex + 1 + Arrays.binarySearch(starts, 0, count, offset);
   }
 
   /** Gives indexes to the records that were just put after the last. */
@@ -225,4 +274,8 @@ public final class PartitionLog {
   }
 
   private record Span(int start, int end) {}
+
+  private interface Outcomes {
+    void accept(List<Span> prepare, Span outcome, long version);
+  }
 }

@@ -61,7 +61,7 @@ public final class Primary {
     this.copy = replica.heldCopy();
     this.term = placement.term();
     this.placement = placement;
-    this.commits = new Commits(copy.log());
+    this.commits = new Commits(copy);
     this.floorVersion = copy.latestManifest().version();
     this.termIndex = copy.log().lastIndex() + 1;
     enterEpoch();
@@ -109,7 +109,7 @@ public final class Primary {
 
   /** Whether a flush at this version would take at least half of the unflushed commits. */
   public boolean isWorthFlushingAt(long version) {
-    return 2L * commits.countThrough(version) >= commits.size();
+    return commits.shareThrough(version) >= 0.5;
   }
 
   /** Says whether flushes are set aside. The partition must not then fill its nodes' memory. */
@@ -122,7 +122,7 @@ public final class Primary {
   }
 
   public boolean hasCommitsThrough(long version) {
-    return commits.countThrough(version) > 0;
+    return !commits.isEmpty() && commits.shareThrough(version) > 0;
   }
 
   /** The least that any replica's node asks to have flushed. */

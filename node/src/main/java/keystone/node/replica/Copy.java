@@ -3,11 +3,13 @@ package keystone.node.replica;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import keystone.model.TransactionId;
 import keystone.model.change.Change;
 import keystone.model.change.ChangeCodec;
 import keystone.model.io.ByteReader;
+import keystone.node.log.LogMarks;
 import keystone.node.log.PartitionLog;
 import keystone.node.log.RecordKind;
 import keystone.node.log.Records;
@@ -20,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One partition's log, and the data that replaying it gives.
  *
- * <p>Prepares and outcomes take effect as soon as they are logged. Nothing is ever undone: when a
- * log is truncated, a new copy is made by replay (P4). A manifest takes effect only once it is
- * replicated, so truncation never has to bring back changes that a flush let go.
+ * <p>Prepares and outcomes take effect as soon as they are logged. Truncation aborts the prepares
+ * that it drops, and leaves the outcomes in effect, since those are final (P4). A manifest takes
+ * effect only once it is replicated, so truncation never has to bring back what a flush let go.
  */
 public final class Copy {
   /** A primary's list of commits takes 30 bytes for two records, and one copy in three has one. */
@@ -31,7 +33,9 @@ public final class Copy {
   private final Partition data;
   private final SequencedMap<TransactionId, Pending> pending = new LinkedHashMap<>();
   private final List<LoggedManifest> uninstalled = new ArrayList<>();
+  private final LogMarks marks = new LogMarks();
   private PartitionLog log;
+  private long appliedIndex;
   private long replicatedIndex;
   private long importVersion;
   private long commitVersion;
@@ -41,11 +45,15 @@ public final class Copy {
   public static final class Pending {
     private final List<Prepared> parts = new ArrayList<>(1);
     private final long snapshot;
+    private final long firstIndex;
+    // Its first parts, which are no longer in the list if their outcome was truncated.
+    private int decidedParts;
     private boolean imports;
     private long ageNanos;
 
-    private Pending(long snapshot) {
+    private Pending(long snapshot, long firstIndex) {
       this.snapshot = snapshot;
+      this.firstIndex = firstIndex;
     }
 
     public long snapshot() {
@@ -54,7 +62,7 @@ public final class Copy {
 
     /** How many of its prepares are logged here (W13). */
     public int parts() {
-      return parts.size();
+      return decidedParts + parts.size();
     }
 
     /** Adds to the time that a primary has watched it, and returns the total. */
@@ -67,23 +75,33 @@ public final class Copy {
   /** A manifest record after the log's base. */
   public record LoggedManifest(long index, Manifest manifest) {}
 
-  Copy(Partition data, PartitionLog log, long replicatedIndex) {
+  /** Applies only the sealed records. Call {@link #catchUp} for the rest. */
+  Copy(Partition data, PartitionLog log) {
     this.data = data;
     this.log = log;
-    this.replicatedIndex = Math.max(replicatedIndex, log.baseIndex());
+    this.replicatedIndex = log.baseIndex();
+    this.appliedIndex = log.baseIndex();
     for (Records records = log.sealedRecords(); records.next(); ) {
       if (records.kind() == RecordKind.MANIFEST) {
         data.install(Manifest.read(records.body()));
         manifestBytes = records.end();
       } else {
-        apply(records, log.baseIndex());
+        apply(records);
       }
     }
-    applyAfter(log.baseIndex());
   }
 
   public PartitionLog log() {
     return log;
+  }
+
+  public LogMarks marks() {
+    return marks;
+  }
+
+  /** No commit in the log has a higher version. */
+  public long commitVersion() {
+    return commitVersion;
   }
 
   public Partition data() {
@@ -162,15 +180,28 @@ public final class Copy {
     return log.touchTail() + data.view().memory().touchTail() + pending.size();
   }
 
-  void applyAfter(long previousIndex) {
-    long index = previousIndex;
-    for (Records records = log.recordsAfter(previousIndex); records.next(); ) {
-      apply(records, ++index);
+  /** Applies about so many bytes more of the log, and returns whether that was all of it. */
+  public boolean catchUp(int maxBytes) {
+    if (appliedIndex < log.lastIndex()) {
+      long lastIndex = log.lastIndexWithin(appliedIndex, maxBytes);
+      for (Records records = log.recordsBetween(appliedIndex + 1, lastIndex); records.next(); ) {
+        appliedIndex++;
+        apply(records);
+        markIfDue();
+      }
     }
+    return appliedIndex == log.lastIndex();
   }
 
-  void applyPrepare(TransactionId id, long snapshot, List<Change> changes) {
-    Pending transaction = pending.computeIfAbsent(id, _ -> new Pending(snapshot));
+  /** Applies the log's last record, which the caller has already decoded. */
+  void applyLastPrepare(TransactionId id, long snapshot, List<Change> changes) {
+    appliedIndex++;
+    applyPrepare(id, snapshot, changes);
+    markIfDue();
+  }
+
+  private void applyPrepare(TransactionId id, long snapshot, List<Change> changes) {
+    Pending transaction = pending.computeIfAbsent(id, _ -> new Pending(snapshot, appliedIndex));
     for (Change change : changes) {
       transaction.imports |= change instanceof Change.AttachSegment;
     }
@@ -181,11 +212,48 @@ public final class Copy {
   void install(LoggedManifest logged) {
     data.install(logged.manifest);
     manifestBytes = log.offsetAfter(logged.index) - log.offsetAfter(logged.index - 1);
-    log = log.sealedThrough(logged.index, logged.manifest.version());
+    long version = logged.manifest.version();
+    long fromIndex = marks.latest(logged.index - 1, version).pendingFromIndex();
+    log = log.sealedThrough(logged.index, version, fromIndex);
+    marks.keepBetween(logged.index + 1, log.lastIndex());
     uninstalled.removeIf(other -> other.index <= logged.index);
   }
 
-  private void apply(Records record, long index) {
+  /** Drops the records after an index, none of which is replicated (P4). */
+  void truncateAfter(long index) {
+    log.truncateAfter(index);
+    appliedIndex = index;
+    marks.keepBetween(0, index);
+    uninstalled.removeIf(manifest -> manifest.index > index);
+    Map<TransactionId, Pending> before = new LinkedHashMap<>(pending);
+    pending.clear();
+    for (PartitionLog.Undecided left :
+        log.undecided(marks.latest(index, Long.MAX_VALUE).pendingFromIndex())) {
+      Pending transaction = before.get(left.id());
+      if (transaction != null && transaction.firstIndex <= index) {
+        before.remove(left.id());
+        transaction.decidedParts = Math.min(transaction.decidedParts, left.parts());
+        while (transaction.parts() > left.parts()) {
+          data.abort(transaction.parts.removeLast());
+        }
+      } else {
+        transaction = new Pending(left.snapshot(), left.firstIndex());
+        transaction.decidedParts = left.parts();
+      }
+      pending.put(left.id(), transaction);
+    }
+    before.values().forEach(dropped -> dropped.parts.forEach(data::abort));
+  }
+
+  private void markIfDue() {
+    if (LogMarks.isDue(appliedIndex)) {
+      long pendingFrom =
+          pending.isEmpty() ? appliedIndex + 1 : pending.firstEntry().getValue().firstIndex;
+      marks.add(new LogMarks.Mark(appliedIndex, commitVersion, pendingFrom));
+    }
+  }
+
+  private void apply(Records record) {
     ByteReader body = record.body();
     switch (record.kind()) {
       case NEW_TERM -> {}
@@ -196,7 +264,7 @@ public final class Copy {
         applyPrepare(id, snapshot, changes);
       }
       case OUTCOME -> applyOutcome(TransactionId.read(body), body.readVarLong());
-      case MANIFEST -> uninstalled.add(new LoggedManifest(index, Manifest.read(body)));
+      case MANIFEST -> uninstalled.add(new LoggedManifest(appliedIndex, Manifest.read(body)));
     }
   }
 

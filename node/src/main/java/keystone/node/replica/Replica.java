@@ -103,9 +103,14 @@ public final class Replica {
     publish();
   }
 
-  /** Replaces any copy with that of a whole log. */
-  public void adopt(PartitionLog log) {
-    replace(new Copy(node.newData(partition), log, 0));
+  /** Starts a copy of a whole log. Either {@link #adopt} it, or close its data. */
+  public Copy newCopy(PartitionLog log) {
+    return new Copy(node.newData(partition), log);
+  }
+
+  /** Replaces any copy with a new one, and applies what is left of its log. */
+  public void adopt(Copy next) {
+    replace(next);
     saveImage();
   }
 
@@ -117,8 +122,8 @@ public final class Replica {
 
   /** Logs and applies encoded records. */
   public void append(byte[] bytes, int offset, int length) {
-    long previousIndex = log(bytes, offset, length);
-    heldCopy().applyAfter(previousIndex);
+    log(bytes, offset, length);
+    heldCopy().catchUp(Integer.MAX_VALUE);
     account();
   }
 
@@ -126,20 +131,19 @@ public final class Replica {
   public void appendPrepare(
       ByteWriter record, TransactionId id, long snapshot, List<Change> changes) {
     log(record.array(), 0, record.size());
-    heldCopy().applyPrepare(id, snapshot, changes);
+    heldCopy().applyLastPrepare(id, snapshot, changes);
     account();
   }
 
   /** Drops records that the primary lacks, and their effects (P4). An append must follow. */
   public void truncateAfter(long index) {
-    Copy old = heldCopy();
-    if (index < old.replicatedIndex()) {
+    Copy held = heldCopy();
+    if (index < held.replicatedIndex()) {
       throw new IllegalStateException(
           "partition %d was told to drop records after %d, but they are replicated through %d"
-              .formatted(partition, index, old.replicatedIndex()));
+              .formatted(partition, index, held.replicatedIndex()));
     }
-    old.log().truncateAfter(index);
-    replace(new Copy(node.newData(partition), old.log(), old.replicatedIndex()));
+    held.truncateAfter(index);
   }
 
   /** Switches to a replicated manifest. The log is then short, so it is saved afresh. */
@@ -157,18 +161,20 @@ public final class Replica {
   void restore(LogEntries.Saved saved) {
     promisedEpoch = saved.promisedEpoch();
     imageFile = saved.imageFile();
-    replace(new Copy(node.newData(partition), saved.log(), 0));
+    replace(newCopy(saved.log()));
   }
 
-  private long log(byte[] bytes, int offset, int length) {
+  private void log(byte[] bytes, int offset, int length) {
     PartitionLog log = heldCopy().log();
     long previousIndex = log.lastIndex();
     log.append(bytes, offset, length);
     node.entries().records(partition, log, previousIndex);
-    return previousIndex;
   }
 
   private void replace(@Nullable Copy next) {
+    if (next != null) {
+      next.catchUp(Integer.MAX_VALUE);
+    }
     Copy old = copy;
     copy = next;
     node.copyReplaced();

@@ -25,7 +25,7 @@ final class PartitionLogTest {
     // This outcome is not yet replicated, and may be truncated: its prepare must stay.
     outcome(4, 0);
 
-    PartitionLog cut = log.sealedThrough(8, 10);
+    PartitionLog cut = log.sealedThrough(8, 10, 0);
     assertThat(describe(cut.sealedRecords()))
         .containsExactly("MANIFEST 0", "PREPARE 2", "PREPARE 4", "OUTCOME 2");
     assertThat(describe(cut.recordsAfter(8))).containsExactly("OUTCOME 4");
@@ -38,7 +38,7 @@ final class PartitionLogTest {
     outcome(1, 0);
     prepare(1);
     append(1, RecordKind.MANIFEST, 0, 0);
-    assertThat(describe(log.sealedThrough(4, 10).allRecords()))
+    assertThat(describe(log.sealedThrough(4, 10, 0).allRecords()))
         .containsExactly("MANIFEST 0", "PREPARE 1");
   }
 
@@ -48,7 +48,7 @@ final class PartitionLogTest {
     append(2, RecordKind.MANIFEST, 0, 0);
     append(300, RecordKind.NEW_TERM, 0, 0);
     ByteWriter image = new ByteWriter();
-    log.sealedThrough(2, 0).writeImage(image);
+    log.sealedThrough(2, 0, 0).writeImage(image);
 
     PartitionLog copy = PartitionLog.readImage(new ByteReader(image.toArray()));
     assertThat(describe(copy.allRecords()))
