@@ -21,9 +21,9 @@ import keystone.wire.storage.JoinReply;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newcomer's side of joins (P5, P6). An image gathers in memory, is replayed between the
- * loop's other work, and replaces the old copy in one entry of the write-ahead log, so a partial copy never exists. Call it on the node's loop
- * only.
+ * The newcomer's side of joins (P5, P6). An image gathers in memory, is replayed between the loop's
+ * other work, and replaces the old copy in one entry of the write-ahead log, so a partial copy
+ * never exists. Call it on the node's loop only.
  */
 public final class Joiners {
   private static final long WARMTH_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);

@@ -17,6 +17,7 @@ import keystone.node.wal.WriteAheadLog;
  * RECORDS  varint previous index, varint length, records: replaces any after that index
  * PROMISE  varint epoch
  * DROP     nothing
+ * SEAL     varint index of a manifest record that has taken effect, varint its version
  * </pre>
  *
  * <p>A copy exists from its image on. So a partition needs no file older than the one with its
@@ -27,6 +28,7 @@ public final class LogEntries {
   private static final int RECORDS = 1;
   private static final int PROMISE = 2;
   private static final int DROP = 3;
+  private static final int SEAL = 4;
 
   private final WriteAheadLog wal;
 
@@ -55,6 +57,12 @@ public final class LogEntries {
 
   public void promise(int partition, long epoch) {
     start(PROMISE, partition).writeVarLong(epoch);
+  }
+
+  public void seal(int partition, long manifestIndex, long manifestVersion) {
+    ByteWriter out = start(SEAL, partition);
+    out.writeVarLong(manifestIndex);
+    out.writeVarLong(manifestVersion);
   }
 
   public void drop(int partition) {
@@ -103,6 +111,17 @@ public final class LogEntries {
                 partition, (_, old) -> new Saved(old.log, epoch, old.imageFile));
           }
           case DROP -> copies.remove(partition);
+          case SEAL -> {
+            long index = in.readVarLong();
+            long version = in.readVarLong();
+            copies.computeIfPresent(
+                partition,
+                (_, old) ->
+                    new Saved(
+                        old.log.sealedThrough(index, version, 0),
+                        old.promisedEpoch,
+                        old.imageFile));
+          }
           default -> throw new FormatException("unknown kind of log entry: " + kind);
         }
       }

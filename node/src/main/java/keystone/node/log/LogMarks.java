@@ -5,10 +5,11 @@ import java.util.List;
 
 /**
  * Summaries of a log at every so many records, so that a search of its recent transactions need not
- * start at its beginning. A pass over a long log would hold the node's loop for a tenth of a second.
+ * start at its beginning. A pass over a long log would hold the node's loop for a tenth of a
+ * second.
  */
 public final class LogMarks {
-  private static final int RECORDS_APART = 256;
+  private static final int RECORDS_APART = 32;
 
   private final List<Mark> marks = new ArrayList<>(0);
 
@@ -24,6 +25,10 @@ public final class LogMarks {
 
   public static boolean isDue(long index) {
     return index % RECORDS_APART == 0;
+  }
+
+  public boolean isEmpty() {
+    return marks.isEmpty();
   }
 
   public void add(Mark mark) {

@@ -15,7 +15,9 @@ import keystone.model.io.ByteWriter;
  *
  * <p>Records after the <em>base</em> have consecutive indexes. Those up to the base are
  * <em>sealed</em>: they are replicated, so they can never be truncated, and only the ones that
- * still matter are kept. Sealed records start with the manifest, and have no indexes.
+ * still matter need be kept. In an image they start with the manifest, and have no indexes. Those
+ * that were {@linkplain #sealInPlace sealed in place} keep theirs in memory, from the
+ * <em>origin</em> on.
  *
  * <p>Two logs that have a record of the same index and term are equal up to it, since a term has
  * one primary and that primary only appends. An <em>image</em> is the whole log:
@@ -28,10 +30,13 @@ public final class PartitionLog {
   /** Arrays grow by only a quarter, since their spare room counts against unflushed writes. */
   private static final int GROWTH_DIVISOR = 4;
 
-  private final long baseIndex;
-  private final long baseTerm;
+  private final long originIndex;
+  // The sealed manifests, of which only the last counts.
+  private final List<Span> manifests = new ArrayList<>(1);
+  private long baseIndex;
+  private long baseTerm;
   private byte[] bytes;
-  // starts[i] is where record baseIndex + 1 + i starts; starts[count] is the end of the last.
+  // starts[i] is where record originIndex + 1 + i starts; starts[count] is the end of the last.
   private int[] starts = new int[4];
   private int count;
   private int sizeBytes;
@@ -40,7 +45,7 @@ public final class PartitionLog {
   /** Every record from here on has the last term. Earlier ones may too. */
   private long lastTermFromIndex;
 
-  /** A transaction with so many prepares, the first at that index or, if sealed, at the base. */
+  /** A transaction with so many prepares, the first at that index or before the origin. */
   public record Undecided(TransactionId id, long snapshot, int parts, long firstIndex) {}
 
   /** The log of a new partition. */
@@ -49,6 +54,7 @@ public final class PartitionLog {
   }
 
   private PartitionLog(long baseIndex, long baseTerm, byte[] bytes, int sealedBytes, int allBytes) {
+    this.originIndex = baseIndex;
     this.baseIndex = baseIndex;
     this.baseTerm = baseTerm;
     this.lastTerm = baseTerm;
@@ -57,6 +63,10 @@ public final class PartitionLog {
     starts[0] = sealedBytes;
     sizeBytes = sealedBytes;
     index(allBytes - sealedBytes);
+    Records sealed = sealedRecords();
+    if (sealed.next()) {
+      manifests.add(new Span(0, sealed.end()));
+    }
   }
 
   public static PartitionLog readImage(ByteReader in) {
@@ -70,9 +80,18 @@ public final class PartitionLog {
   public void writeImage(ByteWriter out) {
     out.writeVarLong(baseIndex);
     out.writeVarLong(baseTerm);
-    out.writeVarInt(starts[0]);
-    out.writeVarInt(sizeBytes());
-    out.writeRaw(bytes, 0, sizeBytes());
+    int deadBytes = manifests.stream().mapToInt(Span::length).sum() - manifestBytes();
+    out.writeVarInt(offsetAfter(baseIndex) - deadBytes);
+    out.writeVarInt(sizeBytes - deadBytes);
+    if (!manifests.isEmpty()) {
+      out.writeRaw(bytes, manifests.getLast().start, manifestBytes());
+    }
+    int written = 0;
+    for (Span manifest : manifests) {
+      out.writeRaw(bytes, written, manifest.start - written);
+      written = manifest.end;
+    }
+    out.writeRaw(bytes, written, sizeBytes - written);
   }
 
   public long baseIndex() {
@@ -80,7 +99,7 @@ public final class PartitionLog {
   }
 
   public long lastIndex() {
-    return baseIndex + count;
+    return originIndex + count;
   }
 
   public long lastTerm() {
@@ -112,11 +131,16 @@ public final class PartitionLog {
 
   /** Where in {@link #array()} the records after this index start. */
   public int offsetAfter(long index) {
-    return index == lastIndex() ? sizeBytes : starts[(int) (index - baseIndex)];
+    return index == lastIndex() ? sizeBytes : starts[(int) (index - originIndex)];
   }
 
   public int sizeBytes() {
     return sizeBytes;
+  }
+
+  /** The size of the record of the manifest at the base. */
+  public int manifestBytes() {
+    return manifests.isEmpty() ? 0 : manifests.getLast().length();
   }
 
   /** With its spare room. */
@@ -134,7 +158,7 @@ public final class PartitionLog {
   }
 
   public Records sealedRecords() {
-    return new Records(bytes, 0, starts[0]);
+    return new Records(bytes, 0, offsetAfter(baseIndex));
   }
 
   public Records recordsAfter(long index) {
@@ -142,9 +166,9 @@ public final class PartitionLog {
     return new Records(bytes, offset, sizeBytes() - offset);
   }
 
-  /** Both ends are included. A start at or before the base takes in the sealed records. */
+  /** Both ends are included. A start at or before the origin takes in all records before it. */
   public Records recordsBetween(long fromIndex, long toIndex) {
-    int offset = fromIndex <= baseIndex ? 0 : offsetAfter(fromIndex - 1);
+    int offset = fromIndex <= originIndex ? 0 : offsetAfter(fromIndex - 1);
     return new Records(bytes, offset, offsetAfter(toIndex) - offset);
   }
 
@@ -154,12 +178,12 @@ public final class PartitionLog {
 
   /** The last index after {@code index} whose records fit in the bound, but at least the next. */
   public long lastIndexWithin(long index, int boundBytes) {
-    int from = (int) (index - baseIndex);
+    int from = (int) (index - originIndex);
     if (sizeBytes() - starts[from] <= boundBytes) {
       return lastIndex();
     }
     int found = Arrays.binarySearch(starts, from, count + 1, starts[from] + boundBytes);
-    return baseIndex + Math.max(from + 1, found >= 0 ? found : -found - 2);
+    return originIndex + Math.max(from + 1, found >= 0 ? found : -found - 2);
   }
 
   /** Adds whole encoded records. */
@@ -176,7 +200,7 @@ public final class PartitionLog {
   public void truncateAfter(long index) {
     lastTerm = termAt(index);
     lastTermFromIndex = index;
-    count = (int) (index - baseIndex);
+    count = (int) (index - originIndex);
     sizeBytes = starts[count];
   }
 
@@ -202,11 +226,21 @@ public final class PartitionLog {
     int manifestEnd = offsetAfter(manifestIndex);
     ByteWriter out = new ByteWriter();
     out.writeRaw(bytes, manifestStart, manifestEnd - manifestStart);
-    kept.forEach(span -> out.writeRaw(bytes, span.start, span.end - span.start));
+    kept.forEach(span -> out.writeRaw(bytes, span.start, span.length()));
     int sealedBytes = out.size();
     out.writeRaw(bytes, manifestEnd, sizeBytes() - manifestEnd);
     return new PartitionLog(
         manifestIndex, termAt(manifestIndex), out.toArray(), sealedBytes, out.size());
+  }
+
+  /**
+   * Moves the base to the log's next manifest record, which is replicated and covers no more
+   * transactions than the one before. Nothing is copied, since nothing but that one could go.
+   */
+  public void sealInPlace(long manifestIndex) {
+    baseTerm = termAt(manifestIndex);
+    baseIndex = manifestIndex;
+    manifests.add(new Span(offsetAfter(manifestIndex - 1), offsetAfter(manifestIndex)));
   }
 
   /**
@@ -219,7 +253,7 @@ public final class PartitionLog {
     pair(fromIndex, lastIndex(), (_, _, _) -> {})
         .forEach((id, prepare) -> {
           Span first = prepare.getFirst();
-          Records record = new Records(bytes, first.start, first.end - first.start);
+          Records record = new Records(bytes, first.start, first.length());
           record.next();
           ByteReader body = record.body();
           TransactionId.read(body);
@@ -247,11 +281,11 @@ public final class PartitionLog {
     return pending;
   }
 
-  /** The index of the record that starts at an offset, or the base if it is sealed. */
+  /** The index of the record that starts at an offset, or the origin if it has none. */
   private long indexAt(int offset) {
     return offset < starts[0]
-        ? baseIndex
-        : baseIndex + 1 + Arrays.binarySearch(starts, 0, count, offset);
+        ? originIndex
+        : originIndex + 1 + Arrays.binarySearch(starts, 0, count, offset);
   }
 
   /** Gives indexes to the records that were just put after the last. */
@@ -273,7 +307,11 @@ public final class PartitionLog {
     return records.term();
   }
 
-  private record Span(int start, int end) {}
+  private record Span(int start, int end) {
+    int length() {
+      return end - start;
+    }
+  }
 
   private interface Outcomes {
     void accept(List<Span> prepare, Span outcome, long version);

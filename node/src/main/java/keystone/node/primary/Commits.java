@@ -97,7 +97,7 @@ final class Commits {
   private long unlistedCount() {
     return unlistedVersion <= copy.data().manifest().version()
         ? 0
-        : Math.max(1, (unlistedIndex - copy.log().baseIndex()) / 2);
+        : Math.max(1, (copy.log().recordCount() - (copy.log().lastIndex() - unlistedIndex)) / 2);
   }
 
   private void listAbove(long version) {

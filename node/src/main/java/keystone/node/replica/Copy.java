@@ -39,7 +39,6 @@ public final class Copy {
   private long replicatedIndex;
   private long importVersion;
   private long commitVersion;
-  private int manifestBytes;
 
   /** A transaction that is logged, with no outcome yet. */
   public static final class Pending {
@@ -84,7 +83,6 @@ public final class Copy {
     for (Records records = log.sealedRecords(); records.next(); ) {
       if (records.kind() == RecordKind.MANIFEST) {
         data.install(Manifest.read(records.body()));
-        manifestBytes = records.end();
       } else {
         apply(records);
       }
@@ -147,9 +145,9 @@ public final class Copy {
     replicatedIndex = Math.max(replicatedIndex, index);
   }
 
-  /** The size of the log besides its manifest, which is the same on every replica. */
+  /** The size of the log besides its manifest, which is nearly the same on every replica. */
   public int flushableBytes() {
-    return log.sizeBytes() - manifestBytes;
+    return log.sizeBytes() - log.manifestBytes();
   }
 
   /** The version of the latest import that is committed here, or 0. */
@@ -170,7 +168,7 @@ public final class Copy {
   /** What a flush would free. */
   public long memoryBytes() {
     return log.memoryBytes()
-        - manifestBytes
+        - log.manifestBytes()
         + COMMIT_BYTES_PER_RECORD * log.recordCount()
         + data.memoryBytes();
   }
@@ -208,15 +206,27 @@ public final class Copy {
     transaction.parts.add(data.prepare(id, changes));
   }
 
-  /** Switches to a replicated manifest, and cuts the log there (F2). */
-  void install(LoggedManifest logged) {
-    data.install(logged.manifest);
-    manifestBytes = log.offsetAfter(logged.index) - log.offsetAfter(logged.index - 1);
+  /**
+   * Switches to a replicated manifest, and seals the log there (F2). Returns whether it was cut. A
+   * merge's manifest lets no transaction go, so a log that is long enough to have marks stays
+   * whole.
+   */
+  boolean install(LoggedManifest logged) {
     long version = logged.manifest.version();
-    long fromIndex = marks.latest(logged.index - 1, version).pendingFromIndex();
-    log = log.sealedThrough(logged.index, version, fromIndex);
-    marks.keepBetween(logged.index + 1, log.lastIndex());
-    uninstalled.removeIf(other -> other.index <= logged.index);
+    boolean cuts = version > data.manifest().version() || marks.isEmpty();
+    data.install(logged.manifest);
+    if (cuts) {
+      long fromIndex = marks.latest(logged.index - 1, version).pendingFromIndex();
+      log = log.sealedThrough(logged.index, version, fromIndex);
+      marks.keepBetween(logged.index + 1, log.lastIndex());
+    }
+    while (!uninstalled.isEmpty() && uninstalled.getFirst().index <= logged.index) {
+      long index = uninstalled.removeFirst().index;
+      if (!cuts) {
+        log.sealInPlace(index);
+      }
+    }
+    return cuts;
   }
 
   /** Drops the records after an index, none of which is replicated (P4). */

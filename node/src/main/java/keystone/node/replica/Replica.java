@@ -146,10 +146,13 @@ public final class Replica {
     held.truncateAfter(index);
   }
 
-  /** Switches to a replicated manifest. The log is then short, so it is saved afresh. */
+  /** Switches to a replicated manifest. If that cuts the log short, it is saved afresh. */
   public void install(Copy.LoggedManifest manifest) {
-    heldCopy().install(manifest);
-    saveImage();
+    if (heldCopy().install(manifest)) {
+      saveImage();
+    } else {
+      node.entries().seal(partition, manifest.index(), manifest.manifest().version());
+    }
     account();
   }
 

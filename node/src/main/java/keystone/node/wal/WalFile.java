@@ -32,7 +32,8 @@ final class WalFile {
   static final int ALIGNMENT_BYTES = 8;
   private static final int FRAME_HEADER_BYTES = 16;
   private static final int MAGIC = 0x4C41574B;
-  private static final int VERSION = 1;
+  // Version 1 lacks one kind of entry.
+  private static final int VERSION = 2;
   private static final int CHECKED_HEADER_BYTES = 24;
   private static final int IO_BYTES = 1 << 20;
   private static final String SPARE = "spare";
@@ -101,9 +102,9 @@ final class WalFile {
         || view.getLong(8) != number) {
       throw new CorruptLogException(name(number) + " has a damaged header");
     }
-    if (view.getInt(4) != VERSION) {
+    if (view.getInt(4) < 1 || view.getInt(4) > VERSION) {
       throw new IOException(
-          "%s has format version %d, but this build reads only version %d"
+          "%s has format version %d, but this build reads only up to version %d"
               .formatted(name(number), view.getInt(4), VERSION));
     }
     return new Contents(bytes, view, view.getLong(16));

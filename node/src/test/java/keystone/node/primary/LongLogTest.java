@@ -13,6 +13,7 @@ import keystone.model.TransactionId;
 import keystone.model.VertexId;
 import keystone.model.change.Change;
 import keystone.model.change.ChangeCodec;
+import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.node.log.LogEntries;
 import keystone.node.log.PartitionLog;
@@ -98,6 +99,9 @@ final class LongLogTest {
       if (step % 4_000 == 0) {
         flush();
         check();
+      } else if (step % 1_500 == 0) {
+        merge();
+        check();
       }
     }
   }
@@ -162,17 +166,52 @@ final class LongLogTest {
   }
 
   private void flush() {
+    while (!open.isEmpty() && open.getFirst().snapshot <= copy().data().manifest().version()) {
+      advance(open.getFirst());
+    }
     long version =
-        open.stream().mapToLong(each -> each.snapshot).reduce(clock - random.nextInt(300), Math::min);
-    ByteWriter body = new ByteWriter();
-    new Manifest(version, List.of()).write(body);
-    append(RecordKind.MANIFEST, body);
-    undoUnreplicated.clear();
-    long index = copy().log().lastIndex();
+        open.stream()
+            .mapToLong(each -> each.snapshot)
+            .reduce(clock - random.nextInt(300), Math::min);
+    long index = logManifest(version);
     byte[] expected = imageOf(copy().log().sealedThrough(index, version, 0));
-    copy().noteReplicated(index);
     replica.install(copy().uninstalled().getLast());
     assertThat(imageOf(copy().log())).isEqualTo(expected);
+  }
+
+  /** Two manifests take effect at once. The log's image must name only the second. */
+  private void merge() {
+    long version = copy().data().manifest().version();
+    logManifest(version);
+    long index = logManifest(version);
+    PartitionLog log = copy().log();
+    byte[] expected = imageOf(log.sealedThrough(index, version, 0));
+    replica.install(copy().uninstalled().getLast());
+
+    assertThat(copy().log()).as("a long log is not copied").isSameAs(log);
+    Copy joined = replica.newCopy(PartitionLog.readImage(new ByteReader(imageOf(log))));
+    assertThat(joined.data().manifest().retired()).containsExactly("before " + index);
+    assertThat(joined.pending().keySet()).containsExactlyElementsOf(copy().pending().keySet());
+    assertThat(imageOf(sealedAgain(joined.log())))
+        .isEqualTo(imageOf(sealedAgain(PartitionLog.readImage(new ByteReader(expected)))));
+  }
+
+  /** Leaves out the aborted transactions, which a log may or may not keep. */
+  private static PartitionLog sealedAgain(PartitionLog log) {
+    ByteWriter record = new ByteWriter();
+    Records.write(record, 1, RecordKind.MANIFEST, new ByteWriter());
+    log.append(record.array(), 0, record.size());
+    return log.sealedThrough(log.lastIndex(), Outcome.ABORTED, 0);
+  }
+
+  private long logManifest(long version) {
+    long index = copy().log().lastIndex() + 1;
+    ByteWriter body = new ByteWriter();
+    new Manifest(version, List.of(), List.of(), List.of("before " + index)).write(body);
+    append(RecordKind.MANIFEST, body);
+    undoUnreplicated.clear();
+    copy().noteReplicated(index);
+    return index;
   }
 
   private void check() {
