@@ -119,9 +119,27 @@ rehearsal of a whole group at each start. Two elections within 10 s still double
 
 With every server on two cores, which were saturated, a run of 130 s had no election.
 
+### On twelve machines
+
+One run at 760f01f9, with `churn` at 11,000 a second and each fault held for 20 s, had no refusal and no wrong answer. Its quiet p99 was 43 ms for traversals and 49 for writes.
+
+| The leader | From standing to leading, ms | p99 of traversals, writes | Worst second |
+|---|---|---|---|
+| Has a slow disk | No election | 43, 54 | 111 |
+| Loses 2% of its packets | 31, half a second after the onset | 29, 39 | 77 |
+| Is late | 12 | 32, 45 | 98 |
+| Stands still | 10 | 27, 37 | 59 |
+| Is paused | 12 | 35, 44 | 70 |
+| Restarts with an empty folder | 9 | 34, 48 | 116 |
+| Loses power silently | 15 | 25, 36 | 86 |
+
+Both seconds over 100 ms came late in their spans, when an index was dropped, which stalled storage nodes in quiet spans too. Margins were 16 to 18 ms. These machines were calmer
+than those of [the earlier runs](reference-cluster.md#faults), and much else had changed, so the cures above cannot claim all of the gain. There was one election with no fault, after the load had ended: the leader
+took 30 ms to answer, in no collection, and we do not know why.
+
 ## What the directory costs
 
-At 1,500 traversals a second the three members used 1.17 cores, about as much as at 11,000 on twelve machines. The cost is that of rounds, whose number is paced, and not of queries. By thread:
+At 1,500 traversals a second on one machine the three members used 1.17 cores. At 11,000 on twelve they used 0.61, or 6% of all servers' CPU. The cost is that of rounds, whose number is paced, and not of queries. By thread:
 loops 42%, at about 95 µs a wake-up; the log's writes and syncs 26%; the compiler 17%; JRaft's hand-offs 12%. Nothing was changed.
 
 | Idea | Why not |

@@ -21,6 +21,7 @@ final class RaftRetriesTest {
   }
 
   private FilterReply warn(String format) {
-    return filter.decide(null, new LoggerContext().getLogger("any"), Level.WARN, format, null, null);
+    return filter.decide(
+        null, new LoggerContext().getLogger("any"), Level.WARN, format, null, null);
   }
 }
