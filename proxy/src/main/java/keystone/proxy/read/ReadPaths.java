@@ -25,7 +25,6 @@ final class ReadPaths {
   private final RelayChoice choice;
   private final Relays relays;
   private long reportedAtNanos;
-  private int unreported;
 
   /**
    * @param nodes judges the nodes, whichever way their reads went
@@ -47,12 +46,10 @@ final class ReadPaths {
 
   /** Sends a part's request, perhaps for the second time, by the way that is best now. */
   void send(Part part, Read request, long nowNanos) {
-    unreported++;
     if (nowNanos - reportedAtNanos >= RelayChoice.PERIOD_NANOS) {
       int groups = relays.groupCount(routing.get().image().nodes());
-      choice.report(unreported, nodes.usualDelayNanos(), nodes.owing() / groups, nowNanos);
+      choice.report(nodes.usualDelayNanos(), nodes.owing() / groups, nowNanos);
       reportedAtNanos = nowNanos;
-      unreported = 0;
     }
     ReadLink link = part.share.link;
     part.relay = choice.isRelayed() && isSmall(request) ? relayFor(link, nowNanos) : null;

@@ -2,6 +2,7 @@ package keystone.proxy.read;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.Arrays;
 import java.util.function.LongSupplier;
 import keystone.wire.health.Hold;
 import org.slf4j.Logger;
@@ -9,8 +10,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether a process's reads take relays (R12), by what its packets are measured to cost.
- * Where they are dear they queue, and round trips lengthen with the load. Relays are then tried,
- * and are kept while they are quicker and the load lasts. Any thread may call.
+ * Where they are dear they queue, and round trips lengthen with the load. But so they do where the
+ * nodes lack CPU, which relays make worse. So the other way is tried from time to time, ever more
+ * seldom, and the quicker is kept. Any thread may call.
  */
 public final class RelayChoice {
   private static final Logger LOG = LoggerFactory.getLogger(RelayChoice.class);
@@ -22,11 +24,11 @@ public final class RelayChoice {
   /** A relay sends its own packets and returns several, so it must stand for this many nodes. */
   private static final int LEAST_NODES_A_RELAY = 8;
 
-  /** One period may hold a stall. */
-  private static final int PERIODS_OF_PROOF = 3;
+  /** A way is judged by the best of this many periods, since one may hold a stall. */
+  private static final int PERIODS = 3;
 
-  /** Below this share of the load that was too much, direct reads are tried again. */
-  private static final double LIGHTER = 0.75;
+  /** Relays must take less than this share of the direct time. */
+  private static final double CLEAR_GAIN = 0.9;
 
   /** When reads take relays. */
   public enum Mode {
@@ -36,22 +38,20 @@ public final class RelayChoice {
   }
 
   private final LongSupplier session;
-  private final Hold retry;
+  private final Hold betweenTrials;
+  private final long[] delaysNanos = new long[PERIODS];
   private volatile Mode mode = Mode.AUTO;
   private volatile boolean relayed;
   private long periodStartNanos;
-  private long periodReads;
-  private int contraryPeriods;
-
-  // Of the last period of direct reads.
-  private long directNanos;
-  private double directRate;
+  private int position;
+  private int trialPeriodsLeft;
+  private long beforeTrialNanos;
 
   /** The session tells proxies apart, so that they take different relays. */
   public RelayChoice(LongSupplier session, long nowNanos) {
     this.session = session;
     periodStartNanos = nowNanos;
-    retry = new Hold(nowNanos);
+    betweenTrials = new Hold(nowNanos);
   }
 
   public void setMode(Mode mode) {
@@ -69,40 +69,30 @@ public final class RelayChoice {
   /**
    * Takes one loop's word, about once a period.
    *
-   * @param reads how many it has sent since its last
    * @param delayNanos the median node's round trip
    * @param nodesARelay how many nodes owe it an answer, for each group
    */
-  synchronized void report(int reads, long delayNanos, int nodesARelay, long nowNanos) {
-    periodReads += reads;
-    if (nowNanos - periodStartNanos < PERIOD_NANOS || delayNanos <= 0 || mode != Mode.AUTO) {
+  synchronized void report(long delayNanos, int nodesARelay, long nowNanos) {
+    if (nowNanos - periodStartNanos < PERIOD_NANOS || mode != Mode.AUTO) {
       return;
     }
-    double rate = periodReads / (double) (nowNanos - periodStartNanos);
     periodStartNanos = nowNanos;
-    periodReads = 0;
-    boolean contrary =
-        relayed
-            ? delayNanos > directNanos || rate < LIGHTER * directRate
-            : isCongested(delayNanos, rate, nowNanos) && nodesARelay >= LEAST_NODES_A_RELAY;
-    contraryPeriods = contrary ? contraryPeriods + 1 : 0;
-    if (contraryPeriods == PERIODS_OF_PROOF) {
-      contraryPeriods = 0;
+    position = (position + 1) % PERIODS;
+    delaysNanos[position] = delayNanos;
+    long bestNanos = Arrays.stream(delaysNanos).min().orElseThrow();
+    betweenTrials.endIfOver(nowNanos);
+    boolean promising = bestNanos > WORTH_TRYING_NANOS && nodesARelay >= LEAST_NODES_A_RELAY;
+    if (trialPeriodsLeft == 0 && !betweenTrials.isOn() && (relayed || promising)) {
+      beforeTrialNanos = bestNanos;
+      trialPeriodsLeft = PERIODS;
       relayed = !relayed;
-      if (!relayed) {
-        retry.extend(nowNanos);
-      }
+    } else if (trialPeriodsLeft > 0 && --trialPeriodsLeft == 0) {
+      long relayedNanos = relayed ? bestNanos : beforeTrialNanos;
+      long directNanos = relayed ? beforeTrialNanos : bestNanos;
+      relayed = (double) relayedNanos < CLEAR_GAIN * (double) directNanos;
+      betweenTrials.extend(nowNanos);
       LOG.info(
-          "Reads {} relays, as a round trip takes {} µs",
-          relayed ? "take" : "leave",
-          delayNanos / 1000);
+          "A read takes {} µs directly, and {} through a relay", directNanos / 1000, relayedNanos / 1000);
     }
-  }
-
-  private boolean isCongested(long delayNanos, double rate, long nowNanos) {
-    directNanos = delayNanos;
-    directRate = rate;
-    retry.endIfOver(nowNanos);
-    return delayNanos > WORTH_TRYING_NANOS && !retry.isOn();
   }
 }

@@ -6,46 +6,44 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 final class RelayChoiceTest {
-  private static final int READS = 1000;
   private static final int WIDE = 30;
 
   private final RelayChoice choice = new RelayChoice(() -> 0, 0);
   private long nowNanos;
 
   @Test
-  void cheapPacketsAStallAndAFewSlowNodesAreNoReasonForRelays() {
-    report(20, READS, 4, WIDE);
-    report(2, READS, 50, WIDE);
-    report(20, READS, 50, 4);
-
-    assertThat(choice.isRelayed()).isFalse();
+  void cheapPacketsAStallAndAFewSlowNodesAreNoReasonToTryRelays() {
+    assertThat(relayedPeriods(20, 4, 1, WIDE)).isZero();
+    assertThat(relayedPeriods(2, 50, 1, WIDE)).isZero();
+    assertThat(relayedPeriods(20, 50, 1, 4)).isZero();
   }
 
   @Test
-  void relaysAreKeptWhileTheyAreQuickerAndTheLoadLasts() {
-    report(3, READS, 9, WIDE);
-    report(100, READS, 6, WIDE);
-    assertThat(choice.isRelayed()).isTrue();
-
-    report(3, READS / 2, 6, WIDE);
-    assertThat(choice.isRelayed()).isFalse();
+  void relaysAreKeptWhileTheyAreQuicker() {
+    assertThat(relayedPeriods(1000, 9, 6, WIDE)).isGreaterThan(960);
+    assertThat(relayedPeriods(1000, 3, 6, WIDE)).isLessThanOrEqualTo(160);
   }
 
   @Test
   void relaysThatDoNotHelpAreTriedEverMoreSeldom() {
-    int relayedPeriods = 0;
-    for (int period = 0; period < 1000; period++) {
-      relayedPeriods += choice.isRelayed() ? 1 : 0;
-      report(1, READS, choice.isRelayed() ? 20 : 9, WIDE);
-    }
-
-    assertThat(relayedPeriods).isBetween(3, 40);
+    assertThat(relayedPeriods(1000, 9, 20, WIDE)).isBetween(3, 40);
   }
 
-  private void report(int periods, int reads, int delayMillis, int nodesARelay) {
+  @Test
+  void relaysAreLeftIfASurgeMerelyEasedAsTheyWereTried() {
+    relayedPeriods(3, 200, 200, WIDE);
+
+    assertThat(relayedPeriods(1000, 40, 42, WIDE)).isLessThan(50);
+  }
+
+  private int relayedPeriods(int periods, int directMillis, int relayedMillis, int nodesARelay) {
+    int count = 0;
     for (int i = 0; i < periods; i++) {
+      count += choice.isRelayed() ? 1 : 0;
       nowNanos += RelayChoice.PERIOD_NANOS;
-      choice.report(reads, MILLISECONDS.toNanos(delayMillis), nodesARelay, nowNanos);
+      long delayNanos = MILLISECONDS.toNanos(choice.isRelayed() ? relayedMillis : directMillis);
+      choice.report(delayNanos, nodesARelay, nowNanos);
     }
+    return count;
   }
 }
