@@ -29,6 +29,7 @@ final class PeerNode {
   private final int incarnation;
   private final long process;
   private final Window.Account credit;
+  private final Runnable onWaiting;
   private final ArrayDeque<Turn> line = new ArrayDeque<>();
   private final List<Append.Entry> batch = new ArrayList<>();
 
@@ -52,7 +53,9 @@ final class PeerNode {
       PeerHealth health,
       Window.Account credit,
       int incarnation,
-      long process) {
+      long process,
+      Runnable onWaiting) {
+    this.onWaiting = onWaiting;
     this.loop = loop;
     this.link = link;
     this.incarnation = incarnation;
@@ -105,6 +108,7 @@ final class PeerNode {
     if (!follower.linedUp) {
       follower.linedUp = true;
       line.add(new Turn(primary, follower));
+      onWaiting.run();
     }
   }
 
@@ -129,6 +133,7 @@ final class PeerNode {
   void probeNow() {
     wanted = true;
     urgent = true;
+    onWaiting.run();
   }
 
   /** Has the next poll ask for an answer, unless writes do by then. */
@@ -144,6 +149,9 @@ final class PeerNode {
     wanted |= timed || pressed || health.owesAnswer();
     probeWanted = false;
     timedSincePoll = false;
+    if (wanted) {
+      onWaiting.run();
+    }
   }
 
   void heard(AppendReply reply) {

@@ -1,6 +1,9 @@
 package keystone.node.primary;
 
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import keystone.runtime.Loop;
 import keystone.wire.Network;
@@ -20,6 +23,10 @@ final class Peers {
   private final Receiver replies;
   private final Window window = new Window();
   private final List<PeerNode> byNode = new ArrayList<>();
+  private final Long2IntMap byProcess = new Long2IntOpenHashMap();
+
+  /** Those with something to be sent, which are a few however wide the cluster. */
+  private final BitSet waiting = new BitSet();
 
   Peers(Loop loop, Network network, HealthMonitor monitor, Receiver replies) {
     this.monitor = monitor;
@@ -35,6 +42,7 @@ final class Peers {
       } else if (byNode.get(node.id()).incarnation() != node.incarnation()) {
         PeerNode old = byNode.set(node.id(), connect(node));
         old.close();
+        byProcess.remove(old.process());
         monitor.remove(old.health());
       }
       if (!node.alive()) {
@@ -55,12 +63,7 @@ final class Peers {
 
   /** The id of the node whose latest process this is, or -1. */
   int nodeOf(long process) {
-    for (int node = 0; node < byNode.size(); node++) {
-      if (byNode.get(node).process() == process) {
-        return node;
-      }
-    }
-    return -1;
+    return byProcess.getOrDefault(process, -1);
   }
 
   /** At their node ids. */
@@ -68,13 +71,28 @@ final class Peers {
     return byNode;
   }
 
+  /**
+   * Sends each what waits for it, if it has room. Returns whether a client waits for any of that.
+   */
+  boolean sendIfRoom() {
+    boolean urgent = false;
+    for (int node = waiting.nextSetBit(0); node >= 0; node = waiting.nextSetBit(node + 1)) {
+      PeerNode peer = byNode.get(node);
+      urgent |= peer.sendIfRoom();
+      waiting.set(node, peer.hasWaiting());
+    }
+    return urgent;
+  }
+
   private PeerNode connect(NodeInfo node) {
+    byProcess.put(node.process(), node.id());
     return new PeerNode(
         loop,
         network.connect(node.coreAddress(), replies),
         monitor.add(node.profile().zone()),
         window.new Account(),
         node.incarnation(),
-        node.process());
+        node.process(),
+        () -> waiting.set(node.id()));
   }
 }

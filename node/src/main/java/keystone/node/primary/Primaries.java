@@ -219,11 +219,7 @@ public final class Primaries {
     }
     due.forEach(Primary::round);
     due.clear();
-    boolean urgent = false;
-    for (PeerNode peer : peers.all()) {
-      urgent |= peer.sendIfRoom();
-    }
-    if (urgent) {
+    if (peers.sendIfRoom()) {
       wal().sync();
     } else {
       wal().syncLater();

@@ -92,7 +92,9 @@ public final class RelayChoice {
       relayed = (double) relayedNanos < CLEAR_GAIN * (double) directNanos;
       betweenTrials.extend(nowNanos);
       LOG.info(
-          "A read takes {} µs directly, and {} through a relay", directNanos / 1000, relayedNanos / 1000);
+          "A read takes {} µs directly, and {} through a relay",
+          directNanos / 1000,
+          relayedNanos / 1000);
     }
   }
 }
