@@ -98,7 +98,10 @@ public final class ProxyServer implements Server, Monitored {
               loop, loop.eventLoop(), lane, core.memory(), settings.silenceSeconds()));
       loads.add(() ->
           new ActiveLoops.Load(
-              loop.busyNanos(), lane.readCounts().workNanos(), lane.queuedStatements()));
+              loop.busyNanos(),
+              lane.readCounts().workNanos(),
+              lane.queuedStatements(),
+              lane.longSlices()));
     }
     activeLoops = new ActiveLoops(loads, home.nowNanos());
   }

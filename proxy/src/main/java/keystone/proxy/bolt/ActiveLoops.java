@@ -3,8 +3,11 @@ package keystone.proxy.bolt;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Keeps quick transactions on as few of a proxy's loops as they need. Thread-safe.
@@ -13,8 +16,9 @@ import java.util.function.Supplier;
  * that a loop handles in one turn share. So one busy loop does the work of four quiet ones in half
  * of their time, and sends the storage nodes fewer and larger batches.
  *
- * <p>The active loops are the first few. Their number doubles as soon as one is full, and falls
- * after a second in which none was.
+ * <p>The active loops are the first few, passing over any on which a transaction has lately
+ * computed for long: some of its steps cannot be interrupted. Their number doubles as soon as one
+ * is full, and falls after a second in which none was.
  */
 public final class ActiveLoops {
   /** Long beside a collection's pause, and short beside a traversal's 50 ms. */
@@ -33,10 +37,11 @@ public final class ActiveLoops {
   private static final int QUICK_IN_A_ROW = 8;
 
   private final List<? extends Supplier<Load>> loops;
-  private volatile int count = 1;
+  private volatile int[] active = {0};
   private volatile long reviewedNanos;
 
   // Guarded by this.
+  private final long[] freeAtNanos;
   private List<Load> reviewed;
   private List<Load> atCalm;
   private long calmSinceNanos;
@@ -47,8 +52,9 @@ public final class ActiveLoops {
    *
    * @param storageNanos what its reads took in storage nodes, each of which gives it one thread
    * @param queuedStatements those that had to wait for admission
+   * @param longSlices the turns that it gave to transactions that had already computed for long
    */
-  public record Load(long busyNanos, long storageNanos, long queuedStatements) {
+  public record Load(long busyNanos, long storageNanos, long queuedStatements, long longSlices) {
     private double shareSince(Load earlier, long elapsedNanos) {
       return (double) Math.max(busyNanos - earlier.busyNanos, storageNanos - earlier.storageNanos)
           / (double) elapsedNanos;
@@ -58,6 +64,8 @@ public final class ActiveLoops {
   /** Any thread may ask the loops for their loads. */
   public ActiveLoops(List<? extends Supplier<Load>> loops, long nowNanos) {
     this.loops = loops;
+    freeAtNanos = new long[loops.size()];
+    Arrays.fill(freeAtNanos, nowNanos);
     reviewed = loads();
     atCalm = reviewed;
     reviewedNanos = nowNanos;
@@ -65,7 +73,7 @@ public final class ActiveLoops {
   }
 
   public int count() {
-    return count;
+    return active.length;
   }
 
   /** Adds a connection that was dealt to the loop at this position. */
@@ -100,8 +108,13 @@ public final class ActiveLoops {
       if (nowNanos - reviewedNanos >= REVIEW_NANOS) {
         review(nowNanos);
       }
-      int active = count;
-      return ownLoop < active ? ownLoop : Math.floorMod(ownLoop + round, active);
+      int[] now = active;
+      for (int loop : now) {
+        if (loop == ownLoop) {
+          return loop;
+        }
+      }
+      return now[Math.floorMod(ownLoop + round, now.length)];
     }
 
     void transactionEnded(long durationNanos) {
@@ -116,7 +129,8 @@ public final class ActiveLoops {
     List<Load> loads = loads();
     boolean full = false;
     double calmShares = 0;
-    for (int loop = 0; loop < count; loop++) {
+    int count = active.length;
+    for (int loop : active) {
       Load load = loads.get(loop);
       full |=
           load.shareSince(reviewed.get(loop), nowNanos - reviewedNanos) >= FULL_SHARE
@@ -131,8 +145,23 @@ public final class ActiveLoops {
       atCalm = loads;
       calmSinceNanos = nowNanos;
     }
+    for (int loop = 0; loop < freeAtNanos.length; loop++) {
+      if (loads.get(loop).longSlices > reviewed.get(loop).longSlices) {
+        freeAtNanos[loop] = nowNanos + CALM_NANOS;
+      }
+    }
+    active = choose(count, nowNanos);
     reviewed = loads;
     reviewedNanos = nowNanos;
+  }
+
+  private int[] choose(int count, long nowNanos) {
+    IntPredicate isFree = loop -> nowNanos - freeAtNanos[loop] >= 0;
+    return IntStream.concat(
+            IntStream.range(0, loops.size()).filter(isFree),
+            IntStream.range(0, loops.size()).filter(isFree.negate()))
+        .limit(count)
+        .toArray();
   }
 
   private List<Load> loads() {

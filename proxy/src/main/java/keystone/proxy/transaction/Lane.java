@@ -193,6 +193,11 @@ public final class Lane implements Database {
     return admission.everQueued();
   }
 
+  /** As {@link Watchdog#longSlices}. */
+  public long longSlices() {
+    return watchdog.longSlices();
+  }
+
   public ReadCounts readCounts() {
     return reads.counts();
   }

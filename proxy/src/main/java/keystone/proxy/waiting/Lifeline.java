@@ -37,6 +37,7 @@ public final class Lifeline {
   private boolean outOfPatience;
   private long runningSinceNanos;
   private int checkpoints;
+  private int slices;
   private boolean hasSlice;
 
   /** This lifeline's place in its watchdog's list. */
@@ -100,7 +101,7 @@ public final class Lifeline {
       meter.pace(nowNanos);
       if (nowNanos - runningSinceNanos > TIME_SLICE_NANOS) {
         hasSlice = false;
-        watchdog.queueForSlice(this);
+        watchdog.queueForSlice(this, ++slices);
         await(() -> hasSlice);
       }
     }

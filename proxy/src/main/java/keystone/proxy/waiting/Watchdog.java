@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import keystone.runtime.Loop;
 
 /**
@@ -14,11 +15,16 @@ import keystone.runtime.Loop;
 public final class Watchdog {
   private static final long PERIOD_NANOS = MILLISECONDS.toNanos(20);
 
+  /** A pause of the process can cost any transaction one, and a large traversal takes a few. */
+  private static final int FEW_SLICES = 5;
+
   private final Loop loop;
   private final Sweeper sweeper;
   private final Sweeper slicer;
   private final ArrayDeque<Lifeline> computing = new ArrayDeque<>();
   private final List<Lifeline> watched = new ArrayList<>();
+
+  private final AtomicLong longSlices = new AtomicLong();
 
   public Watchdog(Loop loop) {
     this.loop = loop;
@@ -49,7 +55,15 @@ public final class Watchdog {
     }
   }
 
-  void queueForSlice(Lifeline lifeline) {
+  /** How many slices have gone to transactions that had had several. Any thread may ask. */
+  public long longSlices() {
+    return longSlices.get();
+  }
+
+  void queueForSlice(Lifeline lifeline, int slicesSoFar) {
+    if (slicesSoFar > FEW_SLICES) {
+      longSlices.incrementAndGet();
+    }
     computing.add(lifeline);
     slicer.ensureRunning();
   }

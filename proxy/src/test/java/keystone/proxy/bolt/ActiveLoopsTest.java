@@ -17,11 +17,13 @@ class ActiveLoopsTest {
   private final long[] busyNanos = new long[LOOPS];
   private final long[] storageNanos = new long[LOOPS];
   private final long[] queued = new long[LOOPS];
+  private final long[] longSlices = new long[LOOPS];
   private final ActiveLoops active =
       new ActiveLoops(
           IntStream.range(0, LOOPS)
-              .<Supplier<Load>>mapToObj(
-                  loop -> () -> new Load(busyNanos[loop], storageNanos[loop], queued[loop]))
+              .<Supplier<Load>>mapToObj(loop ->
+                  () ->
+                      new Load(busyNanos[loop], storageNanos[loop], queued[loop], longSlices[loop]))
               .toList(),
           0);
   private final List<Member> members =
@@ -72,6 +74,17 @@ class ActiveLoopsTest {
     busyNanos[3] += 20 * MILLI;
     offer(0.1, 20);
     assertThat(active.count()).isOne();
+  }
+
+  @Test
+  void quickConnectionsLeaveALoopThatComputesForLongAndReturnASecondAfter() {
+    longSlices[0]++;
+    offer(0, 20);
+    assertThat(membersByLoop()).containsExactly(0, 72, 0, 0, 0, 0);
+    offer(0, 900);
+    assertThat(membersByLoop()).containsExactly(0, 72, 0, 0, 0, 0);
+    offer(0, 200);
+    assertThat(membersByLoop()).containsExactly(72, 0, 0, 0, 0, 0);
   }
 
   @Test

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of one run of one statement. Only that statement's fiber touches it. */
 public final class Execution implements Environment, AutoCloseable {
+  private static final int ROWS_BETWEEN_CHECKPOINTS = 128;
   private static final Object UNSET = new Object();
 
   /** Tasks side by side all hold their memory at once, so they are kept few and small. */
@@ -124,6 +125,13 @@ public final class Execution implements Environment, AutoCloseable {
   @Override
   public void checkpoint() {
     graph.checkpoint();
+  }
+
+  /** For a loop whose rows take microseconds each, so that a whole batch would take too long. */
+  public void checkpointAt(int row) {
+    if (row % ROWS_BETWEEN_CHECKPOINTS == ROWS_BETWEEN_CHECKPOINTS - 1) {
+      checkpoint();
+    }
   }
 
   /** For a loop over rows that is about to compare or copy this value. */

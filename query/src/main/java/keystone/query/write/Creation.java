@@ -105,6 +105,7 @@ final class Creation {
     int key = execution.catalog().keyProperty(label);
     VertexColumn made = new VertexColumn(batch.size());
     for (int row = 0; row < batch.size(); row++) {
+      execution.checkpointAt(row);
       PropertyMap properties =
           element.marks().patched(element.properties().patch(execution, values, row));
       VertexId vertex;
@@ -130,6 +131,7 @@ final class Creation {
     VertexColumn ends = batch.vertices(element.endSlot());
     ValueColumn made = new ValueColumn(batch.size());
     for (int row = 0; row < batch.size(); row++) {
+      execution.checkpointAt(row);
       if (starts.isNull(row) || ends.isNull(row)) {
         throw new KeystoneException(
             ErrorCode.SEMANTIC, "Cannot create a relationship with a node that is null");
@@ -154,13 +156,18 @@ final class Creation {
     if (reason != Reason.CREATE) {
       writes.noteMerge();
     }
-    vertices.forEach((vertex, properties) -> {
+    int row = 0;
+    for (Map.Entry<VertexId, PropertyMap> made : vertices.entrySet()) {
+      execution.checkpointAt(row++);
+      VertexId vertex = made.getKey();
+      PropertyMap properties = made.getValue();
       if (reason != Reason.CREATE && !isKeyed(vertex)) {
         writes.holdName(HeldNames.of(vertex.label(), properties, execution.catalog()));
       }
       execution.mutations().createVertex(vertex, properties);
-    });
+    }
     for (EdgeValue edge : edges) {
+      execution.checkpointAt(row++);
       if (reason != Reason.CREATE) {
         writes.holdPair(edge.start(), edge.type(), edge.end());
       }
