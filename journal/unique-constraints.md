@@ -1,0 +1,47 @@
+# Unique constraints, and lookups by value
+
+## The problem
+
+A team that moves from Neo4j declares an email unique beside an id, on data that is already loaded, and starts its traversals from that email. Keystone allowed
+further constraints only on an empty label. Each was an [index](indexes.md) with a flag, so every lookup, and every write's check, asked all partitions.
+
+## Options
+
+| Option | A lookup | Verdict |
+|---|---|---|
+| An index file for each segment, as before | Every partition | Replaced. Its cost grows with the cluster |
+| Postings that may be stale: each write adds one from the value to its vertex, and a sweeper deletes those that no longer hold | Two hops | Came with the design. Not built |
+| **Exact entries: one hidden vertex for each value, moved in its owner's transaction** | Two fetches | Chosen |
+
+Postings let a write stay blind, since it need not know the old value. That suits an index, but a unique constraint has to read before it writes in any case.
+Postings also need a sweeper that never ends, and reads every one of them with its owner. Until it has passed, a deleted person's email is still stored, so erasure would
+have had to wait for it. An exact entry goes in the same transaction as its vertex, so erasure, backups, moves and the conflict table needed no change, and storage
+nodes know nothing of constraints. The price is one read of the row when a constrained property is set, or its vertex deleted. A `CREATE` reads nothing: the entry's
+absence is a premise of a short write.
+
+The key is 128 bits of SHA-256, not the value. Values may be megabytes long, and several may make one key. With 64 bits, 40 billion values would have about 43 collisions,
+and an entry would have needed a list of owners. A lookup still tests the owner as a scan would, so it does not rest on the digest.
+
+## The build
+
+The design attached the backfill's entries as segments, as an import does. That is sound for postings, which may be stale, but an attached segment takes no hold, so it
+would bring back an entry that a writer had just moved. The build therefore uses ordinary transactions. They are slower than an index's backfill, and need no rules of their own.
+
+Four races were found on paper, before any code ran:
+
+- The build reads a vertex's value while a writer changes it. Neither finds an entry, both commit, and the old value is taken for ever. Holding each vertex would double
+  the build's writes, so the writer holds the old entry instead, even if that is absent or belongs to a duplicate (U2).
+- A blind `SET s.case = 2` is planned while no `Shop` has ever been a `Mule`. Another transaction makes it one, with an entry for the old value. Blind writes do not conflict with
+  committed ones, so the first use of such a pair of labels raises the fence (U4).
+- A restore takes the catalog before it attaches the segments. A proxy that resumed a build in between would find no vertices, and declare the constraint ready (U7).
+- After a drop, writers still delete entries. Otherwise an erasure could end before the background pass had reached a deleted person's entry (U6).
+
+A failed build's example is given only to the statement. Keeping it in the catalog, as a `FAILED` state would, puts an email into the directory's log for good.
+
+An entry says that a value is in use even if its owner is never read. So a lookup checks the user's right to the label before it reads, and a writer's rights are checked
+before a violation is reported, not only at the commit.
+
+## Neo4j as an oracle
+
+In the differential test, Neo4j 2026.08 did not find a vertex whose constrained property was -0.0 when asked for 0. The two are equal in Cypher, and Keystone finds it. The
+generator now leaves -0.0 out, and `UniqueEntriesTest` covers it.
