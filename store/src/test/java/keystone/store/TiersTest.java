@@ -250,6 +250,21 @@ class TiersTest {
   }
 
   @Test
+  void aWindowThatDoesNotFitAnswersChecksOfExistenceFromItsKeys() {
+    TestStore test = loaded(300_000);
+    test.catalog = TestStore.catalogWith(List.of(new Catalog.TimeProperty(0, TIME, 9)), List.of());
+    test.mergeWhileDue();
+    maintain(test);
+    long coldReads = test.store.status().coldReads();
+
+    for (long key = 0; key < VERTICES; key += 10) {
+      assertThat(count(test.read(ReadSpec.Fetch.EXISTENCE, vertices(key, key + 1)))).isEqualTo(1);
+    }
+
+    assertThat(test.store.status().coldReads() - coldReads).isBetween(1L, VERTICES / 400L);
+  }
+
+  @Test
   void onlyABlockOfOneRecordCrossesAPageOfTheDiskCache() {
     TestStore test = loaded(300_000);
     SegmentFooter footer = requireNonNull(test.partition.view().segments()[0].footer());

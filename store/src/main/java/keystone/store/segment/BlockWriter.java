@@ -25,8 +25,8 @@ final class BlockWriter {
   private final PageWriter pages;
   private final int blockBytes;
   private final KeyPages.Writer keys;
-  // A young segment is meant to be resident, where its keys would only take room twice.
-  private final boolean isYoung;
+  // A flush is meant to be resident, where its keys would only take room twice. A window may not fit.
+  private final boolean isFlush;
   private final ByteWriter block = new ByteWriter();
 
   private final ByteWriter record = new ByteWriter();
@@ -41,7 +41,7 @@ final class BlockWriter {
     this.pages = pages;
     blockBytes = limits.blockBytes();
     keys = new KeyPages.Writer(limits);
-    isYoung = age == Age.FRESH || age == Age.RECENT;
+    isFlush = age == Age.FRESH;
   }
 
   int recordCount() {
@@ -80,7 +80,7 @@ final class BlockWriter {
       }
     }
     hashes.add(vertex.hash());
-    if (nextHasRow && !isYoung) {
+    if (nextHasRow && !isFlush) {
       keys.add(vertex);
     }
     nextHasRow = false;
