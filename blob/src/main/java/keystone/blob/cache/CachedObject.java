@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the cache has of one object. Any thread may look its copies up; the rest is the loop's. */
 final class CachedObject {
-  static final int BLOCK_BYTES = 64 * CachingBlobStore.PAGE_BYTES;
+  static final int BLOCK_BYTES = CachingBlobStore.BLOCK_BYTES;
 
   final String name;
   final long sizeBytes;

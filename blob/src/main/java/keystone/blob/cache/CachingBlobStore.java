@@ -9,6 +9,9 @@ public interface CachingBlobStore extends BlobStore {
   /** A copy is read in pieces of this size, which start at its multiples in the object. */
   int PAGE_BYTES = 4092;
 
+  /** And it is made in pieces of this size. */
+  int BLOCK_BYTES = 64 * PAGE_BYTES;
+
   /** A store that keeps no copies. */
   static CachingBlobStore none(BlobStore store) {
     return new NoCache(store);
@@ -26,6 +29,9 @@ public interface CachingBlobStore extends BlobStore {
    * the others, takes their room if need be, and never gives its own up to them.
    */
   CompletableFuture<Void> keepEssential(String name, long sizeBytes);
+
+  /** Asks for a copy of an object's last bytes alone, as if reads had kept missing them. */
+  void keepEnd(String name, long sizeBytes, long endBytes);
 
   /** Drops the copy of an object that will not be read again. */
   void forget(String name);

@@ -226,6 +226,18 @@ public final class DiskCache extends ForwardingBlobStore implements CachingBlobS
   }
 
   @Override
+  public void keepEnd(String name, long sizeBytes, long endBytes) {
+    recovered.thenRunAsync(
+        () -> {
+          CachedObject object = objectFor(name, sizeBytes);
+          for (int block = (int) ((sizeBytes - endBytes) / BLOCK_BYTES); block < object.blocks(); block++) {
+            filler.demand(object, block);
+          }
+        },
+        loop);
+  }
+
+  @Override
   public void forget(String name) {
     recovered.thenRunAsync(() -> drop(List.of(name)), loop);
   }

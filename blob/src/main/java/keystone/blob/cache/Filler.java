@@ -112,13 +112,17 @@ final class Filler {
   void missed(CachedObject object, int block) {
     if (object.lacks(block) && ++object.misses[block] >= MISSES_TO_DEMAND) {
       object.misses[block] = 0;
-      ArrayDeque<Demand> demands = queueOf(object).demands;
-      if (demands.size() == MAX_DEMANDS) {
-        demands.removeFirst();
-      }
-      demands.addLast(new Demand(object, block));
-      fill();
+      demand(object, block);
     }
+  }
+
+  void demand(CachedObject object, int block) {
+    ArrayDeque<Demand> demands = queueOf(object).demands;
+    if (demands.size() == MAX_DEMANDS) {
+      demands.removeFirst();
+    }
+    demands.addLast(new Demand(object, block));
+    fill();
   }
 
   /** Stores an object whose bytes are at hand, as far as there is room. */

@@ -22,6 +22,9 @@ final class NoCache extends ForwardingBlobStore implements CachingBlobStore {
   }
 
   @Override
+  public void keepEnd(String name, long sizeBytes, long endBytes) {}
+
+  @Override
   public void forget(String name) {}
 
   @Override

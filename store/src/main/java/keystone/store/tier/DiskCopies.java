@@ -10,7 +10,8 @@ import keystone.blob.cache.CachingBlobStore;
  * <p>A primary's and its successor's young segments are <em>essential</em>: every warm query needs
  * them, and must not meet the blob store after an eviction or a failover. The rest is filled in the
  * order that it is asked for. So if the cache cannot hold all of a node's copies, the standbys'
- * stay out, since nobody reads them, and otherwise they wait until the others are whole.
+ * stay out, since nobody reads them, and otherwise they wait until the others are whole. A successor
+ * still keeps the end of each segment, where the key pages are that nearly every write will need.
  */
 final class DiskCopies {
   /** A primary that restarts gets its partitions back well within this many rounds. */
@@ -60,6 +61,10 @@ final class DiskCopies {
     } else if (object.diskCopy == null && isWanted(object) && servedFilling.get() == 0) {
       object.diskCopy = blobs.keep(object.name(), sizeOf(object));
     }
+    if (!object.endOnDisk && !isWanted(object) && wantedEndBytes(object) > 0) {
+      object.endOnDisk = true;
+      blobs.keepEnd(object.name(), sizeOf(object), object.endBytes);
+    }
     return object.diskCopy != null && isAwaited(object)
         ? object.diskCopy
         : CompletableFuture.completedFuture(null);
@@ -78,16 +83,24 @@ final class DiskCopies {
     boolean inTheWay =
         object.unwantedRounds >= STANDBY_ROUNDS
             && blobs.usedBytes() > CROWDED * (double) blobs.capacityBytes()
-            && blobs.cachedBytes(object.name()) > 0;
+            && blobs.cachedBytes(object.name()) > wantedEndBytes(object);
     if (stillFilling || inTheWay) {
       object.diskCopy = null;
       object.essentialOnDisk = false;
+      object.endOnDisk = false;
       blobs.forget(object.name());
     }
   }
 
   private boolean isWanted(StoredObject object) {
     return isAwaited(object) || storedBytes <= CROWDED * (double) blobs.capacityBytes();
+  }
+
+  /** With the rest of the block that the end starts in. */
+  private static long wantedEndBytes(StoredObject object) {
+    return object.heat.isSuccessor() && object.endBytes > 0
+        ? object.endBytes + CachingBlobStore.BLOCK_BYTES
+        : 0;
   }
 
   private static long sizeOf(StoredObject object) {

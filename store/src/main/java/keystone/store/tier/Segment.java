@@ -59,6 +59,7 @@ public final class Segment extends StoredObject {
   protected SegmentFooter decode(ByteReader payload) {
     SegmentFooter footer = new SegmentFooter(payload, shapes);
     recordCount = footer.recordCount();
+    endBytes = footer.keys().pageBytes() + footerBytes();
     oldSummaries = isOld() ? footer.summaries() : null;
     return footer;
   }

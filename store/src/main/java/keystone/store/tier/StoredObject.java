@@ -23,6 +23,9 @@ public abstract class StoredObject {
 
   final KeptKeyPages keyPages = new KeptKeyPages();
 
+  /** What a segment's key pages and footer take, once the footer has been read. They come last. */
+  volatile long endBytes;
+
   // Set before the handle is shared. It is never reused on this node.
   int number;
   Heat heat = new Heat();
@@ -38,6 +41,7 @@ public abstract class StoredObject {
   @Nullable CompletableFuture<Void> diskCopy;
 
   boolean essentialOnDisk;
+  boolean endOnDisk;
 
   /** What the last plan made of it, or null before the first. */
   ResidencyPlan.@Nullable Choice planned;
