@@ -10,11 +10,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import keystone.blob.BlobStore;
@@ -40,8 +42,10 @@ import keystone.store.manifest.Manifest;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.page.Page;
 import keystone.store.read.PartitionReader;
+import keystone.store.read.ReadLimits;
 import keystone.store.read.ReadTask;
 import keystone.store.segment.SegmentFooter;
+import keystone.store.segment.SegmentLimits;
 import keystone.store.segment.VertexKey;
 import keystone.store.testing.Reads;
 import keystone.store.testing.TestStore;
@@ -71,6 +75,28 @@ class TiersTest {
     assertThat(test.fetchRounds).isEqualTo(1);
     assertThat(test.store.status().coldReads()).isEqualTo(50);
     assertThat(test.store.status().coldReadBytes()).isLessThanOrEqualTo(50 * 4200);
+  }
+
+  /** With the smaller limit, the lists that missed do not fit in the reply that has the others. */
+  @ParameterizedTest
+  @ValueSource(ints = {500, 16_384})
+  void aHopThatMissesSomeListsGivesEachEdgeOnce(int replyRows) {
+    TestStore test =
+        new TestStore(
+            new StoreSettings(
+                300_000, SegmentLimits.DEFAULT, new ReadLimits(replyRows, 1 << 21, 8 << 20)));
+    importVertices(test, 0, VERTICES);
+    maintain(test);
+    test.read(ALL_EDGES, vertices(0, 5));
+    test.read(ALL_EDGES, vertices(195, 200));
+
+    List<Long> ids = new ArrayList<>();
+    for (ReadReply reply : test.read(ALL_EDGES, vertices(0, 200))) {
+      IntStream.range(0, reply.rows().size())
+          .forEach(row -> ids.add(reply.rows().edgeIds().getLong(row)));
+    }
+
+    assertThat(ids.stream().sorted()).isEqualTo(LongStream.range(0, 200 * DEGREE).boxed().toList());
   }
 
   @Test

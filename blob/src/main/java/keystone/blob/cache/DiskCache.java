@@ -230,7 +230,9 @@ public final class DiskCache extends ForwardingBlobStore implements CachingBlobS
     recovered.thenRunAsync(
         () -> {
           CachedObject object = objectFor(name, sizeBytes);
-          for (int block = (int) ((sizeBytes - endBytes) / BLOCK_BYTES); block < object.blocks(); block++) {
+          for (int block = (int) ((sizeBytes - endBytes) / BLOCK_BYTES);
+              block < object.blocks();
+              block++) {
             filler.demand(object, block);
           }
         },

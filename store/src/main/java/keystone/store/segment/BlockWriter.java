@@ -25,7 +25,8 @@ final class BlockWriter {
   private final PageWriter pages;
   private final int blockBytes;
   private final KeyPages.Writer keys;
-  // A flush is meant to be resident, where its keys would only take room twice. A window may not fit.
+  // A flush is meant to be resident, where its keys would only take room twice. A window may not
+  // fit.
   private final boolean isFlush;
   private final ByteWriter block = new ByteWriter();
 

@@ -10,8 +10,9 @@ import keystone.blob.cache.CachingBlobStore;
  * <p>A primary's and its successor's young segments are <em>essential</em>: every warm query needs
  * them, and must not meet the blob store after an eviction or a failover. The rest is filled in the
  * order that it is asked for. So if the cache cannot hold all of a node's copies, the standbys'
- * stay out, since nobody reads them, and otherwise they wait until the others are whole. A successor
- * still keeps the end of each segment, where the key pages are that nearly every write will need.
+ * stay out, since nobody reads them, and otherwise they wait until the others are whole. A
+ * successor still keeps the end of each segment, where the key pages are that nearly every write
+ * will need.
  */
 final class DiskCopies {
   /** A primary that restarts gets its partitions back well within this many rounds. */

@@ -62,14 +62,19 @@ class DiskCopiesTest {
     DiskCache cache = cacheOf(5L * OBJECT_BYTES / 4);
     DiskCopies copies = new DiskCopies(cache);
     List<Segment> objects =
-        List.of(object("served", copies, false), object("next", copies, true), object("last", copies, true));
+        List.of(
+            object("served", copies, false),
+            object("next", copies, true),
+            object("last", copies, true));
     objects.forEach(object -> object.endBytes = 300_000);
     objects.get(1).heat.setSuccessor(true);
 
     tend(copies, objects, 60);
 
     long hits = cache.hits();
-    simulation.await(cache.get("next", OBJECT_BYTES - 300_000, 300_000, Urgency.query(1000)), Duration.ofSeconds(5));
+    simulation.await(
+        cache.get("next", OBJECT_BYTES - 300_000, 300_000, Urgency.query(1000)),
+        Duration.ofSeconds(5));
     assertThat(cache.hits()).isEqualTo(hits + 1);
     assertThat(cache.cachedBytes("next")).isLessThan(OBJECT_BYTES / 4);
     assertThat(cache.cachedBytes("served")).isEqualTo(OBJECT_BYTES);

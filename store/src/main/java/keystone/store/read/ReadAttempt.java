@@ -1,0 +1,223 @@
+package keystone.store.read;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import keystone.model.io.FormatException;
+import keystone.model.read.ReadSpec;
+import keystone.model.read.Rows;
+import keystone.store.partition.Partition;
+import keystone.store.partition.PartitionView;
+import keystone.store.tier.Fetches;
+import keystone.wire.storage.Read;
+import keystone.wire.storage.ReadCursor;
+import keystone.wire.storage.ReadReply;
+import keystone.wire.storage.ReadReply.Reason;
+import keystone.wire.storage.ReadReply.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/** One pass over a read's targets, or over those that missed in the last. It never waits. */
+final class ReadAttempt {
+  private static final byte[] AT_START = {};
+
+  /** A read that is kept short still gets this far, however long the thread was stopped. */
+  private static final int SHORT_ROWS = 1024;
+
+  private static final int SHORT_FETCH_BYTES = 256 << 10;
+
+  /** Every row has a cell for each, and rows are appended hundreds at a time. */
+  private static final int MAX_PROPERTIES = 4096;
+
+  private final ReadTask task;
+  private final Read request;
+  private final ReadContext context;
+  private final Fetches fetches;
+  private final Rows rows;
+  private final TargetReader reader;
+  private final Prefetcher prefetcher;
+  private final Function<Throwable, Reason> reasons;
+  private final boolean sampled;
+  private final List<Refusal> refused = new ArrayList<>();
+  private final IntList missed = new IntArrayList();
+  private boolean progressed;
+  private @Nullable ReadCursor next;
+
+  /** Only a sampled one counts towards its partitions' heat. */
+  ReadAttempt(
+      ReadTask task,
+      ReadContext context,
+      ValueCache values,
+      Prefetcher prefetcher,
+      Function<Throwable, Reason> reasons,
+      boolean sampled) {
+    this.prefetcher = prefetcher;
+    this.reasons = reasons;
+    this.task = task;
+    this.context = context;
+    this.sampled = sampled;
+    request = task.request;
+    fetches = context.fetches;
+    rows = context.rows;
+    reader =
+        switch (request.spec()) {
+          case ReadSpec.Fetch fetch
+              when CachedFetchReader.suits(fetch, request.input().vertices()) ->
+              new CachedFetchReader(context, values, fetch, request.input());
+          case ReadSpec.Fetch fetch -> new FetchReader(context, fetch, request.input());
+          case ReadSpec.Expand expand -> new ExpandReader(context, expand, request.input());
+          case ReadSpec.Scan scan -> new ScanReader(context, scan);
+          case ReadSpec.EdgeScan scan -> new EdgeScanReader(context, scan);
+        };
+  }
+
+  /**
+   * Returns false if it resumed a partial reply, and could not finish its targets in this one. A
+   * cursor cannot name those that are left, so the read must then start again.
+   */
+  boolean run() {
+    if (task.partial != null) {
+      refused.addAll(task.partial.refused());
+      IntList targets = task.partial.missed();
+      for (int at = 0; at < targets.size() && next == null; at++) {
+        readTarget(targets.getInt(at));
+      }
+      return next == null;
+    }
+    int first = request.cursor().target();
+    for (int target = first; target < task.partitions.length && next == null; target++) {
+      if ((target - first) % Prefetcher.BATCH == 0) {
+        @Nullable PartitionView[] views = Prefetcher.views(task.partitions, target);
+        if (request.spec().isScan()) {
+          reader.prefetch(views);
+        } else {
+          prefetcher.touch(request, views, target, reader.atHand(views, target));
+        }
+      }
+      readTarget(target);
+    }
+    return true;
+  }
+
+  /** What the next attempt can keep: the targets that lacked nothing, if it came to them all. */
+  ReadTask.@Nullable Partial partial() {
+    return missed.isEmpty() || next != null || request.spec().isScan()
+        ? null
+        : new ReadTask.Partial(context, refused, missed);
+  }
+
+  ReadReply reply(boolean holdsEverything) {
+    return new ReadReply(
+        request.requestId(),
+        rows,
+        // A scan's indexes and bounds pass over changes without meeting them.
+        request.spec().isScan() ? request.version() : context.visibility.newestSeen(),
+        context.visibility.undecided(),
+        refused,
+        next,
+        holdsEverything,
+        task.coldReads);
+  }
+
+  private void readTarget(int target) {
+    if (request.spec().projection().properties().length > MAX_PROPERTIES) {
+      refused.add(new Refusal(target, Reason.TOO_LARGE));
+      return;
+    }
+    Partition partition = task.partitions[target];
+    PartitionView view = partition == null ? null : partition.viewAt(request.version());
+    if (partition == null || view == null) {
+      refused.add(new Refusal(target, partition == null ? Reason.WRONG_COPY : Reason.TOO_OLD));
+      return;
+    }
+    if (sampled) {
+      partition.heat().sample();
+    }
+    int groupsBefore = rows.groupCount();
+    int wantedBefore = fetches.wantedCount();
+    long bytesBefore = context.replyBytes;
+    byte[] within = target == request.cursor().target() ? request.cursor().within() : AT_START;
+    Position start = within.length > 0 ? Position.decode(within) : null;
+    Throwable failure;
+    try {
+      failure = readSteps(partition, view.seenBy(context.visibility), target, start);
+    } catch (FormatException corrupt) {
+      failure = corrupt;
+    }
+    if (context.hiddenRows > 0) {
+      partition.noteHiddenRows(context.hiddenRows);
+      context.hiddenRows = 0;
+    }
+    if (failure != null) {
+      rows.truncate(groupsBefore);
+      fetches.truncateWanted(wantedBefore);
+      refused.add(new Refusal(target, reasons.apply(failure)));
+    } else if (fetches.wantedCount() > wantedBefore && !request.spec().isScan()) {
+      rows.truncate(groupsBefore);
+      context.replyBytes = bytesBefore;
+      missed.add(target);
+    }
+  }
+
+  /**
+   * Steps until the target ends or fails, or the reply or the round is full. Returns the failure.
+   */
+  private @Nullable Throwable readSteps(
+      Partition partition, PartitionView view, int target, @Nullable Position start) {
+    Position position = start;
+    do {
+      if (isFull()) {
+        endAt(target, position);
+        return null;
+      }
+      int groupsBefore = rows.groupCount();
+      int wantedBefore = fetches.wantedCount();
+      Position reached = reader.step(partition, view, target, position);
+      Throwable failure = fetches.takeFailure();
+      if (failure != null) {
+        return failure;
+      }
+      if (fetches.wantedCount() > wantedBefore) {
+        if (wantedBefore == 0 && progressed && context.attempt > 1) {
+          // Hand over what has been read, rather than hold more and more fetched bytes.
+          rows.truncate(groupsBefore);
+          fetches.truncateWanted(0);
+          endAt(target, position);
+          return null;
+        }
+        // A reply ends in the first target that it cannot finish, so that one is fetched first.
+        position = reader.ahead();
+      } else {
+        reader.confirm();
+        progressed = true;
+        position = reached;
+      }
+    } while (position != null);
+    return null;
+  }
+
+  private boolean isFull() {
+    int size = request.spec().projection().countOnly() ? rows.groupCount() : rows.size();
+    return size >= context.rowBudget
+        || context.examinedRows >= context.limits.examinedRows()
+        || context.isOutOfBytes()
+        || (task.isTimeUp != null && hasHadItsTurn(task.isTimeUp));
+  }
+
+  /** A later attempt is not cut short, since what was fetched for it would be dropped. */
+  private boolean hasHadItsTurn(BooleanSupplier isTimeUp) {
+    if (fetches.wantedCount() > 0) {
+      return fetches.wantedBytes() >= SHORT_FETCH_BYTES;
+    }
+    return progressed
+        && context.attempt == 0
+        && context.examinedRows + rows.size() >= SHORT_ROWS
+        && isTimeUp.getAsBoolean();
+  }
+
+  private void endAt(int target, @Nullable Position position) {
+    next = new ReadCursor(target, position == null ? AT_START : position.encode());
+  }
+}
