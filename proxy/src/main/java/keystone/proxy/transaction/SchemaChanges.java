@@ -73,12 +73,21 @@ final class SchemaChanges {
       uniques.create(new SessionCommand.DeclareUnique(name, label, properties));
       return true;
     } catch (KeystoneException e) {
-      if (e.code() == ErrorCode.SCHEMA_RULE_EXISTS
-          && existsAlready(create, name, properties, administration.catalog())) {
-        return create(create);
+      if (e.code() == ErrorCode.SCHEMA_RULE_EXISTS) {
+        // A rival's constraint was in the way, and may have failed or been dropped since.
+        Catalog now = administration.catalog();
+        if (existsAlready(create, name, properties, now) || isFree(name, now)) {
+          return create(create);
+        }
       }
       throw e;
     }
+  }
+
+  private static boolean isFree(String name, Catalog catalog) {
+    return named(catalog, name) == null
+        && catalog.unique(name) == null
+        && catalog.indexes().stream().noneMatch(index -> index.name().equals(name));
   }
 
   /** Returns false if the label has a key, or vertices. One that has is not closed to find out. */

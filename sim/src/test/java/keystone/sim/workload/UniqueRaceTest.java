@@ -21,6 +21,7 @@ import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
 import keystone.proxy.transaction.Transaction;
 import keystone.runtime.Fiber;
+import keystone.simkit.SimNetwork.Uplink;
 import keystone.wire.storage.Read;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -90,6 +91,24 @@ class UniqueRaceTest {
   void aWriteThatWasPlannedBeforeTheDeclarationGetsItsEntry() {
     runAround("CREATE (:Person {id: 20, mail: 'late'})", () -> cluster.run(0, CREATE));
     assertThat(cluster.run(1, CHECK)).isEqualTo("[21, 21, 0, 0]");
+  }
+
+  @Test
+  void aCreationWhoseRivalComesAndGoesTakesEffect() {
+    Duration delay = Duration.ofMillis(400);
+    cluster.simulation.network().setUplink("proxy-1", new Uplink(delay.toNanos(), 0));
+    String create = CREATE.replace("FOR", "IF NOT EXISTS FOR");
+    CompletableFuture<?> created =
+        cluster.start(1, it -> CalmCluster.autoCommit(it, create, Map.of()));
+    cluster.runUntil(() -> String.valueOf(cluster.latestTick).contains("DeclareUnique"));
+    long refusalNanos = cluster.simulation.nowNanos() + delay.plusMillis(10).toNanos();
+    cluster.run(0, CREATE);
+    cluster.runUntil(() -> cluster.simulation.nowNanos() > refusalNanos);
+    cluster.run(0, "DROP CONSTRAINT mail");
+    cluster.simulation.network().setUplink("proxy-1", Uplink.SOUND);
+
+    cluster.await(created);
+    assertThat(cluster.run(0, CHECK)).isEqualTo("[20, 20, 0, 0]");
   }
 
   @Test
