@@ -36,6 +36,9 @@ One node was benched briefly during the pause, and did not offer to lead again u
 endpoint can fill, so that no new segment arrives. That is inferred from its counters, and reproduced in `SilentEndpointTest`. There is now a queue for each endpoint.
 I first blamed the same thing for that node's memory for writes, which reached 31 MB of 33. But it was at 25 before the pause, and a node that full does not wait for segments.
 
+With that, six nodes on one busy machine ran `churn` at 800 a second through a pause of 35 s. Each found the endpoint silent within 3 s, kept its proof and flushed. A node that was itself paused meanwhile
+served reads again within seconds. Nothing was refused, and no answer was wrong. The machine was too busy for its latencies to mean anything.
+
 ## Not done
 
 Merges that read from the silent endpoint hang and keep their slots, deletes stop, and background fills of old segments wait. All catch up afterwards. With two endpoints, flushes still stop after 10 s.
