@@ -94,13 +94,16 @@ public final class FilteredFetch implements Read {
       ReadSpec.Fetch spec,
       View view,
       Function<ReadInput, Read> storage) {
-    Rows rows = row == null ? null : new Rows(spec.projection(), input.size());
     int[] asked = new int[input.size()];
-    int count = 0;
-    for (int vertex = 0; vertex < asked.length; vertex++) {
-      if (mayBeOutlier(input.vertices().hash(vertex), filters)) {
-        asked[count++] = vertex;
-      } else if (rows != null && row != null) {
+    int count = selectPossibleOutliers(input.vertices(), filters, asked);
+    Rows rows = null;
+    if (row != null && count < asked.length) {
+      rows = new Rows(spec.projection(), asked.length - count);
+      for (int vertex = 0, next = 0; vertex < asked.length; vertex++) {
+        if (next < count && asked[next] == vertex) {
+          next++;
+          continue;
+        }
         for (int i = 0; i < row.length; i++) {
           rows.property(i).add(row[i]);
         }
@@ -111,16 +114,23 @@ public final class FilteredFetch implements Read {
     return new FilteredFetch(
         asked,
         count == 0 ? Read.of(null) : storage.apply(input.gather(asked, count)),
-        count == asked.length ? null : rows);
+        rows);
   }
 
-  private static boolean mayBeOutlier(long hash, List<OutlierFilter> filters) {
-    for (int i = 0; i < filters.size(); i++) {
-      if (filters.get(i).mayContain(hash)) {
-        return true;
+  /** Returns how many it has listed. The loop does nothing else, so that its cache misses overlap. */
+  private static int selectPossibleOutliers(
+      VertexColumn vertices, List<OutlierFilter> filters, int[] selected) {
+    int count = 0;
+    for (int vertex = 0; vertex < selected.length; vertex++) {
+      long hash = vertices.hash(vertex);
+      boolean possible = false;
+      for (int i = 0; i < filters.size(); i++) {
+        possible |= filters.get(i).mayContain(hash);
       }
+      selected[count] = vertex;
+      count += possible ? 1 : 0;
     }
-    return false;
+    return count;
   }
 
   private static boolean hasOnlyProperties(ReadSpec.Fetch spec) {

@@ -1,6 +1,5 @@
 package keystone.proxy.outliers;
 
-import keystone.model.BloomFilter;
 import keystone.model.catalog.CommonValue;
 
 /**
@@ -11,12 +10,9 @@ import keystone.model.catalog.CommonValue;
  * set before that version is handed to a reader.
  */
 final class OutlierFilter {
-  /** One vertex in 2,000 is then fetched in vain. */
-  static final int BITS_PER_VERTEX = 16;
-
   final CommonValue common;
   private final long capacity;
-  private final BloomFilter hashes;
+  private final BlockedBloomFilter hashes;
   private long count;
   private volatile long builtAt = Long.MAX_VALUE;
   private volatile boolean missedSome;
@@ -24,7 +20,7 @@ final class OutlierFilter {
   OutlierFilter(CommonValue common, long capacity) {
     this.common = common;
     this.capacity = capacity;
-    this.hashes = new BloomFilter(capacity, BITS_PER_VERTEX);
+    this.hashes = new BlockedBloomFilter(capacity);
   }
 
   synchronized void add(long[] outliers) {

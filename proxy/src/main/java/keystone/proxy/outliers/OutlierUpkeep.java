@@ -168,7 +168,7 @@ public final class OutlierUpkeep {
       long capacity = Math.max(MIN_CAPACITY, expectedCount + expectedCount / 2);
       MemoryBudget.Account newAccount = memory.open();
       try {
-        newAccount.charge(capacity * OutlierFilter.BITS_PER_VERTEX / Byte.SIZE);
+        newAccount.charge(capacity * BlockedBloomFilter.BITS_PER_HASH / Byte.SIZE);
       } catch (KeystoneException e) {
         LOG.warn("No filter is kept for the index {}: {}", index.name(), e.getMessage());
         nextBuildNanos = loop.nowNanos() + AFTER_GIVING_UP_NANOS;
