@@ -28,6 +28,7 @@ product as it is now.
 | Entry | Subject |
 |---|---|
 | [replication](replication.md) | The write-ahead log, replication and recovery |
+| [long-turns](long-turns.md) | Passes over a whole log that stalled a node, and what the waits for batches cost |
 | [write-cost](write-cost.md) | What a write costs the storage nodes |
 | [replica-sets](replica-sets.md) | Keeping a node's peers few |
 | [peer-health](peer-health.md) | One measure of whether a peer is late or slow |
@@ -122,6 +123,7 @@ To run one, check out its commit and `git apply` the patch. Its entry has the fl
 | [cheap-misses.patch](cheap-misses.patch) | `3af253c` | Two more changes to the cold read path | [cheap-misses](cheap-misses.md) |
 | [checks-beside-prepares.patch](checks-beside-prepares.patch) | `e3dd6ca` | Checking that vertices exist by separate reads, beside the prepares | [short-writes](short-writes.md) |
 | [flow-variants.patch](flow-variants.patch) | `9357c51` | Other limits on batches in flight, with a switch between them | [flow-control](flow-control.md) |
+| [batching-switches.patch](batching-switches.patch) | `43cb958` | Shorter waits for batches, syncs and ticks | [long-turns](long-turns.md) |
 | [rest-between-turns.patch](rest-between-turns.patch) | `0de5c14` | A pause between a loop's turns | [active-loops](active-loops.md) |
 
 Others run from today's code, as commands of `keystone bench`: `tier-designs`, `merge-policies`, `list-encoding`, `off-heap`, `waiting`

@@ -46,6 +46,9 @@ as busy, and one that never sleeps must still be seen as full.
   home, which is the right place to work off a backlog.
 - **A storage node gives one thread to each of the proxy's connections.** Reads that are cheap for the proxy and dear for the node would have been held to one
   thread. A loop therefore also counts as full by the work that its replies report.
+- **A large write has steps that cannot be interrupted,** such as growing a hash table, of 20 to 40 ms each. Yielding inside all of them would never be finished, so
+  the quick connections leave instead: a loop that has given one transaction over five slices is chosen last for a second. Slices are counted, and not time, because a
+  collection makes one slice long on every loop at once.
 - **Admission is for each loop.** A loop whose statements queue for it is full too.
 
 ## The price
@@ -89,12 +92,13 @@ A warm read on the first loop now crosses two threads, the proxy's and a read lo
 mostly the executor's columns, and collects it in under 1% of its time. So allocation and copying were left alone: encoding requests and decoding replies are under 4%
 of its profile together, and sending packets is 28%. More than half of the cluster's CPU at this rate is on the write path.
 
-Three small things were tried on the read path:
+Four small things were tried on the read path:
 
 | Change | Result |
 |---|---|
 | Test three of a Bloom filter's probes at once, to save mispredicted branches in the outlier filter (5% of the proxy) | Nothing: 5.4% against 5.3. It was waiting for memory |
-| Touch the filter's words for all of a hop's vertices first | 5.2% to 3.4, which is half a percent of the cluster. Not kept, but worth trying again on a filter of a gigabyte |
+| Touch the filter's words for all of a hop's vertices first | 5.2% to 3.4, which is half a percent of the cluster. Not kept |
+| Keep each vertex's bits in one block of the filter, and test them without a branch | 5.6% to 3.2, with two proxies profiled at once. Kept, since the proxies limit the peak on twelve machines. Timed alone, with the filter in the cache, it had gained nothing, and I nearly dropped it. It fetches 0.016% of vertices in vain, not 0.002% |
 | Netty's pooled allocator in place of its adaptive one | Within 1% |
 
 In `bench wide`'s `identity`, storage nodes' read loops take as much as the proxy, and a third of that is index lookups that visit all 1,024 partitions.

@@ -47,12 +47,9 @@ answer, so it could be left marked as waiting but on no list. If the batch in fl
 again. Hedges hid it until all three replicas of a partition were stuck. The independent check found it, as reads that waited 20 s with no fault in force. The simulator
 could not, since it then gave each event a turn of its own. [It can now](broken-rules.md#several-events-in-a-turn). The table above was measured with the bug present.
 
-## Stalls that are still there
+## Stalls with no fault
 
-With no fault, on 12 nodes and two proxies sharing 28 cores at 12,000 a second, three or four seconds in thirty have a p99 of 45 to 130 ms for traversals, where the others have 7 to 40.
-Release 0.1.0's worst second in runs of 5 s was 25 to 53 ms, with medians half as long again. I suspected needless benching, and was wrong: with benching off, three runs had the same bad seconds
-as three with it on. They are seconds 3, 8 and 20 in all six runs, and the seed fixes the requests, so particular requests cause them. Whole-history traversals of a hub are the likely ones. They delay
-writes as much as reads, which points at something that the two share in the proxy: a loop, now that `ActiveLoops` packs connections, or the one I/O thread. That has not been tested.
+After this change a few seconds in each run were slow, with benching on or off. Flow control was not the cause: see [long-turns.md](long-turns.md).
 
 ## Not built
 

@@ -112,12 +112,12 @@ public final class FilteredFetch implements Read {
     }
     view.filters.spared.add(asked.length - count);
     return new FilteredFetch(
-        asked,
-        count == 0 ? Read.of(null) : storage.apply(input.gather(asked, count)),
-        rows);
+        asked, count == 0 ? Read.of(null) : storage.apply(input.gather(asked, count)), rows);
   }
 
-  /** Returns how many it has listed. The loop does nothing else, so that its cache misses overlap. */
+  /**
+   * Returns how many it has listed. The loop does nothing else, so that its cache misses overlap.
+   */
   private static int selectPossibleOutliers(
       VertexColumn vertices, List<OutlierFilter> filters, int[] selected) {
     int count = 0;
