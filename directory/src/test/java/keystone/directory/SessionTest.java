@@ -181,6 +181,20 @@ final class SessionTest {
   }
 
   @Test
+  void namesAreSentOnlyToAProcessThatLacksSome() {
+    submit(writer, new SessionCommand.MakeTokens(List.of("Account"), List.of(), List.of("risk")));
+    submit(writer, new SessionCommand.CreateIndex("by_risk", false, 1, List.of(0))).orThrow();
+    Catalog before = read(reader).image().catalog();
+    submit(writer, new SessionCommand.DropIndex("by_risk")).orThrow();
+    Catalog after = read(reader).image().catalog();
+
+    assertThat(before.labels().name(1)).isEqualTo("Account");
+    assertThat(before.indexes()).hasSize(1);
+    assertThat(after.indexes()).isEmpty();
+    assertThat(after.labels()).isSameAs(before.labels());
+  }
+
+  @Test
   void aRefusedCommandChangesNothing() {
     SessionCommand tooLong =
         new SessionCommand.MakeTokens(List.of("Fine"), List.of("x".repeat(20_000)), List.of());

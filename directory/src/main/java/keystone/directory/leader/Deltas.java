@@ -39,12 +39,14 @@ final class Deltas {
   private long recentSince;
 
   private long proxiesChangedAt;
+  private long namesChangedAt;
   private long busyUntilNanos;
 
   Deltas(Loop loop, ClusterImage image) {
     this.loop = loop;
     this.image = image;
     proxiesChangedAt = image.version();
+    namesChangedAt = image.version();
     busyUntilNanos = loop.nowNanos();
     remember(
         image.placements().stream()
@@ -57,6 +59,8 @@ final class Deltas {
     if (next.version() != image.version()) {
       proxiesChangedAt =
           next.knownProxies().equals(image.knownProxies()) ? proxiesChangedAt : next.version();
+      boolean sameNames = next.catalog().withNamesOf(image.catalog()).equals(next.catalog());
+      namesChangedAt = sameNames ? namesChangedAt : next.version();
       image = next;
       byBase.clear();
       remember(changed);
@@ -143,7 +147,10 @@ final class Deltas {
 
   private byte[] encode(long baseVersion, Collection<Placement> candidates) {
     ByteWriter out = new ByteWriter();
-    image.since(baseVersion, candidates, proxiesChangedAt > baseVersion).write(out);
+    image
+        .since(
+            baseVersion, candidates, proxiesChangedAt > baseVersion, namesChangedAt > baseVersion)
+        .write(out);
     return out.toArray();
   }
 }

@@ -386,6 +386,23 @@ public record Catalog(
     return false;
   }
 
+  /** This one with another's names, users and teams, which are most of a large catalog. */
+  public Catalog withNamesOf(Catalog other) {
+    return new Catalog(
+        version,
+        fenceVersion,
+        other.labels,
+        other.types,
+        other.properties,
+        keys,
+        timeProperties,
+        fences,
+        indexes,
+        uniques,
+        other.users,
+        other.teams);
+  }
+
   /**
    * Format 1 starts with the version, which is never negative. Later ones start with their number,
    * negated.

@@ -129,21 +129,24 @@ public record ClusterImage(
 
   /** What takes the image of any version from the given one on to this one. */
   public ImageDelta since(long baseVersion) {
-    return since(baseVersion, placements, true);
+    return since(baseVersion, placements, true, true);
   }
 
   /**
    * The same, for a caller that knows which placements can have changed, and whether the proxies
-   * have.
+   * and the catalog's names have.
    */
-  public ImageDelta since(long baseVersion, Collection<Placement> candidates, boolean withProxies) {
+  public ImageDelta since(
+      long baseVersion, Collection<Placement> candidates, boolean withProxies, boolean withNames) {
+    Catalog sent = withNames ? catalog : catalog.withNamesOf(Catalog.EMPTY);
     return new ImageDelta(
         baseVersion,
         version,
         clusterId,
         nodes.stream().filter(node -> node.changedAt() > baseVersion).toList(),
         candidates.stream().filter(placement -> placement.changedAt() > baseVersion).toList(),
-        catalog.version() > baseVersion ? catalog : null,
+        catalog.version() > baseVersion ? sent : null,
+        !withNames,
         withProxies ? knownProxies : null,
         expiredSessions,
         claim);
@@ -154,7 +157,8 @@ public record ClusterImage(
     if (delta == null || delta.version() <= version || delta.baseVersion() > version) {
       return this;
     }
-    Catalog changed = delta.catalog();
+    Catalog sent = delta.catalog();
+    Catalog changed = sent != null && delta.keepsNames() ? sent.withNamesOf(catalog) : sent;
     return new ClusterImage(
         delta.version(),
         delta.clusterId(),

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * Everything in a {@link ClusterImage} that changed after a base version, with its latest value.
  * The directory derives it from the image alone, so it keeps no history for clients that fall
  * behind.
+ *
+ * @param keepsNames the catalog lacks its names, users and teams, which have not changed
  */
 public record ImageDelta(
     long baseVersion,
@@ -18,6 +20,7 @@ public record ImageDelta(
     List<NodeInfo> nodes,
     List<Placement> placements,
     @Nullable Catalog catalog,
+    boolean keepsNames,
     @Nullable List<KnownProxy> proxies,
     List<Long> expiredSessions,
     BucketClaim claim) {
@@ -26,6 +29,12 @@ public record ImageDelta(
    * each node's slowness.
    */
   public static final int FORMAT = 2;
+
+  private enum CatalogSent {
+    NONE,
+    WHOLE,
+    WITHOUT_NAMES
+  }
 
   /** Reads one that a message carries ready encoded. No bytes mean no delta. */
   public static @Nullable ImageDelta decode(byte[] bytes) {
@@ -37,13 +46,20 @@ public record ImageDelta(
   }
 
   public static ImageDelta read(ByteReader in, int format) {
+    long baseVersion = in.readVarLong();
+    long version = in.readVarLong();
+    long clusterId = in.readLong();
+    List<NodeInfo> nodes = in.readList(from -> NodeInfo.read(from, format));
+    List<Placement> placements = in.readList(Placement::read);
+    CatalogSent sent = in.readEnum(CatalogSent.values());
     return new ImageDelta(
-        in.readVarLong(),
-        in.readVarLong(),
-        in.readLong(),
-        in.readList(from -> NodeInfo.read(from, format)),
-        in.readList(Placement::read),
-        in.readOptional(Catalog::read),
+        baseVersion,
+        version,
+        clusterId,
+        nodes,
+        placements,
+        sent == CatalogSent.NONE ? null : Catalog.read(in),
+        sent == CatalogSent.WITHOUT_NAMES,
         in.readOptional(from -> from.readList(KnownProxy::read)),
         in.readList(ByteReader::readVarLong),
         format == 1 ? BucketClaim.NONE : BucketClaim.read(in));
@@ -55,7 +71,12 @@ public record ImageDelta(
     out.writeLong(clusterId);
     out.writeList(nodes, NodeInfo::write);
     out.writeList(placements, Placement::write);
-    out.writeOptional(catalog, Catalog::write);
+    if (catalog == null) {
+      out.writeEnum(CatalogSent.NONE);
+    } else {
+      out.writeEnum(keepsNames ? CatalogSent.WITHOUT_NAMES : CatalogSent.WHOLE);
+      catalog.write(out);
+    }
     out.writeOptional(proxies, (known, to) -> to.writeList(known, KnownProxy::write));
     out.writeList(expiredSessions, (session, to) -> to.writeVarLong(session));
     claim.write(out);
