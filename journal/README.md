@@ -109,6 +109,8 @@ product as it is now.
 | [baseline](baseline.md) | The first complete version, and later ones measured against it |
 | [wide-workloads](wide-workloads.md) | What three more workloads found |
 | [scaling-out](scaling-out.md) | Why packets limit a wide cluster |
+| [relays](relays.md) | Reads through one node of each group, against direct connections |
+| [width](width.md) | What grows from 6 nodes to 48 and 192, and what broke there |
 | [reference-cluster](reference-cluster.md) | The main job and its faults on twelve storage machines, beside release 0.1.0 |
 | [large-graph](large-graph.md) | What broke at two billion vertices |
 | [capacity](capacity.md) | The estimate for 1,000 nodes, from release 0.1.0's costs |

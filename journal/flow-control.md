@@ -53,8 +53,7 @@ After this change a few seconds in each run were slow, with benching on or off. 
 
 ## Not built
 
-- **Relays for groups of nodes** (the design's R10). By the design's simulation they pay from about 200 nodes on a tunnelled network, and no cluster of that width was at hand to compare
-  them on. The rule that now has that number passes writes through a backup, and is a different thing.
+- **Relays for groups of nodes** came later: see [relays.md](relays.md).
 - **Credit in bytes, granted by the receiver.** Nodes bound what waits in bytes and refuse the rest, and a sender holds at most 4 MiB unsent for each peer.
 - **One fair queue for every resource.** Admission, a node's read queue and the blob scheduler still have one each.
 
