@@ -43,7 +43,7 @@ final class MissesCommand implements Callable<Integer> {
       for (int pass = 0; pass < 3; pass++) {
         System.out.println("32 at once      " + timer.run(traversals, BUSY, 0));
       }
-      System.out.println("512 at once     " + timer.run(traversals, 512, 0));
+      System.out.println("128 at once     " + timer.run(traversals, 128, 0));
       System.out.println("2 at once       " + timer.run(traversals / 4, 2, 0));
       System.out.println("beside 16 merges" + timer.run(traversals / 12, 2, 16));
     } finally {

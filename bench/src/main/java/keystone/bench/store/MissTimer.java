@@ -15,8 +15,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import keystone.bench.graph.EdgeList;
 import keystone.bench.graph.FraudGraph;
-import keystone.blob.BlobStore;
 import keystone.blob.NodeBlobs;
+import keystone.blob.Priority;
 import keystone.blob.Urgency;
 import keystone.model.column.VertexColumn;
 import keystone.model.read.ReadSpec;
@@ -38,6 +38,7 @@ public final class MissTimer implements AutoCloseable {
   private static final int PARTITIONS = 16;
   private static final int TIMEOUT_MILLIS = 20_000;
   private static final int MERGE_READ_BYTES = 512 << 10;
+  private static final long LOOKUP_GAP_NANOS = 2_000_000;
   private static final Path IO_COUNTS = Path.of("/proc/self/io");
 
   /** A read, and how many rows it must give. */
@@ -48,7 +49,7 @@ public final class MissTimer implements AutoCloseable {
   private final List<NodeBlobs> tiers = new ArrayList<>();
   private final LoadedStore data;
   private final PartitionReader reader;
-  private final Histogram checkMicros = new Histogram(2);
+  private final Histogram lookupMicros = new Histogram(2);
   private final Histogram hopMicros = new Histogram(2);
   private long drawn;
 
@@ -79,7 +80,7 @@ public final class MissTimer implements AutoCloseable {
         LongStream.range(drawn, drawn + traversals).parallel().mapToObj(this::draw).toList();
     drawn += traversals;
     data.store.maintain();
-    checkMicros.reset();
+    lookupMicros.reset();
     hopMicros.reset();
     TierStatus before = data.store.status();
     long diskBytes = -diskBytes();
@@ -87,7 +88,8 @@ public final class MissTimer implements AutoCloseable {
     long startNanos = System.nanoTime();
     Iterator<List<Hop>> left = all.iterator();
     CompletableFuture<Void> done = inFibers(atOnce, () -> traverseAll(left));
-    inFibers(merges, () -> readAsAMerge(done)).join();
+    CompletableFuture<Void> merging = inFibers(merges, () -> readAsAMerge(done));
+    CompletableFuture.allOf(merging, inFibers(1, () -> timeLookups(done))).join();
     done.join();
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     cpuNanos += cpuNanos();
@@ -96,7 +98,7 @@ public final class MissTimer implements AutoCloseable {
     return String.format(
         Locale.ROOT,
         "%5.0f/s; a traversal: %.1f lookups, %.2f reads, %.1f KB asked for, %.1f KB from the disk,"
-            + " %.0f us CPU; p99 of a check %d us, of a hop %d us; footers %.1f MB, stored %.1f MB",
+            + " %.0f us CPU; p99 of a lookup's read %d us, of a hop %d us; footers %.1f MB, stored %.1f MB",
         traversals / seconds,
         all.stream().flatMap(List::stream).mapToLong(hop -> hop.vertices.size()).sum()
             / (double) traversals,
@@ -104,7 +106,7 @@ public final class MissTimer implements AutoCloseable {
         (after.coldReadBytes() - before.coldReadBytes()) / 1e3 / traversals,
         diskBytes / 1e3 / traversals,
         cpuNanos / 1e3 / traversals,
-        checkMicros.getValueAtPercentile(99),
+        lookupMicros.getValueAtPercentile(99),
         hopMicros.getValueAtPercentile(99),
         after.footerBytes() / 1e6,
         data.storedBytes() / 1e6);
@@ -180,19 +182,33 @@ public final class MissTimer implements AutoCloseable {
     if (rows != hop.rows) {
       throw new IllegalStateException("a hop gave " + rows + " rows, and not " + hop.rows);
     }
-    (hop.spec instanceof ReadSpec.Fetch ? checkMicros : hopMicros)
-        .recordValue((loop.nowNanos() - startNanos) / 1000);
+    if (hop.spec instanceof ReadSpec.Expand) {
+      hopMicros.recordValue((loop.nowNanos() - startNanos) / 1000);
+    }
   }
 
   private void readAsAMerge(CompletableFuture<Void> until) {
-    BlobStore blobs = tiers.getFirst().store();
     while (!until.isDone()) {
-      SegmentRef segment =
-          data.partitions[loop.random().nextInt(PARTITIONS)].manifest().segments().getFirst();
-      int length = (int) Math.min(MERGE_READ_BYTES, segment.sizeBytes());
-      long offset = loop.random().nextLong(segment.sizeBytes() - length + 1);
-      Fiber.await(blobs.get(segment.name(), offset, length, Urgency.BACKGROUND));
+      readAnywhere(MERGE_READ_BYTES, Urgency.BACKGROUND);
     }
+  }
+
+  /** The reads that a write or a warm hop would make, were its data on the disk. */
+  private void timeLookups(CompletableFuture<Void> until) {
+    while (!until.isDone()) {
+      long startNanos = loop.nowNanos();
+      readAnywhere(1, new Urgency(Priority.LOOKUP, TIMEOUT_MILLIS));
+      lookupMicros.recordValue((loop.nowNanos() - startNanos) / 1000);
+      Fiber.sleep(LOOKUP_GAP_NANOS);
+    }
+  }
+
+  private void readAnywhere(int mostBytes, Urgency urgency) {
+    SegmentRef segment =
+        data.partitions[loop.random().nextInt(PARTITIONS)].manifest().segments().getFirst();
+    int length = (int) Math.min(mostBytes, segment.sizeBytes());
+    long offset = loop.random().nextLong(segment.sizeBytes() - length + 1);
+    Fiber.await(tiers.getFirst().store().get(segment.name(), offset, length, urgency));
   }
 
   private static long cpuNanos() {
