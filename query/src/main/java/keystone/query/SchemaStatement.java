@@ -24,7 +24,7 @@ record SchemaStatement(SchemaCommand command) implements PreparedStatement {
   @Override
   public Summary run(
       Graph graph, Map<String, ? extends @Nullable Object> parameters, RowSink sink) {
-    if (!graph.changeSchema(command)) {
+    if (!graph.management().changeSchema(command)) {
       return Summary.EMPTY;
     }
     Counter counter =

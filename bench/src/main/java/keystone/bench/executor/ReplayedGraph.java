@@ -6,7 +6,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
-import keystone.cypher.ast.SchemaCommand;
 import keystone.model.KeystoneException;
 import keystone.model.VertexHash;
 import keystone.model.catalog.Catalog;
@@ -15,7 +14,6 @@ import keystone.model.io.ByteWriter;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
-import keystone.query.graph.ExpiryChange;
 import keystone.query.graph.Graph;
 import keystone.query.graph.Read;
 import keystone.query.graph.WriteSet;
@@ -116,21 +114,6 @@ final class ReplayedGraph implements Graph {
 
   @Override
   public void createTokens(List<String> labels, List<String> types, List<String> properties) {
-    throw fixedSchema();
-  }
-
-  @Override
-  public boolean changeSchema(SchemaCommand command) {
-    throw fixedSchema();
-  }
-
-  @Override
-  public void setTimeProperty(String type, String property, long recentWindow) {
-    throw fixedSchema();
-  }
-
-  @Override
-  public void changeExpiry(ExpiryChange change) {
     throw fixedSchema();
   }
 

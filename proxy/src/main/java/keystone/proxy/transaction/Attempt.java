@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import keystone.cypher.ast.SchemaCommand;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.VertexId;
@@ -22,11 +21,8 @@ import keystone.model.change.Premise;
 import keystone.model.column.VertexColumn;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
-import keystone.proxy.access.Audit;
 import keystone.proxy.access.Identity;
 import keystone.proxy.access.Rights;
-import keystone.proxy.access.TeamChanges;
-import keystone.proxy.access.UserChanges;
 import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.admission.TransactionMeter;
 import keystone.proxy.cluster.Snapshot;
@@ -39,13 +35,10 @@ import keystone.proxy.records.StagedDelete;
 import keystone.proxy.waiting.Lifeline;
 import keystone.query.PreparedStatement;
 import keystone.query.graph.Batches;
-import keystone.query.graph.ExpiryChange;
 import keystone.query.graph.Graph;
 import keystone.query.graph.Guess;
-import keystone.query.graph.OpenTransaction;
+import keystone.query.graph.Management;
 import keystone.query.graph.Read;
-import keystone.query.graph.Teams;
-import keystone.query.graph.Users;
 import keystone.query.graph.WriteSet;
 import keystone.query.result.Counter;
 import keystone.query.result.RowSink;
@@ -122,6 +115,15 @@ final class Attempt implements Graph {
 
   ReadView view() {
     return view;
+  }
+
+  Lifeline lifeline() {
+    return lifeline;
+  }
+
+  /** Lets the running statement end with the rights that it has now. */
+  void keepRights() {
+    rightsAsOf = null;
   }
 
   Summary run(
@@ -315,39 +317,6 @@ final class Attempt implements Graph {
   }
 
   @Override
-  public boolean changeSchema(SchemaCommand command) {
-    try (Administration administration = administer()) {
-      // A build may take hours, and the attempt reads nothing more.
-      view.close();
-      boolean changed =
-          new SchemaChanges(administration, new UniqueChanges(administration, lane.loop, lifeline))
-              .apply(command);
-      if (changed) {
-        Audit.record(identity, "ran " + command);
-      }
-      return changed;
-    }
-  }
-
-  @Override
-  public void setTimeProperty(String type, String property, long recentWindow) {
-    rights.require(User.Role.ADMIN, "change the schema");
-    try (Administration administration = administer()) {
-      administration.setTimeProperty(type, property, recentWindow);
-    }
-    Audit.record(identity, "set the time property of " + type + " to " + property);
-  }
-
-  @Override
-  public void changeExpiry(ExpiryChange change) {
-    rights.require(User.Role.ADMIN, "change the schema");
-    try (Administration administration = administer()) {
-      new ExpiryChanges(administration, lane.loop, lifeline).apply(change);
-    }
-    Audit.record(identity, "ran " + change);
-  }
-
-  @Override
   public void deleteInStages(VertexId vertex) {
     rights.checkRead(StagedDelete.SOME_EDGES, ReadInput.of(VertexColumn.of(vertex)), catalog);
     if (stagedDeletes == null) {
@@ -364,25 +333,6 @@ final class Attempt implements Graph {
   }
 
   @Override
-  public List<OpenTransaction> transactions() {
-    requireUpToDate();
-    return lane.shared.roster().list().stream()
-        .filter(open -> rights.isAdmin() || open.user().equals(identity.user()))
-        .toList();
-  }
-
-  @Override
-  public boolean terminateTransaction(String id) {
-    boolean terminated =
-        transactions().stream().anyMatch(open -> open.id().equals(id))
-            && lane.shared.roster().terminate(id);
-    if (terminated) {
-      Audit.record(identity, "terminated the transaction " + id);
-    }
-    return terminated;
-  }
-
-  @Override
   public Batches batches() {
     return batches != null ? batches : Graph.super.batches();
   }
@@ -393,15 +343,9 @@ final class Attempt implements Graph {
   }
 
   @Override
-  public Users users() {
+  public Management management() {
     requireUpToDate();
-    return new UserChanges(identity, lane.latestCatalog(), lane.shared.workers(), this::change);
-  }
-
-  @Override
-  public Teams teams() {
-    requireUpToDate();
-    return new TeamChanges(identity, lane.latestCatalog(), this::change);
+    return new ClientManagement(lane, this, identity, rights);
   }
 
   @Override
@@ -468,14 +412,6 @@ final class Attempt implements Graph {
     if (rightsAsOf != null && rightsAsOf.version() != latest.version()) {
       rightsAsOf = latest;
       rights = Rights.of(identity, latest);
-    }
-  }
-
-  private void change(SessionCommand command) {
-    // A statement that changes its own user's password must not fail for that.
-    rightsAsOf = null;
-    try (Administration administration = administer()) {
-      administration.change(command);
     }
   }
 

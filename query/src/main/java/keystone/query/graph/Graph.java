@@ -5,7 +5,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import keystone.cypher.ast.SchemaCommand;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.VertexId;
@@ -63,18 +62,6 @@ public interface Graph {
     return test.test(catalog());
   }
 
-  /** Carries out a command. Returns false if IF EXISTS or IF NOT EXISTS left nothing to do. */
-  boolean changeSchema(SchemaCommand command);
-
-  /**
-   * Declares the property by which an edge type's lists are ordered, and how far back edges count
-   * as recent (0 for none).
-   */
-  void setTimeProperty(String type, String property, long recentWindow);
-
-  /** Takes effect at once, outside the transaction. */
-  void changeExpiry(ExpiryChange change);
-
   /**
    * Called between batches and within long loops. Throws if the statement was cancelled or is past
    * its deadline, and may let other fibers run.
@@ -112,26 +99,12 @@ public interface Graph {
         "A statement with CALL { } IN TRANSACTIONS can only run in an auto-commit transaction");
   }
 
-  default Teams teams() {
-    throw KeystoneException.unsupported("Managing teams here");
+  default Management management() {
+    throw KeystoneException.unsupported("Managing the database here");
   }
 
   /** The name that the client signed in with. Empty if there are no users. */
   default String userName() {
     return "";
-  }
-
-  default Users users() {
-    throw KeystoneException.unsupported("Managing users");
-  }
-
-  /** The open transactions of this proxy that the user may see. */
-  default List<OpenTransaction> transactions() {
-    return List.of();
-  }
-
-  /** Makes one of {@link #transactions()} fail, and returns whether there was such a one. */
-  default boolean terminateTransaction(String id) {
-    return false;
   }
 }

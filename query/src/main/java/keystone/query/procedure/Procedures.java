@@ -71,22 +71,30 @@ final class Procedures {
                       catalog.types().name(time.type()),
                       catalog.properties().name(time.property()),
                       time.recentWindow()));
-      case USERS -> rows(execution.graph().users().list(), Procedures::user);
+      case USERS -> rows(execution.graph().management().users().list(), Procedures::user);
       case SET_USER -> {
-        execution.graph().users().set(name(arguments.getFirst()), map(arguments.get(1)));
+        execution
+            .graph()
+            .management()
+            .users()
+            .set(name(arguments.getFirst()), map(arguments.get(1)));
         yield List.of();
       }
       case DROP_USER -> {
-        execution.graph().users().drop(name(arguments.getFirst()));
+        execution.graph().management().users().drop(name(arguments.getFirst()));
         yield List.of();
       }
-      case TEAMS -> rows(execution.graph().teams().list(), Procedures::team);
+      case TEAMS -> rows(execution.graph().management().teams().list(), Procedures::team);
       case SET_TEAM -> {
-        execution.graph().teams().set(name(arguments.getFirst()), map(arguments.get(1)));
+        execution
+            .graph()
+            .management()
+            .teams()
+            .set(name(arguments.getFirst()), map(arguments.get(1)));
         yield List.of();
       }
       case DROP_TEAM -> {
-        execution.graph().teams().drop(name(arguments.getFirst()));
+        execution.graph().management().teams().drop(name(arguments.getFirst()));
         yield List.of();
       }
       case TRANSACTIONS -> TransactionProcedures.show(execution.graph(), arguments);
@@ -95,6 +103,7 @@ final class Procedures {
       case SET_TIME_PROPERTY -> {
         execution
             .graph()
+            .management()
             .setTimeProperty(
                 name(arguments.get(0)),
                 name(arguments.get(1)),
@@ -104,11 +113,11 @@ final class Procedures {
       case INDEXES -> IndexProcedures.list(catalog);
       case CHECK_CONSTRAINT -> List.of(EntryCheck.run(execution, name(arguments.getFirst())));
       case SET_RETENTION -> {
-        execution.graph().changeExpiry(ExpiryProcedures.retention(arguments));
+        execution.graph().management().changeExpiry(ExpiryProcedures.retention(arguments));
         yield List.of();
       }
       case EXPIRE_BEFORE -> {
-        execution.graph().changeExpiry(ExpiryProcedures.cutoff(arguments));
+        execution.graph().management().changeExpiry(ExpiryProcedures.cutoff(arguments));
         yield List.of();
       }
       case RETENTIONS ->

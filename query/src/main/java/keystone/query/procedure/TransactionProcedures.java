@@ -14,7 +14,7 @@ final class TransactionProcedures {
 
   static List<List<?>> show(Graph graph, List<@Nullable Object> arguments) {
     List<String> wanted = arguments.isEmpty() ? null : ids(arguments.getFirst());
-    return graph.transactions().stream()
+    return graph.management().transactions().stream()
         .filter(open -> wanted == null || wanted.contains(open.id()))
         .<List<?>>map(TransactionProcedures::row)
         .toList();
@@ -25,7 +25,7 @@ final class TransactionProcedures {
         .<List<?>>map(id ->
             List.of(
                 id,
-                graph.terminateTransaction(id)
+                graph.management().terminateTransaction(id)
                     ? "Transaction terminated."
                     : "Transaction not found."))
         .toList();

@@ -20,12 +20,13 @@ import keystone.model.read.ReadSpec;
 import keystone.query.graph.Batches;
 import keystone.query.graph.ExpiryChange;
 import keystone.query.graph.Graph;
+import keystone.query.graph.Management;
 import keystone.query.graph.Read;
 import keystone.query.graph.WriteSet;
 import keystone.query.result.Counter;
 
 /** One transaction on a {@link MemoryDatabase}. It counts what its statements ask for. */
-public final class MemoryGraph implements Graph {
+public final class MemoryGraph implements Graph, Management {
   private static final Instant NOW = Instant.parse("2024-07-01T12:00:00Z");
 
   private final MemoryDatabase database;
@@ -135,6 +136,11 @@ public final class MemoryGraph implements Graph {
   @Override
   public void createTokens(List<String> labels, List<String> types, List<String> properties) {
     database.schema.createTokens(labels, types, properties);
+  }
+
+  @Override
+  public Management management() {
+    return this;
   }
 
   @Override

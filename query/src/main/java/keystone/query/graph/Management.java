@@ -1,0 +1,37 @@
+package keystone.query.graph;
+
+import java.util.List;
+import keystone.cypher.ast.SchemaCommand;
+import keystone.model.KeystoneException;
+
+/** What a statement may do to the database, and not to the graph. No rollback undoes it. */
+public interface Management {
+  /** Carries out a command. Returns false if IF EXISTS or IF NOT EXISTS left nothing to do. */
+  boolean changeSchema(SchemaCommand command);
+
+  /**
+   * Declares the property by which an edge type's lists are ordered, and how far back edges count
+   * as recent (0 for none).
+   */
+  void setTimeProperty(String type, String property, long recentWindow);
+
+  void changeExpiry(ExpiryChange change);
+
+  default Teams teams() {
+    throw KeystoneException.unsupported("Managing teams here");
+  }
+
+  default Users users() {
+    throw KeystoneException.unsupported("Managing users");
+  }
+
+  /** The open transactions of this proxy that the user may see. */
+  default List<OpenTransaction> transactions() {
+    return List.of();
+  }
+
+  /** Makes one of {@link #transactions()} fail, and returns whether there was such a one. */
+  default boolean terminateTransaction(String id) {
+    return false;
+  }
+}
