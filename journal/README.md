@@ -82,7 +82,8 @@ product as it is now.
 |---|---|
 | [overload](overload.md) | Telling a burst from an overload, and refusing cheaply |
 | [fair-shares](fair-shares.md) | Sharing the cluster among teams by work |
-| [flow-control](flow-control.md) | One batch in flight to each peer |
+| [large-writes](large-writes.md) | Keeping one team's large writes from delaying the others |
+| [flow-control](flow-control.md) | One batch in flight to each peer, one fair queue, and the heuristics that remain |
 | [active-loops](active-loops.md) | Running a proxy on as few loops as its load needs |
 | [turn-pacing](turn-pacing.md) | Holding busy loops back, which gained nothing |
 | [collector](collector.md) | The garbage collector, and what limited the peak |

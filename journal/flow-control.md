@@ -51,15 +51,81 @@ could not, since it then gave each event a turn of its own. [It can now](broken-
 
 After this change a few seconds in each run were slow, with benching on or off. Flow control was not the cause: see [long-turns.md](long-turns.md).
 
-## Not built
+## One fair queue
 
-- **Relays for groups of nodes** came later: see [relays.md](relays.md).
-- **Credit in bytes, granted by the receiver.** Nodes bound what waits in bytes and refuse the rest, and a sender holds at most 4 MiB unsent for each peer.
-- **One fair queue for every resource.** Admission, a node's read queue and the blob scheduler still have one each.
+Admission, a read loop, the disk cache and the blob scheduler each had a queue, with three ideas of fairness. The blob store's was a trick: a heavy team's fetches were given a deadline 30 s too late.
+
+Plain fair queueing would not do for cold reads. With 900 teams it shares the disk among all queries, so that none finishes, where the earliest deadline finishes the oldest. So `FairQueue` goes in rounds. Flows that have some
+of their quantum left are served by deadline, as if they were one, and the others wait and are shed first. Admission takes the latest deadline from the same set in an overload, which replaced its list of newcomers.
+
+The quantum matters in one way that I had not foreseen. A flow whose queue runs empty loses the rest of it. With 2 ms, a team that should have had 1,000 of 3,000 statements in `AdmissionTest` got 1,150, so admission's is 1 ms.
+
+## Credit in bytes
+
+Credit is granted where bytes stay: every answer to an append reports the node's room for unflushed writes, and a large transaction [reserves its part](large-writes.md) and sends one bounded round at a time.
+Reads have no such credit, and it was not built. A read is nearly always answered in the turn in which it arrives, and those that wait are bounded in bytes and shed from the heaviest team. One that carries a large transaction's own changes
+is still a single message of up to 32 MiB.
+
+## The concurrency limit collapsed
+
+It fell while over 1% of statements took 36 ms and any was refused. On a busy or distant cluster that many do at any load, so after one stall the limit stayed at its floor. 18% of requests were then refused for over 10 s, with a median of 15 ms and
+half of the proxy's cores idle. It now takes a tenth. A cluster on which a tenth of all statements take over 36 ms when idle would still do this.
+
+## What each heuristic is worth
+
+Each row took one out, and ran the 24 tests of admission and pacing on their simulated clock. They model places and one shared core, and not the cost of a refusal or of a cold read.
+
+| Without | Result | |
+|---|---|---|
+| Refusing before a version is fetched | All pass | Deleted |
+| The ceiling's second, bolder rate of rise | All pass | Deleted, for one rate of 7% |
+| Newest first while the queue grows | A stall's oldest statements wait over 280 ms, against under 250 | Kept |
+| Newest first unless the queue drains | With a bounded pool of connections, 817 answers within 80 ms, against over 1,100 | Kept |
+| Both | With 900 teams, 2,878 answers over 50 ms, against under 100 | |
+| Newest first throughout an overload | 127 of the others' answers over 50 ms beside a flood, against under 100 | Kept |
+| Each team's own overload | A quiet team is refused beside a flood | Kept |
+| The overload of all teams | With 900 teams, answers take 1.5 s | Kept |
+| Spare places | A quiet team is refused beside a flood | Kept |
+| The bound of two statements in debt | A flood finishes 3 statements, against over 83 | Kept |
+| What a team has proven | An honest busy team is refused after a failover | Kept |
+| The ceiling | 4,493 of the others' answers over 50 ms, against under 200 | Kept |
+| Refusing at once while a team's debt stands | All pass | Kept: everything that the team is served would first wait 1.5 s |
+| The deposit for a cold read | All pass | DEPOSIT |
+
+## The heuristics that remain
+
+These are those of overload and batching. [peer-health.md](peer-health.md) lists those of health and routing.
+
+| | Heuristic | Why it stays |
+|---|---|---|
+| 1 | `FairQueue`, with a quantum for each resource | The queue itself |
+| 2 | `OverloadDetector`: a queue that stands for 1.5 s, for a team, for all, or for a debt | A failover's burst must not be refused |
+| 3 | `QueueTrend`: which end to serve | Above |
+| 4 | `ConcurrencyLimit` | Nobody knows the capacity |
+| 5 | Two spare places for each team | Above |
+| 6 | `RefusalBackoff` | [A refusal costs 45 µs](overload.md#what-is-still-missed), and served throughput fell to a sixth without it |
+| 7 | `Ceiling`, with what a team has proven | Collectors, cores and compilers have no queue of ours |
+| 8 | Advances and instalments, with two statements in debt at most | A flood is all inside before it has reported any cost |
+| 9 | The deposit for a cold read | The same, for costs that come later still |
+| 10 | A team takes a part of what others leave: memory, and write room | Space cannot be taken back by waiting |
+| 11 | 32 MiB of cold reads for a team on a loop | The same, for fetched bytes |
+| 12 | Rounds of prepares, and slices of reads and statements | A queue cannot pre-empt |
+| 13 | `Window`: one batch in flight | Above |
+| 14 | `SyncBudget` | A sync costs as much as a write |
+| 15 | The gap between ticks | A tick costs the same however full it is |
+| 16 | `ActiveLoops` | [A busy loop is cheaper](active-loops.md) |
+| 17 | The blob scheduler's windows, with their openings and headroom | The store's queue is out of reach, and its bandwidth unknown. Not reworked |
+| 18 | Its lanes' weights under a fixed budget | They share bandwidth among priorities, and not teams |
+| 19 | Hedged and tied blob reads | The store's tail |
+| 20 | Flushing by pressure, and past old snapshots when writes are refused | One idle transaction must not stop all writes |
+| 21 | `BackfillPace`, and the spreading of joins | Background work has no team |
+
+Counted in this way there are 21 here and 14 there, so the aim of 15 in all is missed by more than twice. Numbers 13 to 16 and 19 are about cost and tails, and no queue would replace them.
 
 ## What went
 
-`WritePacer`, `Trunk` with its lines and branches, `HopTimer`, `Distance`, `Places`, the log's `Pacer`, the commit `Backlog`, `StallWatch`, `SlowReplicas`' lag and
-shunning, and the read router's probe, leniency, easing in and recall. The design counts 45 heuristics without listing them, and aims at 15. This removes about
-14 and adds about seven: `Window`, `ConcurrencyLimit`, `HealthMonitor` with its `Hold`, `HedgeBudget`, `StandbyLimit`, the log's budget of syncs and `ActiveLoops`. That aim is missed.
-The proxy's admission, the pacing of ticks and the blob scheduler's windows were not reworked.
+| When | Deleted |
+|---|---|
+| With one batch in flight | `WritePacer`, `Trunk` with its lines and branches, `HopTimer`, `Distance`, `Places`, the log's `Pacer`, the commit `Backlog`, `StallWatch`, `SlowReplicas`' lag and shunning, and the read router's probe, leniency, easing in and recall |
+| With the fair queue | The newcomers' list, an end chosen for each team's queue, the early refusal, the bold rise, the count of each team's waiting reads, the half of the room kept for light teams, the false deadline with its threshold of 128 KiB, and the disk queue's hysteresis |
+| With credit | The guess at a transaction's size, and the search for one that fills a node |

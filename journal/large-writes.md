@@ -1,0 +1,62 @@
+# One team's large writes
+
+Figures are measured unless marked.
+
+## The problem
+
+Twelve scripts each strain one limit. None could stop a process any more, but beside `churn` several still delayed other teams. The worst adds 300 MB to one vertex's edges, 2 MB at a time,
+on nodes with `--memory 290m`. Other teams' writes stalled for 2 to 4 s at a time, and 56,125 requests failed.
+
+To find the causes, each script ran as a team of its own beside eight that ran `churn`. A sampler logged every turn of an event loop that took over 8 ms of processor time, with its stacks. The machine was
+busy, so its latencies meant little, but processor time for each turn did. My first sampler measured wall time, and showed only that the machine was busy.
+
+| Cause | How it showed | Cure |
+|---|---|---|
+| The room for unflushed writes was first come, first served | Beside the 300 MB load, the median second's p99 was 1,163 ms for writes and 36 for traversals | Room is shared by team (W14). That median became 77 ms on the same busy machine, where it was 78 with no script |
+| A partition's share was one message and one record | 40,000 edges of one vertex held the primary's loop for 73 to 92 ms, and each backup's for 33 to 36 ms. Encoding 50,000 new vertices held a proxy's for 44 ms | Rounds (W13). No prepare or append has since shown among the turns of over 14 ms |
+| Writes were charged by count | A 2 MB transaction was charged 4.5 ms. Loading 200 MB of changes took the four nodes 37 s of processor time, a sixth of it compiling | 150 ns for each byte |
+| One dear statement stopped its whole team | Twice, one of the eight honest teams had over 120 requests refused for its share | A statement pays its own debts, from its team's surplus |
+
+The last was a surprise. Both runs had it near the same second, and the seed fixes the requests, so I take it for a whole-history traversal of a hub. I did not catch the statement itself. One reply can report
+thousands of cold reads, and the team's bucket took them all at once. `PacingTest` reproduces the refusals with such a statement, and fails without the cure.
+
+## Sharing the room
+
+A team may hold seven times what it leaves free, which is the rule that already shared the proxy's memory, with another factor. It needs no count of teams, and no capacity. The price is that a team that is
+alone gets only seven eighths of the room. Every answer to an append carries the node's room in bytes, so a primary judges by the fullest replica.
+
+Logs do not say whose writes they hold, and a map of teams for each partition would cost a cache miss on every write. So a primary keeps one counter for each team, and takes what flushes free from all in proportion.
+
+I considered a fair queue of prepares at the primary. It orders those that wait, but a light team would still wait for a flush whenever the room was full, and waiting prepares are themselves memory.
+
+## Rounds
+
+| Design, on paper | Against it |
+|---|---|
+| A second connection for large messages | The loop and the log's sync are still shared |
+| Apply one large record over several turns | Every reader of the log would meet half-applied records, and the connection and the sync are still held |
+| Several transaction ids, committed by one entry | The directory may abort ids one by one, and the pieces conflict with each other |
+| **Several records under one id** | Built. The log's format is unchanged |
+
+Rounds make it likely that two large transactions each fill half of the room and wait for each other. So the first round is empty and reserves the whole, and one that is refused anywhere gives up everything.
+That also refuses a transaction that can never fit before any change is sent, which replaced two guesses: one at a transaction's size from its first shares, and a search of a full node for the transaction that filled it.
+
+My first version asked only the refusing partition to flush past old snapshots. Four large transactions then starved in the simulator, since the waiting ones' snapshots held back every other partition. I also let a small
+write wait for room while it held its snapshot and its other prepares. A soak found that this could stop all writes for good, and such a write now gives up everything too.
+
+A large transaction takes one round trip for each 85 KiB, or 1,500 small changes, that it sends to one primary. That makes a lone loader slower, by an amount that I did not measure against the old code.
+
+## When to pay
+
+| A large commit pays | Result |
+|---|---|
+| Before it is sent, as it did | Not tried with bytes. By the arithmetic, 96 MiB would wait 20 s with its snapshot holding flushes back |
+| Between rounds | Not built. It would hold its locks for as long |
+| Afterwards, as a debt of the team | The loader's next statement was refused, and drivers do not retry an auto-commit one |
+| **Afterwards, before its answer** | Kept. It holds nothing meanwhile, and the writer is slowed and not refused |
+
+## Parquet
+
+The library decodes ahead by a count of rows, from 16,384 to 524,288 a batch. A file of 58 KB, with 20,000 rows that repeat three texts of 20 KB, took 555 MB of heap. One of 300 integer columns took 335 MB,
+and an ordinary one of three columns 76 MB. The batch size cannot be set for whole rows, but a reader stops where it is told to: 1,000 rows of 20 KB took 94 MB. So long rows are read a few row groups at a time.
+The estimate is by mean lengths, and a file with one huge dictionary entry among many small ones can still exceed it.
