@@ -60,6 +60,9 @@ of their quantum left are served by deadline, as if they were one, and the other
 
 The quantum matters in one way that I had not foreseen. A flow whose queue runs empty loses the rest of it. With 2 ms, a team that should have had 1,000 of 3,000 statements in `AdmissionTest` got 1,150, so admission's is 1 ms.
 
+`bench cold-teams` with 100 teams at 3,000 a second, on 8 cores, one run of 25 s each: beside the flood, the others' p99 was 660 ms for traversals and 803 for writes before, and 47 and 74 after. Without the flood
+a traversal took 1,824 µs of CPU before, and 1,718 after. The two builds differ in much else besides.
+
 ## Credit in bytes
 
 Credit is granted where bytes stay: every answer to an append reports the node's room for unflushed writes, and a large transaction [reserves its part](large-writes.md) and sends one bounded round at a time.
@@ -70,6 +73,10 @@ is still a single message of up to 32 MiB.
 
 It fell while over 1% of statements took 36 ms and any was refused. On a busy or distant cluster that many do at any load, so after one stall the limit stayed at its floor. 18% of requests were then refused for over 10 s, with a median of 15 ms and
 half of the proxy's cores idle. It now takes a tenth. A cluster on which a tenth of all statements take over 36 ms when idle would still do this.
+
+A surge found a second fault. The reference cluster, with a peak taken as 20,000 a second, was offered 60,000 by 900 teams. It served 24,300, but with a median of 48 ms and a p99 of 202. One proxy served 3,600 and the other 17,000.
+The first refused exactly 15,000 a second, which is the cap on six loops, and the second 10,000. So I infer that two loops refused nothing. Their limits had risen past their number of connections, and a limit fell only with refusals. The delay
+that they caused drove the other ten down. A limit now falls to its first value whenever statements are slow, and rises by addition in an overload, so that loops converge.
 
 ## What each heuristic is worth
 
@@ -90,7 +97,7 @@ Each row took one out, and ran the 24 tests of admission and pacing on their sim
 | What a team has proven | An honest busy team is refused after a failover | Kept |
 | The ceiling | 4,493 of the others' answers over 50 ms, against under 200 | Kept |
 | Refusing at once while a team's debt stands | All pass | Kept: everything that the team is served would first wait 1.5 s |
-| The deposit for a cold read | All pass | DEPOSIT |
+| The deposit for a cold read | All pass | Kept: on real processes, `cold-teams` had a p99 of 77 and 113 ms without it, against 47 and 74 |
 
 ## The heuristics that remain
 

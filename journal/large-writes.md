@@ -12,8 +12,8 @@ busy, so its latencies meant little, but processor time for each turn did. My fi
 
 | Cause | How it showed | Cure |
 |---|---|---|
-| The room for unflushed writes was first come, first served | Beside the 300 MB load, the median second's p99 was 1,163 ms for writes and 36 for traversals | Room is shared by team (W14). That median became 77 ms on the same busy machine, where it was 78 with no script |
-| A partition's share was one message and one record | 40,000 edges of one vertex held the primary's loop for 73 to 92 ms, and each backup's for 33 to 36 ms. Encoding 50,000 new vertices held a proxy's for 44 ms | Rounds (W13). No prepare or append has since shown among the turns of over 14 ms |
+| The room for unflushed writes was first come, first served | Beside the 300 MB load, the median second's p99 was 1,163 ms for writes and 36 for traversals | Room is shared by team (W14). |
+| A partition's share was one message and one record | 40,000 edges of one vertex held the primary's loop for 73 to 92 ms, and each backup's for 33 to 36 ms. Encoding 50,000 new vertices held a proxy's for 44 ms | Rounds (W13) |
 | Writes were charged by count | A 2 MB transaction was charged 4.5 ms. Loading 200 MB of changes took the four nodes 37 s of processor time, a sixth of it compiling | 150 ns for each byte |
 | One dear statement stopped its whole team | Twice, one of the eight honest teams had over 120 requests refused for its share | A statement pays its own debts, from its team's surplus |
 
@@ -54,6 +54,30 @@ A large transaction takes one round trip for each 85 KiB, or 1,500 small changes
 | Between rounds | Not built. It would hold its locks for as long |
 | Afterwards, as a debt of the team | The loader's next statement was refused, and drivers do not retry an auto-commit one |
 | **Afterwards, before its answer** | Kept. It holds nothing meanwhile, and the writer is slowed and not refused |
+
+## The result
+
+One run each on a machine of 32 cores, with three clusters side by side. Each had 8 cores, four nodes with `--memory 290m`, 64 partitions, the `recent` graph at size 1 and blobs of 25 ms. `bench churn-overload --times 1 --teams 8 --rate 1500` and the scripts
+had a core each. The first two rows ran on the machine's disk after the change. All else ran on a file system in memory, so the comparison favours the old code. The new build also had the sampler, and every other change of those hours.
+
+| Others' p99 for traversals, writes, in ms | Median second, before | After | Worst second, before | After | Seconds over 50 ms, before | After |
+|---|---|---|---|---|---|---|
+| 300 MB onto one vertex; only the later run also reads it | 18, 1,221 | 9, 20 | 459, 2,523 | 143, 148 | 71 of 72 | 7 of 173 |
+| 512 lists of 100,000 strings, and their patch | 42, 114 | 36, 51 | 383, 2,228 | 134, 122 | 29 of 40 | 44 of 88 |
+| 40,000 sparse edges | 18, 26 | 9, 16 | 114, 352 | 75, 82 | 3 of 24 | 3 of 24 |
+
+The heavy team pays: its loads took about twice as long. [The manual](../docs/teams.md#beside-a-team-that-strains-the-limits) has the other scripts. The aim of no second over 50 ms is met by five of the twelve. The sampler shows what is left:
+
+| Script | Longest turns or pauses |
+|---|---|
+| Lists of 100,000 strings | A proxy's loop, for 27 to 29 ms in `split` and in encoding one row, and collections of 25 to 33 ms on nodes |
+| Reading 300 MB | A read loop, for 39 to 60 ms. A reply may take 8 MiB, and the time is looked at only between steps |
+| Popping 1.5 million edges | A read loop, for up to 342 ms among tombstones. The others hardly felt it, presumably for hedging |
+| `IN` with 10,000 values | Every node's read loop, for 36 to 44 ms, the first time |
+| `MERGE` of 40,000 | A proxy's loop, for 20 to 29 ms. Each scan carries all of the transaction's own changes |
+| Running out of memory; sparse edges | The proxy's collector, for 43 to 53 ms |
+
+Three bad seconds during the 300 MB load, and two beside the 15 small statements, have no cause that I found.
 
 ## Parquet
 
