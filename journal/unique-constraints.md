@@ -45,3 +45,34 @@ before a violation is reported, not only at the commit.
 
 In the differential test, Neo4j 2026.08 did not find a vertex whose constrained property was -0.0 when asked for 0. The two are equal in Cypher, and Keystone finds it. The
 generator now leaves -0.0 out, and `UniqueEntriesTest` covers it.
+
+## Measured
+
+[The manual](../docs/constraints.md#cost) has the main figures. The machine's load average was 60 to 85 on 32 cores, so the counts mean more than the times. No peer was timed.
+
+The proxy's count of read requests was taken before and after each of 300 statements, on 16,384 partitions of which none was resident:
+
+| Statement | Requests: how many statements | Ranges fetched for each |
+|---|---|---|
+| `MATCH` by key | 1: 296, 2: 4 | 1.00 |
+| `MATCH` by email | 2: 288, 3: 12 | 1.96 |
+| `MERGE` by email, which matches | 2: 283, 3: 7, 4: 9, 6: 1 | 1.93 |
+
+The count includes hedges (3 and 1 in the last two rows), and the proxy's own look at the list of staged deletes every three seconds. The statements with four are
+probably `MERGE`s that were tried as short writes and run again; that was not traced. `UniqueRaceTest` shows on a simulated cluster that just two vertices are read.
+Release 0.1.0's index, which asks every node, had a median of 80 ms on such a cluster with 20 million vertices.
+
+On 64 partitions, the median `CREATE` of a vertex took 13.9 ms without the constraint and 13.7 with it, and read nothing either way. A `SET` of the email took 11.8 ms and one
+read, against 11.1 and none for another property. The stored size went from 158.4 MiB to 244.9 with the constraint, and back to 158.5 after the drop and `admin erase`.
+
+## Broken rules
+
+Of the 14 broken variants, random seeds catch nine within 12 seeds, and arranged tests the other five. The test for U4's new mark at first passed with the rule broken: the rival's
+write was still pending, and so conflicted for another reason. It now waits for the outcome.
+
+## Not done
+
+- The build is one proxy's serial transactions, at 24,000 to 83,000 entries a second here. At those rates 40 billion vertices would take 6 to 19 days. Slices are independent,
+  so proxies could share them, but the catalog records only one worker and one mark of progress.
+- The latency of other queries beside a build was not measured, and the build has no throttle beyond one transaction at a time.
+- Entries are exact, so a traversal from an email could skip the fetch of its owner, and save a round.

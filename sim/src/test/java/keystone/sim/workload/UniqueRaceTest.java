@@ -231,6 +231,8 @@ class UniqueRaceTest {
             });
     cluster.await(planned);
     meanwhile.run();
+    // Until its outcome has arrived, any write would conflict with it.
+    cluster.simulation.runFor(Duration.ofMillis(100));
     release.complete(true);
     cluster.await(done);
   }
