@@ -77,7 +77,9 @@ The heavy team pays: its loads took about twice as long. [The manual](../docs/te
 | `MERGE` of 40,000 | A proxy's loop, for 20 to 29 ms. Each scan carries all of the transaction's own changes |
 | Running out of memory; sparse edges | The proxy's collector, for 43 to 53 ms |
 
-Three bad seconds during the 300 MB load, and two beside the 15 small statements, have no cause that I found.
+After that run, a reply on a loop that teams share was cut to 1 MiB. Four reads of 143 MB then had 3 turns of over 8 ms, against 31, and took as long. The table was not repeated.
+
+Six bad seconds during the 300 MB load, and two beside the 15 small statements, have no cause that I found.
 
 ## Parquet
 

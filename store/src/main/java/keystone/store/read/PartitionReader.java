@@ -124,7 +124,7 @@ public final class PartitionReader {
         new Rows(
             request.spec().projection(),
             Math.min(rowBudget, Math.min(task.partitions.length, 512) * rowsPerTarget)),
-        limits,
+        task.isTimeUp == null ? limits : limits.besideOthers(),
         rowBudget,
         task.attempts);
   }

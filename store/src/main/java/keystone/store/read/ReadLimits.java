@@ -11,6 +11,14 @@ package keystone.store.read;
 public record ReadLimits(int rows, long examinedRows, long fetchBytes, long replyBytes) {
   public static final ReadLimits DEFAULT = new ReadLimits(16_384, 1 << 21, 8 << 20);
 
+  private static final int SHARED_REPLY_DIVISOR = 8;
+
+  /** For a thread that other teams wait for. A step cannot be cut short, so it must be small. */
+  ReadLimits besideOthers() {
+    return new ReadLimits(
+        rows, examinedRows, fetchBytes, Math.ceilDiv(replyBytes, SHARED_REPLY_DIVISOR));
+  }
+
   /** Allows a reply 512 bytes for each of its rows. */
   public ReadLimits(int rows, long examinedRows, long fetchBytes) {
     this(rows, examinedRows, fetchBytes, 512L * rows);
