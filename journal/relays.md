@@ -49,6 +49,8 @@ When a relay is cut off from its group, asking those nodes directly keeps the p9
 
 On one real machine, with 48 nodes over loopback, a traversal took 2,300 µs of CPU with relays forced and 2,290 without, in medians of three runs. The machine was full, so most nodes were late at times and only a third
 of the reads were relayed. That shows right answers from real processes, 2 million of them in runs that used relays, and little else.
+Six real nodes with relays forced, at 1,000 traversals a second, then had three nodes paused in turn for 1.5 s and one killed. Nothing failed or was wrong, and the worst second's p99 was 30 ms, and 70 for writes.
+An earlier try, on cores that other work had filled, refused most requests from its warm-up on, and also gave no wrong answer.
 
 ## Choosing
 
