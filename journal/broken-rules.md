@@ -107,3 +107,12 @@ Apart from [those six runs](verification.md), four changes were put into the rea
 
 Seeds 1 to 10,000 passed at `7f92a7b`, with 313,308 faults, 4.3 million commits and 6.9 million answers checked. They took 70 to 90 minutes of
 processor time.
+
+## The sweep with slow faults and shared turns
+
+Seeds 1 to 8,750 ran at `871fdabe`, and 8,001 to 10,000 at `19609ec9`, on two machines of 8 cores. None gave a wrong answer or stalled. On the faster machine a seed took 1 s of processor
+time, and the slowest took 12 s in all; the other machine was about half as fast. An earlier sweep had left 304 seeds unfinished at a time limit. We cannot replay those, but ranges of seeds were then
+dealt out in advance, so a few threads ran on alone. Seeds now come from one queue, and one that is stuck is named.
+
+Seed 1799 failed. `CREATE CONSTRAINT IF NOT EXISTS` was refused because of a rival's constraint, which was gone again when the proxy looked, so it reported "already exists". It now tries again
+if the name is free. That seed passes with the cure, and `UniqueRaceTest` arranges the race.
