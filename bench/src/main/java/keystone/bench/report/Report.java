@@ -27,7 +27,7 @@ public record Report(PrintStream out) {
         Latencies.text(timings.of(Traffic.WRITES).millis(50), " ms"),
         Latencies.text(timings.of(Traffic.WRITES).millis(99), " ms"),
         result.busyCores(),
-        result.held() ? "held" : "not held");
+        result.held() ? "held" : result.completed() ? "not held" : "not held, and stopped early");
     if (!result.held()) {
       errors(timings);
     }
