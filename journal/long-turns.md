@@ -74,3 +74,5 @@ The same run also switched the batching rules every 4 s, to see whether a write'
 
 I had estimated that these waits were 12 of the 23 ms. Removing most of them gave 3, took a third more of the storage machines, and made traversals slower. The median second's p99 for writes was 43 ms both ways. A read's
 round trip, with its queues, was 4.1 ms, and a write makes five. So none was kept. More frequent commit ticks are the best buy, but each takes about 1.5 ms of the directory's CPU, which a small cluster feels.
+
+Spacing version ticks further saves nothing on one machine either: at 7,000 a second, a gap of 1.1 ms in place of 0.3 took the directory from 0.74 cores to 0.70.

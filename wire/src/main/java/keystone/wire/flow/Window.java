@@ -47,7 +47,8 @@ public final class Window {
     private int own;
 
     public boolean hasRoom(long nowNanos) {
-      return isQuiet(nowNanos) || own == 0;
+      giveUpOnOverdue(nowNanos);
+      return own == 0;
     }
 
     public void sent(long batch, long nowNanos) {
@@ -78,12 +79,16 @@ public final class Window {
 
   /** Whether no peer has a batch in flight. */
   boolean isQuiet(long nowNanos) {
+    giveUpOnOverdue(nowNanos);
+    return inFlight == 0;
+  }
+
+  private void giveUpOnOverdue(long nowNanos) {
     while (!flights.isEmpty()
         && (!flights.getFirst().counted
             || nowNanos - flights.getFirst().sentAtNanos >= 2 * usualTripNanos)) {
       release(flights.remove());
     }
-    return inFlight == 0;
   }
 
   private void release(Flight flight) {
