@@ -8,9 +8,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import keystone.blob.BlobException;
+import keystone.blob.BlobException.Kind;
+import keystone.blob.ForwardingBlobStore;
+import keystone.blob.Urgency;
 import keystone.bulk.crew.Share;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -60,6 +65,24 @@ class SharedImportTest extends ImporterTest {
     }
     nodes("A=" + String.join(",", files));
     assertThat(load().vertices()).isEqualTo(40);
+  }
+
+  @Test
+  void aMessageIsReadAgainIfTheBlobStoreTimesOut() throws IOException {
+    AtomicInteger reads = new AtomicInteger();
+    blobs =
+        new ForwardingBlobStore(cluster.blobs) {
+          @Override
+          public CompletableFuture<byte[]> get(
+              String name, long offset, int length, Urgency urgency) {
+            return reads.incrementAndGet() <= 3
+                ? CompletableFuture.failedFuture(new BlobException(Kind.TIMED_OUT, "injected"))
+                : super.get(name, offset, length, urgency);
+          }
+        };
+    nodes("A=" + file("a.csv", "id\n1\n2\n"));
+    assertThat(load().vertices()).isEqualTo(2);
+    assertThat(reads).hasValueGreaterThan(3);
   }
 
   @Test

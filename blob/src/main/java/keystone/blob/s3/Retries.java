@@ -7,13 +7,13 @@ import java.util.function.Supplier;
 import keystone.blob.BlobException;
 
 /** Tries a request again, with growing pauses, for as long as its failures are retryable. */
-final class Retries {
+public final class Retries {
   private static final int MAX_ATTEMPTS = 8;
 
   private Retries() {}
 
   /** A caller that completes the result itself stops further attempts. */
-  static <T> CompletableFuture<T> of(Supplier<CompletableFuture<T>> request) {
+  public static <T> CompletableFuture<T> of(Supplier<CompletableFuture<T>> request) {
     CompletableFuture<T> result = new CompletableFuture<>();
     attempt(request, 1, result);
     return result;

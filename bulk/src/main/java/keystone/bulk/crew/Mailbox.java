@@ -10,6 +10,7 @@ import keystone.blob.BlobException;
 import keystone.blob.BlobStore;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
+import keystone.blob.s3.Retries;
 import keystone.bulk.BulkException;
 import keystone.bulk.ImportTarget;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +72,7 @@ final class Mailbox {
   }
 
   private byte[] get(String name, long offset, int length) {
-    return await(blobs.get(name, offset, length, Urgency.BACKGROUND));
+    return await(Retries.of(() -> blobs.get(name, offset, length, Urgency.BACKGROUND)));
   }
 
   /** The partition only chooses who deletes what is left behind. */
