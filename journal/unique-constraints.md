@@ -65,6 +65,9 @@ Release 0.1.0's index, which asks every node, had a median of 80 ms on such a cl
 On 64 partitions, the median `CREATE` of a vertex took 13.9 ms without the constraint and 13.7 with it, and read nothing either way. A `SET` of the email took 11.8 ms and one
 read, against 11.1 and none for another property. The stored size went from 158.4 MiB to 244.9 with the constraint, and back to 158.5 after the drop and `admin erase`.
 
+A build over 1 million vertices ran beside 24 clients that changed, swapped, created and deleted emails. Its proxy and a storage node were killed after it had passed 23%, and
+the constraint was ready 28 s after it began. All 63,275 writes, sent through the other proxy, succeeded, and neither `keystone.checkConstraint` nor the audit found a wrong entry.
+
 ## Broken rules
 
 Of the 14 broken variants, random seeds catch nine within 12 seeds, and arranged tests the other five. The test for U4's new mark at first passed with the rule broken: the rival's
