@@ -24,7 +24,8 @@ now ignore progress and cutoffs, and early statements ignore progress. But it wa
 In the third run latency rose over four seconds, and then over a third of the run's requests failed. The twelve nodes shared one disk, and the host withheld 61 s of CPU. Its cause was not looked into.
 A deadlock between writes that wait for room and the flushes that make it was found by the soak soon after, and may have been this.
 
-A move of a cutoff still replays what is in flight, which was 300 to 1,600 statements on each proxy at 32,000 a second. I estimate that at half a millisecond of the p99, and left it.
+A move of a cutoff replayed 300 to 1,600 statements on each proxy at 32,000 a second. I estimated that at half a millisecond of the p99, but the burst added about 15 ms to the writes' p99 in each such
+second. Short writes that read no edge now ignore a new cutoff. Early reads are still replayed: one that mixed two cutoffs could see an expiry and miss a write that was acknowledged before it.
 
 ## The cause
 

@@ -20,7 +20,7 @@ public final class QueryEngine {
   /** A text, with the labels and types that its parameters give. */
   private record Variant(String text, Map<String, List<String>> names) {}
 
-  private final Editions editions = Editions.forPlans();
+  private final Editions editions = Editions.withoutCutoffs();
 
   // By text, or by variant.
   private final Cache<Object, PreparedStatement> cache =

@@ -27,12 +27,12 @@ public final class Editions {
   }
 
   /** Editions that ignore how far an unfinished index or constraint has come. */
-  public static Editions forAnswers() {
+  public static Editions withCutoffs() {
     return new Editions(time -> time);
   }
 
-  /** Editions that also ignore expiry, which each read takes from its own catalog. */
-  public static Editions forPlans() {
+  /** Editions that also ignore expiry, on which only reads of edges depend. */
+  public static Editions withoutCutoffs() {
     return new Editions(time -> time.with(null, Cutoffs.NONE));
   }
 

@@ -9,8 +9,8 @@ import org.junit.jupiter.api.Test;
 
 class EditionsTest {
 
-  private final Editions answers = Editions.forAnswers();
-  private final Editions plans = Editions.forPlans();
+  private final Editions answers = Editions.withCutoffs();
+  private final Editions plans = Editions.withoutCutoffs();
 
   @Test
   void anIndexCountsWhenItIsMadeAndWhenItIsReadyButNotBetween() {

@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import keystone.directory.client.OutlierListener;
 import keystone.directory.client.ProxySession;
 import keystone.directory.client.ReadVersion;
+import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Editions;
 import keystone.runtime.Loop;
 import keystone.wire.Address;
@@ -24,7 +25,8 @@ public final class DirectoryHub {
   private final @Nullable Address boltAddress;
   private final ProxySession session;
   private final RunningSnapshots running = new RunningSnapshots();
-  private final Editions editions = Editions.forAnswers();
+  private final Editions catalogs = Editions.withCutoffs();
+  private final Editions schemas = Editions.withoutCutoffs();
   private List<Long> sentPins = List.of();
   private volatile Numbering numbering = new Numbering(0, new AtomicLong(FIRST_SEQUENCE));
   private volatile Routing routing = Routing.EMPTY;
@@ -52,6 +54,11 @@ public final class DirectoryHub {
   /** At least as new as every snapshot and command result handed out. Any thread may call. */
   public Routing routing() {
     return routing;
+  }
+
+  /** Changes whenever the schema or rights in {@link #routing} do. Any thread may call. */
+  public long schemaEdition() {
+    return schemas.of(routing.image().catalog());
   }
 
   /** As of the latest tick, whether or not anyone asked for its version. Any thread may call. */
@@ -118,7 +125,8 @@ public final class DirectoryHub {
   }
 
   private Snapshot snapshotAt(ReadVersion version, Numbering session) {
-    return new Snapshot(version, editions.of(version.image().catalog()), session.sequences());
+    Catalog catalog = version.image().catalog();
+    return new Snapshot(version, catalogs.of(catalog), schemas.of(catalog), session.sequences());
   }
 
   /** Runs as each tick is made, so the tick that lets a snapshot go is one that carries its pin. */

@@ -12,6 +12,7 @@ import keystone.model.catalog.Catalog;
 public final class Snapshot {
   private final ReadVersion version;
   private final long catalogEdition;
+  private final long schemaEdition;
   private final AtomicLong sequences;
   private int holders;
   private volatile boolean released;
@@ -21,7 +22,9 @@ public final class Snapshot {
   long takenNanos;
 
   /** The sequences number the transactions of the version's session. */
-  public Snapshot(ReadVersion version, long catalogEdition, AtomicLong sequences) {
+  public Snapshot(
+      ReadVersion version, long catalogEdition, long schemaEdition, AtomicLong sequences) {
+    this.schemaEdition = schemaEdition;
     this.catalogEdition = catalogEdition;
     this.version = version;
     this.sequences = sequences;
@@ -38,6 +41,11 @@ public final class Snapshot {
   /** Whether a statement has the same rights, schema and cutoffs at the other snapshot. */
   public boolean hasCatalogOf(Snapshot other) {
     return catalogEdition == other.catalogEdition;
+  }
+
+  /** The same, for a statement that reads no edge, and so meets no cutoff. */
+  public boolean hasSchemaOf(Snapshot other) {
+    return schemaEdition == other.schemaEdition;
   }
 
   /** 0 until the cluster has formed. */

@@ -172,6 +172,12 @@ final class Attempt implements Graph {
     return premises != null;
   }
 
+  /** Whether a short write would have run in the same way under a later snapshot's catalog. */
+  boolean suitsCatalogOf(Snapshot later) {
+    return later.hasCatalogOf(snapshot())
+        || (later.hasSchemaOf(snapshot()) && premises != null && !premises.areAboutEdges());
+  }
+
   List<Premise> premises() {
     return premises == null ? List.of() : premises.all();
   }

@@ -2,6 +2,7 @@ package keystone.proxy.transaction;
 
 import java.util.List;
 import keystone.cypher.ast.SchemaCommand;
+import keystone.model.catalog.Catalog;
 import keystone.model.catalog.User;
 import keystone.proxy.access.Audit;
 import keystone.proxy.access.Identity;
@@ -51,6 +52,11 @@ record ClientManagement(Lane lane, Attempt attempt, Identity identity, Rights ri
       new ExpiryChanges(administration, lane.loop, attempt.lifeline()).apply(change);
     }
     Audit.record(identity, "ran " + change);
+  }
+
+  @Override
+  public List<Catalog.TimeProperty> timeProperties() {
+    return attempt.catalog().timeProperties();
   }
 
   @Override

@@ -88,7 +88,7 @@ final class EarlyStart {
     try {
       Attempt early = attempts.beginShortWrite(known);
       T result = body.apply(early);
-      confirmed = attempts.prepareWrites(early) && confirmation.await().hasCatalogOf(known);
+      confirmed = attempts.prepareWrites(early) && early.suitsCatalogOf(confirmation.await());
       if (!confirmed) {
         throw new Unconfirmed();
       }

@@ -29,7 +29,7 @@ final class PendingWrites {
   private @Nullable Commit commit;
   private Loop.@Nullable Timer expiry;
   private long preparedChanges;
-  private long catalogVersion;
+  private long schemaEdition;
   private boolean whole;
 
   PendingWrites(Lane lane, Lifeline lifeline) {
@@ -47,7 +47,7 @@ final class PendingWrites {
 
   /** Whether they are all of the transaction's writes, and were checked against today's rights. */
   boolean areReady() {
-    return commit != null && whole && catalogVersion == lane.latestCatalog().version();
+    return commit != null && whole && schemaEdition == lane.shared.hub().schemaEdition();
   }
 
   /** Another statement runs, which may write more, or make a shared hold exclusive. */
@@ -59,7 +59,7 @@ final class PendingWrites {
   void prepare(Attempt attempt, List<Change> changes) {
     abort();
     Snapshot snapshot = attempt.snapshot();
-    catalogVersion = lane.latestCatalog().version();
+    schemaEdition = lane.shared.hub().schemaEdition();
     commit =
         lane.committer.prepare(
             snapshot,

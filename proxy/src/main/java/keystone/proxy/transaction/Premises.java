@@ -22,6 +22,10 @@ final class Premises {
     return all;
   }
 
+  boolean areAboutEdges() {
+    return all.stream().anyMatch(premise -> premise.kind() == Premise.Kind.SAME_EDGES);
+  }
+
   /**
    * Records a read. Returns its presumed answer, or null if it has to be sent.
    *

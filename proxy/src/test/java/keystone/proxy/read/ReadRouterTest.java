@@ -301,7 +301,7 @@ class ReadRouterTest {
       SequenceSet committed = SequenceSet.of(LongStream.range(0, 10).map(n -> 10 * n).toArray());
       Decisions decisions =
           new Decisions(List.of(new Decisions.Batch(ScriptedReplica.SESSION, 5, committed)));
-      snapshot = new Snapshot(new ReadVersion(9, 2, image, decisions), 0, new AtomicLong());
+      snapshot = new Snapshot(new ReadVersion(9, 2, image, decisions), 0, 0, new AtomicLong());
       Routing routing = Routing.EMPTY.at(image);
       proxy = simulation.newProcess("proxy");
       router =

@@ -3,6 +3,7 @@ package keystone.query.graph;
 import java.util.List;
 import keystone.cypher.ast.SchemaCommand;
 import keystone.model.KeystoneException;
+import keystone.model.catalog.Catalog;
 
 /** What a statement may do to the database, and not to the graph. No rollback undoes it. */
 public interface Management {
@@ -16,6 +17,9 @@ public interface Management {
   void setTimeProperty(String type, String property, long recentWindow);
 
   void changeExpiry(ExpiryChange change);
+
+  /** With cutoffs that are known to be up to date. */
+  List<Catalog.TimeProperty> timeProperties();
 
   default Teams teams() {
     throw KeystoneException.unsupported("Managing teams here");

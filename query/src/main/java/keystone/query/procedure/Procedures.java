@@ -122,7 +122,9 @@ final class Procedures {
       }
       case RETENTIONS ->
           rows(
-              catalog.timeProperties().stream().filter(ExpiryProcedures::expires).toList(),
+              execution.graph().management().timeProperties().stream()
+                  .filter(ExpiryProcedures::expires)
+                  .toList(),
               time -> ExpiryProcedures.describe(time, catalog));
       case AWAIT_INDEXES -> IndexProcedures.await(execution, null, arguments);
       case AWAIT_INDEX ->

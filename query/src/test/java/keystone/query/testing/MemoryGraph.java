@@ -144,6 +144,11 @@ public final class MemoryGraph implements Graph, Management {
   }
 
   @Override
+  public List<Catalog.TimeProperty> timeProperties() {
+    return catalog().timeProperties();
+  }
+
+  @Override
   public boolean changeSchema(SchemaCommand command) {
     return database.schema.change(command);
   }

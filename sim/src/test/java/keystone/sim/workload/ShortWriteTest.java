@@ -28,6 +28,7 @@ final class ShortWriteTest {
       "MATCH (a:Account {id: 1}), (b:Account {id: $b}) CREATE (a)-[:PAID]->(b) RETURN b.id";
   // Accounts 1 and 5 are in different partitions.
   private static final Map<String, Long> PAYEE = Map.of("b", 5L);
+  private static final String EXPIRE = "CALL keystone.expireBefore('PAID', 'ts', %d)";
   private static final long THINK_NANOS = Duration.ofMillis(5).toNanos();
 
   private final CalmCluster cluster = new CalmCluster(16);
@@ -133,6 +134,36 @@ final class ShortWriteTest {
     assertThatThrownBy(() -> cluster.run(1, "MATCH (a:Account {id: 1}) SET a.n = 1"))
         .hasMessageContaining("users have changed");
     assertThat(cluster.messages).hasAtLeastOneElementOfType(Prepare.class);
+  }
+
+  @Test
+  void aCutoffThatHasJustMovedDoesNotReplayAWriteThatReadsNoEdge() {
+    cluster.run(0, EXPIRE.formatted(1));
+    cluster.runUnheard(EXPIRE.formatted(10));
+    cluster.run(1, "MATCH (a:Account {id: 1}) SET a.n = 1");
+    assertThat(cluster.messages).filteredOn(Prepare.class::isInstance).hasSize(1);
+  }
+
+  @Test
+  void anEdgeThatHasJustExpiredIsNotMatched() {
+    cluster.run(
+        0, "MATCH (a:Account {id: 1}), (b:Account {id: 5}) CREATE (a)-[:PAID {ts: 5}]->(b)");
+    cluster.run(0, EXPIRE.formatted(1));
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    cluster.runUnheard(EXPIRE.formatted(10));
+    String merge =
+        "MATCH (a:Account {id: 1}), (b:Account {id: 5}) MERGE (a)-[e:PAID]->(b)"
+            + " SET a.n = 1, b.n = 1 RETURN e.ts";
+    assertThat(cluster.run(1, merge)).isEqualTo("[null]");
+  }
+
+  @Test
+  void aWriteThatListsTheCutoffsSeesOneThatHasJustMoved() {
+    cluster.run(0, EXPIRE.formatted(1));
+    cluster.runUnheard(EXPIRE.formatted(10));
+    String listing =
+        "CALL keystone.retentions() YIELD integersBefore MATCH (a:Account {id: 1}) SET a.n = integersBefore RETURN integersBefore";
+    assertThat(cluster.run(1, listing)).isEqualTo("[10]");
   }
 
   @Test
