@@ -1,6 +1,7 @@
 package keystone.model.catalog;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import keystone.model.catalog.Catalog.TimeProperty;
@@ -54,10 +55,14 @@ public final class Editions {
             .toList();
     List<Unique> uniques =
         catalog.uniques().stream().map(unique -> unique.entering(unique.state())).toList();
+    // A change moves a type to the end of the list.
+    List<TimeProperty> times =
+        catalog.timeProperties().stream()
+            .map(timeThatMatters)
+            .sorted(Comparator.comparingInt(TimeProperty::type))
+            .toList();
     ByteWriter out = new ByteWriter();
-    catalog
-        .with(0, catalog.timeProperties().stream().map(timeThatMatters).toList(), indexes, uniques)
-        .write(out);
+    catalog.with(0, times, indexes, uniques).write(out);
     byte[] contents = out.toArray();
     long edition = Arrays.equals(contents, latest.contents) ? latest.edition : catalog.version();
     Known known = new Known(catalog.version(), contents, edition);

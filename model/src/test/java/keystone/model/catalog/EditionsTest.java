@@ -44,7 +44,9 @@ class EditionsTest {
 
   private static Catalog expiring(long version, long before) {
     Cutoffs cutoffs = Cutoffs.NONE.raisedTo(new Expiry(0, 0, before, Expiry.NEVER), version);
+    List<TimeProperty> times =
+        List.of(new TimeProperty(0, 0).with(null, cutoffs), new TimeProperty(1, 0));
     return Catalog.EMPTY.with(
-        version, List.of(new TimeProperty(0, 0).with(null, cutoffs)), List.of(), List.of());
+        version, version == 2 ? times.reversed() : times, List.of(), List.of());
   }
 }
