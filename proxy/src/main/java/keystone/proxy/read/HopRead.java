@@ -128,7 +128,9 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
     router.counts().workNanos += 1000L * reply.workMicros();
     view.lifeline.meter().addRemoteWork(1000L * reply.workMicros(), reply.coldReads());
     inFlight.remove(part);
-    if (!reply.refused().isEmpty() && part.parent != null && part.parent.requestId != 0) {
+    if (!reply.refused().isEmpty()
+        && part.parent != null
+        && mayYetAnswer(part.parent, part, reply)) {
       // A refusal must not beat a request that may yet be answered.
       cancelHedges(part.parent);
       part.parent.forgetHedges(part.share.link.node.id(), router.nowNanos());
@@ -195,6 +197,15 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
       long patienceNanos = overdue ? 2 * part.patienceNanos : part.patienceNanos;
       sendAll(shares, targets[0], part.within, part.failedNodes, part, patienceNanos);
     }
+  }
+
+  /**
+   * Whether a request is worth waiting for after its hedge was refused. It is not if its own node
+   * has said that it lacks the copy: the request was lost, and every repeat would be refused too.
+   */
+  private static boolean mayYetAnswer(Part request, Part hedge, ReadReply refusal) {
+    boolean lacksCopy = refusal.refused().getFirst().reason() == Reason.WRONG_COPY;
+    return request.requestId != 0 && !(lacksCopy && hedge.share.link.equals(request.share.link));
   }
 
   /** The replicas are chosen anew, since those asked before may not be in sync at the version. */

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -255,6 +256,21 @@ class ReadRouterTest {
     cluster.replicas.get(1).refuses = key -> ownKeys.contains((long) key);
     cluster.simulation.network().cut("proxy", "node0");
     assertThat(cluster.readAndCheck(30)).isLessThan(Duration.ofMillis(20));
+  }
+
+  @Test
+  void aLostRequestIsGivenUpOnceItsOwnNodeRefusesTheRepeat() {
+    Cluster cluster = new Cluster(1, 3);
+    cluster.replicas.forEach(replica -> replica.refuses = _ -> true);
+    AtomicInteger sent = new AtomicInteger();
+    cluster
+        .simulation
+        .network()
+        .setTap((from, _, _) -> !from.equals("proxy") || sent.incrementAndGet() > 1);
+    long startNanos = cluster.simulation.nowNanos();
+
+    assertThatThrownBy(() -> cluster.readAndCheck(1)).hasCauseInstanceOf(StaleSnapshot.class);
+    assertThat(cluster.simulation.nowNanos() - startNanos).isLessThan(MILLISECONDS.toNanos(5000));
   }
 
   @Test
