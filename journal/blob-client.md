@@ -46,6 +46,30 @@ Imports get one digit for the same reason: every session that ends costs each no
 One way to the metadata service was left. For a profile that names a role and no region, the SDK builds its own client of the token service, and asks its default chain
 for a region. The process now sets the SDK's region first, unless the user has.
 
+## What the client does with each answer
+
+A read returns exactly the bytes asked for, or fails as missing, truncated, throttled, timed out, unavailable or rejected. A wrong secret or
+bucket is "rejected", never "missing". Each PUT and each part of an upload carries a CRC32.
+
+| The store answers | The client |
+|---|---|
+| 5xx, 429, 408, 409 `OperationAborted`, or a write's 200 with an error inside | Tries again |
+| `ExpiredToken` | Gets new keys, and tries again |
+| 307 | Sends that endpoint's requests there for a minute, unless that would leave TLS |
+| 301 | Fails. Name the bucket's own region and endpoint |
+
+S3 limits the request rate for each key prefix. Object names therefore begin with digits of the partition, which spreads flushes and merges
+over 256 prefixes, and imports over 16. Objects from release 0.1.0 keep their names until a merge replaces them.
+
+## The local service
+
+An object is synced to disk before its PUT is answered, and is never seen in part. The service speaks path-style S3: PutObject (plain or
+`aws-chunked`, with CRC32 checked), GetObject with a range, HeadObject, DeleteObject, ListObjectsV2 and multipart uploads. Every bucket
+exists. Other writes, such as copies and conditional PUTs, get `501 NotImplemented`.
+
+With `--credentials` it requires a Signature Version 4 from the last 15 minutes. The signature does not cover the body, so beyond loopback
+the service still needs TLS. Its injected latency is log-normal, and transfers share its bandwidth in slices of 64 KiB.
+
 ## Measurements of release 0.1.0
 
 | Client CPU for each | Ours | The SDK |

@@ -48,7 +48,7 @@ The next two are in [cheap-misses.patch](cheap-misses.patch), and were run again
 | A cached list is charged only its stored bytes | 12.7 | 258 to 263 | A ceiling, which overfills memory. Lists packed into shared arrays would still need about 27 bytes each for a slot and a header, of today's 60. That is an estimated tenth fewer reads, for a cache that must compact itself. Not built |
 
 A layout that keeps a hop's bytes together cannot exist while vertices are placed by hash: a hop's lists are in different partitions. Rows apart from lists would have helped
-the fetch of one property from many vertices, but [an index on that property](../docs/indexes.md) now spares the main case.
+the fetch of one property from many vertices, but [an index on that property](../docs/indexes.md#common-values) now spares the main case.
 
 ## Writes that need nothing cold
 

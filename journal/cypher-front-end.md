@@ -124,3 +124,22 @@ Each has a restatement, and the last four were run again with it. Seeds 100 to 2
 A regular expression's limit counted characters read, so backtracking that read none, as in 40 optional groups against `''`, was never stopped. It now counts every step.
 `IN` walked its list for a null, for a list that was not a constant, and always on storage nodes, which made `UNWIND ... MERGE` on an indexed property quadratic: 18 s
 for 40,000 rows in release 0.1.0, as it was reported. With the list hashed, 4,000 rows took 0.12 s and 40,000 took 1.1 s (one run, on a busy machine).
+
+## The checks, and how to run them
+
+All but the fuzzer run on a real cluster through the official Java driver. `./keystone test` runs each, the generator and the fuzzer for a
+short share.
+
+| Check | Test | Result |
+|---|---|---|
+| openCypher TCK 1.0.0-M23 | `TckTest` | 3,847 of 3,897 scenarios pass and none is wrong. The other 50 define a procedure, and are refused |
+| Generated graphs, updates and queries, against Neo4j, and against Keystone with all or half of its optimisations off. Half of each graph is imported and half written | `DifferentialTest` | 17,600 statements, and no unexplained difference. On 1, Neo4j's default runtime is wrong and its other one agrees; the test allows one such in 5,000. On 4 [both are wrong](#neo4j-as-an-oracle), and agree once the statement is put in other words |
+| Generated writes, lookups, and creations and drops of unique constraints, against Neo4j | `DifferentialTest` | 3,600 statements, with the same rows or the same error code |
+| IBM's AMLSim sample and LDBC FinBench's example, imported, against Neo4j | `RealDataTest` | six traversals and FinBench's 18 reads agree |
+| Mutated statements, and extreme values in every function | `FrontEndFuzzTest` | 100,000 statements and 500,000 expressions: no crash or hang |
+
+```sh
+./keystone build
+mvn -pl acceptance -am test -Dtest=DifferentialTest -Ddifferential.firstSeed=3000 -Ddifferential.seeds=20
+mvn -pl cypher -am test -Dtest=FrontEndFuzzTest -Dfuzz.cases=100000
+```

@@ -52,3 +52,14 @@ The first run on real processes never returned, though every simulated one had. 
 nodes that no longer led; the simulated poll had been handed the directory's own image. `backup` had the same fault. Then a sweep counted only at the partition's
 current primary, so moves kept restarting it. With both mended, the command took 56 s beside `churn` (size 0.5, four nodes, 600 traversals a second, one node
 killed and restarted, one run on a busy machine). No request failed, and none of 58,516 checked answers was wrong.
+
+## The schedule
+
+The steps are timed from `--erase-within`, and leave a ninth of it, 19 hours by default, for the purges themselves.
+
+| Step | When, as a share of that time |
+|---|---|
+| Each partition is flushed | Every sixteenth |
+| A partition that holds deleted or overwritten data is [purged](../docs/storage.md#space) | 50 to 70% of it after the earliest such change was flushed |
+| The replaced objects are deleted | 30 s later |
+| Each node deletes objects left by crashes, replaces its log files, and overwrites the unused parts of its disk cache | Every sixteenth |

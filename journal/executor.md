@@ -81,9 +81,39 @@ messages and lookups.
   into it, turning one round into thousands. It is now emptied only on a miss. Found by reading, like the next.
 - `WHERE rand() < 0.1` names no variable, so it was applied once, before the scan. Such terms now wait for the whole match.
 
+## The rounds that each step takes
+
+| Step | Rounds for a batch |
+|---|---|
+| A vertex named by its key, if a relationship leads from it | 0: an edge proves that its ends exist |
+| The key or the label of a vertex that a hop reached | 0: both are stored with the edge |
+| One relationship of a pattern | 1 |
+| Other properties of vertices, or checking that they exist | 1, shared by all the variables that need it at that point |
+| A relationship that closes a cycle | 1, or 2 if it first counts degrees to choose a side |
+| `OPTIONAL MATCH`, `EXISTS { }`, `COUNT { }`, `CALL { }`, pattern comprehensions | Those of their body, once for the whole batch |
+| Several subqueries in one `WITH`, `RETURN`, list or map, for up to 256 rows | Those of the deepest, since up to eight run concurrently |
+| A variable-length relationship | 1 for each level. Later steps get the levels together |
+| A shortest path | 1 for each level, or for each two while both ends have reached only a few vertices |
+| `CREATE` | 1 if it makes vertices with keys, to check that these are free; otherwise 0 |
+| `MERGE` of a vertex or of one relationship | Those of matching it |
+| `SET` | 0, or 1 if it reads or removes a property |
+| `DELETE` of vertices | 1 |
+
+Below a `LIMIT` without `ORDER BY`, or in an `EXISTS { }` for one row, a step reads only a few vertices at first, and eight times as many
+each round. That costs up to three more rounds when nothing is found.
+
+These writes run one row at a time:
+
+- a `MERGE` of several relationships, or whose `ON CREATE` or `ON MATCH` changes a property that it matches on;
+- a `FOREACH` or a writing `CALL { }` in which one clause may read or overwrite what another writes, or whose list may change with its
+  writes.
+
+Where only `DISTINCT`, `min`, `max` or `EXISTS` sees the rows, paths that reach the same vertex are merged before the next hop, and a
+variable-length pattern visits each vertex once. Under `count` and `sum` they are merged into one row with a weight.
+
 ## Not done
 
-- Independent subqueries of one query run one after another, though they could share rounds.
+- Independent subqueries share rounds only in the case that the table above gives.
 - A shortest path picks the side to extend by its number of vertices, not their degrees.
 - A shortest path whose predicate needs the whole path lists paths by length, which can take exponential time.
 - Sums and groups are made at the proxy; only counts are made at the data.

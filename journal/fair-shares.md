@@ -148,7 +148,7 @@ large writes: the first flood that those processes meet. `cold-teams` does the s
 |---|---|---|
 | No flood, 30 s | 6, 15 ms | 0 |
 | Flood, 30 s | 21, 30 ms; 34 for traversals in the worst second | 0 |
-| Flood, 40 teams, without the [start-up cache](../docs/operations.md#the-keystone-command), 8 s, two runs | 28, 38 and 22, 31 ms | 0 |
+| Flood, 40 teams, without the [start-up cache](../docs/deployment.md#the-keystone-command), 8 s, two runs | 28, 38 and 22, 31 ms | 0 |
 | `cold-teams`, 3,000 a second, 60 s | 27, 47 ms | 0 |
 | `cold-teams` at size 6, 6,800 a second: 60% of the peak that the same run found, 60 s | 27, 33 ms | 0 |
 | `cold-teams` at size 6, 10,300 a second: 60% of another run's peak, 60 s | 34, 48 ms | 0 |

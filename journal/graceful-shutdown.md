@@ -2,7 +2,7 @@
 
 A killed storage node already cost clients only time. A rolling restart had three other ways to fail them: stopping a second node before
 the first had rejoined leaves one copy, and writes wait; stopping a second directory member too soon takes the quorum; and a proxy that
-ends takes its connections' requests with it. The behaviour is in [docs/restarts.md](../docs/restarts.md).
+ends takes its connections' requests with it. The behaviour is in [docs/runbook.md](../docs/runbook.md#restarts).
 
 ## A storage node
 

@@ -80,6 +80,17 @@ planning each lookup's text, and a share of starting the shell that sent 1,000 o
 - `verify` and `IndexesTest` compare a lookup with a scan in one transaction on a real cluster. The latter has the reported failures: a build
   that races deletes and re-created keys while a node is killed, and one that is dropped under a waiter.
 
+## The backfill, and what a lookup still scans
+
+Flushes and merges index their own output. To backfill, each partition's primary looks for segments that lack a file, so a build resumes by
+itself after a restart, a move or a failover.
+
+A storage node scans a segment if the test would match over a quarter of it.
+
+- A lookup asks every partition, with one request to each node for every 4,096 of its partitions.
+- Equalities and numeric ranges find unflushed changes through a sorted list, which takes about 14 bytes a change outside the memory budget.
+  Other ranges, and `ORDER BY` with no bound, go through all unflushed changes.
+
 ## Not done
 
 - Ranges on edges, and all lookups of vertices, still went through the unflushed changes. [The wide workloads](wide-workloads.md) showed the price.

@@ -44,3 +44,11 @@ The first `labels()` read the row of every vertex, one round each, even in a gra
 ## Checked
 
 All 51 scenarios pass, for 3,847 of 3,897. The differential test changes labels between its rounds, so all its other queries meet such vertices too.
+
+## What a hop costs
+
+| A hop to | Extra reads |
+|---|---|
+| A label that has never been a second label or been removed, such as one with a key | None, since each edge stores its far end's identifying label |
+| `(m:Client:Mule)`, or `(m:Mule)` if only one label has ever carried `Mule`, and `Mule` has no index and identifies no vertex | One filtered fetch, shared with the vertex's other properties |
+| Any other `(m:Mule)` | One fetch of the whole rows of the candidates |

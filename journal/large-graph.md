@@ -171,4 +171,4 @@ found nothing wrong in the stored graph.
   edges go to the blob store.
 - A lookup that matches over a million cold rows can be refused as retryable, and succeed when sent again.
 - No run was long enough for a merge to reach an old segment, or for a backfill to end under load. None was made without the disk cache.
-- The workload reads the hub's edges only where a traversal or a delete happens on them. [supernodes.md](../docs/supernodes.md) measures such a vertex.
+- The workload reads the hub's edges only where a traversal or a delete happens on them. [supernodes.md](supernodes.md) measures such a vertex.

@@ -150,7 +150,7 @@ runs. In the one shown third, the machine was slow throughout: its p50 was 5.3 m
 - A waiting write holds its connection, so a client needs enough for 0.6 s of its writes, or its traversals queue behind them.
 - A starting JVM takes about two cores for a few seconds. Where it shares them with a cluster near its peak, that is an overload.
 
-A [rolling restart](../docs/restarts.md) of every member, storage node and the blob service, at the same rate, had no error. Its worst second was 52 ms and
+A [rolling restart](../docs/runbook.md#restarts) of every member, storage node and the blob service, at the same rate, had no error. Its worst second was 52 ms and
 its slowest write 180 ms (one run, at `0d04112`).
 
 ### Partitions move

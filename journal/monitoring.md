@@ -47,3 +47,6 @@ Putting them in heartbeats would have charged the directory's leader for a page 
 Values reach the page as text, because JavaScript rounds integers past 2^53, and an account's key is such an integer. The graph is laid out by
 d3-force, which comes from a WebJar, so the build needs no Node.js. The first screenshots showed captions on top of each other around any busy
 vertex; a collision force and labels turned along their edges fixed most of that.
+
+The page refreshes every 2 seconds while it is in view. A partition's tier is that of its fastest copy, and its heat is sampled from one read in 64,
+so it is coarse at low rates. While the directory has no leader nobody's rights can be checked, so the page keeps its last figures, dimmed.

@@ -26,6 +26,7 @@ and an entry would have needed a list of owners. A lookup still tests the owner 
 
 The design attached the backfill's entries as segments, as an import does. That is sound for postings, which may be stale, but an attached segment takes no hold, so it
 would bring back an entry that a writer had just moved. The build therefore uses ordinary transactions. They are slower than an index's backfill, and need no rules of their own.
+Progress is saved in steps of at least 1% of the partitions, each of which pins a version.
 
 Four races were found on paper, before any code ran:
 
@@ -48,7 +49,17 @@ generator now leaves -0.0 out, and `UniqueEntriesTest` covers it.
 
 ## Measured
 
-[The manual](../docs/constraints.md#cost) has the main figures. The machine's load average was 60 to 85 on 32 cores, so the counts mean more than the times. No peer was timed.
+These figures are from single runs on 2 million imported vertices with random emails, through the Java driver, on a machine that was busy with other
+work. Every lookup's answer was checked.
+
+| | 64 partitions on 3 nodes, in memory | 16,384 partitions on 6 nodes |
+|---|---|---|
+| The build | 24 s | 83 s |
+| An entry, stored | 45 bytes | Not measured |
+| Median lookup by key, and by email | 2.3 and 2.8 ms | 26 and 49 ms, with none resident, no disk cache and `--blob-latency 25ms,120ms` |
+| Requests to nodes for a lookup or a `MERGE` by email, apart from hedges | 2 | 2 |
+
+The machine's load average was 60 to 85 on 32 cores, so the counts mean more than the times. No peer was timed.
 
 The proxy's count of read requests was taken before and after each of 300 statements, on 16,384 partitions of which none was resident:
 

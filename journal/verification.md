@@ -127,7 +127,7 @@ pauses and other actions.
 | `--seed 507 --planned --copies --imports` | 14 | 230,720 | 108,375 | 14 | 45 of 72 |
 | `--seed 508 --clients 300 --rate 4000 --faults kill_leader,pause_leader,stutter,kill,old_disk,empty_disk` | 22 | 528,921 | 281,049 | | |
 
-[The manual's rolling restart](../docs/restarts.md), repeated for 54 restarts on two cores under `--attach --planned --seed 509 --rate 500`, gave no error but
+[The manual's rolling restart](../docs/runbook.md#restarts), repeated for 54 restarts on two cores under `--attach --planned --seed 509 --rate 500`, gave no error but
 conflicts in 230,329 requests.
 
 ### On separate machines
