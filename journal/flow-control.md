@@ -74,9 +74,21 @@ is still a single message of up to 32 MiB.
 It fell while over 1% of statements took 36 ms and any was refused. On a busy or distant cluster that many do at any load, so after one stall the limit stayed at its floor. 18% of requests were then refused for over 10 s, with a median of 15 ms and
 half of the proxy's cores idle. It now takes a tenth. A cluster on which a tenth of all statements take over 36 ms when idle would still do this.
 
-A surge found a second fault. The reference cluster, with a peak taken as 20,000 a second, was offered 60,000 by 900 teams. It served 24,300, but with a median of 48 ms and a p99 of 202. One proxy served 3,600 and the other 17,000.
-The first refused exactly 15,000 a second, which is the cap on six loops, and the second 10,000. So I infer that two loops refused nothing. Their limits had risen past their number of connections, and a limit fell only with refusals. The delay
-that they caused drove the other ten down. A limit now falls to its first value whenever statements are slow, and rises by addition in an overload, so that loops converge.
+## The surge
+
+The reference cluster, with a peak taken as 20,000 traversals a second, was offered 60,000 by 900 teams for 30 s, over 8,000 connections. These are single runs, and other commits lie between the two.
+
+| A limit falls | Served a second | Within 50 ms | The same, from the eighth second | p50, p99 in ms | Refused a second |
+|---|---|---|---|---|---|
+| **Only while its loop refuses** | 24,300 | 16,900 | 18,100 | 48, 202 | 23,600 |
+| Whenever statements are slow, and it rises by addition (eee024f5) | 17,500 | 12,100 | 11,900 | 47, 354 | 25,500 |
+
+In the first run one proxy served 3,600 a second and the other 17,000. The first refused exactly 15,000, which is the cap on six loops, and the second 10,000. I inferred that two loops had limits above their number of connections, never refused and so never fell,
+and that their delay drove the others down. Making them give way only lost their throughput, so I undid it. The weaker proxy stayed slow at its floor, with its machine half idle: its delay does not come from the number of statements that it runs.
+
+The likely cause is the refusals themselves. In the second before they began, the cluster served over 40,000 traversals. A refusal sends about 3.5 packets where an answer sends one, and packets are dear on those machines. That is from counts, and not proved.
+So the aim of 90% within 50 ms is missed, at 84%, and the excess is not refused at once: a refusal took about 260 ms, most likely because the cap holds back the answer to the previous one's RESET. Two things are worth trying. One is a cap that follows the rate served. The other is a limit
+that stops falling when falling does not shorten the delay.
 
 ## What each heuristic is worth
 

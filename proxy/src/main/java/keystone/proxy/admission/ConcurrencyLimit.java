@@ -6,12 +6,16 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * How many statements one loop runs at once.
  *
  * <p>A statement counts while it waits for hops, so the right number depends on the network and the
- * nodes, and is found by feedback. It rises while statements queue and those that run are quick,
- * and falls while they are slow. Only an overload takes it below where it began, since the queue
- * that a stall leaves must be worked off.
+ * <<<<<<< HEAD nodes, and is found by feedback. It rises while statements queue and those that run
+ * are quick, and falls while they are slow. Only an overload takes it below where it began, since
+ * the queue that a stall leaves must be worked off.
  *
  * <p>All loops share the nodes, and see the same delays. So each must give way even if it refuses
- * nothing itself, and in an overload each gains the same number, which evens them out.
+ * nothing itself, and in an overload each gains the same number, which evens them out. =======
+ * nodes, and is found by feedback. It rises while statements queue and those that run are quick. In
+ * an overload it falls while they are slow. A stall alone never lowers it, since the queue that a
+ * stall leaves must be worked off. >>>>>>> parent of eee024f5 (Lower a loop's concurrency limit
+ * even when it refuses nothing)
  */
 final class ConcurrencyLimit {
   private static final int FIRST = 64;
@@ -30,7 +34,7 @@ final class ConcurrencyLimit {
 
   private static final double CUT = 0.9;
   private static final double RISE = 1.25;
-  private static final double OVERLOADED_GAIN = 2;
+  private static final double OVERLOADED_RISE = 1.02;
 
   private final int most;
   private double limit;
@@ -60,7 +64,7 @@ final class ConcurrencyLimit {
   void noteStep(long waitedNanos) {
     slowSteps += waitedNanos > SLOW_NANOS ? 1 : 0;
     if (++steps == STEPS_PER_REVIEW) {
-      limit = Math.clamp(next(), Math.min(LEAST, most), most);
+      limit = Math.clamp(limit * factor(), Math.min(LEAST, most), most);
       steps = 0;
       slowSteps = 0;
       queued = false;
@@ -68,10 +72,10 @@ final class ConcurrencyLimit {
     }
   }
 
-  private double next() {
+  private double factor() {
     if (slowSteps > SLOW_STEPS_ALLOWED) {
-      return Math.max(limit * CUT, refused ? LEAST : Math.min(limit, FIRST));
+      return refused ? CUT : 1;
     }
-    return refused ? limit + OVERLOADED_GAIN : queued ? limit * RISE : limit;
+    return refused ? OVERLOADED_RISE : queued ? RISE : 1;
   }
 }

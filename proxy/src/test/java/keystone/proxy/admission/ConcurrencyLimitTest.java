@@ -3,7 +3,6 @@ package keystone.proxy.admission;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ConcurrencyLimitTest {
@@ -45,27 +44,6 @@ class ConcurrencyLimitTest {
     }
 
     assertThat(limit.limit()).isGreaterThan(64);
-  }
-
-  /** Both have 700 connections, and the nodes finish ten statements a millisecond. */
-  @Test
-  void aLoopWithRoomForAllItsConnectionsDoesNotCrowdOutAnother() {
-    serve(20, limit::noteQueued);
-    ConcurrencyLimit other = new ConcurrencyLimit(1024);
-    for (int trip = 0; trip < 1000; trip++) {
-      int running = Math.min(700, limit.limit()) + Math.min(700, other.limit());
-      for (ConcurrencyLimit each : List.of(limit, other)) {
-        for (int step = Math.min(700, each.limit()); step > 0; step--) {
-          if (each.limit() < 700) {
-            each.noteRefusal();
-          }
-          each.noteStep(MILLISECONDS.toNanos(running) / 10);
-        }
-      }
-    }
-
-    assertThat(limit.limit() + other.limit()).isBetween(300, 380);
-    assertThat(Math.min(limit.limit(), other.limit())).isGreaterThan(120);
   }
 
   private void serve(long millisEach, Runnable beforeEach) {
