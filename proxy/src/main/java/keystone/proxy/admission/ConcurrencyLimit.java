@@ -6,16 +6,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * How many statements one loop runs at once.
  *
  * <p>A statement counts while it waits for hops, so the right number depends on the network and the
- * <<<<<<< HEAD nodes, and is found by feedback. It rises while statements queue and those that run
- * are quick, and falls while they are slow. Only an overload takes it below where it began, since
- * the queue that a stall leaves must be worked off.
- *
- * <p>All loops share the nodes, and see the same delays. So each must give way even if it refuses
- * nothing itself, and in an overload each gains the same number, which evens them out. =======
  * nodes, and is found by feedback. It rises while statements queue and those that run are quick. In
  * an overload it falls while they are slow. A stall alone never lowers it, since the queue that a
- * stall leaves must be worked off. >>>>>>> parent of eee024f5 (Lower a loop's concurrency limit
- * even when it refuses nothing)
+ * stall leaves must be worked off.
  */
 final class ConcurrencyLimit {
   private static final int FIRST = 64;
