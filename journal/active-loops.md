@@ -37,7 +37,7 @@ turn, divided by the messages in it. Connections were dealt out evenly, which ma
 
 The first rule merged loops only when the sum of their busy shares would fit, and called a loop full at 90%. It hardly merged, because that sum is inflated by the very
 cost that merging removes. The last column credits a merge with 0.4 of a loop, and called a loop full at 97%. The code has 95%, since a loop's polls do not count
-as busy, and one that never sleeps must still be seen as full.
+as busy, and one that never sleeps must still be seen as full. The number of loops doubles when one has been full for 20 ms, and falls after a second in which none was.
 
 ## What could go wrong
 

@@ -93,6 +93,20 @@ With all eight processes and the load on two cores, `fraud` at size 0.1, from th
 | 300 traversals a second, for 104 s | 1.4 | 4 | 0.9 s |
 | 1,500, far past the peak, for about 140 s | 1.9 | 7 | 2.2 s |
 
+## Every slow fault, simulated
+
+`keystone simulate --latency 24` sends 1,000 writes a second to 24 storage nodes in three zones, and holds each fault for 30 s. A round trip takes 2.5 ms and
+a sync up to 3. Work takes no time, so this shows only what the protocol waits for. With seed 1, no write fails, and their p99 over the 30 s
+is under 20 ms in every row.
+
+| One storage node, unless stated | The worst second's p99, ms |
+|---|---|
+| No fault | 20 |
+| 60 ms late; slow disk; power lost; restarted; cut off from one proxy | 20 to 21 |
+| 2% loss | 23 |
+| Stands still for 60 ms in every 80; paused | 38 |
+| A whole zone is cut off | 57 |
+
 ## What is open
 
 - **Two losses in a row.** Only a lossy primary can see that its link to a backup has stalled, and its complaint may be lost too. In the simulator, with 24 nodes and 500 writes a second, 5 of 144 seeds have a second of 128 to 177 ms.

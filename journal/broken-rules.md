@@ -68,6 +68,43 @@ at every append, but 100 seeds never left a backup that far behind at a failover
 
 The rules of conflicts, X1 to X4 in this entry, are H1 to H4 in `rules.txt`, since X came to mean erasure.
 
+## What a run does and checks
+
+1. The seed picks 3 to 5 storage nodes and 1 to 6 partitions, or, one time in ten, 24 to 30 nodes in three zones and 16 to 32 partitions. It
+   also picks 1 to 3 proxies, warm or cold caches, zones for a third of the small clusters, and a subset of the faults. Limits are tiny, so
+   that a few writes cause flushes, merges, long lists, chunked replies and log recycling. Half of the runs also take the steps of
+   [erasure](../docs/erasure.md) about once a second. In three seeds of four, a loop's turn takes up to 0.25, 1 or 4 ms, and the events that gather
+   meanwhile share the next turn, as they do in a server.
+2. For 15 simulated seconds, clients write, read, expire edges, and build and drop indexes and a unique constraint, while faults overlap. Each fault lasts from 1 ms to 8 s.
+3. Everything heals. Writes and reads must succeed, and each partition must return to three copies, each within 60 s.
+4. One node is made slow under load. Writes and reads must succeed meanwhile, and it must be back in its sets afterwards.
+5. Under load, up to five storage nodes are stopped gracefully, each as soon as the last has been started. No set may name one that has
+   ended.
+6. The same nodes lose power in turn, twice: first without waiting for repair, and then with it, when the others alone must answer.
+
+| Faults | |
+|---|---|
+| Processes | Kill, a graceful stop that a kill may cut short, power loss of one or of all, pause |
+| Slowness | One machine sends everything 60 ms late, has 2% of its messages resent after 10 or 200 ms, takes 60 ms for each sync, or stands still for 60 ms in every 80 |
+| Network | Isolation of a machine or a zone, one-way cuts, a leader that only proxies can reach, loss, duplication, delay and reordering |
+| Disks | Unsynced writes lost by the sector, an empty disk, an old image, a flipped bit, a full disk, failing syncs |
+| Blob store | Delay, errors before or after the request took effect, outages, a node restarted with the wrong bucket. With cold caches, reads pass the real scheduler and a tiny disk cache, which each restart damages |
+| Operator | Half of the partitions moving, drains |
+
+Only one storage node at a time may have lost synced data, as [the protocol](../docs/protocol.md) requires.
+
+| When | Check |
+|---|---|
+| Each message | An outcome that is sent agrees with the directory's log. Flow control holds nothing back for 0.2 s |
+| Each directory entry | A transaction commits only after all its partitions are prepared. In-sync sets span two nodes, and change only with a higher epoch |
+| Each "prepared" | Every in-sync replica's disk, if recovered now, holds the transaction |
+| Each commit, move and forgotten decision | Every in-sync copy holds every committed transaction |
+| Each append | What one copy calls replicated, all have. A primary calls nothing replicated before its own term. Nothing pending is older than a flush, and no manifest names a deleted object |
+| Each reply | Its version is at least the directory's when the request began, unless it is an early read whose answer is the same at both. Whatever a write reports having read is true of some version since it began. An error is retryable, a timeout, or "outcome unknown" |
+| The end | The committed operations are replayed on plain maps, in the directory's order. Each must have had the right to commit, at most once, and as its client was told. Each answer must equal the replay at its version. Read-then-write transactions of 120 shapes store what they counted, so a lost update shows. A reported duplicate must be real, and none may exist under a ready constraint |
+
+The model that replaces Raft is only as safe as its members' folders. The directory's own simulations give members old and empty ones. A sweep fails a seed that is still running after 15 minutes.
+
 ## Rules that only a test can judge
 
 Six later rules had no broken variant, because no history of answers shows that they are broken. A variant may now name the test that must catch it. All 15 are caught.

@@ -1,6 +1,6 @@
 # The first estimate for 1,000 nodes
 
-This is the capacity plan as it stood for release 0.1.0. [The manual](../docs/capacity.md) has the current one.
+This is the capacity plan as it stood for release 0.1.0. [The manual](../docs/scaling.md#capacity) sums it up.
 
 This page is arithmetic. It scales the costs that were [measured on 2 billion vertices and 39 nodes](large-graph.md#the-run-on-release-010) to 40 billion vertices,
 3 trillion edges, 1,000 storage nodes and 100 proxies, at 400,000 traversals and 300,000 writes a second. That is 133 times the data and 20

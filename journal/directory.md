@@ -83,6 +83,8 @@ memory is enough.
 
 ## Elections
 
+[slow-leader.md](slow-leader.md) has the later design. In it, timeouts also stretch when leaders fall within 10 s of each other, and a leader whose process is under 10 s old may be 0.12 s late.
+
 With a 150 ms timeout, killing the leader paused writes for 308 and 376 ms under `fraud`, too near the 500 ms allowed, and a timeout that
 has stretched on a busy machine would pass it. But a dead process says so: its connection breaks, and a redial is refused. A follower that
 sees both now stands at once, each in its turn so as not to split the vote. The pause fell to 107 and 114 ms. Shortening JRaft's timeout
@@ -116,6 +118,8 @@ moves at all. It was not found.
 
 The balancer's tests found that moves which ended between two looks were not counted, and that the cluster called itself balanced while new nodes
 were still too fresh to be given primaries.
+
+Today's pace would reach every partition in 12 s, or in 20 s while the cluster is busy and no node is down. It is busy when each node reads or writes over 50,000 vertices a second.
 
 ## Measurements of release 0.1.0
 

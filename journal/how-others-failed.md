@@ -1,7 +1,7 @@
 # How other stores failed, and what would catch it here
 
 These reports and their summaries came with the design; we did not reopen them. Each row names the tests that would fail if Keystone did the
-same. Names in capitals are checks of [`keystone verify`](../docs/verification.md).
+same. Names in capitals are checks of [`keystone verify`](../docs/testing.md).
 
 | Report | What happened | Why it should not here | Tests |
 |---|---|---|---|

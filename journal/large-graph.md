@@ -73,7 +73,7 @@ vertex of 50 million edges. No answer was wrong.
 
 While partitions move, nodes restart cold and an index is built, **the highest rate that held p99 ≤ 50 ms was 3,000 traversals and 2,250 writes a
 second**. Traversals alone stayed within it at 10,000, where writes did not. With none of those failures, 12,000 held for 15 s. These are 0.75% to
-3% of the 400,000 that [the capacity page](../docs/capacity.md) plans for.
+3% of the 400,000 that [the estimate of capacity](capacity.md) plans for.
 
 ### The cluster
 
@@ -154,6 +154,7 @@ anything is wrong.
 | Both halves of every edge that has not expired agree | Each half has a 64-bit digest of its id, type, ends and properties. For each partition, the digests of the edges that start there must have the same sum in both directions |
 | Every vertex index equals a scan | The digests of each file's entries must have the same sum as those of its segment's rows |
 | Queries agree with that scan | With `--attach`, it asks for the count and the sum of ids of the accounts with some risks |
+| Each unique constraint has exactly its entries (added after this run) | For each partition, the digests of its entries and their owners must have the same sum as those that the vertices' values give |
 | Nothing is misplaced | Every vertex is in its own partition, and every tombstone hides one half |
 
 ```sh

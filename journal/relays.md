@@ -61,6 +61,8 @@ An earlier try, on cores that other work had filled, refused most requests from 
 | Try them above 6 ms, and keep them until they are slower than that was | On the full machine, a third of the reads stayed on relays. They had been compared with a passing peak, and the nodes lacked CPU, not packets |
 | **Try the other way again and again, ever more seldom** | Chosen. A wrong choice lasts at most 16 s, and trials take 2% of the time. It has run only in the simulator |
 
+A trial starts when a read takes over 6 ms and eight nodes of each group owe the proxy answers, and lasts 0.3 s. `proxy_reads_relayed_total` counts relayed reads.
+
 That 2% can show in a p99. Where the right way is known, `--relays always` or `never` avoids it.
 
 ## At 1,000 nodes

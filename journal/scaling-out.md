@@ -48,6 +48,18 @@ set demanded exactly even loads at every step, and leaked: 22 peers at 1,000 nod
 Sharing connections was left until last, because it adds two hand-offs between threads to every hop. It gained the most at 48 nodes. Before
 it, more threads made a proxy slower. Both forms remain in the product, since small clusters use their own connections.
 
+## What was kept
+
+| Technique | When | How |
+|---|---|---|
+| Batching | Always | Each connection has one batch in flight. The next leaves when the node has answered, or after two usual round trips |
+| Shared connections | Over 6 storage nodes | A proxy's loops share one pair of connections to each node, with one I/O thread for every eight loops |
+| One zone at a time | All data is in memory, and each zone has several nodes | Reads reach a third of the nodes. The zone changes every 3 ms |
+| Few peers | Over 5 nodes | A node shares its partitions with about 4 others, or 8 to 15 if the zones are unequal. Moves keep that near 8, at the cost of about 60% more moves to fill a new node |
+| Piggybacked outcomes | Under load | Commit outcomes wait up to 20 ms to travel with other messages. No client waits for them |
+
+The next step was [relays](relays.md).
+
 ## Wrong guesses
 
 - **That the holds caused the latency.** At 24 nodes p50 stayed near 20 ms with holds of 2.5 or 4 ms. With three loops at 48 nodes a

@@ -21,6 +21,101 @@ Only the last of these was built. The others were rejected by reasoning.
 Groups of 64 writes make a snapshot one `long`, so staleness and forks are mask tests. The price is that forks are seen only within a
 group. Short-lived groups alone would never put a delete over flushed data, so half of the traffic goes to groups that last.
 
+## The checks, the workload and the faults
+
+The checker was written from the documents alone.
+
+| Promise | Check | It fails when |
+|---|---|---|
+| An acknowledged write survives crashes, moves and tier changes, and every later read sees it | `DURABLE` | A read lacks a write that was acknowledged, through any proxy, before the read was sent |
+| | `AT_REST` | Data that takes no more writes reads differently later, after flushes, merges and moves |
+| An edge appears in both directions or in neither | `BOTH_HALVES` | One snapshot's outgoing and incoming edges, or their properties, differ |
+| | `NO_GHOST` | An edge outlives a vertex that was deleted, at the same time or later |
+| A traversal shows no deleted edge, and drops or doubles none | `EXACT_EDGES` | The edges are not exactly those that the snapshot's writes leave |
+| | `TRAVERSAL` | A degree, or a count of two- or three-hop paths, is wrong |
+| | `VALUES` | A number or boolean that is read by itself is stale, from another version than its neighbours, or another vertex's |
+| A long read keeps its version | `LONG_READ` | A read-only transaction reads differently after 2 to 70 s |
+| An export or a backup is one version, with every write acknowledged before it began | `COPY` | One that finished cannot be loaded into a new cluster, or read there. What is read there must pass every check, as a read sent when the command began. A restored backup must also refuse a used idempotency key, and its indexes must agree with a scan |
+| An import is all or nothing | `IMPORT` | A read holds part of one, lacks one that had finished, or holds one that said "Nothing was loaded"; or an imported edge outlives a vertex that was deleted meanwhile |
+| Edges expire at one cutoff | `EXPIRY` | The two directions, a scan and the degrees differ; or an edge goes before any cutoff has passed it, or shows after one that was acknowledged |
+| An index gives what a scan would, even while it is built | `INDEX` | An equality or range lookup, of vertices or edges, differs from a scan in the same transaction |
+| A partial result is never marked complete | `WHOLE` | A label scan or a supernode's list is short or has repeats, or a write fails to match what is surely there. Any other short result fails the checks above |
+| Overload and cold data cause only delay or a retryable error | `ERRORS` | An error is neither `Neo.TransientError.*`, "outcome unknown" nor a broken connection |
+| Rolling restarts and moves cause no error | `SEAMLESS` | With `--planned`, a request fails, unless it is a write that lost a conflict or a repeat that was already applied |
+| A transient error means that nothing was applied | `REFUSED` | A read, earlier or later, holds a write that was refused, rolled back or never asked to commit |
+| Strong snapshot isolation | `ATOMIC` | A read holds part of a transaction, or blind writes apply out of order |
+| | `MONOTONIC` | A read lacks a write that an earlier read held |
+| | `ONE_ORDER` | Two reads each hold a write that the other lacks (a long fork), or one holds a write without an earlier one |
+| | `NO_LOST_UPDATE` | Two committed writes changed or deleted the same version of a vertex or edge, or two claims saw the same count |
+| | `OWN_WRITES` | A transaction's second read is not its first plus its own write |
+| The proxy's replays are invisible | `ONCE` | A write applies twice, or differently from what its reply said |
+| An idempotency key applies once | `IDEMPOTENT` | A write that is known to have applied does so again through another proxy. "Already applied" counts as an acknowledgement |
+| Keys are unique, and `MERGE` is atomic | `UNIQUE_MERGE` | Two merges created the same vertex or edge |
+| A unique constraint admits no duplicate, and its lookups give what a scan would | `UNIQUE` | Two rivals get one value while it is in force, a free value is refused, a lookup differs from a scan or lacks an acknowledged write, or an entry is missing or stray |
+| A fault costs only time | `PROGRESS` | Two minutes after healing, some client has not had five writes acknowledged, some partition lacks a copy, or a directory member has not reached the version from before the round; or a process outlives SIGTERM by 30 s |
+| | `AVAILABLE` | With no fault in force for 10 s, a request fails, other than by a conflict, or goes unanswered for 5 s. Scans and commands may take longer |
+| | `NO_CRASH` | A process ends that was not killed |
+| | `COVERAGE` | Nothing was committed, flushed or merged, or the final read of all data did not finish |
+
+A write whose outcome is unknown may appear at any later time, or never. Once it has been seen it must stay.
+
+### The workload
+
+The graph is a growing number of *groups*, each of four permanent vertices and two that are merged and deleted over and over. A group
+takes 64 writes: appends to lists, blind writes, and the creation, merging, change and deletion of edges and vertices. Half of the
+traffic goes to two groups, where it collides, and half to 150, which last long enough to be flushed between writes. One hub has an edge
+to every group. A third of the writes are in explicit transactions, and the driver retries nothing.
+
+Each write also creates a *receipt*, an edge that holds the write's number and what it read. A read returns whole groups, receipts
+included, so it names the writes in its snapshot, and the checker computes the one right answer for them. Most reads are of one group, and
+some are of twelve, old and new, which touches most partitions.
+
+Beside the groups are 64 *banks* of 16 vertices with integer keys, which hold only an integer, a float, a boolean and a property that comes and
+goes. A write turns a whole bank by one, and each value follows from the key and the turn. Reads fetch one property of 128 of them, by key or
+after a hop, which is what [the cache of single properties](../docs/storage.md#memory) serves. Each proxy also has one long read open at all times.
+
+Two more clients on each proxy make *claims*. A claim counts a book's tickets, writes to the book's desk or to the desk's edge, and adds a ticket. It counts
+in one of five ways, writes in one of six, most of which change nothing, and takes one statement or three.
+
+Others race, three at a time, to issue a *badge* number by `CREATE`, `SET` or `MERGE`, and take old ones away. A unique constraint on that second
+label is built and dropped every few seconds. Duplicates arise while it is away, so some builds fail.
+
+With `--copies`, exports and incremental backups take turns throughout the faults. Each is loaded into a second cluster, where every bank,
+every group that takes writes and 50 others are read. A fault may make the command fail, but each kind must succeed at least once.
+
+With `--imports`, one import after another loads a ring of 200 vertices, each with an edge to a vertex that a client made beforehand. In half of
+them a client deletes that vertex at about the time of the commit, and a quarter are killed then. Each proxy counts the newest ring and an
+older one up to 25 times a second.
+
+Clients use `bolt://`, each with one proxy. With `--planned` they use `neo4j://`, with a driver that begins at each proxy, and long reads
+last 15 s at most, since a stopping proxy waits 20 s for them.
+
+The check is one pass. A finished group shrinks to a digest, unless it has a write whose outcome is still unknown. The record is gzipped JSON lines: `zgrep '"id":1234,'` finds the request
+and reply that a violation names, with their times.
+An hour's record takes about 100 MB, and the checker under 100 MB of live heap.
+
+### The faults
+
+A round overlaps one to three faults, holds them for up to 20 s, heals them all, and demands progress. Every fourth round, and the last,
+is followed by 18 s with no fault, which do not count towards `--seconds`. Storage nodes have 8 MiB of memory, so they flush and merge all the
+time. Keep `--rate` within what the machine can serve, since a refusal for overload fails `AVAILABLE`.
+
+| `--faults` | |
+|---|---|
+| `kill`, `kill_leader`, `kill_role`, `kill_all` | SIGKILL for any process, the directory's leader, all of one role, or everything |
+| `stop`, `roll` | SIGTERM for any process, or for each of one role in turn, with a restart after each |
+| `restart` | As `roll`, but never the blob service. `--planned` deals only this and the last row |
+| `blob_trouble` | The blob service fails half of its requests, and takes up to seconds over the rest. It is restarted when the round ends |
+| `pause`, `pause_leader`, `stutter` | SIGSTOP until the round ends, or four times for about as long as it takes to be suspected |
+| `late`, `lossy`, `slow_disk`, `stall`, `cut` | [Slow faults](../docs/benchmarks.md#faults), most often on a storage node or the directory's leader, until the round ends |
+| `empty_disk`, `old_disk` | A storage node or directory member returns with no folder, or with a copy from an earlier round. At most one of each in a round |
+| `move`, `drain`, `churn`, `grow` | Moves by hand, a drain, a tenth of the partitions moving, a new storage node |
+
+With `--attach` it causes no faults, and outlasts any absence of the proxies. Heal the cluster by the end of `--seconds`: it then
+demands progress and reads everything back. Its labels and types end in a suffix of their own, and stay in the database. For
+`--imports`, give each flag that `keystone import` needs, as in `--import-flag=--directory=dir1:7600`.
+It sees only what clients do, so it cannot tell whether every copy and directory member has caught up.
+
 ## Can it fail?
 
 Besides the doctored records in the tests, it ran for 30 s with seed 1 against servers with one rule of `sim/broken-rules/rules.txt` broken.
@@ -163,6 +258,8 @@ Two clusters at a time shared 8 cores with other work. Every run that finished p
 | `af200284` | The same | 420 | 15 | 270,739 | 0 | 54 |
 | | `--seed 9202 --cold --copies --imports` | 140 | 3 | 35,498 | 0 | 16 |
 
+The last two runs had 138,996 and 14,466 acknowledged writes.
+
 ### An outage that passed
 
 At `a76eed5f`, reads began to hang on one proxy after two to four minutes, and went on doing so with no fault in force. By the end of seed 9106 the cluster served
@@ -200,7 +297,7 @@ paused, slowed and cut processes, and moved partitions. Its checker caught docto
 | Expiry | A retention of 15 s | Both directions and degrees agree, and nothing goes early or comes back |
 | Rights | Under TLS, changed a user's rights and tried them at once through another proxy, beside a team that was over its quota | The new rights apply, and only that team is refused for the quota |
 
-It found no wrong answer in 256,135 requests at `79dacab1`, 299,245 at `a76eed5f` and 90,067 at `af200284`. It did not meet the stuck line either.
+It found no wrong answer in 256,135 requests at `79dacab1`, 299,245 at `a76eed5f` and 90,067, in 22 rounds of faults, at `af200284`. It did not meet the stuck line either.
 
 - Of 8,584 racing `MERGE`s in explicit and managed transactions at `79dacab1`, 19 failed with the retryable `Outdated`. The changelog had said that none would.
 - Under TLS, two requests that were in flight when their proxy was killed got the driver's socket error under the code `ProtocolError`, and not

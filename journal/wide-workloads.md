@@ -187,3 +187,97 @@ concurrent writes, and no read differed when asked again.
 
 CPU time is divided by the planned length of the run, so a system that falls behind can exceed its 5 cores. Keystone keeps most of its cores busy at half of
 this rate, so other work on the machine costs it more than it costs Neo4j: on a busy one, small `identity`'s reads took twice as long.
+
+## The method, and the figures after release 0.1.0
+
+A seeded bank has ten labels, all with string keys: customers with their emails, phones, addresses and devices; accounts, cards and
+merchants; companies and their shareholders; and cases. A customer brings about 7 vertices and 31 edges. One in twenty is in a ring that
+shares identifiers. Merchants, payees, devices and surnames are skewed. Both systems have the same four indexes, and Keystone is told that
+`ts` is the [time property](../docs/storage.md#time-properties) of payments and transfers.
+
+| Workload | Reads | Writes |
+|---|---|---|
+| `identity` | A profile made of five subqueries; shared identifiers; a cluster by variable-length path; `EXISTS` over two hops; lookups by one index and by a composite one | Onboarding, in three statements; 100 logins by `UNWIND` and `MERGE` |
+| `payments` | Velocity; statements and feeds of 50 to 100 rows; features from `CALL { }`; a lookup by an index on edges; the common merchant of 20 cards | Authorising, in three statements; 100 payments by `UNWIND`. One merchant takes a third of the traffic, and changes every 3 seconds |
+| `laundering` | Paths in time order; `shortestPath` and `allShortestPaths`; beneficial owners; sanctions within two hops; `UNION` in a subquery; whole vertices and edges; the next 20 by an index | A transfer that updates both balances; opening a case, in three statements |
+
+The text and the shares are in `bench/src/main/resources/keystone/bench/wide`. A read is an auto-commit statement, and a write a managed
+transaction.
+
+- Arrivals are Poisson, and latency counts from when a request was due. Keystone has three replicas and 1,024 partitions, and Neo4j one
+  copy.
+- Neo4j's peak is the highest rate at which its p99 is within 50 ms in a 4-second probe. The `UNWIND` batches are left out of that p99,
+  since they deadlock in Neo4j and wait a second to be retried.
+- The targets are a median at most 2 ms above Neo4j's at half of that rate, at most 0.6 of its CPU at that rate, and no more than its CPU at
+  a quarter.
+- Each run goes to one system and then the other, on the same cores, with no request dropped. The writes commute, so both hold the same
+  graph between runs. It grows throughout, several times over for a small bank.
+- An answer may differ because a write landed first in only one system. Each such read is asked again of both once the run is over, and must
+  then agree, as must 500 requests of every kind sent one at a time. Rows are compared in order, and lists in any order.
+
+Single runs with `--seed 46 --peak 5100,4200,5100 --seconds 20 --warmup 36`, on a bank of 20,000 customers and 0.6 million edges, against
+Neo4j Community 2026.08.1. Each workload had 8 cores of an AMD EPYC virtual machine (family 25): the servers 5 and the driver 3. They ran
+side by side with FinBench, and shared a disk. **The peaks were not searched for.** They are two thirds of Neo4j's on a faster machine, and
+it held none of them within 50 ms. Of 678,000 answers, 3.5% differed beside concurrent writes, and no read differed when asked again.
+[Release 0.1.0's figures](wide-workloads.md#the-figures-of-release-010) are from that faster machine.
+
+**CPU**, in cores, all of Keystone's roles counted. Both targets are missed everywhere.
+
+| Workload | Requests a second | Keystone | Neo4j | Ratio | Keystone's p99, ms | Neo4j's |
+|---|---|---|---|---|---|---|
+| `identity` | 1,275 | 2.5 | 1.3 | 1.95 | 19 | 8 |
+| | 2,550 | 3.9 | 2.9 | 1.35 | 63 | 198 |
+| | 5,100 | 6.8 | 4.7 | 1.45 | 7,864, with 82,356 refusals | 3,572, with errors |
+| `payments` | 1,050 | 2.2 | 1.5 | 1.46 | 14 | 9 |
+| | 2,100 | 3.7 | 3.1 | 1.19 | 42 | 36 |
+| | 4,200 | 4.4 | 4.9 | 0.89 | 171 | 1,966 |
+| `laundering` | 1,275 | 2.1 | 1.4 | 1.49 | 14 | 7 |
+| | 2,550 | 3.6 | 3.0 | 1.21 | 43 | 35 |
+| | 5,100 | 5.5 | 4.5 | 1.20 | 6,980, with 97,022 refusals | 100 |
+
+CPU time is divided by the planned length of the run, so a system that falls behind can exceed its 5 cores. At a light load, most of
+Keystone's is [wake-ups and system calls](active-loops.md), in eight processes.
+
+**Medians at half of the peak**, in milliseconds. Bold misses the target.
+
+| Workload | Request | Keystone | Neo4j |
+|---|---|---|---|
+| `identity` | `profile` | **4.8** | 1.5 |
+| | `shared_identifiers` | **4.6** | 1.5 |
+| | `identity_cluster` | **6.3** | 1.5 |
+| | `email_check` | **6.6** | 1.6 |
+| | `name_and_birth` | **6.2** | 1.5 |
+| | `by_document` | **8.4** | 1.5 |
+| | `onboard` (writes) | **29.2** | 5.6 |
+| | `record_logins` (writes) | **23.4** | 13.6 |
+| `payments` | `card_velocity` | 2.4 | 1.5 |
+| | `statement` | 3.4 | 1.7 |
+| | `payment_features` | **4.3** | 1.7 |
+| | `merchant_feed` | 4.1 | 4.5 |
+| | `by_reference` | **4.9** | 1.5 |
+| | `common_merchant` | 3.0 | 2.6 |
+| | `authorise` (writes) | **13.8** | 5.5 |
+| | `settle_batch` (writes) | **14.4** | 11.0 |
+| `laundering` | `follow_the_money` | **4.6** | 2.4 |
+| | `degrees_apart` | **5.6** | 1.9 |
+| | `how_connected` | **6.3** | 2.3 |
+| | `beneficial_owners` | **7.1** | 1.8 |
+| | `sanctions_exposure` | **5.4** | 2.0 |
+| | `counterparties` | **6.2** | 1.9 |
+| | `neighbourhood` | **4.6** | 2.1 |
+| | `work_queue` | **6.5** | 1.9 |
+| | `transfer` (writes) | **10.4** | 4.1 |
+| | `open_case` (writes) | **18.9** | 7.3 |
+
+`bench finbench` has LDBC FinBench's six simple and twelve complex reads, written from its specification without the optional truncation. It
+is not an audited FinBench run. It copies the example snapshot 100 times, to 11.8 million edges, sends both servers the same queries one at
+a time, and compares every answer.
+
+```sh
+./keystone bench finbench --snapshot $KEYSTONE_TEST_DATA/finbench-example/snapshot --dir /tmp/finbench \
+    --queries 200 --warmups 4 --server-cores 24-30
+```
+
+In one run on the same machine, **Keystone took 1.54 ms of CPU for a read, and Neo4j 2.37**: a ratio of 0.65. The figures of the first three
+simple reads were not kept. The other fifteen gave equal answers, and Keystone's median was the lower in each: 0.6 to 3.6 ms, against 0.9 to
+6.1.

@@ -47,6 +47,16 @@ and would add to the writes' p99, which already ends every search. The width its
 The 48 nodes filled the machine at about 13,400 a second, and 2,080 µs. Their latencies say nothing, and their CPU is overstated by an unknown amount. The counts of packets were spoiled by sockets that closed between samples,
 which the script now allows for.
 
+## The method
+
+The files were in memory, and the CPU leaves out the JVM's compilers. By role, the three columns' CPU was 510, 1,520 and 1,560 µs in storage, and 280, 520 and 610 in proxies.
+
+```sh
+./keystone build
+bench/width load /dev/shm/c48 48
+bench/width run /dev/shm/c48 48 12000:50:10    # rate, seconds of warm-up, seconds measured
+```
+
 ## Left
 
 - The leader's packets grow with the proxies, at about 700 a second for each. On a tunnelled network that allows about 40.
