@@ -57,3 +57,4 @@ manifest; the store's cursor names a place in key order, so it resumes on any re
 
 The design has pins as replicated log records, so that a long scan or a backup could hold its manifest. A reader here holds only a
 version, and fails retryably once a flush passes it. An export that outlasts the age limit under heavy writes therefore fails.
+[Pins](pins.md) came later, in another form, and cured that.

@@ -15,7 +15,7 @@ to it never get as far as a commit. So each reply carries the whole set, as rang
 of its own version, and the garbage collector is the forgetting rule. A snapshot even stays right after its session has expired.
 
 The price is that a decision is sent two or three times. At 100 proxies and 300,000 commits a second the leader sends 60 MB/s, about 1.7 KB
-a tick. That grows with the square of the cluster, and would be the first thing to change beyond it. The incremental form was not built.
+a tick. That grows with the square of the cluster, and would be the first thing to change beyond it. The incremental form was [built later](width.md#what-would-have-broken-at-192-nodes).
 
 The same set answers commits: an id that was in the tick and is not in the set was refused. So there is no list of outcomes to keep.
 

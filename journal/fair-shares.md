@@ -4,6 +4,7 @@ The aim: with 900 teams at 60% of the peak, one more floods the cluster with hea
 the others keep a p99 of 50 ms and see no refusal. Every figure here was measured, with `bench teams`
 and `bench cold-teams` on 8-core VMs (6 cores for all servers), in single runs. The flood has 300
 connections that resend at once. [docs/teams.md](../docs/teams.md) has the rules, and the release's figures are [at the end](#measurements-of-release-010).
+[One fair queue](flow-control.md#one-fair-queue) later replaced the separate queues that are described here.
 
 ## Why queues were not enough
 
@@ -129,7 +130,7 @@ for its quota. It now runs on, into debt.
   it at one proxy, at the cost of traffic that grows with teams times proxies.
 - Within a held-back team, two long statements on a thread keep its short ones out.
 - Primaries take commits in order of arrival. Only the proxy's pacing stands between a team's large
-  writes and everyone else's.
+  writes and everyone else's. Large transactions were [later sent in rounds](large-writes.md), with write room shared by team.
 
 ## Measurements of release 0.1.0
 

@@ -95,7 +95,7 @@ A storage node scans a segment if the test would match over a quarter of it.
 
 - Ranges on edges, and all lookups of vertices, still went through the unflushed changes. [The wide workloads](wide-workloads.md) showed the price.
 - At 1,000 nodes every lookup waits for the slowest, and costs 1,000 messages. A property that is looked up constantly is better modelled
-  as a keyed vertex with an edge.
+  as a keyed vertex with an edge. If it is unique, a [constraint](unique-constraints.md) now finds it in two partitions.
 - The throttle's rate is fixed, and does not follow how much room the node has.
 
 ## Measurements of release 0.1.0

@@ -169,7 +169,7 @@ found nothing wrong in the stored graph.
 ### Limits
 
 - Only the next replica in line has a partition's recent window in memory, and only the primary has it on disk. When a primary stalls, reads of old
-  edges go to the blob store.
+  edges go to the blob store. The successor [later got a copy on disk](warm-failover.md).
 - A lookup that matches over a million cold rows can be refused as retryable, and succeed when sent again.
 - No run was long enough for a merge to reach an old segment, or for a backfill to end under load. None was made without the disk cache.
 - The workload reads the hub's edges only where a traversal or a delete happens on them. [supernodes.md](supernodes.md) measures such a vertex.

@@ -22,6 +22,7 @@ seconds); and each new primary listed its folder, which loaded the AWS SDK. Comp
 | `FlushHand`: flush early, at a pace that rises with the cube of memory used, and list folders later | No such second: 13 to 25 ms at worst |
 
 Both are kept, since a first failover also takes new branches: with the flag its second was 26 and 29 ms, and without it 48 and 79.
+`FlushHand` was later replaced by [flushing the longest logs](../docs/storage.md#flushes-and-merges).
 
 ## Page faults inside collections
 

@@ -1,6 +1,6 @@
 # Overload at the proxy
 
-The first figures are from `fraud` at size 0.3, every role on 8 cores, in runs of 8 to 15 s. With 1,024
+The queue and its limit were [reworked later](flow-control.md#one-fair-queue). The first figures here are from `fraud` at size 0.3, every role on 8 cores, in runs of 8 to 15 s. With 1,024
 connections and no refusals the cluster then topped out near 22,000 traversals a second.
 
 ## Burst or overload

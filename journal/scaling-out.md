@@ -78,8 +78,8 @@ At 48 nodes a proxy's batch goes to 16 nodes for reads and about 30 for writes, 
 traversal falls as the rate rises, but latency gives out first: a write is eight round trips in a row, with two holds, two rounds and the
 commit's gap. Not built, in the order that we would try them:
 
-1. Send a batch's prepares through the 16 nodes that it already reaches, to be forwarded within their replica sets.
-2. Keep moves within replica sets. Today a grown or repaired cluster drifts back towards many peers, and only the pacing protects it.
+1. Send a batch's prepares through the 16 nodes that it already reaches, to be forwarded within their replica sets. [Relays](relays.md) were built later, but for reads only.
+2. Keep moves within replica sets. Today a grown or repaired cluster drifts back towards many peers, and only the pacing protects it. Moves [later kept the peers few](replica-sets.md).
 3. Run a traversal's later hops on the storage side, to save round trips. That moves the executor into the nodes.
 
 ## Checking answers from many machines

@@ -115,7 +115,7 @@ Caffeine's.
 Without locality the cache is not enough. `fraud` at size 1 with `--memory 64m` and the disk cache, on 6 server cores, missed its p99 at
 1,000 traversals a second (340 ms, with the profiler attached and the compiler still busy). The storage nodes spent 2.5 ms a traversal.
 Three tenths of one node's samples were in the threads that read the disk, a system call for each missed list, and a quarter were in the
-read thread, much of it waking and being woken. Submitting a round's disk reads together is the next thing to try.
+read thread, much of it waking and being woken. Submitting a round's disk reads together was [built later](cheap-misses.md).
 
 ## Holes in the protocol's prose
 
