@@ -3,9 +3,11 @@ package keystone.node.primary;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import keystone.blob.MemoryBlobStore;
 import keystone.model.PropertyMap;
@@ -37,7 +39,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
- * Cuts, truncates and searches a log of many marks at random, and compares each result with what a
+ * Cuts, truncates, recovers and searches a log of many marks at random, and compares each result with what a
  * pass over the whole history gives.
  */
 final class LongLogTest {
@@ -49,6 +51,9 @@ final class LongLogTest {
   private final List<Transaction> all = new ArrayList<>();
   private final List<Transaction> open = new ArrayList<>();
   private final List<Runnable> undoUnreplicated = new ArrayList<>();
+  private final SimDisk disk = simulation.newDisk();
+  private SimProcess process;
+  private WriteAheadLog wal;
   private Replica replica;
   private long clock = 1;
 
@@ -66,21 +71,23 @@ final class LongLogTest {
   }
 
   @BeforeEach
-  void start() throws IOException, CorruptLogException {
-    SimProcess process = simulation.newProcess("node");
-    SimDisk disk = simulation.newDisk();
-    LogEntries.Replay nothing = new LogEntries.Replay();
-    WriteAheadLog wal =
-        new WriteAheadLog(process, disk, process, 4096, WalRecovery.replay(disk, nothing), _ -> {});
-    Store store = new Store(new MemoryBlobStore(Runnable::run), StoreSettings.defaults(), process);
-    Replicas replicas = new Replicas(new LogEntries(wal), store, nothing);
-    replicas.setCount(1);
-    replica = replicas.get(0);
+  void create() throws IOException, CorruptLogException {
+    start();
     replica.adopt(replica.newCopy(new PartitionLog()));
   }
 
+  private void start() throws IOException, CorruptLogException {
+    process = simulation.newProcess("node");
+    LogEntries.Replay saved = new LogEntries.Replay();
+    wal = new WriteAheadLog(process, disk, process, 4096, WalRecovery.replay(disk, saved), _ -> {});
+    Store store = new Store(new MemoryBlobStore(Runnable::run), StoreSettings.defaults(), process);
+    Replicas replicas = new Replicas(new LogEntries(wal), store, saved);
+    replicas.setCount(1);
+    replica = replicas.get(0);
+  }
+
   @Test
-  void nothingDependsOnWhereASearchStarts() {
+  void nothingDependsOnWhereASearchStarts() throws IOException, CorruptLogException {
     for (int step = 1; step <= 40_000; step++) {
       if (open.isEmpty() || random.nextInt(100) < 50 - open.size()) {
         Transaction transaction = new Transaction(all.size(), clock);
@@ -102,8 +109,29 @@ final class LongLogTest {
       } else if (step % 1_500 == 0) {
         merge();
         check();
+      } else if (step % 7_000 == 0) {
+        restart();
+        check();
       }
     }
+  }
+
+  /** Only an entry of its own tells the disk that a merge's manifest has taken effect. */
+  private void restart() throws IOException, CorruptLogException {
+    // A truncation is saved with the append that follows it.
+    append(RecordKind.NEW_TERM, new ByteWriter());
+    undoUnreplicated.clear();
+    Manifest installed = copy().data().manifest();
+    long lastIndex = copy().log().lastIndex();
+    CompletableFuture<Boolean> durable = new CompletableFuture<>();
+    wal.whenDurable(() -> durable.complete(true));
+    wal.syncSoon();
+    simulation.await(durable, Duration.ofSeconds(1));
+    process.kill();
+
+    start();
+    assertThat(copy().data().manifest()).isEqualTo(installed);
+    assertThat(copy().log().lastIndex()).isEqualTo(lastIndex);
   }
 
   private void advance(Transaction transaction) {
