@@ -132,7 +132,9 @@ public final class ReadService implements Receiver {
     if (answer(from, job, nowNanos)) {
       return;
     }
-    if (!turns.mayFetchMore(job.team, nowNanos) || !makeRoomFor(job)) {
+    // A read that waits for bytes cannot be shed, so half of the room is kept for light teams.
+    boolean crowds = waiting.size() >= MAX_WAITING / 2 && turns.isOverColdShare(job.team, nowNanos);
+    if (crowds || !turns.mayFetchMore(job.team, nowNanos) || !makeRoomFor(job)) {
       job.task.cancel();
       from.send(refusal(job.read, ReadReply.Reason.OVERLOADED));
       return;

@@ -24,6 +24,9 @@ final class TeamTurns {
   private static final long ALONE_AFTER_NANOS = SECONDS.toNanos(1);
   private static final int MAX_ACCOUNTS = 32_768;
 
+  /** A team of the default share that waits for more than this is a heavy one. */
+  private static final long COLD_SHARE_BYTES = 128 << 10;
+
   /** No team takes more than this of the node's room for fetches, while it has rivals. */
   private static final long MAX_COLD_BYTES = 32 << 20;
 
@@ -113,6 +116,11 @@ final class TeamTurns {
     if (!isAlone(nowNanos)) {
       task.keepShort(() -> loop.nowNanos() - nowNanos > SLICE_NANOS);
     }
+  }
+
+  boolean isOverColdShare(Account team, long nowNanos) {
+    return Team.weighted((double) team.coldBytes, team.badge) > COLD_SHARE_BYTES
+        && !isAlone(nowNanos);
   }
 
   boolean mayFetchMore(Account team, long nowNanos) {

@@ -39,8 +39,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
- * Cuts, truncates, recovers and searches a log of many marks at random, and compares each result with what a
- * pass over the whole history gives.
+ * Cuts, truncates, recovers and searches a log of many marks at random, and compares each result
+ * with what a pass over the whole history gives.
  */
 final class LongLogTest {
   private static final int MAX_PARTS = 3;

@@ -31,6 +31,7 @@ class TeamTurnsTest {
     assertThat(served).hasSize(101);
     TeamTurns.Account account = turns.account(SMALL.badge(), loop.nowNanos());
     account.addColdBytes(1 << 30);
+    assertThat(turns.isOverColdShare(account, loop.nowNanos())).isFalse();
     assertThat(turns.mayFetchMore(account, loop.nowNanos())).isTrue();
   }
 
@@ -52,9 +53,11 @@ class TeamTurnsTest {
     TeamTurns.Account quiet = turns.account(QUIET.badge(), loop.nowNanos());
     TeamTurns.Account cold = turns.account(SMALL.badge(), loop.nowNanos());
     cold.addColdBytes(1 << 20);
+    assertThat(turns.isOverColdShare(cold, loop.nowNanos())).isTrue();
     assertThat(turns.mayFetchMore(cold, loop.nowNanos())).isTrue();
     cold.addColdBytes(100 << 20);
     assertThat(turns.mayFetchMore(cold, loop.nowNanos())).isFalse();
+    assertThat(turns.isOverColdShare(quiet, loop.nowNanos())).isFalse();
     assertThat(turns.mayFetchMore(quiet, loop.nowNanos())).isTrue();
   }
 
