@@ -22,6 +22,9 @@ for 8 ms, and a node that streams late answers is never silent. Replication and 
 Ordered settling needs a node to answer every read at once. A read that must wait for a disk or a blob is now answered with `SetAside` first (R9).
 That also replaced the probe after silence, and tells admission which statements no longer need a core.
 
+A peer that had never answered once counted in the median with the age of its first request. In a cluster that was slow everywhere, one new peer then made a node with few others accuse
+them all, and it was benched for that. The simulated trial found it only when another change moved its seed. Such a peer may now raise the median, but not lower it.
+
 ## Where it departs from the design
 
 The design wants a late node to be late for the whole proxy. Each loop has its own monitor instead. A loop finds out for itself within a few

@@ -137,6 +137,19 @@ class HealthMonitorTest {
   }
 
   @Test
+  void peersThatHaveYetToAnswerDoNotMakeTheOthersLookLate() {
+    start(2).forEach(peer -> peer.delayMillis = 60);
+    simulation.runFor(ofSeconds(5));
+    overdueReviews = 0;
+
+    monitor.add("").sent(1, asker.nowNanos());
+    monitor.add("").sent(1, asker.nowNanos());
+    simulation.runFor(ofMillis(50));
+
+    assertThat(overdueReviews).isZero();
+  }
+
+  @Test
   void aBrokenPeerIsLateUntilItAnswersAndIsLeftOutOfTheMedian() {
     start(3);
     PeerHealth peer = monitor.add("");

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import keystone.runtime.Loop;
 
 /**
@@ -62,17 +63,13 @@ public final class HealthMonitor {
     peers.remove(peer);
   }
 
-  /** The median of the peers' delays, or 0 if none has one. Of two, it is the shorter. */
+  /**
+   * The median of the peers' delays, or 0 if none has one. Of two, it is the shorter. The age of a
+   * peer's first request is only a lower bound, so it may raise the median but not lower it.
+   */
   public long usualDelayNanos() {
     if (usualNanos < 0) {
-      long[] delays =
-          peers.stream()
-              .filter(peer -> !peer.isBroken())
-              .mapToLong(PeerHealth::usualDelayNanos)
-              .filter(delay -> delay >= 0)
-              .sorted()
-              .toArray();
-      usualNanos = delays.length == 0 ? 0 : delays[(delays.length - 1) / 2];
+      usualNanos = Math.max(medianDelayNanos(_ -> true), medianDelayNanos(PeerHealth::isMeasured));
     }
     return usualNanos;
   }
@@ -119,6 +116,17 @@ public final class HealthMonitor {
       watched.add(peer);
       scheduleReview();
     }
+  }
+
+  private long medianDelayNanos(Predicate<PeerHealth> counts) {
+    long[] delays =
+        peers.stream()
+            .filter(peer -> !peer.isBroken() && counts.test(peer))
+            .mapToLong(PeerHealth::usualDelayNanos)
+            .filter(delay -> delay >= 0)
+            .sorted()
+            .toArray();
+    return delays.length == 0 ? 0 : delays[(delays.length - 1) / 2];
   }
 
   private void scheduleReview() {

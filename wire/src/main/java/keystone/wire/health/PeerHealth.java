@@ -136,6 +136,11 @@ public final class PeerHealth {
     return delayNanos() < 0 ? -1 : Math.max(delayNanos(), meanTripNanos);
   }
 
+  /** Whether it has ever answered. */
+  boolean isMeasured() {
+    return roundTripNanos >= 0;
+  }
+
   long owedNanos() {
     return owesAnswer() ? monitor.lastAttentiveNanos() - unanswered.oldestSentAtNanos() : 0;
   }
