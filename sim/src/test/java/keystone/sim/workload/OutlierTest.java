@@ -75,13 +75,17 @@ class OutlierTest {
   void aReadThatHasStartedEarlyWaitsForTheOutliersOfItsVersion() {
     cluster.run(0, "MATCH (a:Account {id: 1}) CREATE (:Device {id: 1})<-[:USED]-(a)");
     learn(FLAGS);
+    // A proxy starts no read early until it has routed by the latest image.
+    cluster.run(1, "RETURN 1");
     cluster.losesTicks = true;
     cluster.run(0, "MATCH (a:Account {id: 1}) SET a.flagged = true");
     // One short list, which an early read can have whole.
     String one = "MATCH (:Device {id: 1})<-[:USED]-(b:Account) RETURN b.flagged";
+    cluster.messages.clear();
     CompletableFuture<String> seen =
         cluster.start(1, transaction -> CalmCluster.autoCommit(transaction, one, Map.of()));
     cluster.simulation.runFor(Duration.ofMillis(100));
+    assertThat(cluster.messages).hasAtLeastOneElementOfType(Read.class);
     cluster.losesTicks = false;
     assertThat(cluster.await(seen)).isEqualTo("[true]");
   }
