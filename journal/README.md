@@ -54,6 +54,7 @@ product as it is now.
 | [time-layout](time-layout.md) | Laying segments out by time, and the merge policies that were compared |
 | [tiers](tiers.md) | What memory should hold, and surviving a storm of cold reads |
 | [cheap-misses](cheap-misses.md) | Making reads from the disk cache cheaper |
+| [packed-cache](packed-cache.md) | A packed cache, resumed hops, a layout by list, and what a cold peak is made of |
 | [cold-collapse](cold-collapse.md) | A collapse under sustained writes with most data cold |
 | [value-cache](value-cache.md) | A cache of single properties |
 | [indexes](indexes.md) | Index files for each segment, so that a build has nothing to race |
@@ -123,6 +124,9 @@ To run one, check out its commit and `git apply` the patch. Its entry has the fl
 | Patch | Commit | Holds | Entry |
 |---|---|---|---|
 | [benching-alternatives.patch](benching-alternatives.patch) | `df036f0` | Removing a slow replica outright, and waiting for any two replicas | [benching](benching.md) |
+| [cached-window.patch](cached-window.patch) | `803fea5` | Caching the lists of a window that does not fit | [packed-cache](packed-cache.md) |
+| [cold-priorities.patch](cold-priorities.patch) | `803fea5` | The disk without priorities, and shorter targets for background blob traffic | [packed-cache](packed-cache.md) |
+| [layout-by-list.patch](layout-by-list.patch) | `803fea5` | A segment for each type and direction | [packed-cache](packed-cache.md) |
 | [cheap-misses.patch](cheap-misses.patch) | `3af253c` | Two more changes to the cold read path | [cheap-misses](cheap-misses.md) |
 | [checks-beside-prepares.patch](checks-beside-prepares.patch) | `e3dd6ca` | Checking that vertices exist by separate reads, beside the prepares | [short-writes](short-writes.md) |
 | [flow-variants.patch](flow-variants.patch) | `9357c51` | Other limits on batches in flight, with a switch between them | [flow-control](flow-control.md) |

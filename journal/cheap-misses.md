@@ -47,6 +47,8 @@ The next two are in [cheap-misses.patch](cheap-misses.patch), and were run again
 | Once an attempt has missed, it only looks for what else to fetch | 15.8 | 214 to 290 | Dropped. Walking lists was 3.6% of the loop in both attempts together, so resuming a hop in place could gain no more than this does, and it was not built |
 | A cached list is charged only its stored bytes | 12.7 | 258 to 263 | A ceiling, which overfills memory. Lists packed into shared arrays would still need about 27 bytes each for a slot and a header, of today's 60. That is an estimated tenth fewer reads, for a cache that must compact itself. Not built |
 
+[Both were built later](packed-cache.md), and gained more than this.
+
 A layout that keeps a hop's bytes together cannot exist while vertices are placed by hash: a hop's lists are in different partitions. Rows apart from lists would have helped
 the fetch of one property from many vertices, but [an index on that property](../docs/indexes.md#common-values) now spares the main case.
 
