@@ -115,5 +115,18 @@ with five clusters, writes missed 50 ms even with everything in memory. The seco
 Cold `fraud` held no step there, but its steps fell in a run from which the host withheld 141 s, and the other two clusters failed their first steps too. Both `churn` runs shared the
 disk with a storm, and predate the change that lets writes outlive an expiry's cutoff.
 
+So five runs were made in turn on six cores of a busy machine, load included, at size 2, in steps of 12 s. The last three have that change.
+
+| Workload | Highest step held | The next steps: traversals' p99, writes' p99 |
+|---|---|---|
+| `fraud` in memory, and cold | 9,000, and 3,200 | Cold: 58, 47 at 4,000; 75, 45 at 5,600 |
+| `recent` in memory | 11,500 | |
+| `recent` at 15% on four nodes, with no moves or builds | 5,500 | 52, 61 at 7,000; 53, 62 at 8,500 |
+| `churn` | None | 39, 53 at 4,000; 58, 68 at 5,000 |
+
+I had taken moves and builds for the main cost. But half of the rate is gone without them, in a workload that hardly misses. Its storage nodes took 2.4 cores at 4,000 a
+second, where three that hold everything took 1.9 at 7,000. A fourth node alone cost nothing in the first table. That leaves hops that go to each partition's primary, so that any
+node's pause stops nearly every traversal, and a small memory's flushes. Those two were not measured apart, and are where the next attempt should start.
+
 In a profile of `churn` at size 2 and 6,000 a second, 5.2 cores were busy. Index builds, flushes, merges, the disk cache and the blob service took 0.8 of them, which no cheaper
 miss can reach, and misses themselves about 0.1. A hop also sent 1.7 requests, where three nodes that hold everything need one.
