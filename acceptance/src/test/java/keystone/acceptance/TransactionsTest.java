@@ -44,11 +44,30 @@ class TransactionsTest {
   void aKeyIsDeclaredOnlyOnAnEmptyLabelHoweverWritesRaceIt() throws Exception {
     for (int round = 0; round < 10; round++) {
       String label = "Raced" + round;
-      String declare = "CREATE CONSTRAINT FOR (n:" + label + ") REQUIRE n.id IS UNIQUE";
+      String declare = "CREATE CONSTRAINT FOR (n:" + label + ") REQUIRE n.id IS KEY";
       List<String> outcomes =
           race(4, i -> write(i == 0 ? declare : "CREATE (:" + label + " {id: 1})", label + i));
       long vertices = count("MATCH (n:" + label + ") RETURN count(n)");
       assertThat(vertices).isEqualTo(outcomes.getFirst().equals("applied") ? 1 : 3);
+      assertThat(count("MATCH (n:" + label + " {id: 1}) RETURN count(n)")).isEqualTo(vertices);
+    }
+  }
+
+  /** On a label that has vertices it is built, and may refuse a repeat before it fails. */
+  @Test
+  void aUniqueConstraintIsMadeOnlyWithoutDuplicatesHoweverWritesRaceIt() throws Exception {
+    for (int round = 0; round < 10; round++) {
+      String label = "Built" + round;
+      String declare = "CREATE CONSTRAINT FOR (n:" + label + ") REQUIRE n.id IS UNIQUE";
+      List<String> outcomes =
+          race(4, i -> write(i == 0 ? declare : "CREATE (:" + label + " {id: 1})", label + i));
+      long vertices = count("MATCH (n:" + label + ") RETURN count(n)");
+      assertThat(outcomes.subList(1, 4))
+          .isSubsetOf("applied", "ConstraintValidationFailed")
+          .filteredOn("applied"::equals)
+          .hasSize((int) vertices);
+      assertThat(outcomes.getFirst())
+          .isEqualTo(vertices == 1 ? "applied" : "ConstraintCreationFailed");
       assertThat(count("MATCH (n:" + label + " {id: 1}) RETURN count(n)")).isEqualTo(vertices);
     }
   }
