@@ -85,6 +85,15 @@ final class ShortWriteTest {
   }
 
   @Test
+  void itSeesAnEdgeThatAnotherProxyHasJustCreated() {
+    String both = "MATCH (a:Account {id: 1}), (b:Account {id: 5}) ";
+    cluster.runUnheard(both + "CREATE (a)-[:PAID]->(b)");
+    String counting =
+        both + "WITH a, b, COUNT { (a)-[:PAID]->(b) } AS n SET a.n = n, b.n = n RETURN n";
+    assertThat(cluster.run(1, counting)).isEqualTo("[1]");
+  }
+
+  @Test
   void neitherAWrongGuessNorAnOldValueCausesAnError() {
     assertThat(cluster.run(1, "MATCH (a:Account {id: 7}) SET a.n = 1 / 0")).isEmpty();
     cluster.runUnheard("MATCH (a:Account {id: 1}) SET a.n = 2");
