@@ -55,6 +55,7 @@ product as it is now.
 | [tiers](tiers.md) | What memory should hold, and surviving a storm of cold reads |
 | [cheap-misses](cheap-misses.md) | Making reads from the disk cache cheaper |
 | [packed-cache](packed-cache.md) | A packed cache, resumed hops, a layout by list, and what a cold peak is made of |
+| [steady-state](steady-state.md) | The soak and what it found, larger flushes, and what writes still read cold |
 | [cold-collapse](cold-collapse.md) | A collapse under sustained writes with most data cold |
 | [value-cache](value-cache.md) | A cache of single properties |
 | [indexes](indexes.md) | Index files for each segment, so that a build has nothing to race |
@@ -128,6 +129,7 @@ To run one, check out its commit and `git apply` the patch. Its entry has the fl
 | [cold-priorities.patch](cold-priorities.patch) | `803fea5` | The disk without priorities, and shorter targets for background blob traffic | [packed-cache](packed-cache.md) |
 | [layout-by-list.patch](layout-by-list.patch) | `803fea5` | A segment for each type and direction | [packed-cache](packed-cache.md) |
 | [cheap-misses.patch](cheap-misses.patch) | `3af253c` | Two more changes to the cold read path | [cheap-misses](cheap-misses.md) |
+| [count-misses.patch](count-misses.patch) | `d5843e5` | Counts of cold reads by kind, and more copies of each lookup | [steady-state](steady-state.md) |
 | [checks-beside-prepares.patch](checks-beside-prepares.patch) | `e3dd6ca` | Checking that vertices exist by separate reads, beside the prepares | [short-writes](short-writes.md) |
 | [flow-variants.patch](flow-variants.patch) | `9357c51` | Other limits on batches in flight, with a switch between them | [flow-control](flow-control.md) |
 | [batching-switches.patch](batching-switches.patch) | `43cb958` | Shorter waits for batches, syncs and ticks | [long-turns](long-turns.md) |

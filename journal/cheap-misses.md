@@ -65,6 +65,8 @@ Nearly every write checks that its vertices exist, and for a dormant one that re
 A page says only that a row is there. A segment with row tombstones must still read the record for a key that its filter passes and its page lacks. I broke that on purpose, and
 `StoreModelTest` did not notice, so `KeyPagesTest` has the case. Deleting an old edge still reads its list, since the statement must find the edge's id and report whether it deleted one.
 
+Competing in the cache [did not last](steady-state.md#what-waits-for-the-blob-store).
+
 ## A flush that waited for the disk cache
 
 `bench storm --restart` stopped all writes about ten seconds after the restart. I guessed that uploads were starved by the storm. The nodes' counters showed otherwise: two nodes

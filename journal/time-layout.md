@@ -31,7 +31,7 @@ the room for unflushed writes to the store (9% of `--memory`) pays for it. The p
 Not built: a window of two sealed halves, each written once and once more as it ages. By arithmetic from the table it uploads about 7.5 times in the memory of
 `7/0.5/7`. But vertices' rows would have to be carried from half to half, which adds two young segments.
 
-Flushes are no larger than before. Their size is the room for unflushed writes over the number of copies, and an unflushed write still takes about 450 bytes.
+Flushes were no larger than before. [That came later](steady-state.md#fewer-larger-flushes).
 
 ## Space
 

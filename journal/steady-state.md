@@ -1,0 +1,102 @@
+# The steady state, and the write side of cold data
+
+All figures were measured, on AMD EPYC virtual machines. Counts come from a machine that was busy with other work, so its latencies are left out.
+
+## The soak
+
+Nothing had run for longer than a few minutes, or past the loaded history. `churn` cannot simply be left on: its writes go to a tenth of the accounts, which
+after a year would hold ten times as many edges each, and a whole-history traversal would grow a thousandfold. In `bench soak` the active tenth moves through
+the accounts once a year. The price is smaller traversals, since an account is new to the window for half of its turn.
+
+It is one run, checked afterwards. Rounds of a minute would bound the benchmark's memory, but the pauses between them would let flushes catch up.
+
+Resident memory shows no leak, since garbage fills any heap. So the soak forces a collection in each period, and reads the class histogram. That misled us twice.
+The serial collector leaves dead space in place and lists it as live, which looked like 50 MB of growth. And eight pinned versions for each partition looked like a leak
+of manifests, when they belonged to transactions that were waiting.
+
+The first soak, of 25 minutes at 3,000 traversals a second, found three defects.
+
+| Seen | Cause | Cure |
+|---|---|---|
+| After 150 s, 70% of requests failed, to the end of the run. The servers were half idle | A write that found no room waited with its snapshot, and pending in its other partition. Both hold flushes back, so waiting writers kept the room full | It aborts, waits about 100 ms, and is replayed. In `FullRoomTest` a blob outage of 4 s had stopped all writes for good; now the backlog clears in 2 s |
+| Each node gained 100 objects a second, at about 400 bytes each | One live copy keeps a file of the disk cache until the cache is full, and the file kept the handles of all its dead copies | They leave at once |
+| Flushes were cut at pins all the time | `db.awaitIndex` is a transaction, so it held flushes back and then pinned its version. In `churn` one is always running | A first statement that has read nothing gives up its snapshot while it waits, and starts again afterwards |
+
+The stall did not show with a backlog of 100 writers, which fits in the room at once. It took 800.
+
+The log of that run looked healthy: cores, uploads and stored bytes were all flat, at a third of the load. Only the latencies at the end gave it away.
+
+## Fewer, larger flushes
+
+A flush is the room for unflushed writes, over the number of copies and the size of a write. We expected the rule for choosing flushes to be the large gain. It was the smallest.
+
+| In `FlushSizeTest`, each row with those above it | Writes a flush | Room in use: mean, most |
+|---|---|---|
+| Before: past half of the room, every log above the mean; and a hand that went round ahead of that | 48.6 | 36%, 52% |
+| Logs counted at their real size, and arrays that grow by a quarter instead of a half | 55.6 | 35%, 52% |
+| Only as many of the longest logs as the excess needs, and no hand | 57.8 | 36%, 40% |
+
+The hand had already made a sawtooth, in which a flush is nearly twice the mean. What the new rule gains is evenness, so nine sixteenths of the room can be lent to the
+store where three eighths were.
+
+Most objects were not segments at all. Each flush also wrote a file of a few hundred bytes for each index, one after another, and other replicas fetched them. Up to 2 KiB of
+them now ride in the manifest. Putting them inside the segment's object would serve any size, but an index is built from the finished segment, and the caches, backups and
+garbage all go by objects. Large flushes are rare enough not to need it.
+
+| `churn --size 2 --no-disk-cache --rate 3000`, one run each, 36 MB a node | Before | With all of this entry |
+|---|---|---|
+| PUTs for 1,000 writes | 27.6 | 6.3 |
+| Flushes a second | 9.6 | 4.9 |
+| Footers | 6.4 MB | 5.2 MB |
+| Room that is not lent | 5.7 MB | 4.0 MB |
+| Those two, of the memory | 33% | 25% |
+
+The rest of the fall in flushes is probably owed to `db.awaitIndex`, which had kept the last two seconds of writes out of every flush.
+
+| Not built | By arithmetic |
+|---|---|
+| A shorter header for an entry of the memory table | 8 to 12 of about 190 bytes for half an edge. The transaction's id cannot share the version's place, since readers take no lock |
+| No memory table on the third copy | A fifth, for a replay on the core loop whenever that copy is read |
+| Small flushes kept in the manifest until seven can be uploaded as one | Objects seven times as large, for twice the memory and 2.5 times the log |
+| The log on disk alone | Nearly half, but joins, cuts and truncation would all wait for the disk |
+
+**Windows in step.** All partitions are loaded together and fill at one rate, so all reached 1.75 times their window at once. Each now draws its limit afresh, from 0.38 to 1.13 windows.
+`bench merge-policies` then uploads an edge 7.9 times, against 8.0. One partition peaks at 48 bytes for each edge of its window, against 40, and by arithmetic a node stays near 32.
+
+## What waits for the blob store
+
+We counted every round of cold reads by its kind, with [count-misses.patch](count-misses.patch). These are 40 s of the runs above, with 90,000 writes.
+
+| Rounds | Before | After | |
+|---|---|---|---|
+| A write's check of a vertex, for a key page | 5,984 | 1,040 | What is left follows moves and merges, whose key pages start cold |
+| A delete's search for an old edge | 3,174 | 3,006 | |
+| A hop or a check in a served window that was not resident | about 33,000 | under 100 | The run before also had six benchings, which add to this |
+| A whole-history hop, on a standby that lacked footers | about 1,200 | about 60 | |
+
+**Key pages** were meant to compete in the cache, and lost. The cache goes by uses for each byte, so a page of 1.8 KB needed 18 uses to outrank a list that was read once. That is
+right for the number of misses, and wrong for their cost: a write has a deadline, and a whole-history query has none. Pages that a write has asked for now come after the served windows in
+the plan, and before anything of a standby's. Keys in the footer would never miss, but a slice whose edges have expired is nearly all rows, and its footer would be a quarter of it.
+
+**Footers.** A hop in the window needed each old slice's whole footer, only to read its time bounds. Those bounds now outlast the footer, so a successor spends its room on windows.
+
+**String keys** got pages too, sorted and prefix-coded within a range of hashes. For 5,000 keys like `account-00001234` they take 4.1 bytes each, and checking 500 takes 19 reads instead
+of 501. A random UUID would take its full 36. A hash would be shorter, but not exact.
+
+**Deleting an old edge** still reads one block, and we found no way round it. The statement reports how many edges it deleted, and the tombstone needs the edge's id. Anything that could
+answer both from memory holds each edge's ends, time and id, which is most of the graph. A tombstone that names a condition instead could not be counted, and degrees subtract tombstones.
+
+## The peak with no disk cache
+
+The first search had four clusters side by side on one 32-core machine, each with 6 cores for its servers and its files in memory, at size 6. `LOOKUP_COPIES` in the patch sets how often a lookup is sent.
+
+| | Peak | p99: traversals, writes, deletes | Benchings |
+|---|---|---|---|
+| `recent` in memory | 8,484 | 22, 31 ms | 4 |
+| `churn`, 3 copies | 1,983 | 31, 48, 63 ms | 12 |
+| 4 copies | 2,358 | 24, 42, 56 ms | 15 |
+| 6 copies | 1,429 | 7, 26, 34 ms | 20 |
+
+That is 23%, and says little about the copies, which stay at three. The servers took five cores even at 1,500 a second, probably because nine JVMs were still compiling after 75 s of warm-up, and the host
+withheld a twentieth of the time. Most steps failed by a p99 of 100 to 500 ms, with refusals. In local runs each such spell came with a benching: the node's primaries go to successors that have room for a
+third of their windows at most, and no disk to hold the rest.
