@@ -108,3 +108,74 @@ Against a server that only echoes, on 4 cores: 80,000 requests a second took 2.2
 The first peak search bisected with 8 s probes and then only stepped down, so a stall in two probes
 capped the result for good. Whole runs now step up as well. The bold figures above came from the
 first search, but each has a whole run 7% higher that failed, which is what the second demands.
+
+## The workloads in detail
+
+At size 1 the graph has 18 million edges:
+
+| Part | Count | Shape |
+|---|---|---|
+| `Account {id, flagged, risk, country}` | 1,000,000 | 1% flagged. Ids are scattered over 40 bits |
+| `Device {id}` | 600,000 | |
+| `(Account)-[:USED {ts}]->(Device)` | 3 an account | Devices' popularity is a power law (exponent 2.5) up to 2,000 |
+| `(Account)-[:TRANSFER {ts, amount}]->(Account)` | 15 an account | Power laws (2.5) up to about 500 out and 5,000 in. 5% of pairs have two edges, and 5% of accounts are in a planted ring of three. `ts` spans 365 days |
+
+Any vertex's edges, in both directions, are computed from the seed. Nothing holds the graph, so shards are generated independently and
+answers can be checked at any size.
+
+**`recent`** adds locality. A tenth of the accounts and devices are active, and make 95% of the ends of the last 18 days' edges and of new
+writes. Traversals start at active accounts, and every hop is limited to those days. A second stream, `cold`, asks whole-history queries of
+dormant and active accounts in equal parts. It is reported by itself and has no latency limit.
+
+- The graph's clock advances with the writes, so that edges leave the window as fast as they enter it. `use_device` either creates a device
+  or picks a widely shared one. A traversal thus keeps its size, which every report prints.
+- One write in 1,000 is `set_flagged`. It changes a flag that current traversals read, and half of these writes undo an earlier one.
+- The cluster has 16 partitions for each storage node, unless `--partitions` says otherwise.
+
+**`churn`** is the main job: `recent` with memory for 15% of the graph, while 2% of the partitions move and an index is built. Every 5 s it
+[expires](../docs/expiry.md) the edges that are over 365 days old by the graph's clock. `--no-expiry` keeps them, for comparisons with release
+0.1.0.
+
+| Command or flag | Does |
+|---|---|
+| `--memory-percent 15` | With any [workload](../docs/benchmarks.md): all nodes together get that share of the stored graph as memory. After loading, the blob store gets a latency of 25 ms median and 120 ms p99, and a cap of `--blob-mib` (100) |
+| `--no-disk-cache`, `--nodes N` | Turn the disk cache off; choose the number of storage nodes |
+| `keystone bench storm` | `recent` with no disk cache, beside `--storm-rate` whole-history traversals a second that reach every partition. With `--restart` there are disk caches, and one node restarts with an empty one |
+| `keystone bench churn` | `recent` on four nodes, with 2% of partitions moving and an index being built again and again, from the warm-up on |
+| `keystone bench misses` | Whole-history traversals in one store over a real disk cache, with the reads, bytes and CPU of each |
+| `keystone bench tier-designs` | Compares the list cache with [block and partition caches](tiers.md) |
+
+### Faults and attached servers
+
+| `--at` | Does, at that second of the measured run |
+|---|---|
+| `20:kill:NAME` | Kills a process. `NAME` is from `keystone status`, or the directory's `leader` or a `follower`, or `all` |
+| `20:pause:NAME`, `25:resume:NAME` | Stops and continues it. Whatever is still paused is resumed at the end |
+| `30:up` | Runs `keystone up`, which starts the missing processes |
+| `10:run:COMMAND` | Runs a shell command with the cluster's folder in `$DIR`: `--at '0:run:./keystone admin churn 2 --dir $DIR'` |
+
+A fault with a span of seconds is undone at its end. The report then has a row for each span, and one for the quiet seconds before the
+first, with p50, p99, the worst second's p99 and the refusals, for traversals and for writes.
+
+| `--at` | From second 10 to second 40 |
+|---|---|
+| `10-40:late:NAME` | Everything that the process sends leaves 60 ms late |
+| `10-40:lossy:NAME` | One of its socket writes in fifty is lost. It and those behind it leave 2 ms after the next write, or after 200 ms, as TCP would resend them |
+| `10-40:slow_disk:NAME` | Each of its fsyncs takes 60 ms longer. Reads are not slowed |
+| `10-40:stall:NAME` | It stands still for 60 ms in every 80 |
+| `10-40:pause:NAME`, `10-40:kill:NAME` | It is stopped, or killed and then started again |
+| `10-40:cut:proxy-0/storage-1` | Nothing passes on the connections that the first makes to the second, and they break after 3 s |
+
+These faults need no privileges and no code in the servers. Stalls use signals. The rest attach a Java agent that intercepts Netty's writes
+and the JDK's fsync, which the JVM notes in the server's log.
+
+The timeline files each request under the second in which it was due. The report also gives the slowest write, which bounds how long any
+partition took none, and the longest pause in all writes.
+
+`bench generate --size N --out D [--shard I --shards N]` writes the graph, or one shard of it, and prints the flags for `keystone import`.
+Then `--attach HOST:PORT,...`, with the same size and seed, sends load to those proxies. The checker must know every write since the import:
+give successive runs the same `--dir`, where the writes are kept. [Several load generators](../docs/scaling.md#load-from-several-machines) can share
+a run and still check every answer; `--no-check` is for a graph that others write to. `churn` also needs `--directory`, to keep partitions
+moving. CPU time is not reported for attached servers.
+
+No traversal reads `risk`, so `set_risk` is load only. Writes accumulate during a search for the peak, so a faster system ends on a larger graph. Keystone gets the queries only as first written.

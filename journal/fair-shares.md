@@ -132,6 +132,48 @@ for its quota. It now runs on, into debt.
 - Primaries take commits in order of arrival. Only the proxy's pacing stands between a team's large
   writes and everyone else's. Large transactions were [later sent in rounds](large-writes.md), with write room shared by team.
 
+## The rules as built
+
+| Work | Counted as |
+|---|---|
+| Planning, executing and encoding rows | The time that the transaction holds a proxy's thread |
+| Reads | The time that they hold a storage node's thread, which each reply reports |
+| Writes | 15 µs for each change and 150 ns for each byte, an estimate for three replicas with their flushes and merges |
+| A cold read | 250 µs against the share, and one against `coldReads` |
+| Memory | Parameters, rows, sorts, sets, writes and unsent results, in steps of 32 KiB. A transaction that holds under 256 KiB is not held to the quota |
+
+Sockets, ticks, flushes, index builds and sign-ins are charged to nobody, so the teams' sum is less than the cluster's processor time.
+
+A team that is alone is limited only by its quotas, and a busy team may use whatever the others leave.
+
+| Resource | How it is shared |
+|---|---|
+| CPU | When over 1% of light teams' statements wait more than 25 ms, the proxy lowers a ceiling on the work allowed for each share. It raises the ceiling again when the waits end. The ceiling never falls below a team's share of the current work, or below a sixth of the CPU in use for a team of average share. A sudden large load starts at that floor, and doubles in a second |
+| | A team may keep up to twice the load that it has recently run without delaying others, so a failover does not throttle it. Lasting delays remove that allowance within seconds |
+| Running statements | Each proxy thread runs 64 at once at first, and up to `--max-running` while statements queue and finish quickly. Teams that wait take turns of 1 ms of work. As many slots again are reserved for teams that are running fewer than two |
+| Proxy memory | A team may use two thirds of the memory that other teams are not using, whatever its share |
+| Storage threads | Competing teams take turns of half a millisecond |
+| Cold reads | Teams take turns of 256 KiB at the disk cache and the blob store. One that is waiting for 32 MiB on a thread is refused |
+| [Room for unflushed writes](../docs/storage.md#memory) | A team may use seven eighths of the room that other teams are not using, whatever its share. Its writes then wait for flushes |
+| Logs, and connections to nodes | A large transaction sends each primary about 85 KiB, or 1,500 small changes, at a time. One row is never divided |
+
+Turns are in proportion to shares. Among teams that have some of their turn left, the earliest deadline goes first. When a node's queue is
+too long, the newest query of a team that has had its turn is refused first.
+
+A team that is over its share or a quota is first delayed: new transactions wait to start, and running ones wait between steps. One long
+statement takes only what the team's short ones leave. While two wait, the team starts no others on their thread. A large commit is paid
+for once it has taken effect, which delays its answer by up to 20 s. Once its queue has lasted 1.5 s, new transactions get
+`Neo.TransientError.Request.NoThreadsAvailable`, with a message that names the team and the limit.
+
+A proxy never refuses a running statement for its share, though the statement can time out. One that alone needs more memory than the quota
+fails with an error that is not retryable.
+
+A queue that drains within 1.5 s is a burst, and nothing is refused. It is served in order, or newest first once it grows, since those
+statements can still be on time.
+
+A queue that lasts longer is an overload. A statement that has waited 10 ms is then refused with a retryable error, and fewer run at
+once while a tenth of those that are served take over 36 ms. The overload ends after half a second with no refusal.
+
 ## Measurements of release 0.1.0
 
 ```sh

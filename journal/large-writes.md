@@ -66,7 +66,24 @@ had a core each. The first two rows ran on the machine's disk after the change. 
 | 512 lists of 100,000 strings, and their patch | 42, 114 | 36, 51 | 383, 2,228 | 134, 122 | 29 of 40 | 44 of 88 |
 | 40,000 sparse edges | 18, 26 | 9, 16 | 114, 352 | 75, 82 | 3 of 24 | 3 of 24 |
 
-The heavy team pays: its loads took about twice as long. [The manual](../docs/teams.md#beside-a-team-that-strains-the-limits) has the other scripts. The aim of no second over 50 ms is met by five of the twelve. The sampler shows what is left:
+The heavy team pays: its loads took about twice as long. These are all of the scripts, on the new build:
+
+| The one team | The others' median second | Their worst second |
+|---|---|---|
+| Nothing | 14, 21 | 25, 35 |
+| Uses overlong names, or runs out of names | 13, 24 | 28, 37 |
+| Writes 120 MB in a transaction and scans it | 6, 14 | 9, 15 |
+| Sends oversized parameters, or an endless regular expression | 6, 13 | 40, 49 |
+| Gives a vertex 1.5 million edges, and deletes them | 10, 17 | 42, **60** |
+| Runs out of memory | 12, 22 | **69, 81** |
+| Gives a vertex 40,000 sparse edges at once | 9, 16 | **75, 82** |
+| Merges 40,000 vertices on a new index | 9, 15 | **87, 70** |
+| Runs 15 small statements of unusual kinds | 14, 19 | 41, **110** |
+| Loads and patches 512 lists of 100,000 strings | 36, **51** | **134, 122** |
+| Adds 300 MB to a vertex's edges, and reads it | 9, 20 | **143, 148** |
+| Creates 50,000 vertices, and scans them for 10,000 values | 17, 25 | **152, 79** |
+
+The aim of no second over 50 ms is met by five of the twelve. The sampler shows what is left:
 
 | Script | Longest turns or pauses |
 |---|---|

@@ -141,6 +141,45 @@ read thread, much of it waking and being woken. Submitting a round's disk reads 
 | A shared write ignores a pending exclusive one | 47 |
 | A degree skips a segment by its bounds | 0; `LongListTest` now has the case |
 
+## The layout as built
+
+| Part | Holds | Class |
+|---|---|---|
+| Block, up to 4 KB as a rule | Vertex records, in order of hash. Only a block of one record crosses a page of the disk cache | `VertexRecord`, `BlockWriter` |
+| Record | One vertex's row and its lists of edges, by direction and type | `VertexRecord` |
+| Chunk, up to 512 rows | Bit-packed columns. Integers, floats and booleans are packed; other values, and columns of mixed type, go in a heap | `Chunk`, `Shape` |
+| Long list, over 4,096 edges | Pages of its own, in groups of 131,072 edges | `LongList`, `GroupDirectory` |
+| Key pages | Each label's keys, up to 512 to a page, which tell whether a vertex exists without reading its record. Flushes have none | `KeyPages`, `TextKeys` |
+| Footer | Where each block and key page starts, a Bloom filter, the shared column shapes, each list type's bounds, and in an old segment, *pair filters*, which tell that two vertices have no edge of some type | `SegmentFooter`, `BlockIndex`, `PairFilters` |
+
+While a segment's footer is in memory, any of its vertices is one ranged read away. Every page has a CRC32C. If a page is damaged, or its
+object is missing, the node refuses the read and the proxy asks another replica.
+
+A newer segment hides a row of an older one with a new row or a tombstone. An edge's tombstone hides exactly one half, so a vertex's degree
+is its lists' counts minus its tombstones.
+
+The memory table has one writer, and readers take no lock. A pending transaction is an entry without a version.
+[Conflicts](../docs/protocol.md#conflicts) are checked against this table alone.
+
+A long list is read as follows.
+
+| Operation | Reads |
+|---|---|
+| Degree, with at most a filter on the far label | The vertex's record alone |
+| The newest *n* edges, or a narrow time range | A chunk or two of each group that can match |
+| Finding, merging or deleting an edge between two vertices | One bucket of each group's index of far ends, then the chunks that it names |
+| Everything | About 16,000 edges for each reply |
+| Adding an edge | Nothing |
+
+A reply's cursor is an edge id or a vertex hash, so it stays valid through flushes and merges, and on any replica.
+
+- A footer takes about 0.3% of its segment, 10 bits a vertex, and up to 1% more for pair filters. It is evicted and fetched whole, so with
+  memory for under about 4% of the data, some reads take two rounds.
+- Pair filters take 7 bits an edge, and cover the outgoing lists of as many of the rarest types as fit. A `MERGE` of a commoner type reads
+  the list.
+
+`keystone bench store` times one store's reads, writes and merges.
+
 ## Measurements of release 0.1.0
 
 `keystone bench store` loads the `fraud` graph at size 1 into one store of 1,024 partitions, and reads uniformly drawn accounts on one

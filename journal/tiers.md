@@ -93,7 +93,7 @@ within 1% of the segment, rarest types first. Caching active accounts' old lists
 but at 1,200 merges a second over 810,000 accounts it would take a quarter of an hour to warm.
 
 An exact set of keys, at about 3 bytes a vertex, would spare the reads of dormant accounts too. It was
-not built, and is the next step if writes need more margin than 6 ms.
+not built, but [pages of keys](cheap-misses.md#writes-that-need-nothing-cold) later did the same job.
 
 ## The scheduler
 
@@ -190,9 +190,9 @@ A second attempt on that gap measured each idea's ceiling first.
 
 | Idea | Measured | Outcome |
 |---|---|---|
-| Blocks aligned to the cache's pages | The disk makes 192,000 to 214,000 reads of 4 KiB a second, and 154,000 to 172,000 of 8 KiB | At most a quarter more, for a new segment format. Not built |
+| Blocks aligned to the cache's pages | The disk makes 192,000 to 214,000 reads of 4 KiB a second, and 154,000 to 172,000 of 8 KiB | At most a quarter more, for a new segment format. [Built later](cheap-misses.md) |
 | Smaller pages in the cache, so that a block takes 5 KiB | 135,000 to 141,000: unaligned reads are slower than larger ones | Not built |
-| Resuming a hop at its first miss | Second attempts are 9% of a node's time, which bounds the gain | Not built |
+| Resuming a hop at its first miss | Second attempts are 9% of a node's time, which bounds the gain | [Built later](packed-cache.md) |
 | Prefetching cached rows, guessing their block, and skipping the filter | Rows fell from 12% of a node's profile to 6%. The cluster took 948 µs a traversal against 950, and the peak was 3,500 both ways | Built, and dropped |
 
 The time that was saved probably went to waking more often. A node's profile is flat: 41% in the read loop, 25% in the
@@ -217,6 +217,100 @@ Earlier, besides the cold replicas above, two things failed.
 - The first second of each run had a median of 34 to 77 ms, which alone failed the minute. The index
   was created in the gap before the load began, so its build ran unpaced into the first requests. A node
   now counts as busy for 10 s after its last burst of reads.
+
+## The rules as built
+
+These are the rules after [cheaper misses](cheap-misses.md), [the packed cache](packed-cache.md) and [warm failovers](warm-failover.md).
+
+### Memory
+
+`--memory` is a node's budget for data, all of it on the Java heap.
+
+**Unflushed writes** may take a quarter of the budget, up to 512 MiB. Flushes keep about three eighths of that room in use, and
+nine sixteenths are lent to the caches. If flushes cannot keep up, as when the blob store is down, a team's writes wait once it has [its share](../docs/teams.md#when-teams-compete)
+of the room on any replica, or of the 128 MiB that a partition's log may take. After 20 s they fail with a retryable error. Reads carry on.
+
+**A property cache** takes 1/32 of the budget, up to 256 MiB. It serves reads of up to four numbers or booleans from four or more vertices
+with integer keys.
+
+**The rest** holds footers, *resident* (wholly loaded) segments, and a cache of single lists and pages. Each percentage below is a ceiling
+on everything chosen so far.
+
+| How much of the node's data fits | Footers | Resident segments | Cache |
+|---|---|---|---|
+| All, within 85% of this memory | All | All | Nothing |
+| At least 60% | Up to 50% | The hottest partitions, up to 85% | The rest |
+| Less | Up to 50%, or 10% for a standby | Recent windows, and then up to 15% for key pages that writes use, up to 95%. Pinned partitions, up to 85%. Other flushes, up to 60% | What has the most uses for each byte |
+
+A *standby* is a copy that [reads do not normally go to](../docs/tiers.md). Memory goes to copies in this order, and among windows and flushes to
+the smallest first:
+
+1. Pinned partitions.
+2. Copies that this node serves.
+3. Standbys that are being read anyway.
+4. Standbys that are next in line to serve, up to 85%. Their windows go ahead of their old segments' footers.
+5. Other standbys, and segments that only a [long read](../docs/protocol.md#long-reads) still needs.
+
+A node saves each partition's heat every 15 s, and uses it after a restart. A cached list takes about 16 bytes beside its own. A read
+that misses fetches everything that it lacks in one round, and then resumes at the vertices that missed. It holds what it fetched until it
+ends, so it finishes however small the cache is. A scan reads up to 8 MB ahead, and caches nothing.
+
+Outside the budget, waiting reads may hold 256 MiB of fetched data, past which cold reads are refused with a retryable error. A job holds
+about 2 MB of each cold input (6 MB inside a long list), 16 MB of each output, and one group of a long list from each input.
+
+### Standbys and the disk
+
+| Tier | Holds | Chosen by |
+|---|---|---|
+| Resident | Whole segments, and a cache of single lists, in memory | Heat, pins and the recent window, [within `--memory`](../docs/storage.md#memory) |
+| On disk | Blocks of 256 KiB, filled in the background, within `--disk-cache` | First the recent windows of the partitions that the node serves or is next in line for, which evict anything else. Then the rest of those that it serves, then its standbys if they all fit. Blocks that reads keep missing evict the least read |
+| On demand | Only the segments' footers, while there is room for them | |
+
+Once any node's data does not all fit in memory, proxies send each partition's reads to its primary, so that three nodes do not cache the
+same data. The other two replicas are *standbys*. The one that is next in line keeps the recent window and all key pages on its disk, and
+the window in memory if it has room. A move or a planned hand-over waits until the new copy is warm.
+
+If a primary is [late or slow](../docs/protocol.md#late-and-slow-peers), its reads go to that standby. They may be cold there, so each proxy thread
+asks standbys for only 64 vertices at a time. That limit doubles every 50 ms while the trouble lasts, and a broken connection lifts it. If
+the standby sets a read aside and has not answered 6 ms later, the primary is asked too.
+
+Most writes need no cold data either, thanks to [pair filters and key pages](../docs/storage.md#segments). Deleting an old edge takes one
+cold read, which finds its id and whether it exists.
+
+The cache is in `cache/` under the node's folder. It survives restarts, and can be deleted while the node is stopped. It bypasses the page
+cache where the file system allows. Every 4 KiB page has a checksum, and a damaged page is read from the blob store instead. A miss fetches
+only the bytes that were asked for, and four misses in one block fetch the whole block.
+
+On Linux, each read loop submits small disk reads itself, with `io_submit`. Blocking threads handle reads of over 8 pages, reads that would
+wait for a lock, and all reads on other systems.
+
+| Priority | Submitted reads in flight, of 128 among the loops (at least 16 each) | Blocking threads |
+|---|---|---|
+| Lookups, as writes make, and hops inside a recent window | All | 8 |
+| Other queries | Three quarters | 8 |
+| Recovery and flushes | | 3 |
+| Merges, index builds and filling the cache | | 2 |
+
+Reads of the same pages share one request. Within a priority the oldest query goes first. Once a loop's queue is 32 times its limit in flight, its newest queries are refused with a
+retryable error.
+
+### Blob requests
+
+All of a node's blob traffic passes through a scheduler, which has the same four priorities and starves none of them. Each endpoint has
+its own queues.
+
+| It | How |
+|---|---|
+| Shares and merges reads | Reads of one range share a request. Queued ranges within 4 KiB of each other merge, up to 1 MiB |
+| Finds its share of the bandwidth | It limits the bytes in flight by what was recently delivered, so that in an overload requests wait on the node, where priorities apply. `storage --blob-share 5m` adds a fixed cap |
+| Finishes what it starts | Older queries go first. Once a queue has lasted 300 ms, the newest are refused with a retryable error. Cancelled and overdue reads are never sent |
+| Hedges | A query's read that is slower than nine in ten is sent again, for at most 15% more requests |
+| Sends lookups three times | A lookup that lacks at most four blocks is sent three times at once, if a tenth of reads take over 25 ms and at most 96 lookups are in flight. The store charges for all three |
+| Goes round a silent endpoint | A write that has waited 0.5 s prompts a probe of every endpoint. If one stays silent for 0.5 s while at least half answer, its writes fail, and their jobs start again. New objects take names that belong elsewhere until it answers |
+| Backs off | A 503 or an outage is retried with growing pauses, for 2 s for a query and 30 s for anything else |
+
+A missing, truncated or corrupt object gives an error, never a short answer. During an outage, cached data still answers, and writes carry
+on until their [room in memory](../docs/storage.md#memory) is full.
 
 ## Measurements of release 0.1.0
 

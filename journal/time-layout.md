@@ -59,6 +59,36 @@ A merge uses the cutoffs of its manifest's version, since readers may be that ol
 In one local run of 140 s, at 10,000 edges a second with a retention of 50 s, the stored size stayed between 9.8 and 11.1 MB once the first edges had expired.
 Both directions agreed with the writer's count at all 14 checks. The bucket, which also holds 30 s of replaced objects, was still rising, from 30 to 36 MB.
 
+## The jobs as built
+
+With a recent window, a partition's stack is laid out by time. At the bottom are *slices*, each holding one stretch of old time. Above them
+is the window, and above that the flushes.
+
+| Job | Runs when | Does |
+|---|---|---|
+| Flush | A node needs [room](../docs/storage.md#memory) and this log is among its longest, the log passes 32 MiB, or one vertex has many changes | Writes the changes up to one version. Without a window, it absorbs the previous flush if that is small |
+| Merge, with a window | About seven flushes, or seven slices, are of similar size | Rewrites them as one, except slices that expire more than a quarter of their remaining life apart |
+| | The flushes reach about three quarters of the window's size, give or take half, so that partitions fall out of step | Merges them into the window. Edges that have left the window become a new slice |
+| Merge, without a window | The oldest of three or more adjacent segments is at most twice the size of the rest. Two suffice under 4 MB | Rewrites them as one |
+| Index | A segment lacks an index's file, or has one for a dropped index | Writes or drops the file. A segment's first 2 KiB of files go in the manifest, and need no object |
+
+Jobs' reads bypass the cache, and their output is warmed before it replaces their input. A partition with segments from release 0.1.0 is
+rewritten once, in the background.
+
+`keystone bench merge-policies` counts the uploads. With a window that turns over every 90 flushes, each edge is uploaded 7.9 times.
+The count grows with the logarithm of the flushes in a window, so expect about two more at 2,500.
+
+Tombstones go only in a merge that reaches the oldest segment. A *purge* is such a merge of the whole partition. It keeps the slices apart,
+unless their outputs would not fit in a quarter of the spare heap.
+
+The window ends at the latest time in the partition's data. So that a few wrong times cannot move it, it ignores up to a tenth of the recent
+edges if they lie beyond a gap of a tenth of the window. Those edges count as recent.
+
+The recent window and the flushes above it take about 1.4 times the window's own size across a node, and up to 2.1 in one partition.
+Without a time property, lists are in order of creation, which works as well if times rise with it.
+
+Each job reserves the most heap that it can need. If the heap runs out anyway, the running jobs fail and the process survives.
+
 ## Jobs that fail, and writers that fill a node
 
 A job claims a bound on its heap before it starts, computed from its inputs' references, and a soft reference is the last defence. A failure that is not an
