@@ -114,3 +114,7 @@ is under 20 ms in every row.
   A second connection, to the leader or to each backup, would cure the rest. I did not build it: real machines with 2% loss had a worst second of 105 ms, and that one came with another node's stall.
 - **A zone's last nodes.** Without the rule that one witness is enough in a failing zone, 6 of 32 seeds had a first second over 100 ms, the worst 154. With it, 64 seeds range from 52 to 86. At 100 writes a second on 24 nodes, too few links are in use, and 5 of 16 seeds pass 100.
 - **The one place may be taken.** Under 16 nodes only one may be benched, unless others are of its zone. A fault that begins during a needless benching waits up to half a second.
+
+Twelve nodes have room for one benched node. On twelve machines, a node whose host had taken 1.5 of its cores held that place when another's disk became slow. Writes had a p99 of up to 1.2 s for 8 s, until
+the first returned. Rounding the limit up benches both in the simulator, but `aStallOfSeveralNodesTogetherPartsNoLinks` demands one of twelve, and three would fail in the same way. A worse node should
+displace a milder one, which is not built.
