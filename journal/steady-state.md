@@ -26,6 +26,28 @@ The stall did not show with a backlog of 100 writers, which fits in the room at 
 
 The log of that run looked healthy: cores, uploads and stored bytes were all flat, at a third of the load. Only the latencies at the end gave it away.
 
+### The hour
+
+It ran on `fc775a4`, with those three cures, on a machine of its own: size 0.1, 8 MiB a node, 4,480 traversals a second, which was 60% of a peak of 7,466. Every edge was replaced six times, beside 1,202 index builds.
+
+| Minutes | 0-10 | 10-20 | 20-30 | 30-40 | 40-50 | 50-60 |
+|---|---|---|---|---|---|---|
+| Traversals' p99, ms | 10.9 | 6.6 | 6.2 | 34 | 40 | 36 |
+| Writes' p99, ms | 24 | 16 | 15 | 64 | 70 | 63 |
+| Cores | 4.53 | 4.12 | 3.97 | 5.21 | 5.24 | 5.24 |
+| Live heaps, MB | 339 | 339 | 339 | 343 | 345 | 343 |
+| Resident, MB | 5,828 | 5,940 | 6,090 | 6,275 | 6,318 | 6,337 |
+| Stored, MB | 100 | 101 | 103 | 102 | 102 | 102 |
+| Uploads, MB/s | 1.30 | 1.32 | 1.33 | 1.32 | 1.32 | 1.32 |
+
+No request failed, none of 16 million answers was wrong, and the audit found 1,786,207 halves in each direction. A traversal met 21 vertices and 83 edges, well under `churn`'s size.
+
+The soak failed on p99 and CPU. Both rose within the 31st minute and stayed level, and from then on a node was benched about every 12 s.
+
+The likely cause is the shared host, and not the cluster's age. Minutes later we ran `churn` at the same rate on that machine, for three spells of up to 20 s each. The aged cluster took 5.2 to 5.4 cores, with a
+traversals' p99 of 22 to 29 ms. A new one, after 90 s of warm-up, was no better: 5.4 to 5.5 cores and 41 to 79 ms. Before the hour, a new cluster there had held 4,500 a second at 17 ms, and 11,205 in a probe.
+That is no proof, and the soak should be repeated on a host whose speed is steady.
+
 ## Fewer, larger flushes
 
 A flush is the room for unflushed writes, over the number of copies and the size of a write. We expected the rule for choosing flushes to be the large gain. It was the smallest.
@@ -100,3 +122,13 @@ The first search had four clusters side by side on one 32-core machine, each wit
 That is 23%, and says little about the copies, which stay at three. The servers took five cores even at 1,500 a second, probably because nine JVMs were still compiling after 75 s of warm-up, and the host
 withheld a twentieth of the time. Most steps failed by a p99 of 100 to 500 ms, with refusals. In local runs each such spell came with a benching: the node's primaries go to successors that have room for a
 third of their windows at most, and no disk to hold the rest.
+
+The second search was on `d5843e5`, at size 4, with a warm-up of 165 s and a real disk. Two 8-core machines each ran both searches in turn, with 6 cores for the servers.
+
+| | `recent` in memory | `churn`, no disk cache | Share | Benchings in `churn` |
+|---|---|---|---|---|
+| First machine | 15,953 | 6,334, with p99s of 30 and 47 ms | 40% | 9 |
+| Second | A probe held 18,260, but runs failed all the way down to 9,932. We did not find why | 5,723, with 20 and 42 ms | | 6 |
+
+The aim was 60%. At that peak the servers use 5.3 of the 6 cores, or 843 µs a traversal against 328, so even with no wait for blobs the share could rise little. The steps above it failed on the writes' p99, or in
+spells with refusals. Two things are left to try: not benching a node whose successors are cold, and an index build that does not download every edge to reach the rows, which took 40 MB/s of the cap of 100 MiB/s.
