@@ -101,4 +101,7 @@ Four small things were tried on the read path:
 | Keep each vertex's bits in one block of the filter, and test them without a branch | 5.6% to 3.2, with two proxies profiled at once. Kept, since the proxies limit the peak on twelve machines. Timed alone, with the filter in the cache, it had gained nothing, and I nearly dropped it. It fetches 0.016% of vertices in vain, not 0.002% |
 | Netty's pooled allocator in place of its adaptive one | Within 1% |
 
+On 8 cores of a quiet machine at 13,000 a second, `fraud` took 497, 508 and 500 µs a traversal at 2fad793b, and 497, 528 and 462 at 498214b5, in turns. So the fair queues, the packed cache and
+the changes above neither cost nor saved anything that shows there.
+
 In `bench wide`'s `identity`, storage nodes' read loops take as much as the proxy, and a third of that is index lookups that visit all 1,024 partitions.

@@ -83,7 +83,7 @@ The heavy team pays: its loads took about twice as long. These are all of the sc
 | Adds 300 MB to a vertex's edges, and reads it | 9, 20 | **143, 148** |
 | Creates 50,000 vertices, and scans them for 10,000 values | 17, 25 | **152, 79** |
 
-The aim of no second over 50 ms is met by five of the twelve. The sampler shows what is left:
+Eight of these eleven cases had a second over 50 ms. The sampler shows what is left:
 
 | Script | Longest turns or pauses |
 |---|---|
@@ -94,9 +94,32 @@ The aim of no second over 50 ms is met by five of the twelve. The sampler shows 
 | `MERGE` of 40,000 | A proxy's loop, for 20 to 29 ms. Each scan carries all of the transaction's own changes |
 | Running out of memory; sparse edges | The proxy's collector, for 43 to 53 ms |
 
-After that run, a reply on a loop that teams share was cut to 1 MiB. Four reads of 143 MB then had 3 turns of over 8 ms, against 31, and took as long. The table was not repeated.
+After that run, a reply on a loop that teams share was cut to 1 MiB. Four reads of 143 MB then had 3 turns of over 8 ms, against 31, and took as long.
 
 Six bad seconds during the 300 MB load, and two beside the 15 small statements, have no cause that I found.
+
+## With quick connections moved away
+
+The same method on 8cd9fca0, in one run, with all three clusters on a file system in memory and no sampler. That build also [moves quick connections](active-loops.md#what-could-go-wrong) off a loop that computes
+for long. Another test used a few of the machine's cores for the first three minutes. Every case behaved as it should, no process ended, and none of the others' 1.2 million checked requests was refused or wrong.
+The first column is over the whole case, and 3 s after it.
+
+| The one team | Seconds | The others' p99 for traversals, writes, in ms | Their worst second |
+|---|---|---|---|
+| Nothing, just after the warm-up, on two of the clusters | 7; 2 | 23, 37; 8, 11 | 65, 62; 9, 12 |
+| Uses overlong names | 5 | 11, 17 | 15, 20 |
+| Runs out of names | 5 | 16, 24 | 32, 33 |
+| Writes 120 MB in a transaction and scans it | 5 | 11, 17 | 20, 29 |
+| Sends oversized parameters | 5 | 9, 16 | 25, 33 |
+| Runs an endless regular expression | 5 | 11, 18 | 25, 26 |
+| Gives a vertex 1.5 million edges, and deletes them | 156 | 6, 12 | 35, 44 |
+| Gives a vertex 40,000 sparse edges at once | 23 | 9, 15 | 23, 42 |
+| Runs 15 small statements of unusual kinds | 5 | 22, 50 | 34, **59** |
+| Runs out of memory | 5 | 31, 36 | **64, 70** |
+| Merges 40,000 vertices on a new index | 34 | 16, 23 | **63, 70** |
+| Adds 300 MB to a vertex's edges, and reads it | 162 | 6, 10 | 38, **74** |
+| Creates 50,000 vertices, and scans them for 10,000 values | 7 | 38, 29 | **75, 52** |
+| Loads and patches 512 lists of 100,000 strings | 76 | 43, **60** | **80, 105** |
 
 ## Parquet
 

@@ -302,3 +302,18 @@ It found no wrong answer in 256,135 requests at `79dacab1`, 299,245 at `a76eed5f
 - Of 8,584 racing `MERGE`s in explicit and managed transactions at `79dacab1`, 19 failed with the retryable `Outdated`. The changelog had said that none would.
 - Under TLS, two requests that were in flight when their proxy was killed got the driver's socket error under the code `ProtocolError`, and not
   `ServiceUnavailable`. We did not find out why, and three other runs with TLS had none.
+
+### With logs that undo, rounds and unique constraints
+
+Someone who wrote none of the code listed the promises again, and recorded clients through the JavaScript driver, with a checker that caught all 12 kinds of doctored reply. Clusters had 4 to 6 nodes, 3 to 8 partitions, 16 to
+256 MB of memory and two or three blob endpoints, and one proxy used relays. Faults were kills, of everything too, pauses, cuts, slowdowns, old and empty disks, rapid failovers and moves.
+
+| Commits | The recorder | `verify` |
+|---|---|---|
+| b3af9262, d10d809e, d9bd40e2 | 631,794 requests, 208 faults; one failure, below | 403,594 requests, 21 rounds; passed |
+| 8cd9fca0 | 414,875 requests, 112 faults; no violation | 250,936 requests, 13 rounds; passed |
+
+No answer was wrong and no write was lost. The failure was of the check that a healed cluster refuses nothing. A team that sent transactions of 18,000 changes back to back had seven refused for its share, 13 to 16 s after every process
+had been restarted, while another team's statements were late. That is the documented rule. The check was not changed, and that workload was not run again. Another run refused five requests of an ordinary team for its share, 8 s after the start.
+
+Not checked: power loss, wrong clocks, latency, the fairness of shares, retention by the clock, erasure, rights, TLS, staged deletes and large data.
