@@ -104,7 +104,7 @@ This is not fixed. A worse node should displace a benched one, or two should be 
 
 - In the second pass, writes to the killed node's partitions waited for 0.3 s. It was benched 0.28 s after the first complaint, and suspected only later. The zone had returned 26 s before, so the likely cause is P10's 300 ms for a node whose successor is still
   warming. The log does not say.
-- A leader that stands still was replaced 0.3 to 0.6 s after the onset. In both whole passes the member that took over was the one losing 0.2 to 0.6 of a core to its host. In the second, writes' median rose from 23 to 29 until the next election.
+- A leader that stands still was replaced 0.3 to 0.6 s after the onset. In the second pass the member that took over was losing 0.2 of a core to its host, and the writes' median rose from 23 to 29 until the next election.
 - The first pass's other misses are writes' p99s of 50 to 58, beside 55 with no fault.
 
 ### A paused blob service
