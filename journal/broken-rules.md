@@ -153,3 +153,5 @@ dealt out in advance, so a few threads ran on alone. Seeds now come from one que
 
 Seed 1799 failed. `CREATE CONSTRAINT IF NOT EXISTS` was refused because of a rival's constraint, which was gone again when the proxy looked, so it reported "already exists". It now tries again
 if the name is free. That seed passes with the cure, and `UniqueRaceTest` arranges the race.
+
+Seeds 1 to 10,000 then ran again at `8cd9fca0`, on 18 machines with 80 cores in all, and all passed.
