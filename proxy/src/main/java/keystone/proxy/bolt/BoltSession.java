@@ -14,6 +14,7 @@ import keystone.proxy.transaction.Database;
 import keystone.proxy.transaction.Transaction;
 import keystone.runtime.Build;
 import keystone.runtime.Fiber;
+import keystone.runtime.LocalName;
 import keystone.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -176,6 +177,9 @@ final class BoltSession {
 
   private void signIn(Request request) {
     if (state == State.AWAITING_HELLO && request instanceof Request.Hello hello) {
+      if (LocalName.meansAnotherProcess(hello.extra().get("user_agent"))) {
+        throw Request.invalid("This port now belongs to the proxy of another cluster");
+      }
       if (minorVersion == 0) {
         signInWith(hello.extra());
       }
