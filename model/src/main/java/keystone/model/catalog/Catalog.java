@@ -45,7 +45,7 @@ public record Catalog(
    */
   public static final int FIRST_INTERNAL_LABEL = 1 << 24;
 
-  private static final long FORMAT = 2;
+  private static final int FORMAT = 3;
 
   public static final Catalog EMPTY =
       new Catalog(
@@ -113,7 +113,7 @@ public record Catalog(
       List<Integer> properties,
       int populationPercent,
       @Nullable CommonValue common) {
-    private static final int FORMAT = 2;
+    private static final int FORMAT = 3;
 
     /** An index with no common value. */
     public Index(
@@ -145,13 +145,14 @@ public record Catalog(
 
     /**
      * Format 1 starts with the id, which is never 0. Later ones start with a 0 and their number.
+     * Since format 3 the name is a position in the catalog's list, so that parts share it.
      */
-    public static Index read(ByteReader in) {
+    static Index read(ByteReader in, Tokens names) {
       int first = in.readVarInt();
       int format = first == 0 ? in.readFormat("an index", FORMAT) : 1;
       return new Index(
           first == 0 ? in.readVarInt() : first,
-          in.readString(),
+          format < 3 ? in.readString() : names.name(in.readVarInt()),
           in.readBoolean(),
           in.readVarInt(),
           List.copyOf(in.readList(ByteReader::readVarInt)),
@@ -159,11 +160,11 @@ public record Catalog(
           format == 1 ? null : in.readOptional(CommonValue::read));
     }
 
-    public void write(ByteWriter out) {
+    void write(ByteWriter out, Tokens names) {
       out.writeByte(0);
       out.writeByte(FORMAT);
       out.writeVarInt(id);
-      out.writeString(name);
+      out.writeVarInt(names.token(name));
       out.writeBoolean(onEdges);
       out.writeVarInt(labelOrType);
       out.writeList(properties, (property, to) -> to.writeVarInt(property));
@@ -409,11 +410,14 @@ public record Catalog(
    */
   public static Catalog read(ByteReader in) {
     long first = in.readVarLong();
-    if (first < 0 && first != -FORMAT) {
-      throw new FormatException("a catalog is in the unknown format " + -first);
+    long format = first < 0 ? -first : 1;
+    if (first < -FORMAT) {
+      throw new FormatException("a catalog is in the unknown format " + format);
     }
+    long version = format == 1 ? first : in.readVarLong();
+    Tokens indexNames = format < 3 ? Tokens.EMPTY : Tokens.read(in);
     return new Catalog(
-        first < 0 ? in.readVarLong() : first,
+        version,
         in.readVarLong(),
         Tokens.read(in),
         Tokens.read(in),
@@ -422,8 +426,8 @@ public record Catalog(
         in.readList(TimeProperty::read),
         in.readList(
             from -> new Fence(from.readVarLong(), from.readIntArray(), from.readIntArray())),
-        in.readList(Index::read),
-        first < 0 ? in.readList(Unique::read) : List.of(),
+        in.readList(from -> Index.read(from, indexNames)),
+        format == 1 ? List.of() : in.readList(Unique::read),
         in.readList(User::read),
         in.readList(Team::read));
   }
@@ -431,6 +435,8 @@ public record Catalog(
   public void write(ByteWriter out) {
     out.writeVarLong(-FORMAT);
     out.writeVarLong(version);
+    Tokens indexNames = new Tokens(indexes.stream().map(Index::name).distinct().toList());
+    indexNames.write(out);
     out.writeVarLong(fenceVersion);
     labels.write(out);
     types.write(out);
@@ -450,7 +456,7 @@ public record Catalog(
           to.writeIntArray(fence.labels);
           to.writeIntArray(fence.types);
         });
-    out.writeList(indexes, Index::write);
+    out.writeList(indexes, (index, to) -> index.write(to, indexNames));
     out.writeList(uniques, Unique::write);
     out.writeList(users, User::write);
     out.writeList(teams, Team::write);

@@ -14,7 +14,13 @@ final class CatalogLimits {
   /** Names, which have their own limits, can add 12 MiB to this. A message holds 256 MiB. */
   private static final int MAX_BYTES = 16 << 20;
 
-  private static final int MAX_COMMAND_BYTES = 1 << 20;
+  private static final int MAX_USER_BYTES = 1 << 20;
+
+  /**
+   * The directory repeats an index's properties in each of its parts, after this check, and other
+   * proxies may be adding some too. With this limit all the indexes that it allows take 16 MiB.
+   */
+  private static final int MAX_DEFINITION_BYTES = 16 << 10;
 
   private CatalogLimits() {}
 
@@ -24,23 +30,31 @@ final class CatalogLimits {
       case SessionCommand.DeclareKey _,
           SessionCommand.DeclareUnique _,
           SessionCommand.CreateIndex _ ->
-          requireRoom(command, catalog);
+          requireRoom(
+              command,
+              MAX_DEFINITION_BYTES,
+              "The name and properties of an index or constraint",
+              catalog);
       case SessionCommand.ReplaceUser change when change.user() != null ->
-          requireRoom(command, catalog);
+          requireRoom(command, MAX_USER_BYTES, "A change of a user", catalog);
       default -> {}
     }
   }
 
-  private static void requireRoom(SessionCommand command, Catalog catalog) {
+  private static void requireRoom(
+      SessionCommand command, int maxBytes, String what, Catalog catalog) {
     ByteWriter out = new ByteWriter();
     command.write(out);
-    int commandBytes = out.size();
+    if (out.size() > maxBytes) {
+      throw new KeystoneException(
+          ErrorCode.LIMIT_EXCEEDED, "%s may take at most %d KiB".formatted(what, maxBytes >> 10));
+    }
     catalog.write(out);
-    if (commandBytes > MAX_COMMAND_BYTES || out.size() > MAX_BYTES) {
+    if (out.size() > MAX_BYTES) {
       throw new KeystoneException(
           ErrorCode.LIMIT_EXCEEDED,
-          "Names, indexes, constraints and users may take at most %d MiB together, and one change of them %d MiB"
-              .formatted(MAX_BYTES >> 20, MAX_COMMAND_BYTES >> 20));
+          "Names, indexes, constraints and users may take at most %d MiB together"
+              .formatted(MAX_BYTES >> 20));
     }
   }
 }

@@ -26,9 +26,9 @@ public record ImageDelta(
     BucketClaim claim) {
   /**
    * The directory's snapshots hold a delta, and share this version with it. 2 added the claim, and
-   * each node's slowness.
+   * each node's slowness. 3 holds a catalog of format 3.
    */
-  public static final int FORMAT = 2;
+  public static final int FORMAT = 3;
 
   private enum CatalogSent {
     NONE,
