@@ -15,12 +15,19 @@ public interface PreparedStatement {
     /** Writes, and returns no columns. */
     WRITE,
     READ_WRITE,
-    SCHEMA
+    SCHEMA,
+    /** Writes no data, but changes users or teams, or ends transactions. It must run to its end. */
+    ADMINISTRATIVE
   }
 
   Kind kind();
 
   List<String> columns();
+
+  /** False if its outcome depends on no vertex and no edge. */
+  default boolean readsGraph() {
+    return kind() != Kind.SCHEMA;
+  }
 
   /** Whether it writes through {@link Graph#batches()}, and only reads the graph it is given. */
   default boolean writesInBatches() {

@@ -17,6 +17,7 @@ import keystone.query.graph.Graph;
 import keystone.query.plan.Explanation;
 import keystone.query.plan.NewNames;
 import keystone.query.plan.Plan;
+import keystone.query.plan.Purpose;
 import keystone.query.result.RowSink;
 import keystone.query.result.Summary;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ final class QueryStatement implements PreparedStatement {
   private final CheckedStatement statement;
   private final Query query;
   private final List<String> columns;
+  private final Purpose purpose;
   private final int sizeBytes;
   private final Editions editions;
   private volatile Planned latest;
@@ -41,15 +43,18 @@ final class QueryStatement implements PreparedStatement {
     this.statement = statement;
     this.query = query;
     this.columns = query.columns();
+    this.purpose = Purpose.of(statement, query);
     this.latest = new Planned(editions.of(catalog), Plan.of(statement, query, catalog));
   }
 
   @Override
   public Kind kind() {
-    if (!statement.writes() || statement.mode() == Mode.EXPLAIN) {
-      return Kind.READ;
-    }
-    return columns.isEmpty() ? Kind.WRITE : Kind.READ_WRITE;
+    return purpose.kind();
+  }
+
+  @Override
+  public boolean readsGraph() {
+    return purpose.readsGraph();
   }
 
   @Override

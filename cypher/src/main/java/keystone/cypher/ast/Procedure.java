@@ -171,6 +171,27 @@ public enum Procedure {
     return cypherName;
   }
 
+  /** Whether it changes the schema, a user or a team, or ends a transaction. */
+  public boolean administers() {
+    return switch (this) {
+      case SET_TIME_PROPERTY,
+          SET_RETENTION,
+          EXPIRE_BEFORE,
+          SET_USER,
+          DROP_USER,
+          SET_TEAM,
+          DROP_TEAM,
+          TERMINATE_TRANSACTIONS ->
+          true;
+      default -> false;
+    };
+  }
+
+  /** Whether it reads vertices or edges. */
+  public boolean readsGraph() {
+    return this == NODE_TYPE_PROPERTIES || this == REL_TYPE_PROPERTIES || this == CHECK_CONSTRAINT;
+  }
+
   public int maxArguments() {
     return maxArguments;
   }

@@ -32,6 +32,8 @@ final class CallChecker {
         || procedure == Procedure.SET_RETENTION
         || procedure == Procedure.EXPIRE_BEFORE) {
       checker.noteWrite(call);
+    } else if (procedure.administers()) {
+      checker.requireOutsideExpression(call);
     }
     ExpressionChecker expressions = checker.expressions(scope);
     List<Expression> arguments =

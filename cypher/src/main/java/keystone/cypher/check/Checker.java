@@ -58,10 +58,15 @@ public final class Checker {
     return writes;
   }
 
-  void noteWrite(Clause clause) {
+  /** An expression is evaluated as often, or as seldom, as suits the plan. */
+  void requireOutsideExpression(Clause update) {
     if (openExpressions > 0) {
-      throw positions.invalid(clause, "A subquery in an expression cannot contain any updates");
+      throw positions.invalid(update, "A subquery in an expression cannot contain any updates");
     }
+  }
+
+  void noteWrite(Clause clause) {
+    requireOutsideExpression(clause);
     writes = true;
     writesOutsideBatches |= !inBatch;
   }

@@ -182,7 +182,7 @@ final class ResultStream implements RowSink {
       case READ -> "r";
       case WRITE -> "w";
       case READ_WRITE -> "rw";
-      case SCHEMA -> "s";
+      case SCHEMA, ADMINISTRATIVE -> "s";
     };
   }
 }

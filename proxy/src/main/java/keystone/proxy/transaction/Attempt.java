@@ -135,7 +135,7 @@ final class Attempt implements Graph {
     rightsAsOf = lane.latestCatalog();
     rights = Rights.of(identity, rightsAsOf);
     switch (statement.kind()) {
-      case READ -> {}
+      case READ, ADMINISTRATIVE -> {}
       case WRITE, READ_WRITE -> rights.require(User.Role.WRITE, "write");
       case SCHEMA -> rights.require(User.Role.ADMIN, "change the schema");
     }

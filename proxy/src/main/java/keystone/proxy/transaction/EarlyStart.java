@@ -34,7 +34,7 @@ final class EarlyStart {
   /** Returns whether the statement is expected to be the transaction's only one. */
   boolean beginStatement(String text, Kind kind, boolean autoCommit) {
     attempts.outdate();
-    if (++statementCount > 1 || kind == Kind.SCHEMA) {
+    if (++statementCount > 1 || kind == Kind.SCHEMA || kind == Kind.ADMINISTRATIVE) {
       if (habit != NO_HABIT) {
         lane.habits.noteAlone(habit, false);
       }

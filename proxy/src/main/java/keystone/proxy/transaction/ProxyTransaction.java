@@ -270,7 +270,7 @@ final class ProxyTransaction implements Transaction {
   }
 
   private void allow(Kind kind) {
-    if (kind != Kind.READ && options.readOnly()) {
+    if (kind != Kind.READ && kind != Kind.ADMINISTRATIVE && options.readOnly()) {
       throw new KeystoneException(
           ErrorCode.ACCESS_MODE, "Writing in read access mode is not allowed");
     }

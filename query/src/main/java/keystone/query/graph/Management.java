@@ -5,7 +5,10 @@ import keystone.cypher.ast.SchemaCommand;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 
-/** What a statement may do to the database, and not to the graph. No rollback undoes it. */
+/**
+ * What a statement may do to the database, and not to the graph. Changes of users and teams wait
+ * for the commit. No rollback undoes the rest.
+ */
 public interface Management {
   /** Carries out a command. Returns false if IF EXISTS or IF NOT EXISTS left nothing to do. */
   boolean changeSchema(SchemaCommand command);

@@ -4,7 +4,9 @@ import java.util.List;
 import java.util.Map;
 import keystone.model.catalog.User;
 
-/** The users, as the one who runs a statement may see and change them. Changes apply at once. */
+/**
+ * The users, as the one who runs a statement may see and change them. Changes apply at the commit.
+ */
 public interface Users {
   List<User> list();
 

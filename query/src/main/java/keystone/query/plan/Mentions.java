@@ -1,5 +1,6 @@
 package keystone.query.plan;
 
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -7,6 +8,7 @@ import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expressions;
 import keystone.cypher.ast.PathPattern;
+import keystone.cypher.ast.Procedure;
 import keystone.cypher.ast.Projection;
 import keystone.cypher.ast.Query;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +32,12 @@ final class Mentions {
   /** Whether it may give different results for the same row. */
   boolean unrepeatable;
 
+  /** Whether it changes anything, in the graph or by an administrative call. */
   boolean writes;
+
+  boolean matches;
+
+  final Set<Procedure> procedures = EnumSet.noneOf(Procedure.class);
 
   static Mentions of(Expression expression) {
     return new Mentions().add(expression);
@@ -97,7 +104,10 @@ final class Mentions {
 
   private void add(Clause clause) {
     switch (clause) {
-      case Clause.Match match -> match.patterns().forEach(add(match.where())::add);
+      case Clause.Match match -> {
+        matches = true;
+        match.patterns().forEach(add(match.where())::add);
+      }
       case Clause.Unwind unwind -> add(unwind.list());
       case Clause.With with -> add(with.where()).add(with.projection());
       case Clause.Return last -> add(last.projection());
@@ -105,7 +115,11 @@ final class Mentions {
         variables.addAll(call.imports());
         add(call.query());
       }
-      case Clause.CallProcedure call -> call.arguments().forEach(add(call.where())::add);
+      case Clause.CallProcedure call -> {
+        procedures.add(call.procedure());
+        writes |= call.procedure().administers();
+        call.arguments().forEach(add(call.where())::add);
+      }
       // Expressions cannot hold these, so nothing asks what they mention.
       case Clause.Create _, Clause.Merge _, Clause.Update _, Clause.Delete _, Clause.Foreach _ ->
           writes = true;

@@ -14,6 +14,7 @@ import keystone.model.read.ReadSpec;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Pipeline;
 import keystone.query.expression.Slot;
+import keystone.query.procedure.AdministrativeStep;
 import keystone.query.procedure.ProcedureStep;
 import keystone.query.relational.ApplyStep;
 import keystone.query.relational.Correlation;
@@ -209,9 +210,13 @@ final class QueryPlanner {
             call.importing() == Clause.Importing.LEADING_WITH
                 ? new Scope(Map.of(), imports)
                 : new Scope(imports, Map.of()));
-    boolean writes = Mentions.of(call.query()).writes;
+    Mentions mentions = Mentions.of(call.query());
+    boolean calls = !mentions.procedures.isEmpty();
+    // A procedure may wait or fail, so it is run even if nothing is returned.
+    boolean writes = mentions.writes || (calls && call.query().columns().isEmpty());
     boolean batched =
         writes
+            && !calls
             && call.query() instanceof Query.Single(var body)
             && Effects.canBatch(builder.context, inner.scope, body);
     if (writes) {
@@ -240,10 +245,19 @@ final class QueryPlanner {
   }
 
   private void call(Clause.CallProcedure call) {
+    if (call.procedure().administers()) {
+      builder.markWritten();
+    }
     List<Evaluator> arguments = call.arguments().stream().map(builder::compile).toList();
     List<String> columns = call.procedure().columns();
     int[] slots = columns.stream().mapToInt(_ -> builder.newSlot()).toArray();
-    builder.add(new ProcedureStep(call.procedure(), arguments, slots));
+    ProcedureStep step = new ProcedureStep(call.procedure(), arguments, slots);
+    if (call.procedure().administers()) {
+      builder.add(new AdministrativeStep(step));
+      builder.markWritten();
+    } else {
+      builder.add(step);
+    }
     for (Clause.Yield yielded : call.yields()) {
       int slot = slots[columns.indexOf(yielded.column())];
       builder.scope.bind(yielded.variable(), new Binding.Value(new Slot(slot)));
