@@ -2,10 +2,7 @@ package keystone.directory.state;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import keystone.model.ErrorCode;
@@ -16,6 +13,7 @@ import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.Team;
 import keystone.model.catalog.Tokens;
 import keystone.model.catalog.User;
+import keystone.wire.directory.Accounts;
 import keystone.wire.directory.SessionCommand;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class CatalogEditor {
   private static final int MAX_INDEXES = 1_024;
-  private static final int MAX_USERS = 10_000;
-  private static final int MAX_TEAMS = 10_000;
   private static final int FORMAT_1_NAMES = 65_536;
   private static final int FORMAT_1_NAME_CHARS = 16_383;
 
@@ -225,65 +221,8 @@ final class CatalogEditor {
     indexes.removeIf(index -> index.name().equals(name));
   }
 
-  void replaceUser(SessionCommand.ReplaceUser change) {
-    User current = old.user(change.name());
-    if (!Objects.equals(current, change.seen()) && !Objects.equals(current, change.user())) {
-      throw new KeystoneException(
-          ErrorCode.CONFLICT,
-          "Someone else has just changed that user. Nothing was applied; retry");
-    }
-    users.remove(current);
-    if (change.user() != null) {
-      users.add(change.user());
-      users.sort(Comparator.comparing(User::name));
-      requireTeam(change.user().team());
-    }
-    if (users.stream().noneMatch(user -> user.role() == User.Role.ADMIN)) {
-      throw new KeystoneException(
-          ErrorCode.ARGUMENT,
-          "The first user must have the role admin, and one such user must remain");
-    }
-    if (users.size() > MAX_USERS) {
-      throw new KeystoneException(
-          ErrorCode.LIMIT_EXCEEDED, "A database may have at most " + MAX_USERS + " users");
-    }
-  }
-
-  void replaceTeam(SessionCommand.ReplaceTeam change) {
-    String name = change.seen().name();
-    Team current = old.team(name);
-    // The team may have made names since the proxy saw it.
-    long namesUsed = current == null ? 0 : current.namesUsed();
-    Team changed = change.team() == null ? null : change.team().withNamesUsed(namesUsed);
-    if (Objects.equals(current, changed)) {
-      return;
-    }
-    if (!change.seen().withNamesUsed(namesUsed).equals(current)) {
-      throw new KeystoneException(
-          ErrorCode.CONFLICT,
-          "Someone else has just changed that team. Nothing was applied; retry");
-    }
-    if (changed != null) {
-      teams.set(teams.indexOf(current), changed);
-    } else if (users.stream().anyMatch(user -> user.team().equals(name))) {
-      throw new KeystoneException(ErrorCode.ARGUMENT, "The team " + name + " still has users");
-    } else {
-      teams.remove(current);
-    }
-  }
-
-  private void requireTeam(String name) {
-    if (old.team(name) != null) {
-      return;
-    }
-    if (teams.size() >= MAX_TEAMS) {
-      throw new KeystoneException(
-          ErrorCode.LIMIT_EXCEEDED, "A database may have at most " + MAX_TEAMS + " teams");
-    }
-    BitSet taken = new BitSet();
-    teams.forEach(team -> taken.set(team.id()));
-    teams.add(Team.withDefaults(taken.nextClearBit(1), name));
-    teams.sort(Comparator.comparing(Team::name));
+  void changeAccounts(List<SessionCommand.AccountChange> changes) {
+    changes.forEach(new Accounts(users, teams)::apply);
   }
 
   /** A backup with no users leaves this cluster's, so that a restore never turns sign-in off. */

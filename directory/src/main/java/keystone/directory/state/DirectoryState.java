@@ -246,13 +246,14 @@ public final class DirectoryState {
     session.finish(work.finished());
     for (SessionWork.Commits commits : work.commits()) {
       if (commits.fenceVersion() == catalog.fenceVersion()) {
-        session.commit(commits.sequences(), version);
+        session.commit(commits.sequences().minus(TiedCommits.in(work, session)), version);
       }
     }
-    session.run(work.firstCommand(), work.commands(), command -> run(session.id(), command));
+    session.run(work.firstCommand(), work.commands(), command -> run(session, command));
   }
 
-  private CommandResult run(long session, SessionCommand command) {
+  private CommandResult run(Session sender, SessionCommand command) {
+    long session = sender.id();
     try {
       long value = 0;
       switch (command) {
@@ -279,8 +280,15 @@ public final class DirectoryState {
         case SessionCommand.Expire set -> edit(editor -> editor.times().expire(set.expiry()));
         case SessionCommand.SetCommonValue set -> setCommonValue(set);
         case SessionCommand.ListOutliers(Outliers listed) -> outliers.add(version, listed);
-        case SessionCommand.ReplaceUser user -> edit(editor -> editor.replaceUser(user));
-        case SessionCommand.ReplaceTeam team -> edit(editor -> editor.replaceTeam(team));
+        case SessionCommand.AccountChange one ->
+            edit(editor -> editor.changeAccounts(List.of(one)));
+        case SessionCommand.ChangeAccounts all ->
+            TiedCommits.decide(
+                all,
+                sender,
+                catalog.fenceVersion(),
+                version,
+                () -> edit(editor -> editor.changeAccounts(all.changes())));
         case SessionCommand.AdoptCatalog adopt -> {
           adopt(session, adopt);
           value = session;

@@ -51,6 +51,14 @@ public final class Commit {
     }
   }
 
+  public TransactionId id() {
+    return id;
+  }
+
+  public long fenceVersion() {
+    return fenceVersion;
+  }
+
   boolean roundHasEnded() {
     return unanswered == 0 || refusal != null || mustStartAgain;
   }

@@ -35,10 +35,17 @@ final class CatalogLimits {
               MAX_DEFINITION_BYTES,
               "The name and properties of an index or constraint",
               catalog);
-      case SessionCommand.ReplaceUser change when change.user() != null ->
+      case SessionCommand.ChangeAccounts all
+          when all.changes().stream().anyMatch(CatalogLimits::mayGrow) ->
+          requireRoom(command, MAX_USER_BYTES, "A transaction's changes of users", catalog);
+      case SessionCommand.AccountChange one when mayGrow(one) ->
           requireRoom(command, MAX_USER_BYTES, "A change of a user", catalog);
       default -> {}
     }
+  }
+
+  private static boolean mayGrow(SessionCommand.AccountChange change) {
+    return change instanceof SessionCommand.ReplaceUser user && user.user() != null;
   }
 
   private static void requireRoom(

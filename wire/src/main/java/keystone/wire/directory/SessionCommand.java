@@ -2,6 +2,7 @@ package keystone.wire.directory;
 
 import java.util.List;
 import java.util.Objects;
+import keystone.model.TransactionId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CommonValue;
 import keystone.model.catalog.Expiry;
@@ -255,8 +256,44 @@ public sealed interface SessionCommand {
     }
   }
 
+  /** A change of one user or team. */
+  sealed interface AccountChange extends SessionCommand {}
+
+  /**
+   * Makes all of the changes in order, or none.
+   *
+   * @param writes the prepared writes of the same transaction, if it has any. This command then
+   *     decides them: they commit if the changes are made, and otherwise never
+   * @param fenceVersion that of the catalog under which those writes were planned
+   */
+  record ChangeAccounts(
+      List<AccountChange> changes, @Nullable TransactionId writes, long fenceVersion)
+      implements SessionCommand {
+    static ChangeAccounts read(ByteReader in) {
+      return new ChangeAccounts(
+          in.readList(ChangeAccounts::readChange),
+          in.readOptional(TransactionId::read),
+          in.readVarLong());
+    }
+
+    private static AccountChange readChange(ByteReader in) {
+      if (SessionCommand.read(in) instanceof AccountChange change) {
+        return change;
+      }
+      throw new FormatException("a change of users and teams holds another command");
+    }
+
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(80);
+      out.writeList(changes, AccountChange::write);
+      out.writeOptional(writes, TransactionId::write);
+      out.writeVarLong(fenceVersion);
+    }
+  }
+
   /** Changes a team, or with null drops it, if it is still as the proxy saw it. */
-  record ReplaceTeam(Team seen, @Nullable Team team) implements SessionCommand {
+  record ReplaceTeam(Team seen, @Nullable Team team) implements AccountChange {
     @Override
     public void write(ByteWriter out) {
       out.writeByte(12);
@@ -267,7 +304,7 @@ public sealed interface SessionCommand {
 
   /** Creates, changes or drops a user, if it is still as the proxy saw it. Null means absent. */
   record ReplaceUser(String name, @Nullable User seen, @Nullable User user)
-      implements SessionCommand {
+      implements AccountChange {
     @Override
     public void write(ByteWriter out) {
       out.writeByte(9);
@@ -338,6 +375,7 @@ public sealed interface SessionCommand {
       case 9 ->
           new ReplaceUser(
               in.readString(), in.readOptional(User::read), in.readOptional(User::read));
+      case 80 -> ChangeAccounts.read(in);
       case 20 -> new Withdraw();
       case 30 -> new AdoptCatalog(Catalog.read(in), in.readVarLong());
       case 50 -> new SetCommonValue(in.readVarInt(), in.readOptional(CommonValue::read));

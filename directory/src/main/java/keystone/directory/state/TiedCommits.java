@@ -1,0 +1,67 @@
+package keystone.directory.state;
+
+import java.util.stream.LongStream;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import keystone.model.TransactionId;
+import keystone.wire.directory.SequenceSet;
+import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.SessionWork;
+
+/**
+ * Transactions that change users or teams and also write data, so that one command decides both.
+ *
+ * <p>The proxy sends the command, and then asks to commit as usual. So work that carries the commit
+ * either carries the command too, or comes after it has been run, when the commit changes nothing.
+ */
+final class TiedCommits {
+  private TiedCommits() {}
+
+  /** The transactions that the work's commands decide, and its commits must leave alone. */
+  static SequenceSet in(SessionWork work, Session session) {
+    if (work.commands().isEmpty()) {
+      return SequenceSet.EMPTY;
+    }
+    LongStream.Builder tied = LongStream.builder();
+    for (SessionCommand command : work.commands()) {
+      if (command instanceof SessionCommand.ChangeAccounts(_, TransactionId writes, _)
+          && writes != null
+          && writes.session() == session.id()) {
+        tied.add(writes.sequence());
+      }
+    }
+    return SequenceSet.of(tied.build().toArray());
+  }
+
+  /** Runs the edit and commits the command's writes, or throws and does neither. */
+  static void decide(
+      SessionCommand.ChangeAccounts command,
+      Session session,
+      long fenceVersion,
+      long version,
+      Runnable edit) {
+    TransactionId writes = command.writes();
+    if (writes == null) {
+      edit.run();
+      return;
+    }
+    if (writes.session() != session.id() || session.isFinished(writes.sequence())) {
+      throw aborted();
+    }
+    SequenceSet own = SequenceSet.of(new long[] {writes.sequence()});
+    try {
+      if (command.fenceVersion() != fenceVersion) {
+        throw aborted();
+      }
+      edit.run();
+    } catch (KeystoneException refused) {
+      session.finish(own);
+      throw refused;
+    }
+    session.commit(own, version);
+  }
+
+  private static KeystoneException aborted() {
+    return new KeystoneException(ErrorCode.CONFLICT, "The transaction's writes cannot commit");
+  }
+}
