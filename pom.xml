@@ -37,6 +37,8 @@
     <maven.compiler.source>25</maven.compiler.source>
     <maven.compiler.target>25</maven.compiler.target>
     <build.folder>target</build.folder>
+    <!-- Test classes run side by side, with about five cores each. -->
+    <forkCount>0.2C</forkCount>
   </properties>
 
   <dependencyManagement>
@@ -216,6 +218,7 @@
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <keystone.home>${maven.multiModuleProjectDirectory}</keystone.home>
+            <keystone.fork>${surefire.forkNumber}</keystone.fork>
           </systemPropertyVariables>
           <properties>
             <configurationParameters>

@@ -11,7 +11,7 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +26,10 @@ import org.neo4j.driver.Session;
  * keep it in a static field marked {@code @AutoClose}.
  */
 public final class TestCluster implements AutoCloseable {
+  private static final int PORTS_PER_JVM = 250;
+  private static final int FIRST_PORT = 16_000 + PORTS_PER_JVM * (Integer.getInteger("keystone.fork", 0) % 64);
+  private static final AtomicInteger PORTS_DRAWN = new AtomicInteger();
+
   private final Scratch scratch;
   private final int port;
   private @Nullable Driver driver;
@@ -63,10 +67,14 @@ public final class TestCluster implements AutoCloseable {
     }
   }
 
-  /** A port that is free now, from below the range that outgoing connections draw on. */
+  /**
+   * A port that is free now, from below the range that outgoing connections draw on. Test classes
+   * run side by side, and a port may be idle while its process restarts. So each test JVM has a
+   * range of its own, which it hands out in turn.
+   */
   public static int freePort() {
     while (true) {
-      int port = ThreadLocalRandom.current().nextInt(10_000, 12_000);
+      int port = FIRST_PORT + PORTS_DRAWN.getAndIncrement() % PORTS_PER_JVM;
       try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
         return port;
       } catch (IOException _) {
@@ -137,7 +145,10 @@ public final class TestCluster implements AutoCloseable {
 
   /** Kills the running processes whose names pass, as in a crash, and waits until they are gone. */
   public void kill(Predicate<String> name) {
-    List<ProcessHandle> victims = processes(name);
+    kill(processes(name));
+  }
+
+  public static void kill(List<ProcessHandle> victims) {
     assertThat(victims).isNotEmpty().allMatch(ProcessHandle::destroyForcibly);
     victims.forEach(victim -> victim.onExit().join());
   }
@@ -149,7 +160,7 @@ public final class TestCluster implements AutoCloseable {
     return process;
   }
 
-  private List<ProcessHandle> processes(Predicate<String> name) {
+  public List<ProcessHandle> processes(Predicate<String> name) {
     return status()
         .path("processes")
         .valueStream()

@@ -31,7 +31,7 @@ final class BucketTest {
 
   @Test
   void onlyTheClustersOwnProcessesWriteToItsBucket() throws Exception {
-    try (TestCluster original = TestCluster.reopen(StoredFiles::unpack)) {
+    try (TestCluster original = TestCluster.reopen(StoredFiles.VERSION_1::unpack)) {
       Path backups = original.folder().resolve("backups");
       original.run("backup", "--to", backups).succeeded();
       refusesAMistypedBucket(original, backups);
@@ -51,7 +51,7 @@ final class BucketTest {
 
   @Test
   void aReplacementLeavesTheOldClustersBackupsAlone() throws IOException {
-    StoredFiles.unpack(scratch, 0);
+    StoredFiles.VERSION_1.unpack(scratch, 0);
     Path backups = scratch.resolve("backups");
     List<Path> before = files(backups);
     try (TestCluster replacement = TestCluster.start(StoredFiles.PARTITIONS)) {

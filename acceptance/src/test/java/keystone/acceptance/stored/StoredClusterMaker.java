@@ -13,18 +13,22 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /**
- * Writes the stored cluster anew. It is no part of the suite: {@code keystone fixture} runs it.
- * After a release, keep that release's archive and its test, and make another beside it.
+ * Writes the archive of the newest version in {@link StoredFiles}, which must not exist yet. It is
+ * no part of the suite: {@code keystone fixture} runs it.
  */
 @Timeout(300)
 final class StoredClusterMaker {
   @Test
   void make() throws IOException, InterruptedException {
+    StoredFiles version = List.of(StoredFiles.values()).getLast();
+    assertThat(version.archive()).as("a released archive never changes").doesNotExist();
     try (TestCluster cluster =
             TestCluster.start(StoredFiles.PARTITIONS, "--memory", "64m", "--disk-cache", 0);
-        StoredGraph graph = new StoredGraph(cluster)) {
+        StoredGraph graph = new StoredGraph(cluster, version)) {
       Path folder = cluster.folder();
       graph.writeSchema();
+      StoredFeatures features = new StoredFeatures(graph);
+      features.write();
       for (int round = 1; round <= StoredFiles.ROUNDS_IN_SEGMENTS; round++) {
         graph.writeRound(round);
         // A backup flushes every partition.
@@ -35,14 +39,16 @@ final class StoredClusterMaker {
       }
       graph.writeRound(StoredFiles.ROUNDS_IN_SEGMENTS + 1);
       graph.assertWhole(StoredFiles.ROUNDS_IN_SEGMENTS + 1);
-      cluster.kill(_ -> true);
+      List<ProcessHandle> processes = cluster.processes(_ -> true);
+      features.beginStagedDelete();
+      TestCluster.kill(processes);
 
       assertThat(String.join(" ", files(folder))).contains(".seg", ".idx", "/wal-", "/log-");
       Keystone.runProgram(
               "tar",
               "",
               "-czf",
-              StoredFiles.ARCHIVE,
+              version.archive(),
               "--owner=0",
               "--group=0",
               "--numeric-owner",

@@ -11,14 +11,17 @@ import keystone.acceptance.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** This build must open whole what an earlier one stored. */
 @Timeout(600)
 final class StoredClusterTest {
-  @Test
-  void theClusterOpensWholeAndTakesWrites() throws IOException {
-    try (TestCluster cluster = TestCluster.reopen(StoredFiles::unpack);
-        StoredGraph graph = new StoredGraph(cluster)) {
+  @ParameterizedTest
+  @EnumSource
+  void theClusterOpensWholeAndTakesWrites(StoredFiles version) throws InterruptedException {
+    try (TestCluster cluster = TestCluster.reopen(version::unpack);
+        StoredGraph graph = new StoredGraph(cluster, version)) {
       int rounds = StoredFiles.ROUNDS_IN_SEGMENTS + 1;
       graph.assertWhole(rounds);
       assertThatThrownBy(() -> graph.writeSample(rounds))
@@ -30,10 +33,26 @@ final class StoredClusterTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void itIsStillWholeAfterAKill(StoredFiles version) throws InterruptedException {
+    try (TestCluster cluster = TestCluster.reopen(version::unpack)) {
+      int rounds = StoredFiles.ROUNDS_IN_SEGMENTS + 1;
+      try (StoredGraph graph = new StoredGraph(cluster, version)) {
+        graph.assertWhole(rounds);
+      }
+      cluster.kill(_ -> true);
+      cluster.run("up").succeeded();
+      try (StoredGraph graph = new StoredGraph(cluster, version)) {
+        graph.assertWhole(rounds);
+      }
+    }
+  }
+
   @Test
-  void itsSegmentsAreRewrittenInTheBackground(@TempDir Path backups) throws IOException {
-    try (TestCluster cluster = TestCluster.reopen(StoredFiles::unpack);
-        StoredGraph graph = new StoredGraph(cluster)) {
+  void segmentsOfVersion1AreRewrittenInTheBackground(@TempDir Path backups) throws IOException, InterruptedException {
+    try (TestCluster cluster = TestCluster.reopen(StoredFiles.VERSION_1::unpack);
+        StoredGraph graph = new StoredGraph(cluster, StoredFiles.VERSION_1)) {
       do {
         cluster.run("backup", "--to", backups, "--keep", 1).succeeded();
       } while (hasReleasedObject(backups));
@@ -48,11 +67,12 @@ final class StoredClusterTest {
     }
   }
 
-  @Test
-  void itsBackupRestoresWhole(@TempDir Path stored) throws IOException {
-    StoredFiles.unpack(stored, 0);
+  @ParameterizedTest
+  @EnumSource
+  void itsBackupRestoresWhole(StoredFiles version, @TempDir Path stored) throws IOException, InterruptedException {
+    version.unpack(stored, 0);
     try (TestCluster cluster = TestCluster.start(StoredFiles.PARTITIONS);
-        StoredGraph graph = new StoredGraph(cluster)) {
+        StoredGraph graph = new StoredGraph(cluster, version)) {
       cluster.run("restore", "--from", stored.resolve("backups")).succeeded();
       graph.assertWhole(StoredFiles.ROUNDS_IN_SEGMENTS);
       assertThatThrownBy(() -> graph.writeSample(1)).hasMessageContaining("already been applied");

@@ -11,20 +11,37 @@ import java.util.stream.IntStream;
 import keystone.acceptance.Keystone;
 import keystone.acceptance.TestCluster;
 
-/** The committed archive of a stopped cluster's folder, with a backup of it in {@code backups}. */
-final class StoredFiles {
-  static final Path ARCHIVE = Keystone.HOME.resolve("acceptance/stored-cluster.tar.gz");
+/**
+ * The committed archives, one for each version of the formats. Each holds a killed cluster's
+ * folder, with a backup of it in {@code backups}.
+ */
+enum StoredFiles {
+  VERSION_1("stored-cluster.tar.gz"),
+  VERSION_2("stored-cluster-2.tar.gz");
+
   static final int PARTITIONS = 4;
 
   /** The backup was taken after so many rounds. One more is only in the logs. */
   static final int ROUNDS_IN_SEGMENTS = 2;
 
-  private StoredFiles() {}
+  private final String name;
+
+  StoredFiles(String name) {
+    this.name = name;
+  }
+
+  Path archive() {
+    return Keystone.HOME.resolve("acceptance").resolve(name);
+  }
+
+  boolean hasFeatures() {
+    return this != VERSION_1;
+  }
 
   /** Unpacks the cluster, and gives its processes ports that are free, the first proxy this one. */
-  static void unpack(Path folder, int boltPort) throws IOException {
+  void unpack(Path folder, int boltPort) throws IOException {
     Files.createDirectories(folder);
-    Keystone.runProgram("tar", "", "-xzf", ARCHIVE, "-C", folder).succeeded();
+    Keystone.runProgram("tar", "", "-xzf", archive(), "-C", folder).succeeded();
     changePorts(folder, boltPort);
   }
 

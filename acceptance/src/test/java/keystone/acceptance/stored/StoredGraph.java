@@ -55,8 +55,10 @@ final class StoredGraph implements AutoCloseable {
 
   private final TestCluster cluster;
   private final Driver root;
+  private final boolean hasFeatures;
 
-  StoredGraph(TestCluster cluster) {
+  StoredGraph(TestCluster cluster, StoredFiles version) {
+    this.hasFeatures = version.hasFeatures();
     this.cluster = cluster;
     this.root = signIn("root");
   }
@@ -101,14 +103,23 @@ final class StoredGraph implements AutoCloseable {
     writeSample(round);
   }
 
-  void assertWhole(int rounds) {
-    assertThat(ask("MATCH (n) RETURN count(n)", 0)).isEqualTo(list(ACCOUNTS + 1 + 2L * rounds));
+  void assertWhole(int rounds) throws InterruptedException {
+    long vertices = ACCOUNTS + 1 + 2L * rounds;
+    List<String> constraints = List.of("account_key", "sample_key");
+    List<String> timedTypes = List.of("PAID");
+    if (hasFeatures) {
+      new StoredFeatures(this).assertWhole();
+      vertices += StoredFeatures.PEOPLE;
+      constraints = List.of("account_key", "emails", "person_key", "sample_key", "shop_key");
+      timedTypes = List.of("LOGIN", "ORDERED", "PAID");
+    }
+    assertThat(ask("MATCH (n) RETURN count(n)", 0)).isEqualTo(list(vertices));
     assertThat(ask("MATCH (d:Draft) RETURN d.round", 0)).isEqualTo(list(rounds));
     assertThat(ask("SHOW CONSTRAINTS YIELD name RETURN name ORDER BY name", 0))
-        .containsExactly(Values.value("account_key"), Values.value("sample_key"));
+        .map(Value::asString).isEqualTo(constraints);
     assertThat(ask("MATCH (:Account {id: 0})-[s:SAW]->() RETURN s.n ORDER BY s.n", 0))
         .isEqualTo(list(LongStream.rangeClosed(rounds + 1, SIGHTINGS).toArray()));
-    assertThat(ask("CALL keystone.timeProperties()", 0)).containsExactly(Values.value("PAID"));
+    assertThat(ask("CALL keystone.timeProperties()", 0)).map(Value::asString).containsExactlyInAnyOrderElementsOf(timedTypes);
     for (int round = 1; round <= rounds; round++) {
       assertPayments(round, round == rounds);
       assertSample(round);
@@ -181,7 +192,7 @@ final class StoredGraph implements AutoCloseable {
     var _ = ask(cypher, round);
   }
 
-  private List<Value> ask(String cypher, int round) {
+  List<Value> ask(String cypher, int round) {
     try (Session session = root.session()) {
       return session.run(cypher, parameters(round)).list(row -> row.get(0));
     }

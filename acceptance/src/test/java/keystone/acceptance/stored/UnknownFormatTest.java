@@ -38,7 +38,7 @@ final class UnknownFormatTest {
 
   @BeforeEach
   void unpack() throws IOException {
-    StoredFiles.unpack(folder, TestCluster.freePort());
+    StoredFiles.VERSION_1.unpack(folder, TestCluster.freePort());
   }
 
   @ParameterizedTest
