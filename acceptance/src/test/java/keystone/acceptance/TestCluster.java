@@ -27,7 +27,8 @@ import org.neo4j.driver.Session;
  */
 public final class TestCluster implements AutoCloseable {
   private static final int PORTS_PER_JVM = 250;
-  private static final int FIRST_PORT = 16_000 + PORTS_PER_JVM * (Integer.getInteger("keystone.fork", 0) % 64);
+  private static final int FIRST_PORT =
+      16_000 + PORTS_PER_JVM * (Integer.getInteger("keystone.fork", 0) % 64);
   private static final AtomicInteger PORTS_DRAWN = new AtomicInteger();
 
   private final Scratch scratch;

@@ -50,7 +50,8 @@ final class StoredClusterTest {
   }
 
   @Test
-  void segmentsOfVersion1AreRewrittenInTheBackground(@TempDir Path backups) throws IOException, InterruptedException {
+  void segmentsOfVersion1AreRewrittenInTheBackground(@TempDir Path backups)
+      throws IOException, InterruptedException {
     try (TestCluster cluster = TestCluster.reopen(StoredFiles.VERSION_1::unpack);
         StoredGraph graph = new StoredGraph(cluster, StoredFiles.VERSION_1)) {
       do {
@@ -69,7 +70,8 @@ final class StoredClusterTest {
 
   @ParameterizedTest
   @EnumSource
-  void itsBackupRestoresWhole(StoredFiles version, @TempDir Path stored) throws IOException, InterruptedException {
+  void itsBackupRestoresWhole(StoredFiles version, @TempDir Path stored)
+      throws IOException, InterruptedException {
     version.unpack(stored, 0);
     try (TestCluster cluster = TestCluster.start(StoredFiles.PARTITIONS);
         StoredGraph graph = new StoredGraph(cluster, version)) {

@@ -116,10 +116,13 @@ final class StoredGraph implements AutoCloseable {
     assertThat(ask("MATCH (n) RETURN count(n)", 0)).isEqualTo(list(vertices));
     assertThat(ask("MATCH (d:Draft) RETURN d.round", 0)).isEqualTo(list(rounds));
     assertThat(ask("SHOW CONSTRAINTS YIELD name RETURN name ORDER BY name", 0))
-        .map(Value::asString).isEqualTo(constraints);
+        .map(Value::asString)
+        .isEqualTo(constraints);
     assertThat(ask("MATCH (:Account {id: 0})-[s:SAW]->() RETURN s.n ORDER BY s.n", 0))
         .isEqualTo(list(LongStream.rangeClosed(rounds + 1, SIGHTINGS).toArray()));
-    assertThat(ask("CALL keystone.timeProperties()", 0)).map(Value::asString).containsExactlyInAnyOrderElementsOf(timedTypes);
+    assertThat(ask("CALL keystone.timeProperties()", 0))
+        .map(Value::asString)
+        .containsExactlyInAnyOrderElementsOf(timedTypes);
     for (int round = 1; round <= rounds; round++) {
       assertPayments(round, round == rounds);
       assertSample(round);

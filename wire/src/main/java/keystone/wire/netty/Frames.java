@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Frames {
   private static final int MAGIC = 0x4E54534B;
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
   private static final int KEPT_BUFFER_BYTES = 2 << 20;
 
   private byte[] bytes = new byte[1024];

@@ -173,7 +173,7 @@ final class NettyNetworkTest {
     }
     Frames frames = new Frames();
     frames.append(Unpooled.wrappedBuffer(stream.toArray()));
-    assertThatThrownBy(frames::next).hasMessage("it speaks wire version 1, and this build only 2");
+    assertThatThrownBy(frames::next).hasMessage("it speaks wire version 1, and this build only 3");
   }
 
   @Test
