@@ -352,7 +352,8 @@ public final class Jobs {
     }
     term.hasRunJobs = true;
     long number = running.start();
-    String prefix = sweeps.layout().jobPrefix(primary.partition(), primary.term(), number);
+    long nonce = node.loop().random().nextLong();
+    String prefix = sweeps.layout().jobPrefix(primary.partition(), primary.term(), number, nonce);
     job.apply(prefix)
         .whenComplete((edit, failure) ->
             node.loop()

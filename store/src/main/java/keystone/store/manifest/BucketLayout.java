@@ -6,8 +6,8 @@ import java.util.List;
  * Names a cluster's objects, so that none is ever used twice (F3).
  *
  * <pre>
- * HH/CLUSTER/pPARTITION/TERM-JOB-TENURE-...      what a primary makes
- * H/CLUSTER/import/SESSION/PARTITION-TENURE-...  what an importing process uploads (C3)
+ * HH/CLUSTER/pPARTITION/TERM-JOB-TENURE-NONCE-...      what a primary makes
+ * H/CLUSTER/import/SESSION/PARTITION-TENURE-NONCE-...  what an importing process uploads (C3)
  * </pre>
  *
  * <p>H is a hex digit of the partition, the lowest first. S3 limits the requests for each prefix,
@@ -15,12 +15,16 @@ import java.util.List;
  * that ends costs a listing for each of their prefixes. Release 0.1.0 wrote neither the digits nor
  * the tenure.
  *
+ * <p>A cluster that is put back to a snapshot of its folders repeats everything but the random
+ * nonce, and backups and disk caches know an object by its name. Older names have no nonce.
+ *
  * @param tenure that of the bucket's claim (B5). Copies of a cluster repeat its terms and sessions
  */
 public record BucketLayout(long clusterId, int tenure) {
   /** The start of the names of one job's objects. A term's one primary numbers its jobs. */
-  public String jobPrefix(int partition, long term, long job) {
-    return partitionFolders(partition).getFirst() + term + "-" + job + "-" + tenure + "-";
+  public String jobPrefix(int partition, long term, long job, long nonce) {
+    String folder = partitionFolders(partition).getFirst();
+    return folder + term + "-" + job + "-" + tenure + "-" + field(nonce);
   }
 
   /** Where a partition's primaries put objects now, and where they did in release 0.1.0. */
@@ -29,7 +33,15 @@ public record BucketLayout(long clusterId, int tenure) {
     return List.of("%x%x/".formatted(partition % 16, partition / 16 % 16) + folder, folder);
   }
 
-  /** The start of the names that a session uploads, for this partition's primary to sweep. */
+  /** The start of the names of the segments and index files that a session uploads. */
+  public String uploadPrefix(long session, int partition, long nonce) {
+    return importPrefix(session, partition) + field(nonce);
+  }
+
+  /**
+   * The start of all that a session uploads for this partition's primary to sweep. By itself it
+   * serves for messages, whose names the other processes of an import must be able to work out.
+   */
   public String importPrefix(long session, int partition) {
     return importFolders(session, partition).getFirst() + partition + "-" + tenure + "-";
   }
@@ -38,6 +50,10 @@ public record BucketLayout(long clusterId, int tenure) {
   public List<String> importFolders(long session, int partition) {
     String folder = "%016x/import/%d/".formatted(clusterId, session);
     return List.of("%x/".formatted(partition % 16) + folder, folder);
+  }
+
+  private static String field(long nonce) {
+    return Long.toUnsignedString(nonce, Character.MAX_RADIX) + "-";
   }
 
   static boolean isImported(String name) {
