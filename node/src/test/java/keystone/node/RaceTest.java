@@ -255,6 +255,7 @@ final class RaceTest {
             from.incarnation(),
             Heartbeat.Phase.READY,
             image.version(),
+            0,
             List.of(resign, resign),
             List.of()));
     assertThat(cluster.image().placement(0).epoch()).isEqualTo(before.epoch() + 1);

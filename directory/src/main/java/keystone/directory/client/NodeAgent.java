@@ -250,6 +250,7 @@ public final class NodeAgent {
               incarnation,
               phase,
               image.version(),
+              MILLISECONDS.toSeconds(loop.epochMillis()),
               requests,
               complaints));
     }

@@ -10,6 +10,7 @@ import keystone.wire.Message;
  * last.
  *
  * @param incarnation 0 from a process that is not registered yet, and only wants the image
+ * @param clockSeconds its time of day, since 1970, which vouches for the members' (E2)
  */
 public record Heartbeat(
     Witness witness,
@@ -17,6 +18,7 @@ public record Heartbeat(
     int incarnation,
     Phase phase,
     long imageVersion,
+    long clockSeconds,
     List<PartitionRequest> requests,
     List<Complaint> complaints)
     implements Message {
@@ -43,6 +45,7 @@ public record Heartbeat(
         in.readVarInt(),
         in.readEnum(Phase.values()),
         in.readVarLong(),
+        in.readSignedVarLong(),
         in.readList(PartitionRequest::read),
         in.readList(Complaint::read));
   }
@@ -54,6 +57,7 @@ public record Heartbeat(
     out.writeVarInt(incarnation);
     out.writeEnum(phase);
     out.writeVarLong(imageVersion);
+    out.writeSignedVarLong(clockSeconds);
     out.writeList(requests, PartitionRequest::write);
     out.writeList(complaints, Complaint::write);
   }
