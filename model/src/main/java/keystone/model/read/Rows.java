@@ -3,6 +3,8 @@ package keystone.model.read;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import keystone.model.Direction;
 import keystone.model.PropertyMap;
 import keystone.model.column.ValueColumn;
@@ -59,6 +61,38 @@ public final class Rows {
     }
     wholeRows = in.readList(PropertyMap::read);
     starts = in.readOptional(VertexColumn::read);
+  }
+
+  /** Takes some rows of another chunk, but none of its groups. */
+  private Rows(Rows all, int[] rows) {
+    vertices = all.vertices.size() == 0 ? all.vertices : all.vertices.gather(rows, rows.length);
+    edgeIds = all.edgeIds.size() == 0 ? all.edgeIds : all.edgeIds.gather(rows, rows.length);
+    properties = new ValueColumn[all.properties.length];
+    Arrays.setAll(properties, i -> all.properties[i].gather(rows, rows.length));
+    wholeRows = new ArrayList<>();
+    for (int i = 0; i < rows.length && !all.wholeRows.isEmpty(); i++) {
+      wholeRows.add(all.wholeRows.get(rows[i]));
+    }
+    starts = all.starts == null ? null : all.starts.gather(rows, rows.length);
+    groups = new int[all.groupCount * FIELDS];
+  }
+
+  /** A chunk of the rows that pass, in their groups. Not for a chunk of counts. */
+  public Rows select(IntPredicate passes) {
+    int[] rows = IntStream.range(0, size()).filter(passes).toArray();
+    if (rows.length == size()) {
+      return this;
+    }
+    Rows selected = new Rows(this, rows);
+    int taken = 0;
+    for (int group = 0; group < groupCount; group++) {
+      int before = taken;
+      while (taken < rows.length && rows[taken] < end(group)) {
+        taken++;
+      }
+      selected.endGroup(input(group), type(group), direction(group), taken - before);
+    }
+    return selected;
   }
 
   public static Rows read(ByteReader in) {

@@ -1,9 +1,11 @@
 package keystone.query.read;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import keystone.model.catalog.Catalog;
+import keystone.model.column.VertexColumn;
 import keystone.model.column.VertexSet;
 import keystone.model.read.Filter;
 import keystone.model.read.Limit;
@@ -11,6 +13,7 @@ import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
+import keystone.model.read.Wanted;
 import keystone.query.batch.Batch;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Execution;
@@ -55,7 +58,17 @@ final class Expansion {
     this.needed = needed;
     this.batch = batch;
     this.sources = sources;
-    this.input = sources.input();
+    this.input = sources.input().wanting(wanted());
+  }
+
+  private Wanted wanted() {
+    if (hop.into() || hop.farLabel() != ReadSpec.ANY_LABEL) {
+      return Wanted.EVERYTHING;
+    }
+    // Far ends and ids may be read all the same, to tell self-loops and repeats.
+    return needed.isAnonymous() && hop.filters().isEmpty() && hop.bound() == null
+        ? Wanted.DEGREES
+        : Wanted.labelled(hop.farLabels());
   }
 
   /** Returns false if no more rows are wanted. */
@@ -106,11 +119,12 @@ final class Expansion {
     if (pairs.size() < few.size() * PAIRS_WORTH_COUNTING) {
       return true;
     }
-    long edges = degree(few, farSide);
+    BitSet otherLabels = labelsOf(pairs.side(!farSide).vertices());
+    long edges = degree(few, farSide, otherLabels);
     wholeLists = edges <= (long) pairs.size() * EDGES_PER_LOOKUP;
     if (wholeLists) {
       reversed = farSide;
-      input = ReadInput.of(few.vertices());
+      input = ReadInput.of(few.vertices()).wanting(Wanted.labelled(otherLabels));
       // Whichever is smaller travels: the lists to the proxy, or the other side to the lists.
       farEnds = edges > 2L * pairs.side(!farSide).size() ? pairs.side(!farSide) : null;
     } else if (!farSide) {
@@ -120,7 +134,15 @@ final class Expansion {
     return edges > 0;
   }
 
-  private long degree(VertexSet vertices, boolean farSide) {
+  private static BitSet labelsOf(VertexColumn vertices) {
+    BitSet labels = new BitSet();
+    for (int row = 0; row < vertices.size(); row++) {
+      labels.set(vertices.label(row));
+    }
+    return labels;
+  }
+
+  private long degree(VertexSet vertices, boolean farSide, BitSet otherLabels) {
     EdgeSlots edge = hop.edge();
     ReadSpec spec =
         new ReadSpec.Expand(
@@ -133,7 +155,9 @@ final class Expansion {
             null,
             Limit.NONE,
             Projection.COUNT);
-    try (Read read = execution.open(spec, ReadInput.of(vertices.vertices()))) {
+    ReadInput counted =
+        ReadInput.of(vertices.vertices()).wanting(new Wanted(null, otherLabels, true));
+    try (Read read = execution.open(spec, counted)) {
       long edges = 0;
       for (long count : Sweep.countByInput(read, vertices.size())) {
         edges += count;

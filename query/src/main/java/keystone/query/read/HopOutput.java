@@ -21,6 +21,11 @@ record HopOutput(
 
   /** Whether only the number of edges matters. */
   boolean isEmpty() {
-    return !far && !id && !type && !direction && !wholeRow && propertyCount == 0;
+    return isAnonymous() && !type && !direction;
+  }
+
+  /** Whether only the number of edges of each type and direction matters. */
+  boolean isAnonymous() {
+    return !far && !id && !wholeRow && propertyCount == 0;
   }
 }

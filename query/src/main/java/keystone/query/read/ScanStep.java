@@ -106,7 +106,8 @@ public final class ScanStep extends StreamingStep {
             : properties.limit(firstRows, firstRows.count().applyAsLong(execution), execution);
     try (Read read =
         execution.open(
-            scanned.spec(execution, filters, limit, tokens, countOnly), ReadInput.NONE)) {
+            scanned.spec(execution, filters, limit, tokens, countOnly),
+            ReadInput.NONE.wanting(scanned.wanted()))) {
       if (countOnly) {
         long[] count = Sweep.countByInput(read, 1);
         return Sweep.emitCounts(batch, new int[batch.size()], batch.weights(), count, next);

@@ -10,6 +10,7 @@ import keystone.model.read.Limit;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
+import keystone.model.read.Wanted;
 import keystone.query.batch.Batch;
 import keystone.query.batch.ColumnBuilder;
 import keystone.query.batch.Columns;
@@ -21,10 +22,12 @@ public final class ScannedEdges implements Scanned {
   private final String name;
   private final EdgeSlots edge;
   private final List<PushedFilter> filters;
+  private final Wanted wanted;
   private IntList live = IntList.of();
 
   /** Takes an outgoing edge of one type. The name is only for EXPLAIN. */
-  public ScannedEdges(String name, EdgeSlots edge, List<PushedFilter> filters) {
+  public ScannedEdges(String name, EdgeSlots edge, List<PushedFilter> filters, Wanted wanted) {
+    this.wanted = wanted;
     this.name = name;
     this.edge = edge;
     this.filters = filters;
@@ -38,6 +41,11 @@ public final class ScannedEdges implements Scanned {
   @Override
   public List<PushedFilter> filters() {
     return filters;
+  }
+
+  @Override
+  public Wanted wanted() {
+    return wanted;
   }
 
   @Override

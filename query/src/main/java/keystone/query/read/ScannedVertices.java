@@ -7,6 +7,7 @@ import keystone.model.read.Limit;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
+import keystone.model.read.Wanted;
 import keystone.query.batch.Batch;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Execution;
@@ -15,9 +16,11 @@ import keystone.query.execution.Execution;
 public final class ScannedVertices implements Scanned {
   private final int label;
   private final VertexRead target;
+  private final Wanted wanted;
   private boolean verticesNeeded;
 
-  public ScannedVertices(int label, VertexRead target) {
+  public ScannedVertices(int label, VertexRead target, Wanted wanted) {
+    this.wanted = wanted;
     this.label = label;
     this.target = target;
   }
@@ -30,6 +33,11 @@ public final class ScannedVertices implements Scanned {
   @Override
   public List<PushedFilter> filters() {
     return target.filters();
+  }
+
+  @Override
+  public Wanted wanted() {
+    return wanted;
   }
 
   @Override
