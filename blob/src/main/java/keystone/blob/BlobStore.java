@@ -46,6 +46,9 @@ public interface BlobStore extends AutoCloseable {
     return this;
   }
 
+  /** Sets who is asked before a change follows a failure. Call it on the {@link #origin}. */
+  default void guardWrites(WriteGuard guard) {}
+
   /** The servers that hold the objects, in order. */
   default List<Endpoint> endpoints() {
     return List.of(new Endpoint("", "the blob store", origin()));

@@ -17,6 +17,7 @@ import keystone.blob.BlobUpload;
 import keystone.blob.Endpoint;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
+import keystone.blob.WriteGuard;
 import keystone.wire.netty.NettyLoop;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.model.S3Object;
@@ -36,6 +37,7 @@ public final class S3BlobStore implements BlobStore {
   private final NettyLoop loop;
   private final boolean ownsLoop;
   private final List<S3Errors> byEndpoint;
+  private final List<GuardedEndpoint> guarded;
   private final Map<URI, ObjectClient> objectClients = new HashMap<>();
 
   private final Executor starter = task -> Thread.ofVirtual().name("s3-request").start(task);
@@ -46,6 +48,8 @@ public final class S3BlobStore implements BlobStore {
     this.loop = loop;
     this.ownsLoop = ownsLoop;
     this.settings = settings;
+    this.guarded =
+        IntStream.range(0, settings.endpoints().size()).mapToObj(GuardedEndpoint::new).toList();
     this.byEndpoint =
         settings.endpoints().stream()
             .map(at -> new S3Errors(new Route(at, settings.bucket()), settings.credentials()))
@@ -74,17 +78,22 @@ public final class S3BlobStore implements BlobStore {
   public CompletableFuture<Void> put(String name, ByteBuffer content, Priority priority) {
     ByteBuffer body = content.slice();
     return Retries.of(() ->
-        send(Exchange.put(name, body), timeoutMillisFor(body.remaining()), 0).thenRun(() -> {}));
+        guardedFor(name)
+            .put(name, () -> send(Exchange.put(name, body), timeoutMillisFor(body.remaining()), 0))
+            .thenRun(() -> {}));
   }
 
   @Override
   public BlobUpload upload(String name, Priority priority) {
-    return new S3Upload(sdk(endpointOf(name)), this, settings.bucket(), name);
+    return guardedFor(name)
+        .guard(name, new S3Upload(sdk(endpointOf(name)), this, settings.bucket(), name));
   }
 
   @Override
   public CompletableFuture<Void> delete(String name) {
-    return Retries.of(() -> send(Exchange.delete(name), timeoutMillisFor(0), 0)).thenRun(() -> {});
+    return Retries.of(() ->
+            guardedFor(name).change(() -> send(Exchange.delete(name), timeoutMillisFor(0), 0)))
+        .thenRun(() -> {});
   }
 
   @Override
@@ -106,6 +115,11 @@ public final class S3BlobStore implements BlobStore {
     return settings.endpoints().stream()
         .map(at -> new Endpoint(settings.bucket(), at.toString(), open(settings.onlyAt(at), loop)))
         .toList();
+  }
+
+  @Override
+  public void guardWrites(WriteGuard guard) {
+    guarded.forEach(endpoint -> endpoint.setGuard(guard));
   }
 
   @Override
@@ -170,6 +184,10 @@ public final class S3BlobStore implements BlobStore {
     S3Errors errors = byEndpoint.get(endpointOf(name));
     return objectClients.computeIfAbsent(
         errors.route().bucket(), at -> new ObjectClient(at, settings.region(), errors, loop));
+  }
+
+  private GuardedEndpoint guardedFor(String name) {
+    return guarded.get(endpointOf(name));
   }
 
   private int endpointOf(String name) {

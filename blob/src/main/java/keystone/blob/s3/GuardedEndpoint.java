@@ -1,0 +1,85 @@
+package keystone.blob.s3;
+
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import keystone.blob.BlobException;
+import keystone.blob.BlobUpload;
+import keystone.blob.WriteGuard;
+import org.jspecify.annotations.Nullable;
+
+/** Holds back the changes to one server after a failure, until its guard has confirmed it. */
+final class GuardedEndpoint {
+  private final int position;
+  private final AtomicLong failures = new AtomicLong();
+  private final AtomicLong confirmedFailures = new AtomicLong();
+  private volatile WriteGuard guard = WriteGuard.NONE;
+
+  GuardedEndpoint(int position) {
+    this.position = position;
+  }
+
+  void setGuard(WriteGuard guard) {
+    this.guard = guard;
+  }
+
+  /** Makes one attempt at a change. */
+  <T> CompletableFuture<T> change(Supplier<CompletableFuture<T>> attempt) {
+    return failures.get() == confirmedFailures.get()
+        ? watch(attempt.get())
+        : confirm().thenCompose(_ -> watch(attempt.get()));
+  }
+
+  /** Makes one attempt at storing an object. */
+  <T> CompletableFuture<T> put(String name, Supplier<CompletableFuture<T>> attempt) {
+    return change(() ->
+        attempt
+            .get()
+            .whenComplete((_, failure) -> {
+              if (isSilence(failure)) {
+                guard.unanswered(name);
+              }
+            }));
+  }
+
+  /** The parts of an upload go through the SDK, whose failures are not seen here. */
+  BlobUpload guard(String name, BlobUpload upload) {
+    return new BlobUpload() {
+      @Override
+      public CompletableFuture<Void> write(ByteBuffer part) {
+        return upload.write(part);
+      }
+
+      @Override
+      public CompletableFuture<Void> finish() {
+        return Retries.of(() -> confirm()).thenCompose(_ -> put(name, upload::finish));
+      }
+
+      @Override
+      public CompletableFuture<Void> abort() {
+        return upload.abort();
+      }
+    };
+  }
+
+  private CompletableFuture<Void> confirm() {
+    long seen = failures.get();
+    return guard
+        .confirm(position)
+        .thenRun(() -> confirmedFailures.accumulateAndGet(seen, Math::max));
+  }
+
+  private <T> CompletableFuture<T> watch(CompletableFuture<T> request) {
+    return request.whenComplete((_, failure) -> {
+      if (isSilence(failure)) {
+        failures.incrementAndGet();
+      }
+    });
+  }
+
+  private static boolean isSilence(@Nullable Throwable failure) {
+    BlobException.Kind kind = failure == null ? null : BlobException.of(failure).kind();
+    return kind == BlobException.Kind.UNAVAILABLE || kind == BlobException.Kind.TIMED_OUT;
+  }
+}
