@@ -1,5 +1,6 @@
 package keystone.query.plan;
 
+import keystone.model.read.ReadSpec;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -69,6 +70,7 @@ final class MergePlanner {
     List<NewElement> create =
         new CreatePlanner(builder)
             .add(pattern, name -> match.slotOf(match.scope.get(name).value(), name));
+    forgetUncertainLabels(pattern, bound);
     builder.markWritten();
 
     boolean undirected =
@@ -100,6 +102,19 @@ final class MergePlanner {
             new MergePlan(
                 match.pipeline, create, onCreate, onMatch, byKey, batched, unorderedEnds)));
     Patterns.bindPath(builder, pattern);
+  }
+
+  /** A vertex that is matched need not be identified by the label that a new one would get. */
+  private void forgetUncertainLabels(PathPattern pattern, List<String> bound) {
+    Set<String> seen = new HashSet<>(bound);
+    for (int i = 0; i < pattern.nodes().size(); i++) {
+      String name = Patterns.nodeName(pattern, i);
+      Binding.Vertex vertex = builder.vertex(name);
+      List<LabelExpression> tests = Stream.ofNullable(pattern.nodes().get(i).labels()).toList();
+      if (seen.add(name) && context.labels.soleLabel(tests) != vertex.label()) {
+        builder.scope.bind(name, new Binding.Vertex(vertex.slot(), ReadSpec.ANY_LABEL, false));
+      }
+    }
   }
 
   private @Nullable Expression evaluated(@Nullable Expression properties) {
