@@ -27,6 +27,18 @@ public class KeystoneException extends RuntimeException {
     return code;
   }
 
+  /**
+   * Whether the values that the statement met caused it, so that other rows may well succeed. Not
+   * so if the cause is load, a fault, rights, a quota or a change of the schema.
+   */
+  public boolean isFaultOfData() {
+    return switch (code) {
+      case SYNTAX, SEMANTIC, TYPE, ARGUMENT, ARITHMETIC, ENTITY_NOT_FOUND, CONSTRAINT_VIOLATED ->
+          true;
+      default -> false;
+    };
+  }
+
   @Override
   public String getMessage() {
     return String.valueOf(super.getMessage());

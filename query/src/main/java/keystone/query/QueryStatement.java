@@ -1,5 +1,6 @@
 package keystone.query;
 
+import keystone.query.plan.Plans;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -22,29 +23,34 @@ import keystone.query.result.RowSink;
 import keystone.query.result.Summary;
 import org.jspecify.annotations.Nullable;
 
-/** A query, and its plan for the latest edition of the catalog that it has met. */
+/** A query, and its plans. */
 final class QueryStatement implements PreparedStatement {
   private static final int MOST_NAMED = 20;
 
   private final CheckedStatement statement;
-  private final Query query;
+  
   private final List<String> columns;
   private final Purpose purpose;
   private final int sizeBytes;
-  private final Editions editions;
-  private volatile Planned latest;
+  private final Plans plans;
 
-  private record Planned(long edition, Plan plan) {}
-
-  QueryStatement(
+QueryStatement(
       CheckedStatement statement, Query query, Catalog catalog, Editions editions, int sizeBytes) {
-    this.editions = editions;
+    
     this.sizeBytes = sizeBytes;
     this.statement = statement;
-    this.query = query;
+    
     this.columns = query.columns();
     this.purpose = Purpose.of(statement, query);
-    this.latest = new Planned(editions.of(catalog), Plan.of(statement, query, catalog));
+    this.plans = Plans.of(statement, query, editions);
+    try {
+      plans.under(catalog);
+    } catch (KeystoneException e) {
+      // This catalog may be out of date, so only that of a run can refuse the statement.
+      if (e.code() != ErrorCode.CONSTRAINT_VIOLATED) {
+        throw e;
+      }
+    }
   }
 
   @Override
@@ -75,18 +81,17 @@ final class QueryStatement implements PreparedStatement {
   @Override
   public Summary run(
       Graph graph, Map<String, ? extends @Nullable Object> parameters, RowSink sink) {
-    Plan plan = planFor(graph.catalog());
-    if (statement.mode() == Mode.EXPLAIN) {
+    try { return runPlan(graph, parameters, sink); } catch (ArithmeticException e) { throw Execution.overflow(e); } catch (StackOverflowError tooDeep) { throw tooComplex(); } }
+
+private Summary runPlan(Graph graph, Map<String, ? extends @Nullable Object> parameters, RowSink sink) {
+Plan plan = plans.under(graph.catalog()); if (statement.mode() == Mode.EXPLAIN) {
       return new Summary(
           Map.of(), Explanation.of(plan, columns, null), null, plan.warnings(graph.catalog()));
     }
     checkGiven(plan.parameters(), parameters);
-    NewNames names = plan.newNames();
-    if (!names.isEmpty()) {
-      graph.createTokens(names.labels(), names.types(), names.properties());
-      plan = planFor(graph.catalog());
-    }
-    Profile profile = statement.mode() == Mode.PROFILE ? new Profile() : null;
+    plan = plans.readyFor(graph);
+
+Profile profile = statement.mode() == Mode.PROFILE ? new Profile() : null;
     try (Execution execution = new Execution(graph, plan.constantCount(), profile)) {
       for (int i = 0; i < plan.parameters().size(); i++) {
         execution.setConstant(i, parameters.get(plan.parameters().get(i)));
@@ -98,30 +103,17 @@ final class QueryStatement implements PreparedStatement {
           null,
           profile == null ? null : Explanation.of(plan, columns, profile),
           plan.warnings(execution.newestCatalog()));
-    } catch (ArithmeticException overflow) {
-      throw new KeystoneException(
-          ErrorCode.ARITHMETIC, "The result does not fit in an integer", overflow);
-    } catch (StackOverflowError tooDeep) {
-      throw tooComplex();
     }
-  }
+}
 
-  static KeystoneException tooComplex() {
+static KeystoneException tooComplex() {
     return new KeystoneException(
         ErrorCode.LIMIT_EXCEEDED, "The statement, or a value that it builds, is nested too deeply");
   }
 
-  private Plan planFor(Catalog catalog) {
-    long edition = editions.of(catalog);
-    Planned planned = latest;
-    if (planned.edition != edition) {
-      planned = new Planned(edition, Plan.of(statement, query, catalog));
-      latest = planned;
-    }
-    return planned.plan;
-  }
+  
 
-  static void checkGiven(List<String> needed, Map<String, ?> given) {
+static void checkGiven(List<String> needed, Map<String, ?> given) {
     for (String name : needed) {
       if (!given.containsKey(name)) {
         String missing =

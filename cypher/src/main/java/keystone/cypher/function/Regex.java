@@ -1,5 +1,6 @@
 package keystone.cypher.function;
 
+import keystone.model.value.ValueTooLarge;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import keystone.model.ErrorCode;
@@ -58,8 +59,7 @@ final class Regex {
   }
 
   private static KeystoneException tooComplex() {
-    return new KeystoneException(
-        ErrorCode.LIMIT_EXCEEDED, "The regular expression takes too many steps on this text");
+    return new ValueTooLarge( "The regular expression takes too many steps on this text");
   }
 
   /**

@@ -10,8 +10,7 @@ public final class RowLimit {
   private RowLimit() {}
 
   public static KeystoneException exceeded() {
-    return new KeystoneException(
-        ErrorCode.LIMIT_EXCEEDED,
+    return new ValueTooLarge(
         "The properties of one node or relationship cannot exceed " + (BYTES >> 20) + " MiB");
   }
 }

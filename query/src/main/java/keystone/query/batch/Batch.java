@@ -40,6 +40,13 @@ public final class Batch {
     this.parentRows = parentRows;
   }
 
+  /** A batch with these columns in its first slots, and no others. */
+  public static Batch of(int size, Column... columns) {
+    Batch batch = new Batch(size, columns.length);
+    System.arraycopy(columns, 0, batch.columns, 0, columns.length);
+    return batch;
+  }
+
   public int size() {
     return size;
   }

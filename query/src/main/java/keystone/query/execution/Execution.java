@@ -1,5 +1,7 @@
 package keystone.query.execution;
 
+import keystone.model.KeystoneException;
+import keystone.model.ErrorCode;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** The state of one run of one statement. Only that statement's fiber touches it. */
 public final class Execution implements Environment, AutoCloseable {
   private static final int ROWS_BETWEEN_CHECKPOINTS = 128;
-  private static final Object UNSET = new Object();
+  
 
   /** Tasks side by side all hold their memory at once, so they are kept few and small. */
   private static final int MAX_SIDE_BY_SIDE = 8;
@@ -32,11 +34,12 @@ public final class Execution implements Environment, AutoCloseable {
   private static final int MAX_SIDE_BY_SIDE_ROWS = 256;
 
   private final Graph first;
-  private final @Nullable Object[] constants;
+  
   private final @Nullable Profile profile;
   private final Memory memory;
   private Map<Counter, Long> committed = Map.of();
   private Graph graph;
+  private Constants constants;
   private @Nullable Catalog ofBatches;
   private @Nullable Entities entities;
   private @Nullable Mutations mutations;
@@ -48,8 +51,7 @@ public final class Execution implements Environment, AutoCloseable {
   public Execution(Graph graph, int constantCount, @Nullable Profile profile) {
     this.first = graph;
     this.graph = graph;
-    this.constants = new Object[constantCount];
-    Arrays.fill(constants, UNSET);
+    this.constants = new Constants(constantCount);
     this.profile = profile;
     this.memory = new Memory(graph);
   }
@@ -142,15 +144,30 @@ public final class Execution implements Environment, AutoCloseable {
   }
 
   public boolean hasConstant(int index) {
-    return constants[index] != UNSET;
+    return constants.has(index);
   }
 
   public @Nullable Object constant(int index) {
-    return constants[index];
+    return constants.get(index);
   }
 
   public void setConstant(int index, @Nullable Object value) {
-    constants[index] = value;
+    constants.set(index, value);
+  }
+
+  public Constants constants() {
+    return constants;
+  }
+
+  /** Runs a stage's plan, which has constants of its own. */
+  public void withConstants(Constants other, Runnable part) {
+    Constants own = constants;
+    constants = other;
+    try {
+      part.run();
+    } finally {
+      constants = own;
+    }
   }
 
   public Memory.Reservation reserve() {
@@ -221,6 +238,8 @@ public final class Execution implements Environment, AutoCloseable {
     try {
       part.run();
       return mutations == null ? Map.of() : mutations.complete();
+    } catch (ArithmeticException e) {
+      throw overflow(e);
     } finally {
       ofBatches = other.catalog();
       graph = ownGraph;
@@ -228,6 +247,12 @@ public final class Execution implements Environment, AutoCloseable {
       mutations = ownMutations;
       memory.writeOffDownTo(heldBytes);
     }
+  }
+
+  /** What the client is told when a count or a sum overflows. */
+  public static KeystoneException overflow(ArithmeticException cause) {
+    return new KeystoneException(
+        ErrorCode.ARITHMETIC, "The result does not fit in an integer", cause);
   }
 
   @Nullable Profile profile() {

@@ -102,8 +102,15 @@ public final class Pipeline {
 
   /** Runs once for all these rows. Each output row's origin says which of them it came from. */
   public void run(Execution execution, Batch rows, Sink output) {
-    execution.checkpoint();
     Batch argument = rows.asArgument();
+    Sink sink = open(execution, argument, output);
+    sink.accept(argument);
+    sink.finish();
+  }
+
+  /** Starts a run. The caller pushes rows that came from the argument, and finishes it. */
+  public Sink open(Execution execution, Batch argument, Sink output) {
+    execution.checkpoint();
     Profile profile = execution.profile();
     Sink sink = profile == null ? output : profile.returningToCaller(output);
     for (int i = steps.size() - 1; i >= 0; i--) {
@@ -114,7 +121,6 @@ public final class Pipeline {
               : profile.open(step, execution, argument, sink);
       sink = new ScopedSink(execution.memory(), widths.getOrDefault(step, 0), sink);
     }
-    sink.accept(argument);
-    sink.finish();
+    return sink;
   }
 }

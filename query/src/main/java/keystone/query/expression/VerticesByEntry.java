@@ -36,7 +36,7 @@ public record VerticesByEntry(Unique unique, List<Evaluator> choices, BitSet lab
     implements Evaluator {
   @Override
   public Column evaluate(Batch batch, Execution execution) {
-    requireReady(execution.catalog());
+    
     // An entry tells that a value is in use, even if its owner is never read.
     labels.stream().forEach(execution.graph()::requireReadable);
     Column[] values = Evaluator.evaluateAll(choices, batch, execution);
@@ -107,13 +107,6 @@ public record VerticesByEntry(Unique unique, List<Evaluator> choices, BitSet lab
     return List.copyOf(found);
   }
 
-  /** The batches of one statement share its plan, but each has a catalog of its own. */
-  private void requireReady(Catalog catalog) {
-    Unique current = catalog.unique(unique.id());
-    if (current == null || !current.isReady()) {
-      throw new KeystoneException(
-          ErrorCode.CONFLICT,
-          "The constraint " + unique.name() + " was dropped while the statement ran");
-    }
-  }
+  
+
 }

@@ -24,12 +24,16 @@ final class ReadSet {
       return;
     }
     soughtCount += vertices.size();
-    readMore = !spec.testsOnlyExistence() || soughtCount > MAX_SOUGHT;
-    if (readMore) {
-      sought.clear();
+    if (!spec.testsOnlyExistence() || soughtCount > MAX_SOUGHT) { addOther();
     } else {
       sought.add(vertices);
     }
+  }
+
+  /** Records that it has learned more than whether vertices exist. */
+  void addOther() {
+    readMore = true;
+    sought.clear();
   }
 
   /** Whether every read only tested the existence of vertices that pass. */

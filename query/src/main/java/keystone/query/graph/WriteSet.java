@@ -94,6 +94,14 @@ public final class WriteSet {
   }
 
   /**
+   * Records a test of labels that a vertex can gain or lose. While no vertex has ever done so, the
+   * catalog gives the answer with no read, but a rival can change it all the same.
+   */
+  public void noteLabelTest() {
+    reads.addOther();
+  }
+
+  /**
    * Whether the transaction has only tested the existence of vertices that it now holds. It commits
    * only if each test still gives the same answer, so it would make the same changes if it ran at
    * its commit version, and cannot lose another's update.

@@ -30,6 +30,17 @@ final class AssignmentPlanner {
    * For assignments whose rows alternate with those of others, as ON CREATE's do with ON MATCH's.
    */
   static Assignments plan(Builder builder, List<Assignment> assignments, List<Assignment> others) {
+    // A later row's values see the labels that an earlier row has changed.
+    for (Assignment assignment : assignments) {
+      if (assignment instanceof Assignment.SetLabels change) {
+        builder.context.labels.noteChange(
+            change,
+            change.target() instanceof Expression.Variable(String name)
+                    && builder.scope.get(name) instanceof Binding.Vertex vertex
+                ? vertex.label()
+                : ReadSpec.ANY_LABEL);
+      }
+    }
     List<Assignments.Item> items = new ArrayList<>();
     Mentions read = new Mentions();
     for (Assignment assignment : assignments) {
@@ -55,13 +66,9 @@ final class AssignmentPlanner {
         case Assignment.SetLabels change -> {
           items.add(new Assignments.OfLabels(target, change.labels(), change.present()));
           read.add(change.target());
-          builder.context.labels.noteChange(
-              change,
-              change.target() instanceof Expression.Variable(String name)
-                      && builder.scope.get(name) instanceof Binding.Vertex vertex
-                  ? vertex.label()
-                  : ReadSpec.ANY_LABEL);
-        }
+          
+
+}
         case Assignment.SetProperties(_, var value, boolean replace) ->
             items.add(
                 new Assignments.OfProperties(

@@ -1,5 +1,6 @@
 package keystone.query.plan;
 
+import keystone.query.write.InTransactionsStep;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,11 +37,18 @@ public final class Explanation {
 
   /** The pipeline's last step, or nothing if it has none. */
   private List<Map<String, Object>> describe(Pipeline pipeline) {
-    List<Map<String, Object>> input = List.of();
-    for (Step step : pipeline.isUsed() ? pipeline.steps() : List.<Step>of()) {
+    return pipeline.isUsed() ? describe(pipeline.steps(), List.of()) : List.of();
+  }
+
+  private List<Map<String, Object>> describe(List<Step> steps, List<Map<String, Object>> source) {
+    List<Map<String, Object>> input = source;
+    for (Step step : steps) {
       Step.Description description = step.describe();
       if (description != null) {
         input = List.of(describe(step, description, input));
+      }
+      if (step instanceof InTransactionsStep batches) {
+        input = describe(batches.stepsAfter(), input);
       }
     }
     return input;

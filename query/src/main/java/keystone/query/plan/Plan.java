@@ -1,5 +1,8 @@
 package keystone.query.plan;
 
+import java.util.BitSet;
+import java.util.function.Function;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import keystone.cypher.CheckedStatement;
@@ -19,23 +22,24 @@ import keystone.query.result.UnknownName;
  * A query, ready to run under one edition of the catalog. Immutable once made.
  *
  * @param parameters their names, in the order of the run's first constants
+ * @param inputs for a stage, the slots of its input that it reads
+ * @param testsChangeableLabels whether it asks for a label that a vertex can gain or lose
  * @param subqueries for EXPLAIN, the pipelines within each step's expressions
  */
 public record Plan(
     Pipeline pipeline,
     List<Evaluator> columns,
     List<String> parameters,
-    int constantCount,
-    NewNames newNames,
+    int constantCount, BitSet inputs, boolean testsChangeableLabels, NewNames newNames,
     List<UnknownName> unknownNames,
     Map<Step, List<Pipeline>> subqueries) {
 
-  /** Plans the query of a statement. */
-  public static Plan of(CheckedStatement statement, Query query, Catalog catalog) {
-    PlanContext context = new PlanContext(catalog, statement, query);
+  /** Makes the plan of some clauses, which return their columns. */
+  static Plan of(PlanContext context, Function<Builder, List<Binding>> clauses) {
     Builder builder = new Builder(context, null, new Scope(Map.of(), Map.of()));
-    List<Binding> columns = new QueryPlanner(builder).plan(query);
-    Demand demand =
+    List<Binding> columns = clauses.apply(builder);
+
+Demand demand =
         new Demand(columns.isEmpty() ? Demand.Duplicates.IGNORED : Demand.Duplicates.KEPT);
     for (Binding column : columns) {
       column.value().require(demand);
@@ -44,11 +48,13 @@ public record Plan(
       }
     }
     builder.pipeline.require(demand);
+    BitSet inputs = new BitSet();
+    Arrays.stream(demand.liveSlots()).forEach(inputs::set);
     return new Plan(
         builder.pipeline,
         columns.stream().map(Binding::value).toList(),
         context.parameters,
-        context.constantCount(),
+        context.constantCount(), inputs, context.testsChangeableLabels(),
         context.newNames,
         context.unknownNames(),
         context.subqueries);

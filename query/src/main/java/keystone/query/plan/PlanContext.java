@@ -1,5 +1,8 @@
 package keystone.query.plan;
 
+import java.util.function.Function;
+import keystone.model.catalog.Editions;
+import keystone.model.catalog.LabelMarks;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -28,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class PlanContext {
   private static final int MAX_WARNINGS = 20;
 
+  /** What stays the same each time that a statement, or a stage of it, is planned. */
+  record Source(CheckedStatement statement, Query query, Editions editions) {}
+
   final Catalog catalog;
   final Positions positions;
   final LabelPlanner labels;
@@ -51,15 +57,17 @@ final class PlanContext {
   final boolean mayMeetDeleted;
 
   private final Set<Optimisation> disabled;
-  private final Query query;
+  private final Source source;
   private final Set<UnknownName> namesRead = new LinkedHashSet<>();
   private @Nullable DataVariables dataVariables;
   private int constantCount;
   private int hiddenNames;
   private int firstFreshSlot;
+  private boolean testsChangeableLabels;
 
-  PlanContext(Catalog catalog, CheckedStatement statement, Query query) {
-    this.query = query;
+  PlanContext(Catalog catalog, Source source) {
+CheckedStatement statement = source.statement;
+this.source = source;
     this.catalog = catalog;
     this.labels = new LabelPlanner(catalog);
     this.disabled = statement.disabled();
@@ -68,7 +76,31 @@ final class PlanContext {
     this.parameters = statement.parameters().stream().sorted().toList();
     this.constantCount = parameters.size();
     this.deleteIsOnlyWrite =
-        query instanceof Query.Single(var clauses) && deleteIsOnlyWrite(clauses);
+        source.query instanceof Query.Single(var clauses) && deleteIsOnlyWrite(clauses);
+  }
+
+  /** Makes contexts for a stage, which inherits the constants and the hidden names so far. */
+  Function<Catalog, PlanContext> forStages() {
+    Source same = source;
+    int constants = constantCount;
+    int hidden = hiddenNames;
+    return other -> {
+      PlanContext stage = new PlanContext(other, same);
+      stage.constantCount = constants;
+      stage.hiddenNames = hidden;
+      return stage;
+    };
+  }
+
+  /** Takes in what the statement must know of a stage's plan. */
+  void include(Plan stage) {
+    newNames.addAll(stage.newNames());
+    namesRead.addAll(stage.unknownNames());
+    subqueries.putAll(stage.subqueries());
+  }
+
+  Editions editions() {
+    return source.editions;
   }
 
   private static boolean deleteIsOnlyWrite(List<Clause> clauses) {
@@ -92,7 +124,7 @@ final class PlanContext {
   /** Whether an expression of a clause is made of parameters and literals alone. */
   boolean isData(Expression expression) {
     if (dataVariables == null) {
-      dataVariables = new DataVariables(query);
+      dataVariables = new DataVariables(source.query);
     }
     return dataVariables.isData(expression);
   }
@@ -124,6 +156,23 @@ final class PlanContext {
   /** Notes names by which the statement reads vertices or edges. */
   void noteRead(UnknownName.Kind kind, List<String> names) {
     names.forEach(name -> namesRead.add(new UnknownName(kind, name)));
+  }
+
+  /** Notes a test of a vertex's labels, which the catalog alone may answer. */
+  void noteLabelTest(LabelExpression test) {
+    switch (test) {
+      case LabelExpression.Name(String name) ->
+          testsChangeableLabels |= !LabelMarks.hasKey(name, catalog);
+      case LabelExpression.AllOf(var parts) -> parts.forEach(this::noteLabelTest);
+      case LabelExpression.AnyOf(var parts) -> parts.forEach(this::noteLabelTest);
+      case LabelExpression.Not(var operand) -> noteLabelTest(operand);
+      case LabelExpression.Wildcard() -> testsChangeableLabels = true;
+      case LabelExpression.IdentifiedBy _ -> {}
+    }
+  }
+
+  boolean testsChangeableLabels() {
+    return testsChangeableLabels;
   }
 
   /** The first of those that the catalog lacks, and that the statement will not make. */

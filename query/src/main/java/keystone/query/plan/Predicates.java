@@ -59,9 +59,10 @@ final class Predicates {
     pattern.predicates.forEach(this::add);
     for (String node : pattern.nodes) {
       labelTests.put(node, labelTermsOf(node).stream().map(Predicates::labelsIn).toList());
-      labelTermsOf(node)
-          .forEach(
-              term -> builder.context.noteRead(UnknownName.Kind.LABEL, labelsIn(term).names()));
+      for (Term term : labelTermsOf(node)) {
+        builder.context.noteRead(UnknownName.Kind.LABEL, labelsIn(term).names());
+        builder.context.noteLabelTest(labelsIn(term));
+      }
     }
     if (builder.context.uses(Optimisation.PUSHED_FILTERS)) {
       pattern.nodes.stream().filter(fresh::contains).forEach(this::testMarks);

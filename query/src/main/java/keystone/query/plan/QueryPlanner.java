@@ -66,7 +66,7 @@ final class QueryPlanner {
         case Clause.Delete delete -> delete(delete);
         case Clause.Foreach foreach -> foreach(foreach);
         case Clause.CallSubquery call when call.batching() != null ->
-            inTransactions(call, call.batching(), !rest.isEmpty());
+            { new BatchesPlanner(builder).plan(call, call.batching(), List.copyOf(rest)); return; }
         case Clause.CallSubquery call -> call(call);
         case Clause.CallProcedure call -> call(call);
       }
@@ -74,7 +74,7 @@ final class QueryPlanner {
   }
 
   /** Within these clauses, a later row may meet a label that an earlier one has changed. */
-  private void noteLabelChanges(Clause clause) {
+  void noteLabelChanges(Clause clause) {
     if (clause instanceof Clause.Merge
         || clause instanceof Clause.Foreach
         || clause instanceof Clause.CallSubquery) {
@@ -176,33 +176,10 @@ final class QueryPlanner {
     builder.markWritten();
   }
 
-  private void inTransactions(
-      Clause.CallSubquery call, Clause.Batching batching, boolean followed) {
-    builder.markWritten();
-    List<Evaluator> imports =
-        call.imports().stream().map(name -> builder.scope.get(name).value()).toList();
-    Builder each = builder.nested(builder.scope.copy());
-    new QueryPlanner(each).call(call);
-    int status = batching.status() == null ? InTransactionsStep.NO_STATUS : builder.newSlot();
-    InTransactionsStep step =
-        new InTransactionsStep(
-            new Correlation(each.pipeline, false),
-            imports,
-            builder.constant(batching.rows()),
-            batching.onError(),
-            status);
-    builder.add(step);
-    builder.adopt(each, batching.onError() != Clause.OnError.FAIL);
-    if (followed) {
-      step.feeds(builder.scope.variables().values().stream().map(Binding::value).toList());
-    }
-    if (batching.status() != null) {
-      builder.scope.bind(batching.status(), new Binding.Value(new Slot(status)));
-    }
-    builder.markWritten();
-  }
+  
 
-  private void call(Clause.CallSubquery call) {
+/** Plans it to run in the transaction that it is in, whatever its batching. */
+void call(Clause.CallSubquery call) {
     Map<String, Binding> imports = new HashMap<>();
     call.imports().forEach(name -> imports.put(name, builder.scope.get(name)));
     Builder inner =

@@ -67,12 +67,9 @@ public final class Correlation {
     return more;
   }
 
-  /** The rows as they come out if the subquery was not run for them. */
-  public Batch withNulls(Batch batch) {
-    return join(batch, null, new int[0]);
-  }
+  
 
-  public Step.Description describe(String operator) {
+public Step.Description describe(String operator) {
     return new Step.Description(optional ? "Optional" + operator : operator, "", List.of(inner));
   }
 

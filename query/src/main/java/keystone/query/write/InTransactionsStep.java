@@ -1,137 +1,139 @@
 package keystone.query.write;
 
+import java.util.List;
+import keystone.query.execution.Demand;
+import java.util.LinkedHashMap;
+import keystone.model.ErrorCode;
+import keystone.cypher.ast.Clause;
+import keystone.query.execution.Evaluator;
 import java.util.ArrayList;
+import keystone.model.column.Column;
+import keystone.query.execution.Execution;
+import keystone.model.column.ValueColumn;
+import keystone.query.batch.Batch;
+import keystone.query.execution.Step;
+import java.util.stream.IntStream;
+import keystone.query.batch.Columns;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.stream.IntStream;
-import keystone.cypher.ast.Clause;
-import keystone.model.ErrorCode;
-import keystone.model.KeystoneException;
-import keystone.query.batch.Batch;
-import keystone.query.batch.Columns;
-import keystone.query.batch.RowBuffer;
-import keystone.query.execution.CarriedElements;
-import keystone.query.execution.Demand;
-import keystone.query.execution.Evaluator;
-import keystone.query.execution.Execution;
-import keystone.query.execution.Memory;
 import keystone.query.execution.Sink;
-import keystone.query.execution.Step;
+import keystone.query.execution.Memory;
 import keystone.query.expression.Constant;
+import keystone.query.batch.RowBuffer;
 import keystone.query.graph.Batches;
-import keystone.query.relational.Correlation;
-import org.jspecify.annotations.Nullable;
-
+import keystone.query.execution.Stage;
+import keystone.model.KeystoneException;
+import java.util.stream.LongStream;
+import static java.util.Objects.requireNonNull;
 /**
- * {@code CALL { } IN TRANSACTIONS}. Earlier clauses read one version, and their rows stream through
- * in batches, each of which commits by itself. Later clauses start once the last has, at a version
- * that has them all.
+ * {@code CALL { } IN TRANSACTIONS}, and the clauses after it. Earlier clauses read one version, and
+ * their rows stream through in batches, each of which commits by itself. Later clauses start once
+ * the last has, at a version that has them all.
+ *
+ * <p>The rows that it holds have slots of their own: the variables, then the CALL's columns, and
+ * then the status.
  */
 public final class InTransactionsStep implements Step {
-  public static final int NO_STATUS = -1;
+  private final List<Evaluator> variables;
+  private final Call call;
+  private final @Nullable Stage after;
+  private final int[] outputs;
+  private final int[] held;
+  private final int[] passedOn;
 
-  private final Correlation call;
-  private final List<Evaluator> imports;
-  private final Constant batchRows;
-  private final Clause.OnError onError;
-  private final int statusSlot;
-  private List<Evaluator> elementsAfter = List.of();
-  private int[] held = {};
-  private int[] passedOn = {};
-  private boolean needsRows;
+  /**
+   * What each batch does.
+   *
+   * @param stage is given the variables and the number of the row, and gives that number and its
+   *     columns
+   */
+  public record Call(
+      Stage stage, int columnCount, Constant rows, Clause.OnError onError, boolean reports) {}
 
   /**
    * Makes the step.
    *
-   * @param call the CALL, as it would run in one transaction
-   * @param imports the variables that it sees
+   * @param after null if no clause follows
+   * @param outputs the slots for the columns of those clauses
    */
   public InTransactionsStep(
-      Correlation call,
-      List<Evaluator> imports,
-      Constant batchRows,
-      Clause.OnError onError,
-      int statusSlot) {
+      List<Evaluator> variables, Call call, @Nullable Stage after, int[] outputs) {
+    this.variables = variables;
     this.call = call;
-    this.imports = imports;
-    this.batchRows = batchRows;
-    this.onError = onError;
-    this.statusSlot = statusSlot;
-  }
-
-  /** Says that clauses follow, and which variables they can see. */
-  public void feeds(List<Evaluator> variables) {
-    needsRows = true;
-    elementsAfter = variables;
+    this.after = after;
+    this.outputs = outputs;
+    BitSet needed = after == null ? new BitSet() : after.needs();
+    passedOn = needed.stream().toArray();
+    needed.or(call.stage.needs());
+    held = needed.get(0, variables.size()).stream().toArray();
   }
 
   @Override
   public void require(Demand demand) {
-    // A variable that no later step reads any part of need not be kept, or read again.
-    BitSet live = new BitSet();
-    Arrays.stream(demand.liveSlots()).forEach(live::set);
-    elementsAfter =
-        elementsAfter.stream()
-            .filter(variable ->
-                new Demand(Demand.Duplicates.KEPT).include(variable).slots().intersects(live))
-            .toList();
-    elementsAfter.forEach(variable -> variable.require(demand));
     demand.consumeAll(Demand.Duplicates.KEPT);
-    passedOn = demand.liveSlots();
-    if (statusSlot != NO_STATUS) {
-      demand.define(statusSlot);
-    }
-    call.require(demand);
-    imports.forEach(variable -> variable.require(demand));
-    held = demand.liveSlots();
+    Arrays.stream(outputs).forEach(demand::define);
+    Arrays.stream(held).forEach(slot -> variables.get(slot).require(demand));
   }
 
   @Override
   public Sink open(Execution execution, Batch argument, Sink next) {
-    if (!(batchRows.value(execution) instanceof Long rows && rows > 0)) {
+    if (!(call.rows.value(execution) instanceof Long rows && rows > 0)) {
       throw new KeystoneException(
           ErrorCode.ARGUMENT, "The size of a batch must be a positive integer");
     }
-    return new Run(execution, (int) Math.min(rows, Integer.MAX_VALUE), next);
+    return new Run(execution, (int) Math.min(rows, Integer.MAX_VALUE), argument.slotCount(), next);
   }
 
   @Override
   public Description describe() {
-    return call.describe("TransactionApply");
+    return new Description("TransactionApply", "", List.of(call.stage.pipeline()));
+  }
+
+  /** For EXPLAIN, the steps of the clauses that follow. */
+  public List<Step> stepsAfter() {
+    return after == null ? List.of() : after.pipeline().steps();
   }
 
   private final class Run implements Sink {
     private final Execution execution;
     private final Batches batches;
+    private final Stage.Run eachBatch;
     private final int size;
+    private final int outerSlotCount;
     private final Sink next;
+    private final int statusSlot = variables.size() + call.columnCount;
     private final RowBuffer input = new RowBuffer(held);
     private final RowBuffer output = new RowBuffer(passedOn);
     private final Memory.Reservation memory;
     private boolean broken;
 
-    Run(Execution execution, int size, Sink next) {
+    Run(Execution execution, int size, int outerSlotCount, Sink next) {
       this.execution = execution;
       this.batches = execution.batches();
+      this.eachBatch = call.stage.open(execution);
       this.size = size;
+      this.outerSlotCount = outerSlotCount;
       this.next = next;
       this.memory = execution.reserve();
     }
 
     @Override
     public boolean accept(Batch batch) {
-      for (int from = 0, to; from < batch.size(); from = to) {
-        to = from + Math.min(batch.size() - from, size - input.size());
-        input.add(batch.select(IntStream.range(from, to).toArray(), to - from));
+      Batch rows = new Batch(batch.size(), statusSlot + 1);
+      for (int slot : held) {
+        rows.set(slot, variables.get(slot).evaluate(batch, execution));
+      }
+      for (int from = 0, to; from < rows.size(); from = to) {
+        to = from + Math.min(rows.size() - from, size - input.size());
+        input.add(rows.select(IntStream.range(from, to).toArray(), to - from));
         if (input.size() == size) {
           commit(input.take());
         }
         memory.resize(input.sizeBytes() + output.sizeBytes());
       }
-      return needsRows || !broken;
+      return after != null || !broken;
     }
 
     @Override
@@ -140,31 +142,27 @@ public final class InTransactionsStep implements Step {
         commit(input.take());
         memory.resize(output.sizeBytes());
       }
-      if (needsRows) {
-        batches.readLatest(graph -> execution.within(graph, this::passOn));
-      } else {
-        next.finish();
+      if (after != null) {
+        Stage.Run rest = after.open(execution);
+        List<Batch> rows = output.size() == 0 ? List.of() : List.of(output.take());
+        batches.readLatest(graph -> execution.within(graph, () -> rest.over(rows, this::passOn)));
       }
       memory.release();
+      next.finish();
     }
 
-    private void passOn() {
-      Sink refreshing =
-          batch -> {
-            CarriedElements.refresh(
-                execution, Evaluator.evaluateAll(elementsAfter, batch, execution));
-            return next.accept(batch);
-          };
-      if (output.size() > 0) {
-        refreshing.acceptAll(output.take());
+    private boolean passOn(Batch columns) {
+      Batch rows = new Batch(columns.size(), outerSlotCount);
+      for (int i = 0; i < outputs.length; i++) {
+        rows.set(outputs[i], columns.column(i));
       }
-      next.finish();
+      return next.accept(rows);
     }
 
     private void commit(Batch rows) {
       execution.checkpoint();
       if (broken) {
-        keep(call.withNulls(rows), status(false, null));
+        keepWithNulls(rows, status(false, null));
         return;
       }
       List<Batch> results = new ArrayList<>();
@@ -172,13 +170,13 @@ public final class InTransactionsStep implements Step {
         execution.count(
             batches.commit(graph -> execution.within(graph, () -> write(rows, results))));
       } catch (KeystoneException e) {
-        // A batch whose fate is unknown cannot be reported as one that did not commit.
-        if (onError == Clause.OnError.FAIL || e.code() == ErrorCode.OUTCOME_UNKNOWN) {
+        // Any other failure would drop good rows, and might do so for every later batch.
+        if (call.onError == Clause.OnError.FAIL || !e.isFaultOfData()) {
           throw e;
         }
         execution.checkpoint();
-        broken = onError == Clause.OnError.BREAK;
-        keep(call.withNulls(rows), status(true, e.getMessage()));
+        broken = call.onError == Clause.OnError.BREAK;
+        keepWithNulls(rows, status(true, e.getMessage()));
         return;
       }
       results.forEach(result -> keep(result, status(true, null)));
@@ -186,17 +184,34 @@ public final class InTransactionsStep implements Step {
 
     private void write(Batch rows, List<Batch> results) {
       results.clear();
-      try (Memory.Scope _ = execution.memory().enter()) {
-        // Steps change the batch that they are given, and this one may be needed again.
-        Batch copy = rows.select(Columns.sequence(rows.size()), rows.size());
-        CarriedElements.refresh(execution, Evaluator.evaluateAll(imports, copy, execution));
-        call.run(execution, copy, results::add);
+      Batch numbered = rows.asArgument();
+      numbered.set(
+          variables.size(),
+          new ValueColumn(LongStream.range(0, rows.size()).toArray(), rows.size()));
+      eachBatch.over(List.of(numbered), result -> after == null || results.add(join(rows, result)));
+    }
+
+    private Batch join(Batch rows, Batch result) {
+      Column numbers = result.column(0);
+      int[] sources = new int[result.size()];
+      Arrays.setAll(sources, row -> ((Long) requireNonNull(numbers.value(row))).intValue());
+      Batch joined = rows.select(sources, sources.length);
+      for (int i = 0; i < call.columnCount; i++) {
+        joined.set(variables.size() + i, result.column(i + 1));
       }
+      return joined;
+    }
+
+    private void keepWithNulls(Batch rows, Map<String, @Nullable Object> status) {
+      for (int slot = variables.size(); slot < statusSlot; slot++) {
+        rows.set(slot, Columns.filled(null, rows.size()));
+      }
+      keep(rows, status);
     }
 
     private void keep(Batch rows, Map<String, @Nullable Object> status) {
-      if (needsRows) {
-        if (statusSlot != NO_STATUS) {
+      if (after != null) {
+        if (call.reports) {
           rows.set(statusSlot, Columns.filled(status, rows.size()));
         }
         output.add(rows);

@@ -1,5 +1,6 @@
 package keystone.query.testing;
 
+import java.util.function.IntConsumer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,7 +28,9 @@ public final class MemoryDatabase {
   long memoryBytes = 1L << 30;
   long mostCheckpoints = Long.MAX_VALUE;
 
-  private final QueryEngine engine = new QueryEngine();
+  IntConsumer beforeBatch = _ -> {};
+
+private final QueryEngine engine = new QueryEngine();
   private final Random random;
   private StoredGraph stored = new StoredGraph();
 
@@ -43,6 +46,11 @@ public final class MemoryDatabase {
   /** Makes a transaction time out at this checkpoint. */
   public void limitCheckpoints(long most) {
     mostCheckpoints = most;
+  }
+
+  /** Has something happen before each batch of a statement, which is given its number from 1. */
+  public void beforeEachBatch(IntConsumer event) {
+    beforeBatch = event;
   }
 
   public Outcome run(String text) {

@@ -36,6 +36,7 @@ public final class MemoryGraph implements Graph, Management {
   private final List<ReadSpec> reads = new ArrayList<>();
   private long checkpoints;
   private int rounds;
+private int batchCount;
   private int openReads;
   private long rowsRead;
   private long chargedBytes;
@@ -103,7 +104,8 @@ public final class MemoryGraph implements Graph, Management {
     return new Batches() {
       @Override
       public Map<Counter, Long> commit(Work work) {
-        // The first run stands for one that loses a conflict.
+        database.beforeBatch.accept(++batchCount);
+// The first run stands for one that loses a conflict.
         work.run(database.begin());
         MemoryGraph batch = database.begin();
         Map<Counter, Long> counters = work.run(batch);

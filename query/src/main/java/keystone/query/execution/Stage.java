@@ -1,0 +1,29 @@
+package keystone.query.execution;
+
+import java.util.List;
+import java.util.BitSet;
+import keystone.query.batch.Batch;
+/**
+ * Clauses that run in another transaction than those before them: a CALL in batches, or all that
+ * follows it. A plan holds only for the catalog that it was made under, so a stage has plans of its
+ * own, and each transaction runs the one for its catalog.
+ *
+ * <p>Its input has a slot for each variable that it was planned with, from 0, and its output one for
+ * each of its columns.
+ */
+public interface Stage {
+
+  /** A stage within one run of a statement. */
+  interface Run {
+    /** Runs in the current transaction, over all of these rows as one stream. */
+    void over(List<Batch> input, Sink output);
+  }
+
+  /** The slots of its input that it reads. */
+  BitSet needs();
+
+  Run open(Execution execution);
+
+  /** For EXPLAIN, its steps under the catalog that the statement was planned with. */
+  Pipeline pipeline();
+}

@@ -1,0 +1,75 @@
+package keystone.query.plan;
+
+import keystone.cypher.ast.Query;
+import keystone.query.write.InTransactionsStep;
+import keystone.query.expression.Constant;
+import keystone.query.execution.Stage;
+import java.util.Map;
+import keystone.query.expression.Slot;
+import java.util.LinkedHashMap;
+import java.util.stream.Stream;
+import java.util.List;
+import keystone.cypher.ast.Clause;
+import keystone.query.execution.Evaluator;
+/** Plans {@code CALL { } IN TRANSACTIONS} as one {@link Stage}, and all that follows as another. */
+final class BatchesPlanner {
+  private final Builder builder;
+  private final PlanContext context;
+
+  BatchesPlanner(Builder builder) {
+    this.builder = builder;
+    this.context = builder.context;
+  }
+
+  /** Leaves the statement's columns in scope. */
+  void plan(Clause.CallSubquery call, Clause.Batching batching, List<Clause> rest) {
+    Map<String, Binding> variables = new LinkedHashMap<>(builder.scope.variables());
+    List<Evaluator> carried = variables.values().stream().map(Binding::value).toList();
+    Constant size = builder.constant(batching.rows());
+    InTransactionsStep.Call each =
+        new InTransactionsStep.Call(
+            eachBatch(call, variables),
+            call.query().columns().size(),
+            size,
+            batching.onError(),
+            batching.status() != null);
+    List<String> columns = new Query.Single(rest).columns();
+    int[] slots = columns.stream().mapToInt(_ -> builder.newSlot()).toArray();
+    Stage after = null;
+    if (!rest.isEmpty()) {
+      // Which label identifies a new vertex may differ from one batch to the next.
+      Stream.concat(call.query().columns().stream(), Stream.ofNullable(batching.status()))
+          .forEach(name -> variables.put(name, unknown()));
+      after =
+          new PlannedStage(
+              context, variables, stage -> new QueryPlanner(stage).plan(new Query.Single(rest)));
+    }
+    builder.add(new InTransactionsStep(carried, each, after, slots));
+    for (int i = 0; i < slots.length; i++) {
+      builder.scope.bind(columns.get(i), new Binding.Value(new Slot(slots[i])));
+    }
+  }
+
+  /** Its input ends in the number of the row, and its output starts with that. */
+  private Stage eachBatch(Clause.CallSubquery call, Map<String, Binding> variables) {
+    String row = context.hiddenName();
+    Map<String, Binding> inputs = new LinkedHashMap<>(variables);
+    inputs.put(row, unknown());
+    return new PlannedStage(
+        context,
+        inputs,
+        stage -> {
+          QueryPlanner planner = new QueryPlanner(stage);
+          planner.noteLabelChanges(call);
+          planner.call(call);
+          return Stream.concat(Stream.of(row), call.query().columns().stream())
+              .map(name -> (Binding) new Binding.Value(stage.scope.get(name).value()))
+              .toList();
+        });
+  }
+
+  /** A variable of which nothing is known. The stage gives it its slot. */
+  private static Binding unknown() {
+    return new Binding.Value(new Slot(0));
+  }
+}

@@ -1,0 +1,146 @@
+package keystone.query.plan;
+
+import java.util.List;
+import java.util.LinkedHashMap;
+import keystone.model.ErrorCode;
+import java.util.function.Function;
+import keystone.query.execution.CarriedElements;
+import keystone.query.execution.Evaluator;
+import keystone.model.column.Column;
+import keystone.query.execution.Execution;
+import keystone.model.catalog.Catalog;
+import keystone.query.batch.Batch;
+import java.util.Map;
+import keystone.query.expression.Slot;
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
+import java.util.BitSet;
+import keystone.query.execution.Sink;
+import keystone.query.execution.Constants;
+import keystone.query.execution.Memory;
+import keystone.query.expression.Constant;
+import keystone.query.execution.Stage;
+import keystone.query.execution.Pipeline;
+import keystone.model.KeystoneException;
+/** A stage, with its plans. */
+final class PlannedStage implements Stage {
+  private final Plans plans;
+  private final Plan first;
+  private final int inheritedConstants;
+
+  /**
+   * Plans clauses, to find their mistakes and their new names before any batch has committed.
+   *
+   * @param variables those that the clauses can see, in the order of their slots
+   * @param clauses plans them, and returns their columns
+   */
+  PlannedStage(
+      PlanContext outer, Map<String, Binding> variables, Function<Builder, List<Binding>> clauses) {
+    Map<String, Binding> inputs = new LinkedHashMap<>(variables);
+    Function<Catalog, PlanContext> contexts = outer.forStages();
+    inheritedConstants = outer.constantCount();
+    plans =
+        new Plans(
+            outer.editions(),
+            catalog ->
+                Plan.of(
+                    contexts.apply(catalog),
+                    builder -> {
+                      inputs.forEach((name, binding) -> bindInput(builder, name, binding));
+                      builder.markWritten();
+                      return clauses.apply(builder);
+                    }));
+    first = plans.under(outer.catalog);
+    outer.include(first);
+  }
+
+  private static void bindInput(Builder builder, String name, Binding outer) {
+    int slot = builder.newSlot();
+    builder.scope.bind(
+        name,
+        switch (outer) {
+          case Binding.Value(Constant _) -> outer;
+          case Binding.Vertex(_, int label, boolean mayBeNull) ->
+              new Binding.Vertex(slot, label, mayBeNull);
+          default -> new Binding.Value(new Slot(slot));
+        });
+  }
+
+  @Override
+  public BitSet needs() {
+    return (BitSet) first.inputs().clone();
+  }
+
+  @Override
+  public Pipeline pipeline() {
+    return first.pipeline();
+  }
+
+  @Override
+  public Run open(Execution execution) {
+    Constants outer = execution.constants();
+    return new Run() {
+      private @Nullable Plan plan;
+      private Constants constants = outer;
+
+      @Override
+      public void over(List<Batch> input, Sink output) {
+        Plan now = planFor(execution);
+        if (!now.equals(plan)) {
+          plan = now;
+          constants = outer.extended(inheritedConstants, now.constantCount());
+        }
+        execution.withConstants(constants, () -> run(now, execution, input, output));
+      }
+    };
+  }
+
+  /** The statement has been planned once, so a refusal now is no fault of a batch's rows. */
+  private Plan planFor(Execution execution) {
+    try {
+      plans.under(execution.catalog());
+    } catch (KeystoneException e) {
+      throw schemaChanged(": " + e.getMessage());
+    }
+    Plan plan = plans.readyFor(execution.graph());
+    if (!plan.inputs().stream().allMatch(first.inputs()::get)) {
+      throw schemaChanged("");
+    }
+    return plan;
+  }
+
+  private static KeystoneException schemaChanged(String detail) {
+    return new KeystoneException(
+        ErrorCode.CONFLICT, "The schema changed while the statement ran" + detail);
+  }
+
+  private static void run(Plan plan, Execution execution, List<Batch> input, Sink output) {
+    int slotCount = plan.pipeline().slotCount();
+    int[] inputs = plan.inputs().stream().toArray();
+    Sink steps =
+        plan.pipeline()
+            .open(
+                execution,
+                new Batch(1, slotCount),
+                rows ->
+                    output.accept(
+                        Batch.of(
+                            rows.size(), Evaluator.evaluateAll(plan.columns(), rows, execution))));
+    Sink entrance =
+        rows -> {
+          Batch own = new Batch(rows.size(), slotCount);
+          own.setAll(inputs, rows);
+          try (Memory.Scope _ = execution.memory().enter()) {
+            CarriedElements.refresh(
+                execution, Arrays.stream(inputs).mapToObj(own::column).toArray(Column[]::new));
+            return steps.accept(own);
+          }
+        };
+    for (Batch rows : input) {
+      if (!entrance.acceptAll(rows)) {
+        break;
+      }
+    }
+    steps.finish();
+  }
+}

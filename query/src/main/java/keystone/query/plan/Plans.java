@@ -1,0 +1,60 @@
+package keystone.query.plan;
+
+import keystone.cypher.ast.Query;
+import keystone.cypher.CheckedStatement;
+import keystone.query.graph.Graph;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
+import keystone.model.catalog.Editions;
+import keystone.model.catalog.Catalog;
+/** The plan of a query, or of a stage, for the latest edition of the catalog that it has met. */
+public final class Plans {
+  private final Editions editions;
+  private final Function<Catalog, Plan> planner;
+  private volatile @Nullable Planned latest;
+
+  private record Planned(long edition, Plan plan) {}
+
+  Plans(Editions editions, Function<Catalog, Plan> planner) {
+    this.editions = editions;
+    this.planner = planner;
+  }
+
+  /** Plans nothing yet. Thread-safe. */
+  public static Plans of(CheckedStatement statement, Query query, Editions editions) {
+    PlanContext.Source source = new PlanContext.Source(statement, query, editions);
+    return new Plans(
+        editions,
+        catalog ->
+            Plan.of(
+                new PlanContext(catalog, source),
+                builder -> new QueryPlanner(builder).plan(query)));
+  }
+
+  public Plan under(Catalog catalog) {
+    long edition = editions.of(catalog);
+    Planned planned = latest;
+    if (planned == null || planned.edition != edition) {
+      planned = new Planned(edition, planner.apply(catalog));
+      latest = planned;
+    }
+    return planned.plan;
+  }
+
+  /** The plan that a transaction is about to run, once every name that it writes has been made. */
+  public Plan readyFor(Graph graph) {
+    Plan plan = under(graph.catalog());
+    // A new label can change which label identifies a vertex, and so which marks are needed.
+    for (NewNames names = plan.newNames(); !names.isEmpty(); names = plan.newNames()) {
+      graph.createTokens(names.labels(), names.types(), names.properties());
+      plan = under(graph.catalog());
+      if (plan.newNames().equals(names)) {
+        throw NewNames.notMade();
+      }
+    }
+    if (plan.testsChangeableLabels()) {
+      graph.writes().noteLabelTest();
+    }
+    return plan;
+  }
+}

@@ -1,0 +1,55 @@
+package keystone.query;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.List;
+import org.junit.jupiter.params.provider.EnumSource;
+import keystone.query.testing.MemoryDatabase;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+/** ON ERROR skips a batch only if its own rows made it fail. */
+final class FailedBatchesTest {
+  private final MemoryDatabase database = new MemoryDatabase(1);
+
+  @ParameterizedTest
+  @EnumSource(
+      names = {
+        "OVERLOADED", "UNAVAILABLE", "CONFLICT", "FORBIDDEN", "SIGN_IN_EXPIRED", "TIMED_OUT",
+        "TERMINATED", "LIMIT_EXCEEDED", "OUTCOME_UNKNOWN", "INTERNAL"
+      })
+  void aFailureWithAnotherCauseEndsTheStatement(ErrorCode code) {
+    KeystoneException refusal = new KeystoneException(code, "refused");
+    database.beforeEachBatch(number -> {
+      if (number == 2) {
+        throw refusal;
+      }
+    });
+    for (String onError : List.of("CONTINUE", "BREAK")) {
+      String text = "UNWIND [1, 2, 3] AS i CALL () { CREATE () } IN TRANSACTIONS OF 1 ROW ON ERROR ";
+      assertThatThrownBy(() -> database.run(text + onError)).isSameAs(refusal);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      value = {
+        "[1, 9223372036854775807, 2]; UNWIND [x, 1] AS y WITH sum(y) AS v",
+        "[1, 0, 2]; WITH 1 / x AS v",
+        "[1, {}, 2]; WITH x AS v",
+        "['2020-01-01', 'never', '2020-01-02']; WITH date(x) AS v",
+        "[1, 20000000, 2]; WITH [i IN range(1, 2) | i] + range(1, x) AS v"
+      })
+  void aBadRowCostsOnlyItsBatch(String values, String clauses) {
+    String text =
+        """
+        UNWIND %s AS x CALL (x) { %s CREATE ({v: v}) }
+        IN TRANSACTIONS OF 1 ROW ON ERROR CONTINUE REPORT STATUS AS s RETURN s.committed
+        """;
+    assertThat(database.run(text.formatted(values, clauses)).rows())
+        .containsExactly(List.of(true), List.of(false), List.of(true));
+  }
+}
