@@ -1,6 +1,5 @@
 package keystone.query;
 
-import keystone.query.plan.Plans;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -16,8 +15,8 @@ import keystone.query.execution.Execution;
 import keystone.query.execution.Profile;
 import keystone.query.graph.Graph;
 import keystone.query.plan.Explanation;
-import keystone.query.plan.NewNames;
 import keystone.query.plan.Plan;
+import keystone.query.plan.Plans;
 import keystone.query.plan.Purpose;
 import keystone.query.result.RowSink;
 import keystone.query.result.Summary;
@@ -28,18 +27,18 @@ final class QueryStatement implements PreparedStatement {
   private static final int MOST_NAMED = 20;
 
   private final CheckedStatement statement;
-  
+
   private final List<String> columns;
   private final Purpose purpose;
   private final int sizeBytes;
   private final Plans plans;
 
-QueryStatement(
+  QueryStatement(
       CheckedStatement statement, Query query, Catalog catalog, Editions editions, int sizeBytes) {
-    
+
     this.sizeBytes = sizeBytes;
     this.statement = statement;
-    
+
     this.columns = query.columns();
     this.purpose = Purpose.of(statement, query);
     this.plans = Plans.of(statement, query, editions);
@@ -81,17 +80,26 @@ QueryStatement(
   @Override
   public Summary run(
       Graph graph, Map<String, ? extends @Nullable Object> parameters, RowSink sink) {
-    try { return runPlan(graph, parameters, sink); } catch (ArithmeticException e) { throw Execution.overflow(e); } catch (StackOverflowError tooDeep) { throw tooComplex(); } }
+    try {
+      return runPlan(graph, parameters, sink);
+    } catch (ArithmeticException e) {
+      throw Execution.overflow(e);
+    } catch (StackOverflowError tooDeep) {
+      throw tooComplex();
+    }
+  }
 
-private Summary runPlan(Graph graph, Map<String, ? extends @Nullable Object> parameters, RowSink sink) {
-Plan plan = plans.under(graph.catalog()); if (statement.mode() == Mode.EXPLAIN) {
+  private Summary runPlan(
+      Graph graph, Map<String, ? extends @Nullable Object> parameters, RowSink sink) {
+    Plan plan = plans.under(graph.catalog());
+    if (statement.mode() == Mode.EXPLAIN) {
       return new Summary(
           Map.of(), Explanation.of(plan, columns, null), null, plan.warnings(graph.catalog()));
     }
     checkGiven(plan.parameters(), parameters);
     plan = plans.readyFor(graph);
 
-Profile profile = statement.mode() == Mode.PROFILE ? new Profile() : null;
+    Profile profile = statement.mode() == Mode.PROFILE ? new Profile() : null;
     try (Execution execution = new Execution(graph, plan.constantCount(), profile)) {
       for (int i = 0; i < plan.parameters().size(); i++) {
         execution.setConstant(i, parameters.get(plan.parameters().get(i)));
@@ -104,16 +112,14 @@ Profile profile = statement.mode() == Mode.PROFILE ? new Profile() : null;
           profile == null ? null : Explanation.of(plan, columns, profile),
           plan.warnings(execution.newestCatalog()));
     }
-}
+  }
 
-static KeystoneException tooComplex() {
+  static KeystoneException tooComplex() {
     return new KeystoneException(
         ErrorCode.LIMIT_EXCEEDED, "The statement, or a value that it builds, is nested too deeply");
   }
 
-  
-
-static void checkGiven(List<String> needed, Map<String, ?> given) {
+  static void checkGiven(List<String> needed, Map<String, ?> given) {
     for (String name : needed) {
       if (!given.containsKey(name)) {
         String missing =

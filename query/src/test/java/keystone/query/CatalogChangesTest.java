@@ -1,18 +1,20 @@
 package keystone.query;
 
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.List;
-import org.junit.jupiter.params.provider.ValueSource;
-import keystone.query.testing.MemoryDatabase;
-import keystone.model.ErrorCode;
-import keystone.query.result.Counter;
-import keystone.model.KeystoneException;
-import java.util.Map;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import java.util.List;
+import java.util.Map;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import keystone.query.result.Counter;
+import keystone.query.testing.MemoryDatabase;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** No answer may depend on which names were in use when its plan was made. */
 final class CatalogChangesTest {
   private final MemoryDatabase database = new MemoryDatabase(1);
@@ -62,9 +64,9 @@ final class CatalogChangesTest {
         MATCH (a:Account {id: 1}) UNWIND [1, 2] AS i
         CALL (a) { SET a.credit = 0 RETURN %s AS inside } IN TRANSACTIONS OF 1 ROW
         RETURN inside, %s
-        """;
-    assertThat(database.run(text.formatted(count, count)).rows())
-        .containsExactly(List.of(0L, 1L), List.of(1L, 1L));
+        """
+            .formatted(count, count);
+    assertThat(database.run(text).rows()).containsExactly(List.of(0L, 1L), List.of(1L, 1L));
   }
 
   @Test

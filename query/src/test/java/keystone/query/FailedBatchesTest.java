@@ -1,14 +1,16 @@
 package keystone.query;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.List;
-import org.junit.jupiter.params.provider.EnumSource;
-import keystone.query.testing.MemoryDatabase;
-import keystone.model.ErrorCode;
-import keystone.model.KeystoneException;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import keystone.query.testing.MemoryDatabase;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
 /** ON ERROR skips a batch only if its own rows made it fail. */
 final class FailedBatchesTest {
   private final MemoryDatabase database = new MemoryDatabase(1);
@@ -16,8 +18,16 @@ final class FailedBatchesTest {
   @ParameterizedTest
   @EnumSource(
       names = {
-        "OVERLOADED", "UNAVAILABLE", "CONFLICT", "FORBIDDEN", "SIGN_IN_EXPIRED", "TIMED_OUT",
-        "TERMINATED", "LIMIT_EXCEEDED", "OUTCOME_UNKNOWN", "INTERNAL"
+        "OVERLOADED",
+        "UNAVAILABLE",
+        "CONFLICT",
+        "FORBIDDEN",
+        "SIGN_IN_EXPIRED",
+        "TIMED_OUT",
+        "TERMINATED",
+        "LIMIT_EXCEEDED",
+        "OUTCOME_UNKNOWN",
+        "INTERNAL"
       })
   void aFailureWithAnotherCauseEndsTheStatement(ErrorCode code) {
     KeystoneException refusal = new KeystoneException(code, "refused");
@@ -27,7 +37,8 @@ final class FailedBatchesTest {
       }
     });
     for (String onError : List.of("CONTINUE", "BREAK")) {
-      String text = "UNWIND [1, 2, 3] AS i CALL () { CREATE () } IN TRANSACTIONS OF 1 ROW ON ERROR ";
+      String text =
+          "UNWIND [1, 2, 3] AS i CALL () { CREATE () } IN TRANSACTIONS OF 1 ROW ON ERROR ";
       assertThatThrownBy(() -> database.run(text + onError)).isSameAs(refusal);
     }
   }
@@ -48,8 +59,9 @@ final class FailedBatchesTest {
         """
         UNWIND %s AS x CALL (x) { %s CREATE ({v: v}) }
         IN TRANSACTIONS OF 1 ROW ON ERROR CONTINUE REPORT STATUS AS s RETURN s.committed
-        """;
-    assertThat(database.run(text.formatted(values, clauses)).rows())
+        """
+            .formatted(values, clauses);
+    assertThat(database.run(text).rows())
         .containsExactly(List.of(true), List.of(false), List.of(true));
   }
 }

@@ -3,6 +3,7 @@ package keystone.cypher.ast;
 import java.util.IdentityHashMap;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.Strings;
 
 /** Where the nodes of one statement's tree stand in its text. Not changed after checking. */
 public final class Positions {
@@ -50,8 +51,9 @@ public final class Positions {
     int newline = text.indexOf('\n', at);
     int lineEnd = newline < 0 ? text.length() : newline;
     long line = 1 + text.chars().limit(lineStart).filter(c -> c == '\n').count();
-    int from = Math.max(lineStart, at - EXCERPT_CHARS);
-    String excerpt = text.substring(from, Math.min(lineEnd, at + EXCERPT_CHARS)).stripTrailing();
+    int from = Strings.boundaryAt(text, Math.max(lineStart, at - EXCERPT_CHARS));
+    int to = Strings.boundaryAt(text, Math.min(lineEnd, at + EXCERPT_CHARS));
+    String excerpt = text.substring(from, to).stripTrailing();
     return " (line %d, column %d (offset: %d))\n\"%s\"\n%s^"
         .formatted(line, at - lineStart + 1, at, excerpt, " ".repeat(at - from + 1));
   }

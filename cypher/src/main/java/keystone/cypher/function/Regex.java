@@ -1,10 +1,10 @@
 package keystone.cypher.function;
 
-import keystone.model.value.ValueTooLarge;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.value.ValueTooLarge;
 
 /** The {@code =~} operator. Every step of a match is counted, so no pattern can hold a thread. */
 final class Regex {
@@ -59,7 +59,7 @@ final class Regex {
   }
 
   private static KeystoneException tooComplex() {
-    return new ValueTooLarge( "The regular expression takes too many steps on this text");
+    return new ValueTooLarge("The regular expression takes too many steps on this text");
   }
 
   /**

@@ -2,6 +2,7 @@ package keystone.cypher.parse;
 
 import java.util.HexFormat;
 import java.util.regex.Pattern;
+import keystone.model.Strings;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.NumberLiteralContext;
 
@@ -75,7 +76,7 @@ final class Literals {
         default -> value.append(c).append(escaped);
       }
     }
-    if (value.codePoints().anyMatch(c -> Character.getType(c) == Character.SURROGATE)) {
+    if (!Strings.isWellFormed(value.toString())) {
       throw conversion.invalid(context, "Invalid input: half of a surrogate pair in a string");
     }
     return value.toString();

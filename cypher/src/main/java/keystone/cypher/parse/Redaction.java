@@ -1,5 +1,6 @@
 package keystone.cypher.parse;
 
+import keystone.model.Strings;
 import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.Token;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Lexer;
@@ -37,6 +38,6 @@ public final class Redaction {
             default -> token.getText();
           });
     }
-    return shown.substring(0, Math.min(maxChars, shown.length()));
+    return Strings.cut(shown, maxChars);
   }
 }

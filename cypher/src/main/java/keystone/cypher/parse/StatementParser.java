@@ -12,6 +12,7 @@ import keystone.cypher.ast.Positions;
 import keystone.cypher.ast.Statement;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.Strings;
 import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.InputMismatchException;
 import org.antlr.v4.runtime.RecognitionException;
@@ -35,6 +36,10 @@ public final class StatementParser {
   public static Parsed parse(String text, Map<String, List<String>> names) {
     if (text.length() > Limits.TEXT_CHARS) {
       throw Limits.exceeded("characters", Limits.TEXT_CHARS, "; pass large values as parameters");
+    }
+    if (!Strings.isWellFormed(text)) {
+      throw new KeystoneException(
+          ErrorCode.SYNTAX, "Invalid input: half of a surrogate pair in the statement");
     }
     Positions positions = new Positions(text);
     Cypher25Lexer lexer = new Cypher25Lexer(CharStreams.fromString(text));
@@ -139,8 +144,7 @@ public final class StatementParser {
     } else if (text.equals("'") || text.equals("\"") || text.equals("`")) {
       message = "Invalid input: the quote " + text + " is never closed";
     } else {
-      message =
-          "Invalid input '" + text.substring(0, Math.min(text.length(), MAX_QUOTED_CHARS)) + "'";
+      message = "Invalid input '" + Strings.cut(text, MAX_QUOTED_CHARS) + "'";
     }
     if (e instanceof InputMismatchException
         && e.getExpectedTokens().size() <= MAX_EXPECTED_LISTED) {

@@ -1,6 +1,5 @@
 package keystone.model.value;
 
-import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 
 /** The most that the properties of one vertex or edge may take, encoded. Any node can handle it. */

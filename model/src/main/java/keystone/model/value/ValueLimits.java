@@ -1,6 +1,5 @@
 package keystone.model.value;
 
-import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 
 /** The largest values that operators and functions will build. */
@@ -23,18 +22,18 @@ public final class ValueLimits {
   /** Refuses a string that is about to be built, if it is too long. */
   public static void checkString(long chars) {
     if (chars > STRING_CHARS) {
-      throw new ValueTooLarge( "A string cannot exceed " + STRING_CHARS + " characters");
+      throw new ValueTooLarge("A string cannot exceed " + STRING_CHARS + " characters");
     }
   }
 
   /** Refuses to search a text for a part when the worst case would hold the thread for long. */
   public static void checkSearch(long textChars, long partChars) {
     if (textChars * partChars > SEARCH_STEPS) {
-      throw new ValueTooLarge( "The text and the part that is sought in it are both too long");
+      throw new ValueTooLarge("The text and the part that is sought in it are both too long");
     }
   }
 
   static KeystoneException listTooLong() {
-    return new ValueTooLarge( "A list cannot exceed " + LIST_ELEMENTS + " elements");
+    return new ValueTooLarge("A list cannot exceed " + LIST_ELEMENTS + " elements");
   }
 }

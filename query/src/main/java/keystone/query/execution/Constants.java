@@ -2,6 +2,7 @@ package keystone.query.execution;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+
 /** The values of one plan's constants in one run. The parameters come first. */
 public final class Constants {
   private static final Object UNSET = new Object();

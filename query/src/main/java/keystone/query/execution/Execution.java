@@ -1,14 +1,13 @@
 package keystone.query.execution;
 
-import keystone.model.KeystoneException;
-import keystone.model.ErrorCode;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import keystone.cypher.function.Environment;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.read.ReadInput;
@@ -26,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 /** The state of one run of one statement. Only that statement's fiber touches it. */
 public final class Execution implements Environment, AutoCloseable {
   private static final int ROWS_BETWEEN_CHECKPOINTS = 128;
-  
 
   /** Tasks side by side all hold their memory at once, so they are kept few and small. */
   private static final int MAX_SIDE_BY_SIDE = 8;
@@ -34,7 +32,7 @@ public final class Execution implements Environment, AutoCloseable {
   private static final int MAX_SIDE_BY_SIDE_ROWS = 256;
 
   private final Graph first;
-  
+
   private final @Nullable Profile profile;
   private final Memory memory;
   private Map<Counter, Long> committed = Map.of();

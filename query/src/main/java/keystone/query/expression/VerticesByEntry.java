@@ -7,10 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import keystone.cypher.function.Operators;
-import keystone.model.ErrorCode;
-import keystone.model.KeystoneException;
 import keystone.model.VertexId;
-import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Unique;
 import keystone.model.catalog.UniqueEntries;
 import keystone.model.column.Column;
@@ -36,7 +33,7 @@ public record VerticesByEntry(Unique unique, List<Evaluator> choices, BitSet lab
     implements Evaluator {
   @Override
   public Column evaluate(Batch batch, Execution execution) {
-    
+
     // An entry tells that a value is in use, even if its owner is never read.
     labels.stream().forEach(execution.graph()::requireReadable);
     Column[] values = Evaluator.evaluateAll(choices, batch, execution);
@@ -106,7 +103,4 @@ public record VerticesByEntry(Unique unique, List<Evaluator> choices, BitSet lab
     found.removeIf(vertex -> !labels.get(vertex.label()) || execution.entities().isDeleted(vertex));
     return List.copyOf(found);
   }
-
-  
-
 }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import keystone.model.PropertyMap;
+import keystone.model.Strings;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Unique;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The entries of unique constraints, as one transaction reads and changes them. */
 public final class EntryTable {
+  private static final int MAX_SHOWN_CHARS = 200;
   private static final ReadSpec OWNERS =
       new ReadSpec.Fetch(
           List.of(),
@@ -146,7 +148,7 @@ public final class EntryTable {
 
   private static String shown(@Nullable Object value) {
     return switch (value) {
-      case String string -> "'%.200s'".formatted(string);
+      case String string -> "'" + Strings.cut(string, MAX_SHOWN_CHARS) + "'";
       case byte[] bytes -> bytes.length + " bytes";
       case List<?> list -> list.stream().limit(20).map(EntryTable::shown).toList().toString();
       case null, default -> String.valueOf(value);

@@ -24,7 +24,8 @@ final class ReadSet {
       return;
     }
     soughtCount += vertices.size();
-    if (!spec.testsOnlyExistence() || soughtCount > MAX_SOUGHT) { addOther();
+    if (!spec.testsOnlyExistence() || soughtCount > MAX_SOUGHT) {
+      addOther();
     } else {
       sought.add(vertices);
     }

@@ -66,9 +66,7 @@ final class AssignmentPlanner {
         case Assignment.SetLabels change -> {
           items.add(new Assignments.OfLabels(target, change.labels(), change.present()));
           read.add(change.target());
-          
-
-}
+        }
         case Assignment.SetProperties(_, var value, boolean replace) ->
             items.add(
                 new Assignments.OfProperties(

@@ -1,16 +1,17 @@
 package keystone.query.plan;
 
-import keystone.cypher.ast.Query;
-import keystone.query.write.InTransactionsStep;
-import keystone.query.expression.Constant;
-import keystone.query.execution.Stage;
-import java.util.Map;
-import keystone.query.expression.Slot;
 import java.util.LinkedHashMap;
-import java.util.stream.Stream;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import keystone.cypher.ast.Clause;
+import keystone.cypher.ast.Query;
 import keystone.query.execution.Evaluator;
+import keystone.query.execution.Stage;
+import keystone.query.expression.Constant;
+import keystone.query.expression.Slot;
+import keystone.query.write.InTransactionsStep;
+
 /** Plans {@code CALL { } IN TRANSACTIONS} as one {@link Stage}, and all that follows as another. */
 final class BatchesPlanner {
   private final Builder builder;

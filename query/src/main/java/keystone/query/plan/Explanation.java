@@ -1,6 +1,5 @@
 package keystone.query.plan;
 
-import keystone.query.write.InTransactionsStep;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.TreeMap;
 import keystone.query.execution.Pipeline;
 import keystone.query.execution.Profile;
 import keystone.query.execution.Step;
+import keystone.query.write.InTransactionsStep;
 import org.jspecify.annotations.Nullable;
 
 /** Describes a plan as Bolt does: a tree of maps, in which a step's first child is its input. */

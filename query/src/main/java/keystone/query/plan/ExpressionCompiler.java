@@ -157,7 +157,7 @@ final class ExpressionCompiler {
 
   /** Reads rows only if the vertices may have marks. */
   private Evaluator labels(Expression subject, Call.RowFunction fromRow) {
-context.noteLabelTest(new LabelExpression.Wildcard());
+    context.noteLabelTest(new LabelExpression.Wildcard());
     int label =
         bindingOf(subject) instanceof Binding.Vertex vertex ? vertex.label() : ReadSpec.ANY_LABEL;
     if (context.labels.mayHaveMarks(label)) {
@@ -174,7 +174,7 @@ context.noteLabelTest(new LabelExpression.Wildcard());
   }
 
   private Evaluator labelTest(Expression subject, LabelExpression test) {
-context.noteLabelTest(test);
+    context.noteLabelTest(test);
     switch (bindingOf(subject)) {
       case Binding.Vertex _ -> context.noteRead(UnknownName.Kind.LABEL, test.names());
       case Binding.Edge _ -> context.noteRead(UnknownName.Kind.RELATIONSHIP_TYPE, test.names());

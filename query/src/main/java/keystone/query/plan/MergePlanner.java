@@ -1,6 +1,5 @@
 package keystone.query.plan;
 
-import keystone.model.read.ReadSpec;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -17,6 +16,7 @@ import keystone.cypher.ast.LabelExpression;
 import keystone.cypher.ast.PathPattern;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
+import keystone.model.read.ReadSpec;
 import keystone.query.execution.Evaluator;
 import keystone.query.write.Assignments;
 import keystone.query.write.MergePlan;
@@ -110,7 +110,8 @@ final class MergePlanner {
     for (int i = 0; i < pattern.nodes().size(); i++) {
       String name = Patterns.nodeName(pattern, i);
       Binding.Vertex vertex = builder.vertex(name);
-      List<LabelExpression> tests = Stream.ofNullable(pattern.nodes().get(i).labels()).toList();
+      LabelExpression labels = pattern.nodes().get(i).labels();
+      List<LabelExpression> tests = labels == null ? List.of() : List.of(labels);
       if (seen.add(name) && context.labels.soleLabel(tests) != vertex.label()) {
         builder.scope.bind(name, new Binding.Vertex(vertex.slot(), ReadSpec.ANY_LABEL, false));
       }

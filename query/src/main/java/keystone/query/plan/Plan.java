@@ -1,12 +1,10 @@
 package keystone.query.plan;
 
-import java.util.BitSet;
-import java.util.function.Function;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import keystone.cypher.CheckedStatement;
-import keystone.cypher.ast.Query;
+import java.util.function.Function;
 import keystone.model.catalog.Catalog;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Evaluator;
@@ -30,7 +28,10 @@ public record Plan(
     Pipeline pipeline,
     List<Evaluator> columns,
     List<String> parameters,
-    int constantCount, BitSet inputs, boolean testsChangeableLabels, NewNames newNames,
+    int constantCount,
+    BitSet inputs,
+    boolean testsChangeableLabels,
+    NewNames newNames,
     List<UnknownName> unknownNames,
     Map<Step, List<Pipeline>> subqueries) {
 
@@ -39,7 +40,7 @@ public record Plan(
     Builder builder = new Builder(context, null, new Scope(Map.of(), Map.of()));
     List<Binding> columns = clauses.apply(builder);
 
-Demand demand =
+    Demand demand =
         new Demand(columns.isEmpty() ? Demand.Duplicates.IGNORED : Demand.Duplicates.KEPT);
     for (Binding column : columns) {
       column.value().require(demand);
@@ -54,7 +55,9 @@ Demand demand =
         builder.pipeline,
         columns.stream().map(Binding::value).toList(),
         context.parameters,
-        context.constantCount(), inputs, context.testsChangeableLabels(),
+        context.constantCount(),
+        inputs,
+        context.testsChangeableLabels(),
         context.newNames,
         context.unknownNames(),
         context.subqueries);

@@ -1,8 +1,5 @@
 package keystone.query.plan;
 
-import java.util.function.Function;
-import keystone.model.catalog.Editions;
-import keystone.model.catalog.LabelMarks;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -11,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import keystone.cypher.CheckedStatement;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Clause;
@@ -19,6 +17,8 @@ import keystone.cypher.ast.LabelExpression;
 import keystone.cypher.ast.Positions;
 import keystone.cypher.ast.Query;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Editions;
+import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.Tokens;
 import keystone.query.execution.Pipeline;
 import keystone.query.execution.PropertyName;
@@ -66,8 +66,8 @@ final class PlanContext {
   private boolean testsChangeableLabels;
 
   PlanContext(Catalog catalog, Source source) {
-CheckedStatement statement = source.statement;
-this.source = source;
+    CheckedStatement statement = source.statement;
+    this.source = source;
     this.catalog = catalog;
     this.labels = new LabelPlanner(catalog);
     this.disabled = statement.disabled();
@@ -96,7 +96,7 @@ this.source = source;
   void include(Plan stage) {
     newNames.addAll(stage.newNames());
     namesRead.addAll(stage.unknownNames());
-    subqueries.putAll(stage.subqueries());
+    stage.subqueries().forEach(subqueries::put);
   }
 
   Editions editions() {

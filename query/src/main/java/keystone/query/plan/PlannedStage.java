@@ -1,27 +1,28 @@
 package keystone.query.plan;
 
-import java.util.List;
-import java.util.LinkedHashMap;
-import keystone.model.ErrorCode;
-import java.util.function.Function;
-import keystone.query.execution.CarriedElements;
-import keystone.query.execution.Evaluator;
-import keystone.model.column.Column;
-import keystone.query.execution.Execution;
-import keystone.model.catalog.Catalog;
-import keystone.query.batch.Batch;
-import java.util.Map;
-import keystone.query.expression.Slot;
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.BitSet;
-import keystone.query.execution.Sink;
-import keystone.query.execution.Constants;
-import keystone.query.execution.Memory;
-import keystone.query.expression.Constant;
-import keystone.query.execution.Stage;
-import keystone.query.execution.Pipeline;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.catalog.Catalog;
+import keystone.model.column.Column;
+import keystone.query.batch.Batch;
+import keystone.query.execution.CarriedElements;
+import keystone.query.execution.Constants;
+import keystone.query.execution.Evaluator;
+import keystone.query.execution.Execution;
+import keystone.query.execution.Memory;
+import keystone.query.execution.Pipeline;
+import keystone.query.execution.Sink;
+import keystone.query.execution.Stage;
+import keystone.query.expression.Constant;
+import keystone.query.expression.Slot;
+import org.jspecify.annotations.Nullable;
+
 /** A stage, with its plans. */
 final class PlannedStage implements Stage {
   private final Plans plans;

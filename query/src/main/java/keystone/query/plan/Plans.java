@@ -1,12 +1,14 @@
 package keystone.query.plan;
 
-import keystone.cypher.ast.Query;
+import java.util.function.Function;
 import keystone.cypher.CheckedStatement;
+import keystone.cypher.ast.Query;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Editions;
+import keystone.model.change.Misfits;
 import keystone.query.graph.Graph;
 import org.jspecify.annotations.Nullable;
-import java.util.function.Function;
-import keystone.model.catalog.Editions;
-import keystone.model.catalog.Catalog;
+
 /** The plan of a query, or of a stage, for the latest edition of the catalog that it has met. */
 public final class Plans {
   private final Editions editions;
@@ -49,7 +51,7 @@ public final class Plans {
       graph.createTokens(names.labels(), names.types(), names.properties());
       plan = under(graph.catalog());
       if (plan.newNames().equals(names)) {
-        throw NewNames.notMade();
+        throw Misfits.refusal();
       }
     }
     if (plan.testsChangeableLabels()) {

@@ -21,7 +21,6 @@ import keystone.query.relational.Correlation;
 import keystone.query.relational.DistinctStep;
 import keystone.query.relational.UnionStep;
 import keystone.query.write.DeleteStep;
-import keystone.query.write.InTransactionsStep;
 import keystone.query.write.UpdateStep;
 import keystone.query.write.WritingApplyStep;
 
@@ -65,8 +64,10 @@ final class QueryPlanner {
         }
         case Clause.Delete delete -> delete(delete);
         case Clause.Foreach foreach -> foreach(foreach);
-        case Clause.CallSubquery call when call.batching() != null ->
-            { new BatchesPlanner(builder).plan(call, call.batching(), List.copyOf(rest)); return; }
+        case Clause.CallSubquery call when call.batching() != null -> {
+          new BatchesPlanner(builder).plan(call, call.batching(), List.copyOf(rest));
+          return;
+        }
         case Clause.CallSubquery call -> call(call);
         case Clause.CallProcedure call -> call(call);
       }
@@ -176,10 +177,8 @@ final class QueryPlanner {
     builder.markWritten();
   }
 
-  
-
-/** Plans it to run in the transaction that it is in, whatever its batching. */
-void call(Clause.CallSubquery call) {
+  /** Plans it to run in the transaction that it is in, whatever its batching. */
+  void call(Clause.CallSubquery call) {
     Map<String, Binding> imports = new HashMap<>();
     call.imports().forEach(name -> imports.put(name, builder.scope.get(name)));
     Builder inner =

@@ -67,9 +67,7 @@ public final class Correlation {
     return more;
   }
 
-  
-
-public Step.Description describe(String operator) {
+  public Step.Description describe(String operator) {
     return new Step.Description(optional ? "Optional" + operator : operator, "", List.of(inner));
   }
 

@@ -8,6 +8,7 @@ import java.util.Map;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.PropertyMap;
+import keystone.model.Strings;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.column.Column;
@@ -201,6 +202,9 @@ final class Creation {
 
   private VertexId keyed(int label, @Nullable Object key) {
     VertexId vertex = VertexId.ofValue(label, key);
+    if (key instanceof String text && !Strings.isWellFormed(text)) {
+      throw new KeystoneException(ErrorCode.ARGUMENT, "A key cannot hold half of a surrogate pair");
+    }
     if (vertex == null) {
       throw violation(
           label,

@@ -1,32 +1,34 @@
 package keystone.query.write;
 
-import java.util.List;
-import keystone.query.execution.Demand;
-import java.util.LinkedHashMap;
-import keystone.model.ErrorCode;
-import keystone.cypher.ast.Clause;
-import keystone.query.execution.Evaluator;
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
-import keystone.model.column.Column;
-import keystone.query.execution.Execution;
-import keystone.model.column.ValueColumn;
-import keystone.query.batch.Batch;
-import keystone.query.execution.Step;
-import java.util.stream.IntStream;
-import keystone.query.batch.Columns;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.BitSet;
-import keystone.query.execution.Sink;
-import keystone.query.execution.Memory;
-import keystone.query.expression.Constant;
-import keystone.query.batch.RowBuffer;
-import keystone.query.graph.Batches;
-import keystone.query.execution.Stage;
-import keystone.model.KeystoneException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import static java.util.Objects.requireNonNull;
+import keystone.cypher.ast.Clause;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import keystone.model.column.Column;
+import keystone.model.column.ValueColumn;
+import keystone.query.batch.Batch;
+import keystone.query.batch.Columns;
+import keystone.query.batch.RowBuffer;
+import keystone.query.execution.Demand;
+import keystone.query.execution.Evaluator;
+import keystone.query.execution.Execution;
+import keystone.query.execution.Memory;
+import keystone.query.execution.Sink;
+import keystone.query.execution.Stage;
+import keystone.query.execution.Step;
+import keystone.query.expression.Constant;
+import keystone.query.graph.Batches;
+import org.jspecify.annotations.Nullable;
+
 /**
  * {@code CALL { } IN TRANSACTIONS}, and the clauses after it. Earlier clauses read one version, and
  * their rows stream through in batches, each of which commits by itself. Later clauses start once

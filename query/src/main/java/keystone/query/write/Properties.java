@@ -7,6 +7,8 @@ import java.util.TreeMap;
 import keystone.model.PropertyMap;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
+import keystone.model.catalog.Tokens;
+import keystone.model.change.Misfits;
 import keystone.model.column.Column;
 import keystone.model.value.PropertyValues;
 import keystone.query.batch.Columns;
@@ -57,6 +59,7 @@ public sealed interface Properties {
       TreeMap<Integer, @Nullable Object> sorted = new TreeMap<>();
       entries.forEach((name, value) ->
           sorted.put(execution.catalog().properties().token((String) name), value));
+      // Only a name whose value is null is still without a token, and no element has it.
       sorted.remove(Catalog.UNKNOWN);
       return new PropertyMap(
           sorted.keySet().stream().mapToInt(Integer::intValue).toArray(),
@@ -74,6 +77,10 @@ public sealed interface Properties {
       });
       if (!missing.isEmpty()) {
         execution.graph().createTokensForKeys(missing);
+        Tokens tokens = execution.catalog().properties();
+        if (missing.stream().anyMatch(name -> tokens.token(name) == Catalog.UNKNOWN)) {
+          throw Misfits.refusal();
+        }
       }
     }
   }

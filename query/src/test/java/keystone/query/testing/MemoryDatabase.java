@@ -1,12 +1,12 @@
 package keystone.query.testing;
 
-import java.util.function.IntConsumer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
 import keystone.model.KeystoneException;
 import keystone.query.PreparedStatement;
 import keystone.query.QueryEngine;
@@ -30,7 +30,7 @@ public final class MemoryDatabase {
 
   IntConsumer beforeBatch = _ -> {};
 
-private final QueryEngine engine = new QueryEngine();
+  private final QueryEngine engine = new QueryEngine();
   private final Random random;
   private StoredGraph stored = new StoredGraph();
 

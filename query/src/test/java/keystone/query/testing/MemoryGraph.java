@@ -36,7 +36,7 @@ public final class MemoryGraph implements Graph, Management {
   private final List<ReadSpec> reads = new ArrayList<>();
   private long checkpoints;
   private int rounds;
-private int batchCount;
+  private int batchCount;
   private int openReads;
   private long rowsRead;
   private long chargedBytes;
@@ -105,7 +105,7 @@ private int batchCount;
       @Override
       public Map<Counter, Long> commit(Work work) {
         database.beforeBatch.accept(++batchCount);
-// The first run stands for one that loses a conflict.
+        // The first run stands for one that loses a conflict.
         work.run(database.begin());
         MemoryGraph batch = database.begin();
         Map<Counter, Long> counters = work.run(batch);

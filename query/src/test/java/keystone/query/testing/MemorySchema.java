@@ -1,5 +1,7 @@
 package keystone.query.testing;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -24,9 +26,9 @@ final class MemorySchema {
         new Catalog(
             catalog.version() + 1,
             catalog.fenceVersion(),
-            catalog.labels().with(labels),
-            catalog.types().with(types),
-            catalog.properties().with(properties),
+            catalog.labels().with(asSent(labels)),
+            catalog.types().with(asSent(types)),
+            catalog.properties().with(asSent(properties)),
             List.copyOf(keys),
             List.copyOf(timeProperties),
             List.of(),
@@ -78,5 +80,10 @@ final class MemorySchema {
 
   private void publish() {
     createTokens(List.of(), List.of(), List.of());
+  }
+
+  /** The directory gets names as UTF-8. */
+  private static List<String> asSent(List<String> names) {
+    return names.stream().map(name -> new String(name.getBytes(UTF_8), UTF_8)).toList();
   }
 }
