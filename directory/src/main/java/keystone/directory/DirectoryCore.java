@@ -27,8 +27,10 @@ import keystone.wire.Peer;
 import keystone.wire.Receiver;
 import keystone.wire.directory.AdminRequest;
 import keystone.wire.directory.ClusterStatus;
+import keystone.wire.directory.ForwardedTick;
 import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.NewLeader;
+import keystone.wire.directory.Seat;
 import keystone.wire.directory.Standstill;
 import keystone.wire.directory.TermReply;
 import keystone.wire.directory.Tick;
@@ -57,6 +59,7 @@ public final class DirectoryCore implements Receiver {
   private final SlowMembers slowMembers;
   private final QuorumClock clock;
   private final HeldTicks heldTicks = new HeldTicks();
+  private final TickForwarder forwarder;
 
   /** The storage nodes' connections, on which a new leader announces itself. */
   private final Set<Peer> nodes = new LinkedHashSet<>();
@@ -81,6 +84,7 @@ public final class DirectoryCore implements Receiver {
     this.members = members;
     this.position = position;
     this.shape = shape;
+    forwarder = new TickForwarder(network);
     electionTimeout = new ElectionTimeout(loop, log::setElectionTimeout);
     admission =
         new Admission(
@@ -161,6 +165,8 @@ public final class DirectoryCore implements Receiver {
       admission.receive(from, tag, body);
     } else if (tag == Tick.TAG) {
       tick(from, Tick.read(body));
+    } else if (tag == ForwardedTick.TAG) {
+      forward(from, Tick.read(body));
     } else if (leader != null) {
       leader.receive(from, tag, body);
     } else if (admission.phase() != Admission.Phase.RUNNING) {
@@ -177,11 +183,18 @@ public final class DirectoryCore implements Receiver {
     } else if (log.term() == 0) {
       admission.hear(tick.witness());
     } else {
-      from.send(new TermReply(tick.number(), log.term()));
+      Seat seat = new Seat(state.image().clusterId(), position, members.size());
+      from.send(new TermReply(tick.number(), log.term(), seat));
       heldTicks.hold(from, tick, loop.nowNanos());
       if (tick.late()) {
         succession.doubtLeader();
       }
+    }
+  }
+
+  private void forward(Peer from, Tick tick) {
+    if (hasLeader() && leaderPosition != position) {
+      forwarder.forward(from, tick, members.get(leaderPosition));
     }
   }
 
@@ -197,6 +210,7 @@ public final class DirectoryCore implements Receiver {
   @Override
   public void disconnected(Peer peer) {
     heldTicks.forget(peer);
+    forwarder.forget(peer);
     nodes.remove(peer);
     if (leader != null) {
       leader.disconnected(peer);

@@ -78,6 +78,8 @@ final class RewindTest {
     startMembers(StoredLog.EMPTY, StoredLog.EMPTY, StoredLog.EMPTY);
     cluster.runMillis(1_000);
     startNodes();
+    // Until a node's first heartbeat has arrived, the new cluster is right to answer.
+    cluster.runMillis(100);
 
     assertThat(cluster.standstill().reason()).contains("belongs to an existing cluster");
     assertThat(cluster.nodes()).allMatch(node -> node.failure == null);

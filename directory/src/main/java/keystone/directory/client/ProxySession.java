@@ -189,6 +189,7 @@ public final class ProxySession {
         session == 0 ? boltAddress : null,
         lane.take(image.proxyCount()),
         late,
+        link.hearsTooFewFollowers(),
         image.version(),
         latest.decisions().batches().size(),
         oldest,

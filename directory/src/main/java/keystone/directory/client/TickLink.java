@@ -3,8 +3,10 @@ package keystone.directory.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import keystone.model.io.ByteReader;
 import keystone.model.io.FormatException;
 import keystone.runtime.Loop;
@@ -12,7 +14,10 @@ import keystone.wire.Address;
 import keystone.wire.Network;
 import keystone.wire.Peer;
 import keystone.wire.Receiver;
+import keystone.wire.directory.ForwardedReply;
+import keystone.wire.directory.ForwardedTick;
 import keystone.wire.directory.Refusal;
+import keystone.wire.directory.Seat;
 import keystone.wire.directory.TermReply;
 import keystone.wire.directory.Tick;
 import keystone.wire.directory.TickReply;
@@ -25,10 +30,17 @@ import org.jspecify.annotations.Nullable;
  * make a quorum. A member raises its term before it votes, so if none of them is past the leader's
  * term, no later leader had been elected when the tick left (T4). A late tick goes to every member
  * (T6), and the followers that answer it first are the ones asked from then on.
+ *
+ * <p>The addresses are only ways to reach members: the quorum is counted by their {@link Seat}s.
+ * With too few followers the leader confirms its own replies, and without the leader a follower
+ * passes ticks on (T9).
  */
 final class TickLink implements Receiver {
   /** A member that is not needed is still asked this often, so that its connection is open. */
   private static final long ASK_ALL_NANOS = MILLISECONDS.toNanos(500);
+
+  /** Longer than an election, and short enough to try a few ways before the session expires. */
+  private static final long SILENCE_NANOS = MILLISECONDS.toNanos(300);
 
   private static final int SMOOTHING_DIVISOR = 8;
 
@@ -45,8 +57,31 @@ final class TickLink implements Receiver {
     long ageNanos(long number);
   }
 
-  private static final class Member {
+  /** How long something has owed an answer. */
+  private final class Debt {
+    private boolean owed;
+    private long sinceNanos;
+
+    void incur() {
+      sinceNanos = owed ? sinceNanos : loop.nowNanos();
+      owed = true;
+    }
+
+    void settle() {
+      owed = false;
+    }
+
+    boolean isOverdue() {
+      return owed && loop.nowNanos() - sinceNanos > SILENCE_NANOS;
+    }
+  }
+
+  private final class Member {
     final Peer peer;
+    final Debt debt = new Debt();
+
+    /** Null until it has answered as a follower. */
+    @Nullable Seat seat;
 
     // From its answer to the latest tick for a version that it has answered as a follower.
     long number;
@@ -55,19 +90,29 @@ final class TickLink implements Receiver {
     Member(Peer peer) {
       this.peer = peer;
     }
-  }
 
-  private record Unconfirmed(Member sender, TickReply reply) {}
+    void send(Tick tick) {
+      debt.incur();
+      peer.send(tick);
+    }
+  }
 
   private final Loop loop;
   private final Listener listener;
-  private final int followersNeeded;
+  private final Debt directReply = new Debt();
+  private final Debt forwardedReply = new Debt();
 
   /** Followers are asked in this order. */
   private final List<Member> members = new ArrayList<>();
 
   private @Nullable Member leader;
-  private @Nullable Unconfirmed latest;
+  private @Nullable Seat leaderSeat;
+  private @Nullable Member forwarder;
+
+  /** The latest reply that needs the word of followers. */
+  private @Nullable TickReply latest;
+
+  private long clusterId;
   private long highestTerm;
   private long lateNumber;
   private long timedNumber;
@@ -77,7 +122,6 @@ final class TickLink implements Receiver {
   TickLink(Loop loop, Network network, List<Address> addresses, Listener listener) {
     this.loop = loop;
     this.listener = listener;
-    followersNeeded = addresses.size() / 2;
     addresses.forEach(address -> members.add(new Member(network.connect(address, this))));
     askAllAtNanos = loop.nowNanos();
   }
@@ -87,23 +131,76 @@ final class TickLink implements Receiver {
     return roundTripNanos;
   }
 
+  /** Whether the leader must confirm the next version itself. */
+  boolean hearsTooFewFollowers() {
+    return leaderSeat != null && followersToAsk().size() < leaderSeat.othersNeeded();
+  }
+
   void send(Tick tick) {
+    if (clusterId != tick.witness().clusterId()) {
+      // Until now any directory's term has counted.
+      clusterId = tick.witness().clusterId();
+      highestTerm = 0;
+    }
     boolean forVersion = Tick.isForVersion(tick.number());
-    int followers = forVersion ? followersNeeded : 0;
+    List<Member> followers = members;
     if (leader == null || tick.late()) {
-      followers = members.size();
       lateNumber = forVersion ? tick.number() : lateNumber;
     } else if (forVersion && loop.nowNanos() - askAllAtNanos >= 0) {
-      followers = members.size();
       askAllAtNanos = loop.nowNanos() + ASK_ALL_NANOS;
+    } else {
+      followers = forVersion ? followersToAsk() : List.of();
     }
     if (leader != null) {
-      leader.peer.send(tick);
+      leader.send(tick);
     }
-    for (Member member : members) {
-      if (!member.equals(leader) && followers-- > 0) {
-        member.peer.send(tick);
+    for (Member member : followers) {
+      if (!member.equals(leader)) {
+        member.send(tick);
       }
+    }
+    directReply.incur();
+    if (directReply.isOverdue()) {
+      forward(tick);
+    }
+  }
+
+  /** Those that make a quorum with the leader, or as many of them as answer. */
+  private List<Member> followersToAsk() {
+    return leaderSeat == null ? List.of() : fellows(leaderSeat, member -> !member.debt.isOverdue());
+  }
+
+  /** The first members that pass the test, each in a seat of its own, up to a quorum. */
+  private List<Member> fellows(Seat ofLeader, Predicate<Member> test) {
+    List<Member> found = new ArrayList<>(ofLeader.othersNeeded());
+    BitSet taken = new BitSet();
+    for (Member member : members) {
+      Seat seat = member.seat;
+      if (found.size() < ofLeader.othersNeeded()
+          && seat != null
+          && seat.isFellowOf(ofLeader)
+          && !taken.get(seat.position())
+          && test.test(member)) {
+        taken.set(seat.position());
+        found.add(member);
+      }
+    }
+    return found;
+  }
+
+  /** One follower at a time, so that a leader which is only slow gets no flood of repeats. */
+  private void forward(Tick tick) {
+    if (forwarder == null || forwardedReply.isOverdue()) {
+      List<Member> heard =
+          members.stream()
+              .filter(member -> member.seat != null && !member.debt.isOverdue())
+              .toList();
+      forwarder = heard.isEmpty() ? null : heard.get(loop.random().nextInt(heard.size()));
+      forwardedReply.settle();
+    }
+    if (forwarder != null) {
+      forwardedReply.incur();
+      forwarder.peer.send(new ForwardedTick(tick));
     }
   }
 
@@ -112,6 +209,7 @@ final class TickLink implements Receiver {
     Member sender = member(from);
     switch (tag) {
       case TickReply.TAG -> take(sender, TickReply.read(body));
+      case ForwardedReply.TAG -> take(null, TickReply.read(body));
       case TermReply.TAG -> take(sender, TermReply.read(body));
       case Refusal.TAG -> listener.refused(Refusal.read(body).reason());
       default -> throw new FormatException("a session takes no message with the tag " + tag);
@@ -126,19 +224,41 @@ final class TickLink implements Receiver {
     }
   }
 
-  private void take(Member sender, TickReply reply) {
-    if (reply.term() >= highestTerm) {
-      highestTerm = reply.term();
-      leader = sender;
+  /** The sender is null if a follower has passed the reply on. */
+  private void take(@Nullable Member sender, TickReply reply) {
+    if (isStranger(reply.seat())) {
+      return;
     }
-    if (!Tick.isForVersion(reply.number())) {
-      listener.answered(reply, reply.number());
-    } else if (latest == null || supersedes(reply, latest.reply)) {
-      latest = new Unconfirmed(sender, reply);
-      if (followersNeeded == 0) {
+    noteTerm(reply.term());
+    if (reply.term() == highestTerm) {
+      leaderSeat = reply.seat();
+      leader = sender == null ? leader : sender;
+    }
+    if (sender == null) {
+      forwardedReply.settle();
+    } else {
+      sender.debt.settle();
+      directReply.settle();
+    }
+    if (reply.confirmed() || reply.seat().othersNeeded() == 0) {
+      if (Tick.isForVersion(reply.number())) {
         time(reply.number());
       }
+      listener.answered(reply, reply.number());
+    } else if (latest == null || supersedes(reply, latest)) {
+      latest = reply;
       confirm();
+    }
+  }
+
+  private boolean isStranger(Seat seat) {
+    return clusterId != 0 && seat.clusterId() != clusterId;
+  }
+
+  private void noteTerm(long term) {
+    if (term > highestTerm) {
+      highestTerm = term;
+      leader = null;
     }
   }
 
@@ -148,9 +268,14 @@ final class TickLink implements Receiver {
   }
 
   private void take(Member sender, TermReply reply) {
-    if (reply.term() > highestTerm) {
-      highestTerm = reply.term();
-      leader = null;
+    if (isStranger(reply.seat())) {
+      return;
+    }
+    noteTerm(reply.term());
+    sender.debt.settle();
+    if (!reply.seat().equals(sender.seat)) {
+      sender.seat = reply.seat();
+      sender.number = 0;
     }
     if (!Tick.isForVersion(reply.number()) || reply.number() <= sender.number) {
       return;
@@ -176,26 +301,20 @@ final class TickLink implements Receiver {
     if (latest == null) {
       return;
     }
-    long confirmed = followersNeeded == 0 ? latest.reply.number() : 0;
+    long confirmed = 0;
     for (Member member : members) {
-      long number = Math.min(member.number, latest.reply.number());
-      if (number > confirmed && supporters(latest, number) >= followersNeeded) {
+      long number = Math.min(member.number, latest.number());
+      if (number > confirmed && isSupported(latest, number)) {
         confirmed = number;
       }
     }
-    listener.answered(latest.reply, confirmed);
+    listener.answered(latest, confirmed);
   }
 
-  private int supporters(Unconfirmed claim, long number) {
-    int count = 0;
-    for (Member member : members) {
-      if (!member.equals(claim.sender)
-          && member.number >= number
-          && member.term <= claim.reply.term()) {
-        count++;
-      }
-    }
-    return count;
+  private boolean isSupported(TickReply claim, long number) {
+    return fellows(claim.seat(), member -> member.number >= number && member.term <= claim.term())
+            .size()
+        == claim.seat().othersNeeded();
   }
 
   private Member member(Peer peer) {

@@ -78,7 +78,7 @@ public final class Leader implements Receiver {
     deltas = new Deltas(loop, state.image());
     balancer = new Balancer(loop, planning, state);
     detector = new FailureDetector(loop, state, rounds);
-    ticks = new TickService(loop, state, rounds, deltas);
+    ticks = new TickService(loop, state, rounds, deltas, position);
     nodes = new NodeService(loop, state, rounds, deltas, ticks, balancer, detector);
     admin =
         new AdminService(

@@ -15,6 +15,7 @@ import keystone.runtime.Loop;
 import keystone.wire.Peer;
 import keystone.wire.directory.Decisions;
 import keystone.wire.directory.RecentOutliers;
+import keystone.wire.directory.Seat;
 import keystone.wire.directory.Tick;
 import keystone.wire.directory.TickReply;
 import org.jspecify.annotations.Nullable;
@@ -45,13 +46,15 @@ final class TickService {
   private final DirectoryState state;
   private final Rounds rounds;
   private final Deltas deltas;
+  private final int position;
   private final Map<Long, Watch> watches = new TreeMap<>();
   private final PinGrants pins = new PinGrants();
   private Decisions decisions = Decisions.NONE;
   private long decisionsVersion = -1;
   private long oldestSnapshot;
 
-  TickService(Loop loop, DirectoryState state, Rounds rounds, Deltas deltas) {
+  TickService(Loop loop, DirectoryState state, Rounds rounds, Deltas deltas, int position) {
+    this.position = position;
     this.loop = loop;
     this.state = state;
     this.rounds = rounds;
@@ -84,13 +87,13 @@ final class TickService {
     ReplicatedLog.Completion answer =
         succeeded -> {
           if (succeeded) {
-            reply(from, tick);
+            reply(from, tick, true);
           }
         };
     if (tick.session() == 0 || !tick.work().isEmpty() || tick.closing()) {
       rounds.afterNext(answer);
-    } else if (Tick.isForVersion(tick.number())) {
-      reply(from, tick);
+    } else if (Tick.isForVersion(tick.number()) && !tick.wantsConfirmed()) {
+      reply(from, tick, false);
     } else {
       rounds.afterConfirmation(answer);
     }
@@ -108,7 +111,9 @@ final class TickService {
     }
   }
 
-  private void reply(Peer to, Tick tick) {
+  private void reply(Peer to, Tick tick, boolean confirmed) {
+    Seat seat =
+        new Seat(state.image().clusterId(), position, state.image().claim().members().size());
     boolean opening = tick.session() == 0;
     Session session =
         opening ? state.sessions().withNonce(tick.nonce()) : state.sessions().get(tick.session());
@@ -118,6 +123,8 @@ final class TickService {
               tick.nonce(),
               tick.number(),
               rounds.term(),
+              seat,
+              confirmed,
               tick.session(),
               TickReply.Standing.FORGOTTEN,
               state.mark(),
@@ -149,6 +156,8 @@ final class TickService {
             tick.nonce(),
             tick.number(),
             rounds.term(),
+            seat,
+            confirmed,
             session.id(),
             live ? TickReply.Standing.LIVE : TickReply.Standing.EXPIRED,
             state.mark(),

@@ -9,7 +9,7 @@ import keystone.wire.Message;
  *
  * @param term the highest that it has seen
  */
-public record TermReply(long number, long term) implements Message {
+public record TermReply(long number, long term, Seat seat) implements Message {
   public static final int TAG = 21;
 
   @Override
@@ -18,12 +18,13 @@ public record TermReply(long number, long term) implements Message {
   }
 
   public static TermReply read(ByteReader in) {
-    return new TermReply(in.readVarLong(), in.readVarLong());
+    return new TermReply(in.readVarLong(), in.readVarLong(), Seat.read(in));
   }
 
   @Override
   public void write(ByteWriter out) {
     out.writeVarLong(number);
     out.writeVarLong(term);
+    seat.write(out);
   }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param boltAddress given only when opening, and only by a proxy that takes clients
  * @param number even if it only asks for a version, and odd in the lane that carries work
  * @param late whether an earlier tick has waited too long, so that the leader is in doubt (T6)
+ * @param wantsConfirmed the proxy hears too few followers, so the leader must ask them itself (T4)
  * @param decisionsHeld how many batches of decisions the proxy holds, as of its witness's mark
  * @param closing asks that the session expire now
  */
@@ -24,6 +25,7 @@ public record Tick(
     @Nullable Address boltAddress,
     long number,
     boolean late,
+    boolean wantsConfirmed,
     long imageVersion,
     int decisionsHeld,
     long oldestSnapshot,
@@ -51,6 +53,7 @@ public record Tick(
         in.readOptional(Address::read),
         in.readVarLong(),
         in.readBoolean(),
+        in.readBoolean(),
         in.readVarLong(),
         in.readVarInt(),
         in.readVarLong(),
@@ -67,6 +70,7 @@ public record Tick(
     out.writeOptional(boltAddress, Address::write);
     out.writeVarLong(number);
     out.writeBoolean(late);
+    out.writeBoolean(wantsConfirmed);
     out.writeVarLong(imageVersion);
     out.writeVarInt(decisionsHeld);
     out.writeVarLong(oldestSnapshot);

@@ -7,10 +7,11 @@ import keystone.wire.Message;
 
 /**
  * The leader's state. For a tick of work it follows a quorum round that began after the tick
- * arrived and holds its work. For a version it is sent at once, and counts only with {@link
+ * arrived and holds its work. For a version it is usually sent at once, and counts only with {@link
  * TermReply}s (T4).
  *
  * @param term the one in which the sender leads
+ * @param confirmed whether it follows such a round
  * @param delta for {@link ImageDelta#decode}
  * @param results those of the session's commands numbered from {@code firstResult}
  * @param decisions an encoded {@link Decisions}. An expired session gets only its own
@@ -20,6 +21,8 @@ public record TickReply(
     long nonce,
     long number,
     long term,
+    Seat seat,
+    boolean confirmed,
     long session,
     Standing standing,
     Mark mark,
@@ -55,6 +58,8 @@ public record TickReply(
         in.readLong(),
         in.readVarLong(),
         in.readVarLong(),
+        Seat.read(in),
+        in.readBoolean(),
         in.readVarLong(),
         in.readEnum(Standing.values()),
         Mark.read(in),
@@ -71,6 +76,8 @@ public record TickReply(
     out.writeLong(nonce);
     out.writeVarLong(number);
     out.writeVarLong(term);
+    seat.write(out);
+    out.writeBoolean(confirmed);
     out.writeVarLong(session);
     out.writeEnum(standing);
     mark.write(out);
