@@ -44,7 +44,7 @@ final class RetentionTest {
 
   @Test
   void clocksThatAllJumpExpireNothingEarly() {
-    List.of("d0", "d1", "d2")
+    List.of("d0", "d1", "d2", "n0", "n1", "n2")
         .forEach(name -> cluster.process(name).setClockError(HOURS.toMillis(1)));
     assertOnTime();
     cluster.group.depose();
@@ -68,16 +68,52 @@ final class RetentionTest {
   void aGapOfOverADayWaitsForAnOperator() {
     assertOnTime();
     long gapSeconds = DAYS.toSeconds(2);
-    for (int position = 0; position < 3; position++) {
-      cluster.startMember(position, 1_000 * gapSeconds);
-    }
-    cluster.await(ClusterStatus::isServing);
+    setNodesClocks(1_000 * gapSeconds);
+    restartAll(1_000 * gapSeconds);
     cluster.runMillis(5_000);
     assertThat(expiry().secondsBefore()).isLessThan(trueSeconds() - KEPT_SECONDS);
 
     declareAt(trueSeconds() + gapSeconds);
     cluster.runMillis(1_000);
     assertThat(expiry().secondsBefore()).isGreaterThan(trueSeconds() + gapSeconds / 2);
+  }
+
+  @Test
+  void membersThatAllRestartAheadAreNotBelievedWithoutMostNodes() {
+    cluster.process("n0").setClockError(HOURS.toMillis(3));
+    restartAll(HOURS.toMillis(3));
+    assertOnTime();
+    assertThat(proxy.time().agreedSeconds()).isLessThanOrEqualTo(trueSeconds());
+  }
+
+  @Test
+  void theCutoffCatchesUpAfterAnOutage() {
+    List.of("d0", "d1", "d2").forEach(name -> cluster.process(name).kill());
+    cluster.runMillis(60_000);
+    restartAll(0);
+    assertOnTime();
+  }
+
+  @Test
+  void nodesThatFallBehindDoNotStopIt() {
+    assertOnTime();
+    setNodesClocks(-HOURS.toMillis(1));
+    assertOnTime();
+  }
+
+  @Test
+  void aRetentionThatWasStampedInTheFutureBecomesDue() {
+    declareAt(trueSeconds() + DAYS.toSeconds(365));
+    assertOnTime();
+  }
+
+  @Test
+  void clocksThatWereFarBehindForAMomentHaltNothing() {
+    assertOnTime();
+    restartAll(-DAYS.toMillis(2));
+    cluster.runMillis(5_000);
+    restartAll(0);
+    assertOnTime();
   }
 
   @Test
@@ -111,6 +147,17 @@ final class RetentionTest {
       }
     }
     assertThat(sizes).allMatch(size -> size <= 20);
+  }
+
+  private void setNodesClocks(long errorMillis) {
+    List.of("n0", "n1", "n2").forEach(name -> cluster.process(name).setClockError(errorMillis));
+  }
+
+  private void restartAll(long clockErrorMillis) {
+    for (int position = 0; position < 3; position++) {
+      cluster.startMember(position, clockErrorMillis);
+    }
+    cluster.await(ClusterStatus::isServing);
   }
 
   private void restart(int position, long clockErrorMillis) {

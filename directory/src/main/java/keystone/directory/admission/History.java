@@ -29,7 +29,7 @@ public final class History {
   }
 
   /** The names of the nodes that hold copies, or of all before any does, as of the first call. */
-  Set<String> holders() {
+  public Set<String> holders() {
     if (holders == null) {
       ClusterImage image = state.image();
       holders =

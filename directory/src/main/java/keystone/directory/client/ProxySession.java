@@ -13,6 +13,7 @@ import keystone.runtime.Loop;
 import keystone.wire.Address;
 import keystone.wire.Network;
 import keystone.wire.directory.ClusterImage;
+import keystone.wire.directory.ClusterTime;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.Decisions;
 import keystone.wire.directory.ImageDelta;
@@ -61,6 +62,7 @@ public final class ProxySession {
   private final TickLane work;
   private final ArrayDeque<Reader> readers = new ArrayDeque<>();
   private volatile ReadVersion latest = new ReadVersion(0, 0, ClusterImage.EMPTY, Decisions.NONE);
+  private volatile ClusterTime time = ClusterTime.UNKNOWN;
   private Outbox outbox = new Outbox();
   private Mark mark = Mark.NONE;
   private @Nullable OutlierListener outliers;
@@ -103,6 +105,11 @@ public final class ProxySession {
    */
   public ReadVersion latest() {
     return latest;
+  }
+
+  /** As the latest reply gave it. Any thread may call. */
+  public ClusterTime time() {
+    return time;
   }
 
   /** Gets a version that holds every write acknowledged, by any proxy, before this call. */
@@ -263,6 +270,7 @@ public final class ProxySession {
 
   private void advance(TickReply reply, long number, Decisions decisions) {
     session = reply.session();
+    time = reply.time();
     mark = mark.orLater(reply.mark());
     if (reply.version() >= latest.version()) {
       passOn(reply.outliers());

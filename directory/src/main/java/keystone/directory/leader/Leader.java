@@ -39,6 +39,7 @@ public final class Leader implements Receiver {
   private final Consumer<Witness> refuted;
   private final Rounds rounds;
   private final Deltas deltas;
+  private final ClusterClock clock;
   private final Balancer balancer;
   private final FailureDetector detector;
   private final TickService ticks;
@@ -61,7 +62,7 @@ public final class Leader implements Receiver {
       ReplicatedLog log,
       Confirmations confirmations,
       SlowMembers slowMembers,
-      QuorumClock clock,
+      QuorumClock membersClock,
       DirectoryState state,
       List<Address> members,
       int position,
@@ -78,7 +79,8 @@ public final class Leader implements Receiver {
     deltas = new Deltas(loop, state.image());
     balancer = new Balancer(loop, planning, state);
     detector = new FailureDetector(loop, state, rounds);
-    ticks = new TickService(loop, state, rounds, deltas, position);
+    clock = new ClusterClock(loop, state, membersClock);
+    ticks = new TickService(loop, state, rounds, deltas, clock, position);
     nodes = new NodeService(loop, state, rounds, deltas, ticks, balancer, detector);
     admin =
         new AdminService(
@@ -121,6 +123,7 @@ public final class Leader implements Receiver {
       case Heartbeat.TAG -> {
         Heartbeat heartbeat = Heartbeat.read(body);
         if (accepts(from, heartbeat.witness())) {
+          clock.heard(heartbeat);
           nodes.heartbeat(from, heartbeat);
         }
       }
@@ -182,6 +185,7 @@ public final class Leader implements Receiver {
       rounds.propose(founding);
       rounds.propose(new Command.Locate(members));
     } else {
+      clock.check();
       detector.check();
       ticks.check();
       nodes.check();

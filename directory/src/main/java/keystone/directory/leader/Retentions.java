@@ -1,7 +1,6 @@
 package keystone.directory.leader;
 
 import java.util.BitSet;
-import keystone.directory.consensus.QuorumClock;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
 import keystone.model.catalog.Catalog;
@@ -15,10 +14,10 @@ final class Retentions {
 
   private final DirectoryState state;
   private final Rounds rounds;
-  private final QuorumClock clock;
+  private final ClusterClock clock;
   private final BitSet haltedTypes = new BitSet();
 
-  Retentions(DirectoryState state, Rounds rounds, QuorumClock clock) {
+  Retentions(DirectoryState state, Rounds rounds, ClusterClock clock) {
     this.state = state;
     this.rounds = rounds;
     this.clock = clock;
@@ -26,7 +25,13 @@ final class Retentions {
 
   void check() {
     Catalog catalog = state.image().catalog();
-    long nowSeconds = clock.seconds();
+    long nowSeconds = clock.time().agreedSeconds();
+    if (nowSeconds == 0) {
+      return;
+    }
+    if (catalog.timeProperties().stream().anyMatch(time -> time.isHeldUp(nowSeconds))) {
+      rounds.propose(new Command.RestartRetentions(nowSeconds));
+    }
     boolean due = false;
     for (Catalog.TimeProperty time : catalog.timeProperties()) {
       Retention retention = time.retention();
@@ -34,7 +39,7 @@ final class Retentions {
       boolean halted = retention != null && retention.disbelieves(nowSeconds);
       if (halted && !haltedTypes.get(time.type())) {
         LOG.warn(
-            "Edges of '{}' have stopped expiring, since the members' clocks are over a day past the last cutoff's. If they are right, call keystone.setRetention again",
+            "Edges of '{}' have stopped expiring, since the cluster's clocks are over a day past the last cutoff's. If they are right, call keystone.setRetention again",
             catalog.types().name(time.type()));
       }
       haltedTypes.set(time.type(), halted);

@@ -46,6 +46,7 @@ final class TickService {
   private final DirectoryState state;
   private final Rounds rounds;
   private final Deltas deltas;
+  private final ClusterClock clock;
   private final int position;
   private final Map<Long, Watch> watches = new TreeMap<>();
   private final PinGrants pins = new PinGrants();
@@ -53,7 +54,14 @@ final class TickService {
   private long decisionsVersion = -1;
   private long oldestSnapshot;
 
-  TickService(Loop loop, DirectoryState state, Rounds rounds, Deltas deltas, int position) {
+  TickService(
+      Loop loop,
+      DirectoryState state,
+      Rounds rounds,
+      Deltas deltas,
+      ClusterClock clock,
+      int position) {
+    this.clock = clock;
     this.position = position;
     this.loop = loop;
     this.state = state;
@@ -72,7 +80,7 @@ final class TickService {
   }
 
   void receive(Peer from, Tick tick) {
-    if (state.image().partitionCount() == 0) {
+    if (state.image().partitionCount() == 0 || clock.time().membersSeconds() == 0) {
       return;
     }
     if (tick.session() == 0) {
@@ -128,6 +136,7 @@ final class TickService {
               tick.session(),
               TickReply.Standing.FORGOTTEN,
               state.mark(),
+              clock.time(),
               Deltas.NONE,
               0,
               List.of(),
@@ -161,6 +170,7 @@ final class TickService {
             session.id(),
             live ? TickReply.Standing.LIVE : TickReply.Standing.EXPIRED,
             state.mark(),
+            clock.time(),
             live ? deltas.since(tick.imageVersion()) : Deltas.NONE,
             session.firstResult(),
             session.results(),

@@ -77,6 +77,9 @@ public sealed interface Command {
   /** Moves the cutoff of each type whose retention is due by this time, since 1970 (E2). */
   record MoveCutoffs(long nowSeconds) implements Command {}
 
+  /** Makes the retentions due that are held up by a time after this one. */
+  record RestartRetentions(long nowSeconds) implements Command {}
+
   /** Raises the share of partitions that have built an index. */
   record IndexProgress(int index, int percent) implements Command {}
 }

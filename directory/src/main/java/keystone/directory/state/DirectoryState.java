@@ -204,6 +204,7 @@ public final class DirectoryState {
       }
       case Command.RetireSession(long session) -> sessions.retire(session);
       case Command.MoveCutoffs(long now) -> edit(editor -> editor.times().moveCutoffs(now));
+      case Command.RestartRetentions(long now) -> edit(editor -> editor.times().restart(now));
       case Command.IndexProgress(int index, int percent) ->
           edit(editor -> editor.raiseProgress(index, percent));
     }

@@ -129,6 +129,10 @@ public final class EntryFormat {
         out.writeByte(21);
         out.writeSignedVarLong(nowSeconds);
       }
+      case Command.RestartRetentions(long nowSeconds) -> {
+        out.writeByte(22);
+        out.writeSignedVarLong(nowSeconds);
+      }
       case Command.IndexProgress(int index, int percent) -> {
         out.writeByte(15);
         out.writeVarInt(index);
@@ -162,6 +166,7 @@ public final class EntryFormat {
       case 17 ->
           new Command.Bench(in.readVarInt(), in.readVarInt(), in.readEnum(Slowness.values()));
       case 21 -> new Command.MoveCutoffs(in.readSignedVarLong());
+      case 22 -> new Command.RestartRetentions(in.readSignedVarLong());
       case 20 -> new Command.TakeOffice(in.readLong());
       default -> throw new FormatException("unknown directory command: " + kind);
     };

@@ -60,6 +60,13 @@ final class TimeProperties {
     });
   }
 
+  void restart(long nowSeconds) {
+    times.replaceAll(time ->
+        time.retention() != null && time.isHeldUp(nowSeconds)
+            ? time.with(time.retention().dueAt(nowSeconds), time.cutoffs())
+            : time);
+  }
+
   void adopt(Catalog backup) {
     for (TimeProperty time : backup.timeProperties()) {
       times.add(time.with(time.retention(), time.cutoffs().restartedAt(version)));

@@ -9,6 +9,7 @@ import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
 import keystone.wire.Address;
 import keystone.wire.Message;
+import keystone.wire.directory.ClusterTime;
 import keystone.wire.directory.Mark;
 import keystone.wire.directory.PinRequest;
 import keystone.wire.directory.RecentOutliers;
@@ -84,6 +85,7 @@ final class TickLinkTest implements TickLink.Listener {
         1,
         TickReply.Standing.LIVE,
         Mark.NONE,
+        ClusterTime.UNKNOWN,
         new byte[0],
         0,
         List.of(),

@@ -196,6 +196,18 @@ public record Catalog(
       this(type, property, recentWindow, null, Cutoffs.NONE);
     }
 
+    /**
+     * Whether its retention last moved at a time that has yet to come, and so keeps edges that
+     * should have expired. It does not if the clocks have only fallen behind since.
+     */
+    public boolean isHeldUp(long nowSeconds) {
+      return retention != null
+          && retention.clockSeconds() > nowSeconds
+          && !cutoffs
+              .raisedTo(retention.movedAt(nowSeconds).expiry(type, property), 0)
+              .equals(cutoffs);
+    }
+
     public TimeProperty with(@Nullable Retention newRetention, Cutoffs newCutoffs) {
       return new TimeProperty(type, property, recentWindow, newRetention, newCutoffs);
     }

@@ -41,6 +41,10 @@ public record Retention(long seconds, Unit unit, long clockSeconds) {
     return new Retention(seconds, unit, nowSeconds - 2 * stepSeconds(seconds));
   }
 
+  public Retention dueAt(long nowSeconds) {
+    return declared(seconds, unit, nowSeconds);
+  }
+
   public boolean isDue(long nowSeconds) {
     return nowSeconds - clockSeconds >= stepSeconds(seconds) && !disbelieves(nowSeconds);
   }

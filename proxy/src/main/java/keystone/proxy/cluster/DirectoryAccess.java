@@ -1,6 +1,7 @@
 package keystone.proxy.cluster;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +12,7 @@ import keystone.model.TransactionId;
 import keystone.proxy.waiting.Lifeline;
 import keystone.runtime.Loop;
 import keystone.wire.directory.ClusterImage;
+import keystone.wire.directory.ClusterTime;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.SessionCommand;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,21 @@ public final class DirectoryAccess {
 
   public ClusterImage latestImage() {
     return hub.latestImage();
+  }
+
+  /** As of the latest tick, so it may be behind. */
+  public ClusterTime time() {
+    return hub.time();
+  }
+
+  /** A time since 1970 that has come, even if this process's clock or the cluster's is wrong. */
+  public long earliestMillis() {
+    return Math.min(loop.epochMillis(), SECONDS.toMillis(time().agreedSeconds()));
+  }
+
+  /** One that is at most a moment ago, even if either is wrong. */
+  public long latestMillis() {
+    return Math.max(loop.epochMillis(), SECONDS.toMillis(time().membersSeconds()));
   }
 
   public long sessionId() {

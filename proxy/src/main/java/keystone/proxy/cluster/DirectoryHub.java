@@ -12,6 +12,7 @@ import keystone.runtime.Loop;
 import keystone.wire.Address;
 import keystone.wire.Network;
 import keystone.wire.directory.ClusterImage;
+import keystone.wire.directory.ClusterTime;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,11 @@ public final class DirectoryHub {
   /** As of the latest tick, whether or not anyone asked for its version. Any thread may call. */
   ClusterImage latestImage() {
     return session.latest().image();
+  }
+
+  /** Any thread may call. */
+  ClusterTime time() {
+    return session.time();
   }
 
   /** The session's id, or that of the last one while a new one opens. Any thread may call. */

@@ -1,6 +1,7 @@
 package keystone.proxy.records;
 
 import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import keystone.model.read.Rows;
 import keystone.query.graph.Graph;
 import keystone.query.graph.Guess;
 import keystone.query.graph.Read;
+import keystone.runtime.Fiber;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +34,8 @@ public final class IdempotencyKey {
   /** The entry of {@code tx_metadata} that carries the key. */
   public static final String METADATA_NAME = "idempotencyKey";
 
-  static final long KEPT_MILLIS = HOURS.toMillis(24);
+  /** A day is promised. The rest covers the time between a key's stamp and its commit. */
+  private static final long KEPT_MILLIS = HOURS.toMillis(24) + MINUTES.toMillis(10);
 
   private static final int MAX_LENGTH = 256;
   private static final int CREATED_AT = 0;
@@ -79,9 +82,16 @@ public final class IdempotencyKey {
     graph.writes().putVertex(record, PropertyMap.EMPTY.with(CREATED_AT, nowMillis));
   }
 
-  /** Deletes some of the keys that have been kept long enough, and says whether there were any. */
-  static boolean expireSome(Graph graph) {
-    long cutoffMillis = graph.realTime().toEpochMilli() - KEPT_MILLIS;
+  /** Deletes the keys that have been kept long enough. */
+  public static void expireAll(Transactor transactor) {
+    while (transactor.transact(null, graph -> expireSome(graph, transactor.earliestMillis()))) {
+      Fiber.giveWay();
+    }
+  }
+
+  /** Says whether there were any. */
+  private static boolean expireSome(Graph graph, long nowMillis) {
+    long cutoffMillis = nowMillis - KEPT_MILLIS;
     ReadSpec expired =
         new ReadSpec.Scan(
             Records.IDEMPOTENCY_KEY,

@@ -35,13 +35,7 @@ public final class Janitor {
   }
 
   public void expireKeys() {
-    repeat(
-        EXPIRY_PERIOD_NANOS,
-        () -> {
-          while (transactor.transact(null, IdempotencyKey::expireSome)) {
-            Fiber.giveWay();
-          }
-        });
+    repeat(EXPIRY_PERIOD_NANOS, () -> IdempotencyKey.expireAll(transactor));
   }
 
   private void resumeStalled() {

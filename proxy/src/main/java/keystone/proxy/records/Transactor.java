@@ -14,6 +14,9 @@ public interface Transactor {
    */
   <T> T transact(Catalog.@Nullable Fence fence, Function<Graph, T> work);
 
+  /** A time since 1970 that has come, even if this process's clock is wrong. */
+  long earliestMillis();
+
   /**
    * Closes labels and types to all other writes, waiting a while if someone else has closed them.
    * Every write to them that will ever commit before the reopening is visible to a later read.

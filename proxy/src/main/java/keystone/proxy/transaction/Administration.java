@@ -21,6 +21,7 @@ import keystone.proxy.waiting.Lifeline;
 import keystone.query.graph.Graph;
 import keystone.query.graph.Read;
 import keystone.wire.directory.ClusterImage;
+import keystone.wire.directory.ClusterTime;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.SessionCommand;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +82,23 @@ public final class Administration implements Transactor, AutoCloseable {
 
   public int partitionCount() {
     return atNewVersion(Snapshot::partitionCount);
+  }
+
+  /** The cluster's time of day. It waits for a new leader to hear the storage nodes' clocks. */
+  public ClusterTime time() {
+    return atNewVersion(_ -> {
+      ClusterTime time = lane.directory.time();
+      if (time.agreedSeconds() == 0) {
+        throw new StaleSnapshot(
+            ErrorCode.UNAVAILABLE, "The directory has not heard the time from most storage nodes");
+      }
+      return time;
+    });
+  }
+
+  @Override
+  public long earliestMillis() {
+    return lane.directory.earliestMillis();
   }
 
   /** Returns a catalog that has a token for each of these names. */

@@ -2,6 +2,7 @@ package keystone.proxy.transaction;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.time.Instant;
 import java.time.ZonedDateTime;
 import java.util.List;
 import keystone.model.ErrorCode;
@@ -18,6 +19,7 @@ import keystone.proxy.waiting.Lifeline;
 import keystone.query.graph.ExpiryChange;
 import keystone.query.graph.Read;
 import keystone.runtime.Loop;
+import keystone.wire.directory.ClusterTime;
 import keystone.wire.directory.SessionCommand;
 
 /**
@@ -27,6 +29,7 @@ import keystone.wire.directory.SessionCommand;
 record ExpiryChanges(Administration administration, Loop loop, Lifeline lifeline) {
   private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
   private static final int POLLS = 60;
+  private static final int MAX_LAG_SECONDS = 2;
   private static final Limit ONE = new Limit(1, Limit.ANY_ORDER, false);
   private static final Projection IDS = new Projection(false, true, new int[0], false, false);
 
@@ -50,17 +53,29 @@ record ExpiryChanges(Administration administration, Loop loop, Lifeline lifeline
     administration.change(new SessionCommand.Expire(expiry));
   }
 
+  /** The cluster's time lags a little, so a cutoff of this very moment waits for it. */
   private long pastSeconds(ZonedDateTime time) {
-    if (time.toEpochSecond() > nowSeconds()) {
-      throw new KeystoneException(
-          ErrorCode.ARGUMENT, "A cutoff cannot lie in the future, since new edges would expire");
+    for (int i = 0; ; i++) {
+      long nowSeconds = administration.time().agreedSeconds();
+      long aheadSeconds = time.toEpochSecond() - nowSeconds;
+      if (aheadSeconds <= 0) {
+        return time.toEpochSecond();
+      }
+      if (aheadSeconds > MAX_LAG_SECONDS || i == POLLS) {
+        throw new KeystoneException(
+            ErrorCode.ARGUMENT,
+            "A cutoff cannot lie in the future, since new edges would expire. The cluster's time is "
+                + Instant.ofEpochSecond(nowSeconds));
+      }
+      lifeline.sleep(POLL_NANOS);
     }
-    return time.toEpochSecond();
   }
 
   private void retain(ExpiryChange.Retain retain, int type, int property) {
-    Retention retention = Retention.declared(retain.seconds(), retain.unit(), nowSeconds());
-    if (hasEdge(type, List.of()) && !hasEdge(type, List.of(retention.expiry(type, property)))) {
+    ClusterTime now = administration.time();
+    Retention retention = Retention.declared(retain.seconds(), retain.unit(), now.agreedSeconds());
+    Expiry atMost = retention.movedAt(now.membersSeconds()).expiry(type, property);
+    if (hasEdge(type, List.of()) && !hasEdge(type, List.of(atMost))) {
       throw new KeystoneException(
           ErrorCode.ARGUMENT,
           "That would expire every edge of '%s' at once. Check the unit, or call keystone.expireBefore first if that is meant"
@@ -90,9 +105,5 @@ record ExpiryChanges(Administration administration, Loop loop, Lifeline lifeline
         return false;
       }
     });
-  }
-
-  private long nowSeconds() {
-    return MILLISECONDS.toSeconds(loop.epochMillis());
   }
 }

@@ -26,6 +26,7 @@ public record TickReply(
     long session,
     Standing standing,
     Mark mark,
+    ClusterTime time,
     byte[] delta,
     long firstResult,
     List<CommandResult> results,
@@ -63,6 +64,7 @@ public record TickReply(
         in.readVarLong(),
         in.readEnum(Standing.values()),
         Mark.read(in),
+        ClusterTime.read(in),
         in.readBytes(),
         in.readVarLong(),
         in.readList(CommandResult::read),
@@ -81,6 +83,7 @@ public record TickReply(
     out.writeVarLong(session);
     out.writeEnum(standing);
     mark.write(out);
+    time.write(out);
     out.writeBytes(delta);
     out.writeVarLong(firstResult);
     out.writeList(results, CommandResult::write);

@@ -1,0 +1,97 @@
+package keystone.directory.leader;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import keystone.directory.admission.History;
+import keystone.directory.consensus.QuorumClock;
+import keystone.directory.state.DirectoryState;
+import keystone.model.catalog.Retention;
+import keystone.runtime.Loop;
+import keystone.wire.directory.ClusterTime;
+import keystone.wire.directory.Heartbeat;
+
+/**
+ * The leader's time of day (E2). Late is safe and early is not, so the agreed time never passes the
+ * members', runs no faster than the monotonic clock, and jumps only to where most storage nodes'
+ * clocks are.
+ */
+final class ClusterClock {
+  /** Finding the nodes that hold data takes a pass over all partitions. */
+  private static final long CENSUS_NANOS = SECONDS.toNanos(1);
+
+  private final Loop loop;
+  private final DirectoryState state;
+  private final QuorumClock members;
+  private final Map<String, Long> secondsByNode = new HashMap<>();
+  private Set<String> holders = Set.of();
+  private long censusAtNanos;
+
+  /** A time since 1970 that had certainly come at {@link #reachedAtNanos}. */
+  private long reachedSeconds;
+
+  private long reachedAtNanos;
+  private ClusterTime time;
+
+  ClusterClock(Loop loop, DirectoryState state, QuorumClock members) {
+    this.loop = loop;
+    this.state = state;
+    this.members = members;
+    long membersSeconds = members.seconds();
+    time = new ClusterTime(membersSeconds, 0);
+    // Earlier leaders have agreed on these, unless a proxy's clock once put one in the future.
+    reach(
+        state.image().catalog().timeProperties().stream()
+            .flatMap(property -> Stream.ofNullable(property.retention()))
+            .mapToLong(Retention::clockSeconds)
+            .filter(seconds -> seconds <= membersSeconds)
+            .max()
+            .orElse(0));
+  }
+
+  /** As of the last {@link #check}. */
+  ClusterTime time() {
+    return time;
+  }
+
+  void heard(Heartbeat heartbeat) {
+    secondsByNode.put(heartbeat.witness().name(), heartbeat.clockSeconds());
+  }
+
+  void check() {
+    if (holders.isEmpty() || loop.nowNanos() - censusAtNanos > CENSUS_NANOS) {
+      holders = new History(state).holders();
+      censusAtNanos = loop.nowNanos();
+    }
+    long[] heard =
+        holders.stream()
+            .flatMap(name -> Stream.ofNullable(secondsByNode.get(name)))
+            .mapToLong(Long::longValue)
+            .sorted()
+            .toArray();
+    int most = holders.size() / 2 + 1;
+    long membersSeconds = members.seconds();
+    if (heard.length < most) {
+      time = new ClusterTime(membersSeconds, 0);
+      return;
+    }
+    long nodesSeconds = Math.min(heard[heard.length - most], membersSeconds);
+    if (nodesSeconds > countedSeconds()) {
+      reach(nodesSeconds);
+    }
+    time = new ClusterTime(membersSeconds, Math.min(membersSeconds, countedSeconds()));
+  }
+
+  private void reach(long seconds) {
+    reachedSeconds = seconds;
+    reachedAtNanos = loop.nowNanos();
+  }
+
+  private long countedSeconds() {
+    return reachedSeconds + NANOSECONDS.toSeconds(loop.nowNanos() - reachedAtNanos);
+  }
+}

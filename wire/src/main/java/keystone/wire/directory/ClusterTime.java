@@ -1,0 +1,24 @@
+package keystone.wire.directory;
+
+import keystone.model.io.ByteReader;
+import keystone.model.io.ByteWriter;
+
+/**
+ * The time of day as the directory's leader knows it, in seconds since 1970 (E2).
+ *
+ * @param membersSeconds by the clocks of most members
+ * @param agreedSeconds as much of that as most storage nodes bear out, or 0 until they have been
+ *     heard. Whatever cannot be undone goes by this
+ */
+public record ClusterTime(long membersSeconds, long agreedSeconds) {
+  public static final ClusterTime UNKNOWN = new ClusterTime(0, 0);
+
+  public static ClusterTime read(ByteReader in) {
+    return new ClusterTime(in.readSignedVarLong(), in.readSignedVarLong());
+  }
+
+  public void write(ByteWriter out) {
+    out.writeSignedVarLong(membersSeconds);
+    out.writeSignedVarLong(agreedSeconds);
+  }
+}
