@@ -77,8 +77,8 @@ public final class IdempotencyKey {
     }
   }
 
-  public void markUsed(Graph graph) {
-    long nowMillis = graph.realTime().toEpochMilli();
+  /** The time must not be early, or the key is forgotten early. */
+  public void markUsed(Graph graph, long nowMillis) {
     graph.writes().putVertex(record, PropertyMap.EMPTY.with(CREATED_AT, nowMillis));
   }
 

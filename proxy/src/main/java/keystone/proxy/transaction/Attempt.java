@@ -156,7 +156,7 @@ final class Attempt implements Graph {
     long sizeBytes = writes.sizeBytes();
     StagedDelete.cancelFor(changes, this);
     if (key != null) {
-      key.markUsed(this);
+      key.markUsed(this, lane.directory.latestMillis());
     }
     return writes.sizeBytes() == sizeBytes ? changes : writes.changes();
   }

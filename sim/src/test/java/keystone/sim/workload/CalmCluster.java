@@ -144,6 +144,10 @@ final class CalmCluster {
     return observer.image().catalog();
   }
 
+  void setClockError(int proxy, Duration error) {
+    processes.get(proxy).setClockError(error.toMillis());
+  }
+
   void killProxy(int proxy) {
     cluster.proxies().get(proxy).kill();
   }

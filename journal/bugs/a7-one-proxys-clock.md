@@ -1,0 +1,23 @@
+# One proxy's clock made decisions that cannot be undone
+
+**Found by** the audit of the journal and docs, and independent testing of transactions, storage, operators' tools and suspected losses
+(all models).
+
+**How it showed.** A proxy a day ahead deleted every idempotency key of the cluster, and one a day behind wrote keys that the next sweep
+deleted. Either way a keyed payment was applied twice. A proxy that was ahead accepted a cutoff in the future, and a retention that it set
+expired nothing until that time had come.
+
+**Cause.** The directory had a guarded clock for moving cutoffs, but proxies never saw it. They stamped keys, swept them, vetted cutoffs and
+started retentions by their own.
+
+**Fix.** Every reply to a tick carries the cluster's time. A key is stamped by the later of that and the proxy's clock, and swept by the
+earlier, with ten minutes to spare. Cutoffs are vetted, and retentions started, by the cluster's time alone. That lags by up to two seconds,
+so `expireBefore(..., datetime())` waits for it instead of being refused.
+
+A stored retention with a stamp in the future is restarted by a new command, since changing the old one would change how logs replay. The
+first idea, to restart every such retention, was wrong: clocks that were two days behind for a moment would then have left an old stamp, and
+halted the retention. It is restarted only if that makes a cutoff rise.
+
+**Cost.** Ten bytes in each reply. Keys are kept ten minutes longer. Not measured.
+
+**Tests.** `ProxyClockTest`, and `RetentionTest.aRetentionThatWasStampedInTheFutureBecomesDue` and `clocksThatWereFarBehindForAMomentHaltNothing`.
