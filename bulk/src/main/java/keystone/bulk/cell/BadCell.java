@@ -1,5 +1,7 @@
 package keystone.bulk.cell;
 
+import keystone.model.Strings;
+
 /** A value that its column cannot take. The reader adds the file, line and column. */
 public final class BadCell extends RuntimeException {
   private static final long serialVersionUID = 1;
@@ -12,7 +14,7 @@ public final class BadCell extends RuntimeException {
   /** A user's text, cut to size and on one line, for a message. */
   public static String quote(String text) {
     String start =
-        text.length() > MAX_QUOTED_CHARS ? text.substring(0, MAX_QUOTED_CHARS) + "..." : text;
+        text.length() > MAX_QUOTED_CHARS ? Strings.cut(text, MAX_QUOTED_CHARS) + "..." : text;
     return "'" + start.replaceAll("\\p{Cntrl}", "?") + "'";
   }
 }

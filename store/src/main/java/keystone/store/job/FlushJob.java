@@ -220,6 +220,10 @@ public final class FlushJob {
       view.memory().newest(MemoryTable.edgeChain(vertex.hash(), direction), entry);
       for (; entry.exists(); entry.moveBack()) {
         if (entry.isEdge() && entry.isOf(vertex) && isVisible(entry)) {
+          if (!ListTag.isEdges(entry.tag())) {
+            // An earlier release could log one. Its tag would be taken for that of another part.
+            throw new IllegalStateException("the log holds an edge whose type has no name");
+          }
           edges.add((long) entry.tag() << 32 | entry.offset());
         }
       }
