@@ -22,11 +22,28 @@ import keystone.wire.directory.TickReply;
  */
 final class Outbox {
   private record Commit(
-      long tick, TransactionId id, long fenceVersion, Consumer<CommitOutcome> done) {}
+      long tick,
+      TransactionId id,
+      long fenceVersion,
+      Consumer<CommitOutcome> done,
+      boolean abandoned) {}
 
   private record Finished(long tick, long sequence) {}
 
-  private record Submitted(SessionCommand command, Consumer<CommandResult> done) {}
+  /** A command, which may move on to the next session's outbox. */
+  static final class Submitted {
+    private final Consumer<CommandResult> done;
+    private SessionCommand command;
+
+    Submitted(SessionCommand command, Consumer<CommandResult> done) {
+      this.command = command;
+      this.done = done;
+    }
+
+    void abandon() {
+      command = new SessionCommand.Skip();
+    }
+  }
 
   private final ArrayDeque<Commit> commits = new ArrayDeque<>();
   private final ArrayDeque<Finished> finished = new ArrayDeque<>();
@@ -34,15 +51,44 @@ final class Outbox {
   private long firstCommand;
 
   void addCommit(long tick, TransactionId id, long fenceVersion, Consumer<CommitOutcome> done) {
-    commits.add(new Commit(tick, id, fenceVersion, done));
+    commits.add(new Commit(tick, id, fenceVersion, done, false));
   }
 
   void addFinished(long tick, long sequence) {
     finished.add(new Finished(tick, sequence));
   }
 
-  void addCommand(SessionCommand command, Consumer<CommandResult> done) {
-    commands.add(new Submitted(command, done));
+  void addCommand(Submitted command) {
+    commands.add(command);
+  }
+
+  /**
+   * Asks for a commit no more, but for its abort. Reporting it finished would erase the decision of
+   * one that has got through. The given tick's reply tells which it was.
+   */
+  void abandonCommit(long tick, TransactionId id) {
+    Commit commit = commits.stream().filter(each -> each.id.equals(id)).findAny().orElse(null);
+    if (commit == null) {
+      return;
+    }
+    commits.remove(commit);
+    commits.add(new Commit(tick, id, commit.fenceVersion, commit.done, true));
+    for (Submitted submitted : commands) {
+      if (submitted.command instanceof SessionCommand.ChangeAccounts tied
+          && id.equals(tied.writes())) {
+        submitted.abandon();
+      }
+    }
+    commands.add(new Submitted(new SessionCommand.AbortIfUndecided(id), _ -> {}));
+  }
+
+  /** Whether something that was given up on may yet be applied, by a tick that is on its way. */
+  boolean hasAbandoned() {
+    return !commands.isEmpty()
+        && commands.stream()
+            .anyMatch(submitted ->
+                submitted.command instanceof SessionCommand.Skip
+                    || submitted.command instanceof SessionCommand.AbortIfUndecided);
   }
 
   /** How many callers wait for a reply. */
@@ -57,6 +103,9 @@ final class Outbox {
   SessionWork work() {
     Map<Long, LongStream.Builder> byFence = new TreeMap<>();
     for (Commit commit : commits) {
+      if (commit.abandoned) {
+        continue;
+      }
       byFence
           .computeIfAbsent(commit.fenceVersion, _ -> LongStream.builder())
           .add(commit.id.sequence());
@@ -68,7 +117,7 @@ final class Outbox {
         groups,
         SequenceSet.of(finished.stream().mapToLong(Finished::sequence).toArray()),
         firstCommand,
-        commands.stream().map(Submitted::command).toList());
+        commands.stream().map(submitted -> submitted.command).toList());
   }
 
   /**
@@ -97,11 +146,12 @@ final class Outbox {
     boolean known = reply.standing() == TickReply.Standing.EXPIRED;
     deliverResults(reply);
     for (Submitted submitted : commands) {
-      boolean needsFence =
-          submitted.command instanceof SessionCommand.DeclareKey
+      boolean cannotRepeat =
+          submitted.command instanceof SessionCommand.Setting
+              || submitted.command instanceof SessionCommand.DeclareKey
               || submitted.command instanceof SessionCommand.DeclareUnique
               || submitted.command instanceof SessionCommand.DropKey;
-      if (needsFence && !known) {
+      if (cannotRepeat && !known) {
         submitted.done.accept(
             CommandResult.failure(
                 reply.version(),

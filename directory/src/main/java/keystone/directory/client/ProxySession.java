@@ -126,7 +126,8 @@ public final class ProxySession {
 
   /**
    * Commits a transaction that all of its participants have prepared. From here on only the outcome
-   * decides: a caller that tires of waiting must neither abort it nor report it finished.
+   * decides: a caller that tires of waiting must neither abort it nor report it finished, but
+   * {@link #abandon} it.
    */
   public void commit(TransactionId id, long fenceVersion, Consumer<CommitOutcome> done) {
     if (id.session() != session) {
@@ -135,6 +136,12 @@ public final class ProxySession {
     }
     outbox.addCommit(work.next(), id, fenceVersion, done);
     work.count(1);
+    work.plan();
+  }
+
+  /** Has a commit aborted unless it has got through. Its outcome still comes (W4). */
+  public void abandon(TransactionId id) {
+    outbox.abandonCommit(work.next(), id);
     work.plan();
   }
 
@@ -149,10 +156,16 @@ public final class ProxySession {
     }
   }
 
-  /** Applies a command. When the result comes, {@link #latest} already shows its effect. */
-  public void submit(SessionCommand command, Consumer<CommandResult> done) {
-    outbox.addCommand(command, done);
+  /**
+   * Applies a command. When the result comes, {@link #latest} already shows its effect.
+   *
+   * @return what a caller that tires of waiting runs, so that the command is not sent again
+   */
+  public Runnable submit(SessionCommand command, Consumer<CommandResult> done) {
+    Outbox.Submitted submitted = new Outbox.Submitted(command, done);
+    outbox.addCommand(submitted);
     work.plan();
+    return submitted::abandon;
   }
 
   /** Call it before any version is asked for. */
@@ -260,7 +273,7 @@ public final class ProxySession {
     } else {
       reopen(reply, decisions);
     }
-    if (!readers.isEmpty() && !versions.inFlight()) {
+    if (!readers.isEmpty() && !versions.inFlight() && !outbox.hasAbandoned()) {
       versions.plan();
     }
     if ((outbox.waiting() > 0 || session == 0) && !work.inFlight()) {
@@ -286,6 +299,10 @@ public final class ProxySession {
     ReadVersion current = latest;
     if (!Tick.isForVersion(reply.number())) {
       outbox.settle(reply, current.decisions(), current.image().catalog().fenceVersion());
+      return;
+    }
+    // A client that was told of an unknown outcome may be reading to find out.
+    if (outbox.hasAbandoned()) {
       return;
     }
     while (!readers.isEmpty() && readers.peek().tick <= number) {

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.TransactionId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.Unique;
@@ -55,6 +56,7 @@ public final class DirectoryState {
   private long nextId = FIRST_ID;
   private int lastIndexId;
   private double churnPercent;
+  private long lastSettingVersion;
 
   public DirectoryState() {
     this(ClusterImage.EMPTY);
@@ -259,6 +261,17 @@ public final class DirectoryState {
       long value = 0;
       switch (command) {
         case SessionCommand.LeaseIds(long count) -> value = lease(count);
+        case SessionCommand.Skip() -> {}
+        case SessionCommand.AbortIfUndecided(TransactionId id) -> sessions.abort(id);
+        case SessionCommand.Setting(long seenVersion, SessionCommand setting) -> {
+          if (lastSettingVersion > seenVersion && lastSettingVersion < version) {
+            throw new KeystoneException(
+                ErrorCode.CONFLICT,
+                "Someone else has changed a setting meanwhile. Nothing was applied; retry");
+          }
+          lastSettingVersion = version;
+          return run(sender, setting);
+        }
         case SessionCommand.Withdraw() -> sessions.withdraw(session);
         case SessionCommand.MakeTokens names -> {
           edit(editor -> editor.makeTokens(names));
@@ -388,6 +401,7 @@ public final class DirectoryState {
     nodes.write(out);
     sessions.write(out);
     offices.write(out);
+    out.writeVarLong(lastSettingVersion);
     return out.toArray();
   }
 
@@ -411,6 +425,9 @@ public final class DirectoryState {
     state.sessions.read(in);
     if (format > 1) {
       state.offices.read(in);
+    }
+    if (format > 2) {
+      state.lastSettingVersion = in.readVarLong();
     }
     return state;
   }

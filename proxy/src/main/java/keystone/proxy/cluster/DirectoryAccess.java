@@ -58,6 +58,11 @@ public final class DirectoryAccess {
     return Math.max(loop.epochMillis(), SECONDS.toMillis(time().membersSeconds()));
   }
 
+  /** The newest version that the process has heard of. */
+  public long latestVersion() {
+    return hub.session().latest().version();
+  }
+
   public long sessionId() {
     return hub.sessionId();
   }
@@ -137,6 +142,10 @@ public final class DirectoryAccess {
     toHome.send(() -> hub.session().commit(id, fenceVersion, outcome -> answer(done, outcome)));
   }
 
+  public void abandon(TransactionId id) {
+    toHome.send(() -> hub.session().abandon(id));
+  }
+
   public void finished(TransactionId id) {
     toHome.send(() -> hub.session().finished(id));
   }
@@ -146,16 +155,26 @@ public final class DirectoryAccess {
     toHome.send(() -> hub.session().submit(command, result -> answer(done, result)));
   }
 
-  /** As {@link #submit}, waiting. If the wait fails, the command may still be applied. */
+  /**
+   * As {@link #submit}, waiting. If the wait fails, the command is not sent again, but a tick that
+   * has left may still apply it.
+   */
   public CommandResult call(SessionCommand command, Lifeline lifeline) {
     List<CommandResult> result = new ArrayList<>(1);
-    submit(
-        command,
+    Consumer<CommandResult> done =
         answer -> {
           result.add(answer);
           lifeline.wake();
-        });
-    lifeline.awaitCluster(() -> !result.isEmpty(), "the directory to answer");
+        };
+    // Only the home loop touches it.
+    List<Runnable> abandon = new ArrayList<>(1);
+    toHome.send(() -> abandon.add(hub.session().submit(command, given -> answer(done, given))));
+    try {
+      lifeline.awaitCluster(() -> !result.isEmpty(), "the directory to answer");
+    } catch (RuntimeException e) {
+      toHome.send(() -> abandon.getFirst().run());
+      throw e;
+    }
     return result.getFirst();
   }
 

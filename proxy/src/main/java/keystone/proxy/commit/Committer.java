@@ -39,9 +39,10 @@ import keystone.wire.storage.StorageTags;
  * All the commits of one loop.
  *
  * <p>A commit is prepared at each partition's primary, and only then sent to the directory. Before
- * that, any failure aborts it. After that, nothing here may: the caller is told the directory's
- * decision, or that the outcome is unknown. Participants learn the outcome in the background, and a
- * committed transaction is reported finished only once all of them have it replicated.
+ * that, any failure aborts it. After that, only the directory may: the caller is told the
+ * directory's decision, or that the outcome is unknown. Participants learn the outcome in the
+ * background, and a committed transaction is reported finished only once all of them have it
+ * replicated.
  */
 public final class Committer {
   private static final long SWEEP_NANOS = MILLISECONDS.toNanos(10);
@@ -209,7 +210,13 @@ public final class Committer {
       directory.submit(new SessionCommand.ListOutliers(outliers), _ -> {});
     }
     directory.commit(commit.id, commit.fenceVersion, outcome -> decided(commit, outcome));
-    commit.lifeline.tryAwaitCluster(() -> commit.outcome != null);
+    try {
+      commit.lifeline.tryAwaitCluster(() -> commit.outcome != null);
+    } finally {
+      if (commit.outcome == null) {
+        directory.abandon(commit.id);
+      }
+    }
     return switch (commit.outcome) {
       case CommitOutcome.Committed committed -> committed.version();
       case CommitOutcome.Aborted aborted -> {

@@ -1,5 +1,7 @@
 package keystone.proxy.transaction;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -31,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * of. Its methods block the calling fiber, and only one fiber may be in them at a time.
  */
 public final class Administration implements Transactor, AutoCloseable {
+  private static final long RESEND_SETTING_NANOS = MILLISECONDS.toNanos(1_000);
+
   private final Lane lane;
   private final Lifeline lifeline;
 
@@ -151,7 +155,7 @@ public final class Administration implements Transactor, AutoCloseable {
 
   public void setTimeProperty(String type, String property, long recentWindow) {
     Catalog catalog = createTokens(List.of(), List.of(type), List.of(property));
-    change(
+    set(
         new SessionCommand.SetTimeProperty(
             catalog.types().token(type), catalog.properties().token(property), recentWindow));
   }
@@ -238,6 +242,23 @@ public final class Administration implements Transactor, AutoCloseable {
           e);
     }
     return result.orThrow();
+  }
+
+  /** As {@link #change}, for a setting that must never land after a later one. */
+  void set(SessionCommand setting) {
+    long startNanos = lane.loop.nowNanos();
+    while (true) {
+      try {
+        change(new SessionCommand.Setting(lane.directory.latestVersion(), setting));
+        return;
+      } catch (KeystoneException e) {
+        // The process may have stood still for so long that its client has given up.
+        if (e.code() != ErrorCode.CONFLICT
+            || lane.loop.nowNanos() - startNanos > RESEND_SETTING_NANOS) {
+          throw e;
+        }
+      }
+    }
   }
 
   static void requireFormed(Snapshot snapshot) {

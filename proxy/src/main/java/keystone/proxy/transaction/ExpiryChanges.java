@@ -41,7 +41,7 @@ record ExpiryChanges(Administration administration, Loop loop, Lifeline lifeline
     switch (change) {
       case ExpiryChange.Retain retain -> retain(retain, type, property);
       case ExpiryChange.Stop _ ->
-          administration.change(new SessionCommand.SetRetention(type, property, null));
+          administration.set(new SessionCommand.SetRetention(type, property, null));
       case ExpiryChange.BeforeInteger before ->
           expire(new Expiry(type, property, before.time(), Expiry.NEVER));
       case ExpiryChange.BeforeDateTime before ->
@@ -50,7 +50,7 @@ record ExpiryChanges(Administration administration, Loop loop, Lifeline lifeline
   }
 
   private void expire(Expiry expiry) {
-    administration.change(new SessionCommand.Expire(expiry));
+    administration.set(new SessionCommand.Expire(expiry));
   }
 
   /** The cluster's time lags a little, so a cutoff of this very moment waits for it. */
@@ -81,7 +81,7 @@ record ExpiryChanges(Administration administration, Loop loop, Lifeline lifeline
           "That would expire every edge of '%s' at once. Check the unit, or call keystone.expireBefore first if that is meant"
               .formatted(retain.type()));
     }
-    administration.change(new SessionCommand.SetRetention(type, property, retention));
+    administration.set(new SessionCommand.SetRetention(type, property, retention));
     // The first cutoff comes from the directory's clock, usually within a tenth of a second.
     for (int i = 0; i < POLLS && isUnmoved(type, retention); i++) {
       lifeline.sleep(POLL_NANOS);

@@ -314,6 +314,36 @@ public sealed interface SessionCommand {
     }
   }
 
+  /** Stands in for a command whose caller has given up, since commands are numbered by position. */
+  record Skip() implements SessionCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(21);
+    }
+  }
+
+  /** Makes sure that a transaction never commits, unless it already has (W4). */
+  record AbortIfUndecided(TransactionId id) implements SessionCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(22);
+      id.write(out);
+    }
+  }
+
+  /**
+   * Runs a command, unless an earlier entry has run another such since this version. So a setting
+   * that was held up on its way cannot undo its own correction.
+   */
+  record Setting(long seenVersion, SessionCommand command) implements SessionCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(23);
+      out.writeVarLong(seenVersion);
+      command.write(out);
+    }
+  }
+
   /** Takes the proxy out of drivers' routing tables. Its session goes on. */
   record Withdraw() implements SessionCommand {
     @Override
@@ -377,6 +407,9 @@ public sealed interface SessionCommand {
               in.readString(), in.readOptional(User::read), in.readOptional(User::read));
       case 80 -> ChangeAccounts.read(in);
       case 20 -> new Withdraw();
+      case 21 -> new Skip();
+      case 22 -> new AbortIfUndecided(TransactionId.read(in));
+      case 23 -> new Setting(in.readVarLong(), read(in));
       case 30 -> new AdoptCatalog(Catalog.read(in), in.readVarLong());
       case 50 -> new SetCommonValue(in.readVarInt(), in.readOptional(CommonValue::read));
       case 51 -> new ListOutliers(Outliers.read(in));

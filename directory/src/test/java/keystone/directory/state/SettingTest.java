@@ -1,0 +1,45 @@
+package keystone.directory.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import keystone.model.ErrorCode;
+import keystone.model.catalog.Catalog;
+import keystone.wire.directory.CommandResult;
+import keystone.wire.directory.SequenceSet;
+import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.SessionWork;
+import org.junit.jupiter.api.Test;
+
+final class SettingTest {
+  private DirectoryState state = new DirectoryState();
+
+  @Test
+  void oneThatWasHeldUpDoesNotUndoALaterOne() {
+    apply(new Command.OpenSession(7, null));
+    apply(new Command.OpenSession(8, null));
+    long seen = state.version();
+
+    apply(setWindow(2, seen, 365));
+    state = DirectoryState.restore(state.snapshot());
+    apply(setWindow(1, seen, 3));
+
+    assertThat(state.sessions().current())
+        .flatMap(Session::results)
+        .map(CommandResult::error)
+        .containsExactly(ErrorCode.CONFLICT, null);
+    assertThat(state.image().catalog().timeProperties())
+        .containsExactly(new Catalog.TimeProperty(0, 0, 365));
+  }
+
+  private static Command setWindow(long session, long seenVersion, long window) {
+    SessionCommand setting =
+        new SessionCommand.Setting(seenVersion, new SessionCommand.SetTimeProperty(0, 0, window));
+    return new Command.Work(
+        session, new SessionWork(List.of(), SequenceSet.EMPTY, 0, List.of(setting)));
+  }
+
+  private void apply(Command command) {
+    state.apply(state.version() + 1, EntryFormat.encode(List.of(command)));
+  }
+}
