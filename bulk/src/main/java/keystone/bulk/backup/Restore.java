@@ -71,6 +71,8 @@ public final class Restore {
 
   public BackupSummary into(ClusterSession session, BlobStore blobs, Instant now) {
     requireFit(session);
+    Instant ofCluster = Instant.ofEpochSecond(session.call(Administration::time).membersSeconds());
+    Instant vouched = RestoreClock.vouch(now, ofCluster, backup.taken());
     BucketProof.require(session, blobs);
     // The session's end sweeps its objects away. The fence ends with it, and so stops the attach.
     Catalog.Fence uploading =
@@ -88,7 +90,7 @@ public final class Restore {
           Copy copy = needed.get(at);
           copies.upload(copy, blobs, Objects.requireNonNull(newNames.get(copy.name())));
         });
-    publish(session, attachments, firstId(backup.graph().nextId(), now));
+    publish(session, attachments, firstId(backup.graph().nextId(), vouched));
     return backup.summary(file, needed.stream().mapToLong(Copy::sizeBytes).sum());
   }
 

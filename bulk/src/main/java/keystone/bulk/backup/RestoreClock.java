@@ -1,0 +1,29 @@
+package keystone.bulk.backup;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import keystone.bulk.BulkException;
+
+/** The time that ids resume from. One that is early would give out those of lost writes again. */
+final class RestoreClock {
+  private static final Duration TOLERANCE = Duration.ofMinutes(10);
+
+  private RestoreClock() {}
+
+  /** Returns the latest of the three, unless they show that a clock is wrong. */
+  static Instant vouch(Instant own, Instant ofCluster, Instant backupTaken) {
+    if (Duration.between(own, ofCluster).abs().compareTo(TOLERANCE) > 0) {
+      throw new BulkException(
+          "this machine's clock says %s, and the directory's %s. Ids resume from the time, so put the wrong one right first."
+              .formatted(own, ofCluster));
+    }
+    if (own.plus(TOLERANCE).isBefore(backupTaken)) {
+      throw new BulkException(
+          "the clocks say %s, but the backup was taken later, at %s. Ids resume from the time, so put the clocks right first."
+              .formatted(own, backupTaken));
+    }
+    return Collections.max(List.of(own, ofCluster, backupTaken));
+  }
+}
