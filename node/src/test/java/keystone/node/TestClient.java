@@ -92,7 +92,7 @@ final class TestClient {
   CompletableFuture<PrepareReply.Status> prepare(Prepare prepare) {
     return this.<PrepareReply>call(
             new Step(StorageTags.PREPARE_REPLY, prepare.partition(), prepare.id()),
-            prepare,
+            () -> prepare.addressedTo(primaryProcess(prepare.partition())),
             () -> primaryAddress(prepare.partition()),
             reply -> {
               boolean overloaded =
@@ -118,7 +118,7 @@ final class TestClient {
   CompletableFuture<OutcomeReply> outcome(Outcome outcome) {
     return call(
         new Step(StorageTags.OUTCOME_REPLY, outcome.partition(), outcome.id()),
-        outcome,
+        () -> outcome.addressedTo(primaryProcess(outcome.partition())),
         () -> primaryAddress(outcome.partition()),
         OutcomeReply::replicated);
   }
@@ -145,7 +145,7 @@ final class TestClient {
   /** Sends the read that is made from a new request id. */
   CompletableFuture<ReadReply> read(Address address, Function<Long, Read> request) {
     Read read = request.apply(++requests);
-    return call(read.requestId(), read, () -> address, _ -> true);
+    return call(read.requestId(), () -> read, () -> address, _ -> true);
   }
 
   private long finish(TransactionId id, List<Integer> partitions, long version) {
@@ -162,13 +162,17 @@ final class TestClient {
     return session.latest().image();
   }
 
+  private long primaryProcess(int partition) {
+    return image().process(image().placement(partition).primary());
+  }
+
   private Address primaryAddress(int partition) {
     return image().node(image().placement(partition).primary().node()).coreAddress();
   }
 
   @SuppressWarnings("unchecked") // A key is answered only by its own kind of reply.
   private <T extends Message> CompletableFuture<T> call(
-      Object key, Message request, Supplier<Address> to, Predicate<T> isFinal) {
+      Object key, Supplier<Message> request, Supplier<Address> to, Predicate<T> isFinal) {
     CompletableFuture<T> result = new CompletableFuture<>();
     awaited.put(
         key,
@@ -182,9 +186,10 @@ final class TestClient {
     return result;
   }
 
-  private void sendUntil(CompletableFuture<?> answered, Message request, Supplier<Address> to) {
+  private void sendUntil(
+      CompletableFuture<?> answered, Supplier<Message> request, Supplier<Address> to) {
     if (!answered.isDone()) {
-      links.computeIfAbsent(to.get(), at -> process.connect(at, this::receive)).send(request);
+      links.computeIfAbsent(to.get(), at -> process.connect(at, this::receive)).send(request.get());
       process.schedule(RESEND_NANOS, () -> sendUntil(answered, request, to));
     }
   }

@@ -362,9 +362,10 @@ public final class Primary {
     queue(isUrgent);
   }
 
+  /** A process that is down is sent nothing: it may be running for another cluster (W15). */
   private boolean offer(Follower follower) {
     PeerNode peer = node.peers().holding(follower.id());
-    if (peer == null || !follower.hasUnsent(copy.log())) {
+    if (peer == null || !follower.hasUnsent(copy.log()) || !node.image().isAlive(follower.id())) {
       return false;
     }
     peer.lineUp(this, follower, urgent);

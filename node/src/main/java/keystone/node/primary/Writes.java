@@ -13,6 +13,7 @@ import keystone.model.io.ByteWriter;
 import keystone.node.primary.PremiseLookup.Result;
 import keystone.node.replica.Copy;
 import keystone.node.replica.NodeParts;
+import keystone.node.replica.Replicas;
 import keystone.runtime.Loop;
 import keystone.store.Store;
 import keystone.store.job.RowSizes;
@@ -40,6 +41,7 @@ public final class Writes {
 
   private final Loop loop;
   private final Primaries primaries;
+  private final Replicas replicas;
   private final PartitionReader reader;
   private final Store store;
   private final long maxLogBytes;
@@ -74,6 +76,7 @@ public final class Writes {
   public Writes(Primaries primaries, NodeParts parts) {
     this.loop = parts.loop();
     this.primaries = primaries;
+    this.replicas = parts.replicas();
     this.store = parts.store();
     this.reader = store.newReader();
     this.maxPrepareBytes = parts.settings().requestBytes();
@@ -86,6 +89,10 @@ public final class Writes {
     ByteReader record = new ByteReader(message.array(), message.position(), message.remaining());
     Prepare prepare = Prepare.read(message);
     Prepare.skipToRecord(record);
+    if (prepare.process() != replicas.process()) {
+      from.send(new PrepareReply(prepare, Status.NOT_PRIMARY, 0));
+      return;
+    }
     primaries.joins().noteClientWrite();
     Primary primary = primaries.get(prepare.partition());
     Request first = cold.isEmpty() ? null : cold.get(new Key(prepare.partition(), prepare.id()));
@@ -101,6 +108,10 @@ public final class Writes {
   public void outcome(Peer from, Outcome outcome) {
     int partition = outcome.partition();
     TransactionId id = outcome.id();
+    if (outcome.process() != replicas.process()) {
+      from.send(new OutcomeReply(partition, id, false));
+      return;
+    }
     primaries.room().ended(id);
     Request abandoned = cold.isEmpty() ? null : cold.remove(new Key(partition, id));
     if (abandoned != null) {

@@ -1,6 +1,6 @@
 package keystone.proxy.commit;
 
-import keystone.wire.Message;
+import keystone.wire.storage.ForPrimary;
 import org.jspecify.annotations.Nullable;
 
 /** One partition of a commit, and the message that its primary has yet to answer. */
@@ -8,7 +8,7 @@ final class Participant {
   final int partition;
 
   /** The latest prepare, and later the outcome. It is null until its round comes. */
-  @Nullable Message message;
+  @Nullable ForPrimary message;
 
   boolean answered = true;
 

@@ -9,9 +9,13 @@ import keystone.proxy.cluster.DirectoryAccess;
 import keystone.proxy.cluster.Routing;
 import keystone.proxy.commit.CoreLinks.CoreLink;
 import keystone.wire.Message;
+import keystone.wire.directory.ClusterImage;
+import keystone.wire.directory.CopyId;
 import keystone.wire.health.HedgeBudget;
+import keystone.wire.storage.ForPrimary;
 import keystone.wire.storage.Outcome;
 import keystone.wire.storage.Relayed;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gets one loop's prepares and outcomes to whichever node is each partition's primary by now. They
@@ -41,7 +45,7 @@ final class Primaries {
     this.directory = directory;
   }
 
-  void send(Participant participant, Message message, long nowNanos) {
+  void send(Participant participant, ForPrimary message, long nowNanos) {
     participant.message = message;
     participant.answered = false;
     participant.resendAfterNanos = FIRST_RESEND_NANOS;
@@ -85,8 +89,12 @@ final class Primaries {
     participant.term = routing.term(participant.partition);
     participant.linkBreaks = link.breaks;
     participant.relayed = false;
+    participant.onlyRelayed = false;
+    Message message = addressed(participant, routing);
+    if (message == null) {
+      return;
+    }
     hedges.countRequest();
-    Message message = requireNonNull(participant.message);
     participant.onlyRelayed =
         link.health.isLate()
             && relay(participant, routing, link)
@@ -109,7 +117,10 @@ final class Primaries {
   /** Sends the message through a backup of its partition, and returns whether one would do. */
   private boolean relay(Participant participant, Routing routing, CoreLink direct) {
     participant.relayed = true;
-    Message message = requireNonNull(participant.message);
+    Message message = addressed(participant, routing);
+    if (message == null) {
+      return false;
+    }
     int primary = routing.primaryNode(participant.partition);
     int[] copies = routing.copies(participant.partition);
     for (int at = 0; at < copies.length; at += 2) {
@@ -123,6 +134,18 @@ final class Primaries {
       }
     }
     return false;
+  }
+
+  /**
+   * The message for the primary's process, or null while that is down. It may then be running for
+   * the cluster of which this one is a copy (W15).
+   */
+  private static @Nullable Message addressed(Participant participant, Routing routing) {
+    ClusterImage image = routing.image();
+    CopyId primary = image.placement(participant.partition).primary();
+    return image.isAlive(primary)
+        ? requireNonNull(participant.message).addressedTo(image.process(primary))
+        : null;
   }
 
   /** A large message may be the very reason why its primary is late. */

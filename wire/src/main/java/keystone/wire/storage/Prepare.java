@@ -7,18 +7,19 @@ import keystone.model.change.ChangeCodec;
 import keystone.model.change.Premise;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
-import keystone.wire.Message;
 
 /**
  * Asks a partition's primary to make its share of a transaction, or a part of that, durable as
  * pending. The holds follow from the changes. It may be sent any number of times, always with the
  * same content.
  *
+ * @param process the one that may take it, as {@code ClusterImage.process} names it
  * @param team the {@link keystone.model.catalog.Team#badge} of those whose room it takes
  * @param premises what must still be true for a short write to be prepared (W11)
  * @param snapshot the version that the transaction read
  */
 public record Prepare(
+    long process,
     int partition,
     int team,
     Part part,
@@ -26,7 +27,7 @@ public record Prepare(
     TransactionId id,
     long snapshot,
     List<Change> changes)
-    implements Message {
+    implements ForPrimary {
   /** The most that one partition's share of a transaction may take, encoded. */
   public static final int MAX_BYTES = 64 << 20;
 
@@ -66,13 +67,31 @@ public record Prepare(
     }
   }
 
+  /** One that names no receiver yet. */
+  public Prepare(
+      int partition,
+      int team,
+      Part part,
+      List<Premise> premises,
+      TransactionId id,
+      long snapshot,
+      List<Change> changes) {
+    this(0, partition, team, part, premises, id, snapshot, changes);
+  }
+
   /** A whole share of the system's own, whose version was up to date when it began. */
   public Prepare(int partition, TransactionId id, long snapshot, List<Change> changes) {
     this(partition, 0, Part.WHOLE, List.of(), id, snapshot, changes);
   }
 
+  @Override
+  public Prepare addressedTo(long receiver) {
+    return new Prepare(receiver, partition, team, part, premises, id, snapshot, changes);
+  }
+
   /** Moves past the start of a message, to the part that is the body of its log record. */
   public static void skipToRecord(ByteReader in) {
+    in.readLong();
     in.readVarInt();
     in.readVarInt();
     Part.read(in);
@@ -81,6 +100,7 @@ public record Prepare(
 
   public static Prepare read(ByteReader in) {
     return new Prepare(
+        in.readLong(),
         in.readVarInt(),
         in.readVarInt(),
         Part.read(in),
@@ -97,6 +117,7 @@ public record Prepare(
 
   @Override
   public void write(ByteWriter out) {
+    out.writeLong(process);
     out.writeVarInt(partition);
     out.writeVarInt(team);
     part.write(out);
