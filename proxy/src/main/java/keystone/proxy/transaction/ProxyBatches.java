@@ -94,6 +94,13 @@ final class ProxyBatches implements Batches {
     if (committed == 0) {
       return failure;
     }
+    if (failure.code() == ErrorCode.OUTCOME_UNKNOWN) {
+      return new KeystoneException(
+          failure.code(),
+          "The first %d transactions were committed, and stay. The next is in doubt, and none ran after it: %s"
+              .formatted(committed, failure.getMessage()),
+          failure);
+    }
     return new KeystoneException(
         failure.code().isTransient() ? ErrorCode.PARTLY_APPLIED : failure.code(),
         "Transactions committed: "
