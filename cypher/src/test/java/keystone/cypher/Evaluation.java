@@ -53,7 +53,7 @@ public final class Evaluation implements Environment {
       case Binary(var operator, var left, var right) ->
           Operators.apply(operator, value(left), value(right), this);
       case Slice(var list, var from, var to) ->
-          Operators.slice(value(list), value(from), value(to));
+          Operators.slice(value(list), value(from), value(to), this);
       case FunctionCall(var function, var arguments) ->
           Functions.apply(function, values(arguments).toArray(), this);
       default -> throw KeystoneException.unsupported("Evaluating this without an executor");
@@ -103,4 +103,7 @@ public final class Evaluation implements Environment {
 
   @Override
   public void checkpoint() {}
+
+  @Override
+  public void charge(long bytes) {}
 }

@@ -22,6 +22,9 @@ public interface Environment {
   /** Called within long work. It may let other statements run, and throws if this one must end. */
   void checkpoint();
 
+  /** Counts memory that a function is about to take, or gives it back. Throws if there is none. */
+  void charge(long bytes);
+
   /** The labels that a vertex has now. */
   List<String> labels(VertexId vertex);
 

@@ -55,18 +55,19 @@ public final class Functions {
       case ID, ELEMENT_ID, LABELS, TYPE, START_NODE, END_NODE, NODES, RELATIONSHIPS, LENGTH ->
           onGraphValue(function, arguments[0], environment);
       case KEYS, PROPERTIES, SIZE, CHAR_LENGTH, IS_EMPTY, HEAD, LAST, TAIL, REVERSE ->
-          onCollection(function, arguments[0]);
+          onCollection(function, arguments[0], environment);
       case RANGE -> Lists.range(arguments);
       case TO_BOOLEAN, TO_BOOLEAN_OR_NULL -> Conversions.toBoolean(arguments[0]);
       case TO_INTEGER -> Conversions.toInteger(arguments[0], false);
       case TO_INTEGER_OR_NULL -> Conversions.toInteger(arguments[0], true);
       case TO_FLOAT, TO_FLOAT_OR_NULL -> Conversions.toFloat(arguments[0]);
       case TO_STRING, TO_STRING_OR_NULL -> Conversions.toText(arguments[0]);
-      case TO_BOOLEAN_LIST -> Lists.map((List<?>) arguments[0], Conversions::toBoolean);
+      case TO_BOOLEAN_LIST ->
+          Lists.map((List<?>) arguments[0], Conversions::toBoolean, environment);
       case TO_INTEGER_LIST ->
-          Lists.map((List<?>) arguments[0], e -> Conversions.toInteger(e, true));
-      case TO_FLOAT_LIST -> Lists.map((List<?>) arguments[0], Conversions::toFloat);
-      case TO_STRING_LIST -> Lists.map((List<?>) arguments[0], Conversions::toText);
+          Lists.map((List<?>) arguments[0], e -> Conversions.toInteger(e, true), environment);
+      case TO_FLOAT_LIST -> Lists.map((List<?>) arguments[0], Conversions::toFloat, environment);
+      case TO_STRING_LIST -> Lists.map((List<?>) arguments[0], Conversions::toText, environment);
       case E -> Math.E;
       case PI -> Math.PI;
       case RAND -> environment.random().nextDouble();
@@ -75,8 +76,11 @@ public final class Functions {
           Maths.apply(function, arguments);
       case SIN, COS, TAN, COT, ASIN, ACOS, ATAN, ATAN2, HAVERSIN, DEGREES, RADIANS ->
           Maths.apply(function, arguments);
-      case TO_LOWER, TO_UPPER, TRIM, LTRIM, RTRIM, LEFT, RIGHT, SUBSTRING, REPLACE, SPLIT ->
-          onText(function, (String) arguments[0], arguments, new Texts(environment));
+      case TO_LOWER, TO_UPPER, TRIM, LTRIM, RTRIM, LEFT, RIGHT, SUBSTRING, REPLACE, SPLIT -> {
+        try (Texts texts = new Texts(environment)) {
+          yield onText(function, (String) arguments[0], arguments, texts);
+        }
+      }
       default -> TemporalFunctions.apply(function, arguments, environment);
     };
   }
@@ -100,7 +104,8 @@ public final class Functions {
     };
   }
 
-  private static @Nullable Object onCollection(ScalarFunction function, Object value) {
+  private static @Nullable Object onCollection(
+      ScalarFunction function, Object value, Environment environment) {
     return switch (value) {
       case String text ->
           switch (function) {
@@ -119,8 +124,8 @@ public final class Functions {
             case IS_EMPTY -> list.isEmpty();
             case HEAD -> list.isEmpty() ? null : list.getFirst();
             case LAST -> list.isEmpty() ? null : list.getLast();
-            case TAIL -> Lists.slice(list, Math.min(1, list.size()), list.size());
-            case REVERSE -> Lists.reverse(list);
+            case TAIL -> Lists.slice(list, Math.min(1, list.size()), list.size(), environment);
+            case REVERSE -> Lists.reverse(list, environment);
             default -> (long) list.size();
           };
       default -> throw new IllegalArgumentException("the caller must read the properties first");

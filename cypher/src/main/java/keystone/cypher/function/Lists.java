@@ -19,21 +19,39 @@ final class Lists {
     return all;
   }
 
+  /** What a copy of so many elements may take, since those of a range are made as they are read. */
+  static long copyBytes(long elements) {
+    return (long) Growth.ELEMENT_BYTES * ValueLimits.listSize(elements);
+  }
+
   /** A copy rather than a view, since views of views would pile up in a long reduce. */
-  static List<?> slice(List<?> list, int from, int to) {
-    return concatenate(list.subList(from, to), List.of());
+  static List<?> slice(List<?> list, int from, int to, Environment environment) {
+    return copy(list.subList(from, to), environment);
   }
 
-  static List<?> reverse(List<?> list) {
-    return concatenate(list.reversed(), List.of());
+  static List<?> reverse(List<?> list, Environment environment) {
+    return copy(list.reversed(), environment);
   }
 
-  static List<?> map(List<?> list, Function<Object, @Nullable Object> function) {
-    List<@Nullable Object> mapped = new ArrayList<>(ValueLimits.listSize(list.size()));
-    for (Object element : list) {
-      mapped.add(element == null ? null : function.apply(element));
+  private static List<?> copy(List<?> list, Environment environment) {
+    try (var _ = Growth.of(copyBytes(list.size()), environment)) {
+      return concatenate(list, List.of());
     }
-    return mapped;
+  }
+
+  /** Converts each element that is not null. */
+  static List<?> map(
+      List<?> list, Function<Object, @Nullable Object> function, Environment environment) {
+    try (Growth growth =
+        Growth.of((long) Integer.BYTES * ValueLimits.listSize(list.size()), environment)) {
+      List<@Nullable Object> mapped = new ArrayList<>(list.size());
+      for (Object element : list) {
+        Object converted = element == null ? null : function.apply(element);
+        growth.add(converted instanceof String ? Growth.ENTRY_BYTES : Growth.ELEMENT_BYTES);
+        mapped.add(converted);
+      }
+      return mapped;
+    }
   }
 
   /** {@code range(first, last, step)}, which takes no memory. */

@@ -8,6 +8,7 @@ import keystone.cypher.ast.UnaryOperator;
 import keystone.cypher.temporal.Components;
 import keystone.model.value.CypherDuration;
 import keystone.model.value.IndexedList;
+import keystone.model.value.ValueLimits;
 import keystone.model.value.Values;
 import org.jspecify.annotations.Nullable;
 
@@ -51,9 +52,29 @@ public final class Operators {
               : null;
       case IN -> right == null ? null : in(left, right);
       case SUBSCRIPT -> left == null || right == null ? null : subscript(left, right);
-      case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO, POWER, CONCATENATE ->
+      case ADD, CONCATENATE ->
+          left == null || right == null ? null : join(operator, left, right, environment);
+      case SUBTRACT, MULTIPLY, DIVIDE, MODULO, POWER ->
           left == null || right == null ? null : Arithmetic.apply(operator, left, right);
     };
+  }
+
+  private static Object join(
+      BinaryOperator operator, Object left, Object right, Environment environment) {
+    long bytes =
+        left instanceof List<?> || right instanceof List<?>
+            ? Lists.copyBytes((long) asList(left).size() + asList(right).size())
+            : Math.min(ValueLimits.STRING_CHARS, charsOf(left) + charsOf(right));
+    if (bytes == 0) {
+      return Arithmetic.apply(operator, left, right);
+    }
+    try (var _ = Growth.of(bytes, environment)) {
+      return Arithmetic.apply(operator, left, right);
+    }
+  }
+
+  private static long charsOf(Object value) {
+    return value instanceof String text ? text.length() : 0;
   }
 
   /** A value used as a condition: true, false, null for unknown, or a type error. */
@@ -71,7 +92,7 @@ public final class Operators {
 
   /** {@code list[from..to]}. A negative bound counts from the end. */
   public static @Nullable Object slice(
-      @Nullable Object list, @Nullable Object from, @Nullable Object to) {
+      @Nullable Object list, @Nullable Object from, @Nullable Object to, Environment environment) {
     if (list == null || from == null || to == null) {
       return null;
     }
@@ -79,7 +100,8 @@ public final class Operators {
       throw Errors.type("a slice", "List", list);
     }
     int start = Math.clamp(position(elements, from), 0, elements.size());
-    return Lists.slice(elements, start, Math.clamp(position(elements, to), start, elements.size()));
+    int end = Math.clamp(position(elements, to), start, elements.size());
+    return Lists.slice(elements, start, end, environment);
   }
 
   /** {@code subject.key}, on anything but a vertex or an edge. */
@@ -111,7 +133,11 @@ public final class Operators {
     return switch (operator) {
       case STARTS_WITH -> text.startsWith(part);
       case ENDS_WITH -> text.endsWith(part);
-      case CONTAINS -> new Texts(environment).indexOf(text, part, 0) >= 0;
+      case CONTAINS -> {
+        try (Texts texts = new Texts(environment)) {
+          yield texts.indexOf(text, part, 0) >= 0;
+        }
+      }
       default -> Regex.matches(text, part, environment);
     };
   }

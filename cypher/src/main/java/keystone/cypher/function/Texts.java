@@ -7,18 +7,28 @@ import keystone.model.value.ValueLimits;
 import org.jspecify.annotations.Nullable;
 
 /** The functions on strings. Lengths and positions count code points. */
-final class Texts {
+final class Texts implements AutoCloseable {
   /** Comparisons of characters between checkpoints: well under a millisecond. */
   private static final int STEPS_PER_CHECKPOINT = 1 << 16;
 
   private static final int CASE_PIECE_CHARS = 256;
 
+  /** A character in a builder that grows by doubling. */
+  private static final long CHAR_BYTES = 2;
+
   private final Environment environment;
+  private final Growth growth;
   private long steps;
 
   /** For one call of a function whose work can grow faster than its text. */
   Texts(Environment environment) {
     this.environment = environment;
+    this.growth = new Growth(environment);
+  }
+
+  @Override
+  public void close() {
+    growth.close();
   }
 
   static long length(String text) {
@@ -63,7 +73,9 @@ final class Texts {
 
   String replace(String text, String search, String replacement) {
     if (search.isEmpty()) {
-      ValueLimits.checkString(text.length() + (length(text) + 1) * replacement.length());
+      long chars = text.length() + (length(text) + 1) * replacement.length();
+      ValueLimits.checkString(chars);
+      growth.add(CHAR_BYTES * chars);
       return text.isEmpty()
           ? replacement
           : replacement + String.join(replacement, split(text, List.of(""))) + replacement;
@@ -72,6 +84,7 @@ final class Texts {
     int from = 0;
     for (int at = indexOf(text, search, 0); at >= 0; at = indexOf(text, search, from)) {
       ValueLimits.checkString((long) result.length() + at - from + replacement.length());
+      growth.add(CHAR_BYTES * (at - from + replacement.length()));
       result.append(text, from, at).append(replacement);
       from = at + search.length();
     }
@@ -93,6 +106,7 @@ final class Texts {
         at = text.offsetByCodePoints(at, 1);
       } else {
         ValueLimits.listSize(parts.size() + 2L);
+        growth.add(Growth.ENTRY_BYTES + (long) at - start);
         parts.add(text.substring(start, at));
         at += delimiter.length();
         start = at;
@@ -138,6 +152,7 @@ final class Texts {
     if (text.length() <= 2 * CASE_PIECE_CHARS) {
       return conversion.apply(text);
     }
+    growth.add(CHAR_BYTES * text.length());
     StringBuilder result = new StringBuilder(text.length());
     for (int from = 0, to; from < text.length(); from = to) {
       to = Math.min(text.length(), from + CASE_PIECE_CHARS);

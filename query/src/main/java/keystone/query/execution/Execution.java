@@ -127,6 +127,11 @@ public final class Execution implements Environment, AutoCloseable {
     graph.checkpoint();
   }
 
+  @Override
+  public void charge(long bytes) {
+    memory.scope().grow(bytes);
+  }
+
   /** For a loop whose rows take microseconds each, so that a whole batch would take too long. */
   public void checkpointAt(int row) {
     if (row % ROWS_BETWEEN_CHECKPOINTS == ROWS_BETWEEN_CHECKPOINTS - 1) {

@@ -1,11 +1,10 @@
 package keystone.query.expression;
 
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
+import java.util.function.Function;
+import keystone.cypher.function.Growth;
 import keystone.cypher.function.Operators;
 import keystone.model.VertexId;
 import keystone.model.column.Column;
@@ -37,23 +36,35 @@ public record VerticesById(int label, Evaluator ids) implements Evaluator {
     Column values = ids.evaluate(batch, execution);
     Map<Long, @Nullable VertexId> hashed = new HashMap<>();
     for (int row = 0; row < values.size(); row++) {
-      integersIn(values.value(row)).stream()
-          .filter(ElementIds::isHashed)
-          .forEach(id -> hashed.put(id, null));
+      int seen = 0;
+      for (Object element : Operators.asList(values.value(row))) {
+        execution.checkpointAt(seen++);
+        Long id = integerOf(element);
+        if (id != null && ElementIds.isHashed(id) && !hashed.containsKey(id)) {
+          execution.charge(Growth.ENTRY_BYTES);
+          hashed.put(id, null);
+        }
+      }
+      execution.checkpoint();
     }
     if (!hashed.isEmpty()) {
       scanFor(hashed, execution);
     }
     int labelCount = execution.catalog().labels().names().size();
-    Call.RowFunction vertices =
-        (arguments, _) ->
-            integersIn(arguments[0]).stream()
-                .map(id -> ElementIds.isHashed(id) ? hashed.get(id) : ElementIds.vertexOf(id))
-                .filter(Objects::nonNull)
-                .filter(
-                    v -> label == ReadSpec.ANY_LABEL ? v.label() < labelCount : v.label() == label)
-                .toList();
-    return Call.apply(vertices, batch.size(), execution, values);
+    Function<@Nullable Object, @Nullable VertexId> vertexOf =
+        element -> {
+          Long id = integerOf(element);
+          VertexId vertex =
+              id == null
+                  ? null
+                  : ElementIds.isHashed(id) ? hashed.get(id) : ElementIds.vertexOf(id);
+          return vertex != null && hasLabel(vertex, labelCount) ? vertex : null;
+        };
+    return Call.apply(
+        (arguments, _) -> NamedVertices.in(arguments[0], vertexOf, execution),
+        batch.size(),
+        execution,
+        values);
   }
 
   @Override
@@ -77,13 +88,11 @@ public record VerticesById(int label, Evaluator ids) implements Evaluator {
   }
 
   /** JavaScript sends floats. The statement's own test later rejects one that has a fraction. */
-  private static Set<Long> integersIn(@Nullable Object value) {
-    Set<Long> integers = new LinkedHashSet<>();
-    for (Object element : Operators.asList(value)) {
-      if (element instanceof Number number) {
-        integers.add(number.longValue());
-      }
-    }
-    return integers;
+  private static @Nullable Long integerOf(@Nullable Object element) {
+    return element instanceof Number number ? number.longValue() : null;
+  }
+
+  private boolean hasLabel(VertexId vertex, int labelCount) {
+    return label == ReadSpec.ANY_LABEL ? vertex.label() < labelCount : vertex.label() == label;
   }
 }

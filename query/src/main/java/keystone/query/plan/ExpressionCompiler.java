@@ -87,7 +87,9 @@ final class ExpressionCompiler {
           pure(List.of(operand), (values, _) -> Operators.apply(operator, values[0]));
       case Binary binary -> binary(binary);
       case Slice(var list, var from, var to) ->
-          pure(List.of(list, from, to), (v, _) -> Operators.slice(v[0], v[1], v[2]));
+          pure(
+              List.of(list, from, to),
+              (v, execution) -> Operators.slice(v[0], v[1], v[2], execution));
       case HasLabel(var subject, var labels) -> labelTest(subject, labels);
       case Expression.HasType(var subject, var type) ->
           pure(List.of(subject), (values, _) -> type.includes(values[0]));

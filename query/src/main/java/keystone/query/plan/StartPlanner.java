@@ -2,21 +2,19 @@ package keystone.query.plan;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Expression;
-import keystone.cypher.function.Operators;
 import keystone.cypher.function.ScalarFunction;
 import keystone.model.VertexId;
-import keystone.model.catalog.Catalog;
 import keystone.model.read.Comparison;
 import keystone.model.read.ReadSpec;
 import keystone.model.value.ElementIds;
 import keystone.query.batch.Columns;
 import keystone.query.execution.Evaluator;
+import keystone.query.execution.Execution;
 import keystone.query.expression.Call;
+import keystone.query.expression.NamedVertices;
 import keystone.query.expression.VertexByKey;
 import keystone.query.expression.VerticesById;
 import org.jspecify.annotations.Nullable;
@@ -88,15 +86,16 @@ final class StartPlanner {
     } else if (keys != null) {
       int label = predicates.labelOf(node);
       Evaluator ids =
-          Call.pure(List.of(predicates.take(keys).operand()), (v, _) -> idsOf(label, v[0]));
+          Call.pure(
+              List.of(predicates.take(keys).operand()),
+              (v, execution) -> idsOf(label, v[0], execution));
       bind(node, builder.unwind(ids, node), label);
       checkExists(node);
     } else if (elementIds != null) {
       // The predicate stays, and rejects an id that is only spelt like this vertex's.
       Evaluator ids =
           Call.pure(
-              List.of(builder.compile(elementIds)),
-              (v, execution) -> verticesOf(v[0], execution.catalog()));
+              List.of(builder.compile(elementIds)), (v, execution) -> verticesOf(v[0], execution));
       bind(node, builder.unwind(ids, node), ReadSpec.ANY_LABEL);
       checkExists(node);
     } else if (seek != null) {
@@ -144,29 +143,22 @@ final class StartPlanner {
     return null;
   }
 
-  private static List<VertexId> idsOf(int label, @Nullable Object keys) {
+  private static List<VertexId> idsOf(int label, @Nullable Object keys, Execution execution) {
     if (keys != null && !(keys instanceof List)) {
       throw Columns.mismatch("a list", keys);
     }
-    Set<VertexId> ids = new LinkedHashSet<>();
-    for (Object key : Operators.asList(keys)) {
-      VertexId id = VertexId.ofValue(label, key);
-      if (id != null) {
-        ids.add(id);
-      }
-    }
-    return List.copyOf(ids);
+    return NamedVertices.in(keys, key -> VertexId.ofValue(label, key), execution);
   }
 
-  private static List<VertexId> verticesOf(@Nullable Object elementIds, Catalog catalog) {
-    Set<VertexId> ids = new LinkedHashSet<>();
-    for (Object elementId : Operators.asList(elementIds)) {
-      VertexId id = elementId instanceof String text ? ElementIds.vertexOf(text) : null;
-      if (id != null && id.label() < catalog.labels().names().size()) {
-        ids.add(id);
-      }
-    }
-    return List.copyOf(ids);
+  private static List<VertexId> verticesOf(@Nullable Object elementIds, Execution execution) {
+    int labelCount = execution.catalog().labels().names().size();
+    return NamedVertices.in(
+        elementIds,
+        elementId -> {
+          VertexId id = elementId instanceof String text ? ElementIds.vertexOf(text) : null;
+          return id != null && id.label() < labelCount ? id : null;
+        },
+        execution);
   }
 
   /** Its slot may hold nulls, but only until its check or its first hop has dropped those rows. */
