@@ -214,11 +214,10 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>@${maven.multiModuleProjectDirectory}/jvm/common.options -Xmx2g</argLine>
+          <argLine>@${maven.multiModuleProjectDirectory}/jvm/common.options -Xmx2g -Dkeystone.fork=${surefire.forkNumber}</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <keystone.home>${maven.multiModuleProjectDirectory}</keystone.home>
-            <keystone.fork>${surefire.forkNumber}</keystone.fork>
           </systemPropertyVariables>
           <properties>
             <configurationParameters>
