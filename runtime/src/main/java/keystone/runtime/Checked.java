@@ -1,5 +1,6 @@
 package keystone.runtime;
 
+import java.io.InputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Frames bytes on disk: a little-endian length, a CRC32C of the payload, and the payload. */
 public final class Checked {
+  /** Ends the name of a file that {@link #writeFile} has not finished. */
+  public static final String UNFINISHED = ".new";
+
   private static final int HEADER_BYTES = 8;
 
   private Checked() {}
@@ -44,17 +48,26 @@ public final class Checked {
 
   /** Replaces a file with one frame, atomically and durably. */
   public static void writeFile(Disk disk, String name, byte[] payload) throws IOException {
-    try (Disk.File file = disk.open(name + ".new")) {
+    try (Disk.File file = disk.open(name + UNFINISHED)) {
       file.truncate(0);
       overwrite(file, payload);
       file.force();
     }
-    disk.rename(name + ".new", name);
+    disk.rename(name + UNFINISHED, name);
   }
 
   /** What {@link #writeFile} wrote, or null if the file is missing or damaged. */
   public static byte @Nullable [] readFile(Path file) throws IOException {
     return Files.exists(file) ? read(new ByteReader(Files.readAllBytes(file))) : null;
+  }
+
+  /** Whether a file is as long as its first frame says. Only the length is read. */
+  public static boolean looksLikeOneFrame(Path file) throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      byte[] header = in.readNBytes(HEADER_BYTES);
+      return header.length == HEADER_BYTES
+          && new ByteReader(header).readInt() == Files.size(file) - HEADER_BYTES;
+    }
   }
 
   /** The first frame of a file that exists, or null if it is damaged. */

@@ -153,7 +153,7 @@ class SharedImportTest {
   }
 
   private static boolean isSegment(String name) {
-    return name.matches(".*/[0-9]+-[0-9]+-[0-9]+");
+    return name.matches(".*/[0-9]+-[0-9]+-[0-9a-z]+-[0-9]+");
   }
 
   private String output(int part) throws IOException {

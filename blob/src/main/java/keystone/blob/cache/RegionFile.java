@@ -16,7 +16,7 @@ import keystone.runtime.FileDisk;
  * synced, since whatever fails its checksum is simply fetched again. Calls block; any thread.
  *
  * <pre>
- * file name  "v2-" and a random 64-bit id, in hexadecimal
+ * file name  "v3-" and a random 64-bit id, in hexadecimal
  * page       4,092 bytes of an entry, then the CRC32C of (id, page number, those bytes)
  * entry      int64 the object's size, int32 block number, int32 length, int16 name length and
  *            the name in UTF-8, on a page of their own; then the block's bytes, padded to whole
@@ -26,10 +26,11 @@ import keystone.runtime.FileDisk;
  *
  * <p>Every access is whole, aligned pages, as direct I/O demands, and a small read checks only the
  * pages that it touches. The id in the checksum tells a page from one that an earlier file left.
+ * Version 2 had the same layout, but was filled when two objects could have one name.
  */
 record RegionFile(long id, Disk.File file) {
   static final int PAGE_BYTES = 4096;
-  private static final String PREFIX = "v2-";
+  private static final String PREFIX = "v3-";
   private static final int CONTENT_BYTES = CachingBlobStore.PAGE_BYTES;
   private static final int MAX_GAP_PAGES = 256;
   private static final int FIXED_HEADER_BYTES = 18;

@@ -1,5 +1,6 @@
 package keystone.bulk.backup;
 
+import java.util.function.Function;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -44,50 +45,55 @@ public final class Backup {
       throws IOException {
     BucketProof.require(session, blobs);
     Source source = new Source(session.call(Administration::clusterId), session.claim().tenure());
+    return run(source, work -> PinnedGraph.read(session, progress, work), blobs, path, keep, now, progress);
+  }
+
+  /** Runs some work while a graph's objects stay in the bucket. */
+  interface Pinning {
+    BackupFile during(Function<PinnedGraph, BackupFile> work);
+  }
+
+  static BackupSummary run(
+      Source source, Pinning pinning, BlobStore blobs, Path path, int keep, Instant now, Progress progress)
+      throws IOException {
     Backup backup = new Backup(BackupFolder.forWriting(path), blobs, progress);
     try (var _ = new FolderLock(path)) {
       Series earlier = Series.read(backup.folder);
       earlier.unreadable().forEach(why -> progress.note("Passing over an earlier backup: " + why));
       earlier.requireOpenTo(source);
       BackupFile taken =
-          PinnedGraph.read(
-              session,
-              progress,
-              graph -> {
-                earlier.requireBefore(source, graph.version());
-                return new BackupFile(now, source, graph, backup.copy(graph, earlier.copies()));
-              });
+          pinning.during(graph -> {
+            earlier.requireBefore(source, graph.version());
+            return new BackupFile(now, source, graph, backup.copy(graph, earlier), true);
+          });
       Path file = backup.folder.add(taken);
       backup.prune(source, keep);
       return taken.summary(file, backup.copiedBytes.sum());
     }
   }
 
-  private List<Copy> copy(PinnedGraph graph, Map<String, Copy> earlier) {
+  private List<Copy> copy(PinnedGraph graph, Series earlier) {
     List<Map.Entry<String, Long>> objects = List.copyOf(graph.objectSizes().entrySet());
-    Copies files = new Copies(folder);
     Copy[] copies = new Copy[objects.size()];
     new Workers(Copies.WORKERS, progress)
         .forEach(
             "Copying",
             objects.size(),
-            (_, index) -> {
-              String name = objects.get(index).getKey();
-              Copy copy = earlier.get(name);
-              if (copy != null && copy.sizeBytes() != objects.get(index).getValue()) {
-                throw new BulkException(
-                    "the folder holds backups of a diverged copy of this cluster. Use another.");
-              }
-              if (copy == null || !files.isWhole(copy)) {
-                if (copy != null) {
-                  progress.note("Replacing the missing or damaged " + folder.fileOf(name));
-                }
-                copy = files.download(blobs, name, objects.get(index).getValue());
-                copiedBytes.add(copy.sizeBytes());
-              }
-              copies[index] = copy;
-            });
+            (_, at) -> copies[at] = copy(objects.get(at).getKey(), objects.get(at).getValue(), earlier));
     return List.of(copies);
+  }
+
+  private Copy copy(String name, long sizeBytes, Series earlier) throws IOException {
+    Copies files = new Copies(folder);
+    Copy vetted = earlier.vetted().get(name);
+    if (vetted != null && vetted.sizeBytes() == sizeBytes) {
+      if (files.isWhole(vetted)) {
+        return vetted;
+      }
+      progress.note("Replacing the missing or damaged " + folder.fileOf(name));
+    }
+    copiedBytes.add(sizeBytes);
+    return files.download(blobs, name, sizeBytes, earlier.copies().get(name));
   }
 
   /** Also removes what a backup that failed has left. */

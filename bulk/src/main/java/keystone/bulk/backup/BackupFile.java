@@ -22,9 +22,13 @@ import keystone.runtime.Disk;
  * varint version, varint next id, catalog, list of manifests,
  * list of (string object name, varint size, int32 CRC32C)
  * </pre>
+ *
+ * @param vetted from format 3, whose bytes are as before: each copy passed its pages' checksums,
+ *     and came from the bucket of this very history. An earlier backup may have taken a corrupt
+ *     object, or another history's copy of the same name
  */
-record BackupFile(Instant taken, Source source, PinnedGraph graph, List<Copy> copies) {
-  private static final int FORMAT_VERSION = 2;
+record BackupFile(Instant taken, Source source, PinnedGraph graph, List<Copy> copies, boolean vetted) {
+  private static final int FORMAT_VERSION = 3;
 
   /** The cluster that a backup is of. Copies of one cluster differ in their tenure (B5). */
   record Source(long clusterId, int tenure) {
@@ -55,7 +59,8 @@ record BackupFile(Instant taken, Source source, PinnedGraph graph, List<Copy> co
       PinnedGraph graph = PinnedGraph.decode(in);
       List<Copy> copies =
           in.readList(from -> new Copy(from.readString(), from.readVarLong(), from.readInt()));
-      return new BackupFile(taken, stated == null ? Source.namedBy(copies) : stated, graph, copies);
+      Source source = stated == null ? Source.namedBy(copies) : stated;
+      return new BackupFile(taken, source, graph, copies, format >= 3);
     } catch (FormatException e) {
       throw new BulkException("cannot read " + file + ": " + e.getMessage(), e);
     }
@@ -63,7 +68,7 @@ record BackupFile(Instant taken, Source source, PinnedGraph graph, List<Copy> co
 
   void write(Disk folder, String name) throws IOException {
     ByteWriter out = new ByteWriter();
-    out.writeByte(FORMAT_VERSION);
+    out.writeByte(vetted ? FORMAT_VERSION : 2);
     out.writeLong(taken.toEpochMilli());
     out.writeLong(source.clusterId);
     out.writeVarInt(source.tenure);

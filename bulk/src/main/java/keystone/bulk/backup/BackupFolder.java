@@ -1,5 +1,8 @@
 package keystone.bulk.backup;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import keystone.runtime.Checked;
 import static java.nio.file.StandardOpenOption.READ;
 
 import java.io.IOException;
@@ -22,12 +25,12 @@ import keystone.runtime.FileDisk;
 /**
  * A series of backups: a {@link BackupFile} for each, named {@code <number>-<time>.backup}, and in
  * {@code keystone-objects} one file for each object. Objects never change, so backups share their
- * copies.
+ * copies. A backup's file that the operator has renamed or copied is still a backup.
  */
 record BackupFolder(Path root) {
   private static final String COPIES = "keystone-objects";
   private static final int NUMBER_DIGITS = 6;
-  private static final Pattern NAME = Pattern.compile("[0-9]{6}-[0-9TZ-]+\\.backup");
+  private static final Pattern NAME = Pattern.compile("[0-9]{6}-[0-9]{4}-[0-9]{2}-[0-9]{2}T[0-9]{6}Z\\.backup");
   private static final DateTimeFormatter TIME =
       DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
@@ -51,11 +54,31 @@ record BackupFolder(Path root) {
     return new BackupFolder(backup.toAbsolutePath().resolveSibling(""));
   }
 
-  /** Oldest first. */
+  /** Those that the operator has named, and then the numbered ones, oldest first. */
   List<Path> backups() throws IOException {
-    return list(root).stream()
-        .filter(file -> NAME.matcher(file.getFileName().toString()).matches())
-        .toList();
+    List<Path> found = new ArrayList<>();
+    for (Path file : list(root)) {
+      if (Files.isRegularFile(file) && isBackup(file)) {
+        found.add(file);
+      }
+    }
+    found.sort(Comparator.comparing(BackupFolder::isNumbered));
+    return found;
+  }
+
+  static boolean isNumbered(Path backup) {
+    return NAME.matcher(backup.getFileName().toString()).matches();
+  }
+
+  /** Never opens the lock's empty file, since closing it would end the lock. */
+  private static boolean isBackup(Path file) throws IOException {
+    String name = file.getFileName().toString();
+    // macOS keeps a file's attributes beside it, under its name with this prefix.
+    return (name.endsWith(".backup") && !name.startsWith("._"))
+        || (!name.endsWith(".backup" + Checked.UNFINISHED)
+            && Files.size(file) > 0
+            && Files.isReadable(file)
+            && Checked.looksLikeOneFrame(file));
   }
 
   Path fileOf(String object) {
@@ -67,7 +90,7 @@ record BackupFolder(Path root) {
     try (FileChannel copies = FileChannel.open(root.resolve(COPIES), READ)) {
       copies.force(true);
     }
-    List<Path> earlier = backups();
+    List<Path> earlier = backups().stream().filter(BackupFolder::isNumbered).toList();
     int last =
         earlier.isEmpty()
             ? 0

@@ -1,5 +1,9 @@
 package keystone.bulk.backup;
 
+import java.nio.file.StandardCopyOption;
+import keystone.runtime.Checked;
+import keystone.store.page.ObjectCheck;
+import org.jspecify.annotations.Nullable;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -30,11 +34,37 @@ record Copies(BackupFolder folder) {
   private static final int PIECE_BYTES = 2 << 20;
   private static final Urgency PATIENT = new Urgency(Priority.DURABILITY, 120_000);
 
-  /** Writes an object's file, and syncs it. */
-  Copy download(BlobStore blobs, String name, long sizeBytes) throws IOException {
+  /**
+   * Fetches an object's file, checks its pages, syncs it, and only then puts it in place.
+   *
+   * @param earlier what other backups recorded under this name, whose file must stay theirs
+   */
+  Copy download(BlobStore blobs, String name, long sizeBytes, @Nullable Copy earlier)
+      throws IOException {
+    Path fetched = folder.fileOf(name + Checked.UNFINISHED);
+    try {
+      Copy copy = new Copy(name, sizeBytes, fetch(blobs, name, sizeBytes, fetched));
+      if (!ObjectCheck.isSound(fetched)) {
+        throw new BulkException(
+            "the object %s is corrupt in the bucket: one of its pages fails its checksum."
+                .formatted(name));
+      }
+      // The file may be the bucket's already, if a run that mended it failed later.
+      if (earlier != null && !earlier.equals(copy) && !isWhole(copy) && !wasCopiedCorrupt(earlier)) {
+        throw new BulkException(
+            "the folder holds backups of a diverged copy of this cluster. Use another.");
+      }
+      Files.move(fetched, folder.fileOf(name), StandardCopyOption.ATOMIC_MOVE);
+      return copy;
+    } finally {
+      Files.deleteIfExists(fetched);
+    }
+  }
+
+  private static int fetch(BlobStore blobs, String name, long sizeBytes, Path target)
+      throws IOException {
     CRC32C checksum = new CRC32C();
-    try (FileChannel file =
-        FileChannel.open(folder.fileOf(name), CREATE, TRUNCATE_EXISTING, WRITE)) {
+    try (FileChannel file = FileChannel.open(target, CREATE, TRUNCATE_EXISTING, WRITE)) {
       for (long offset = 0; offset < sizeBytes; offset += PIECE_BYTES) {
         int length = (int) Math.min(PIECE_BYTES, sizeBytes - offset);
         byte[] piece = await(blobs.get(name, offset, length, PATIENT));
@@ -43,7 +73,11 @@ record Copies(BackupFolder folder) {
       }
       file.force(false);
     }
-    return new Copy(name, sizeBytes, (int) checksum.getValue());
+    return (int) checksum.getValue();
+  }
+
+  private boolean wasCopiedCorrupt(Copy copy) throws IOException {
+    return read(copy, _ -> {}) && !ObjectCheck.isSound(folder.fileOf(copy.name()));
   }
 
   /** Makes an object of a file, under another name, unless the file is damaged. */
@@ -59,15 +93,19 @@ record Copies(BackupFolder folder) {
   }
 
   boolean isWhole(Copy copy) throws IOException {
-    return read(copy, _ -> {});
+    return read(copy, _ -> {}) && ObjectCheck.isSound(folder.fileOf(copy.name()));
   }
 
   void requireWhole(Copy copy, Consumer<byte[]> pieces) throws IOException {
+    Path file = folder.fileOf(copy.name());
     if (!read(copy, pieces)) {
-      Path file = folder.fileOf(copy.name());
       throw new BulkException(
           "the backup is damaged: %s %s."
               .formatted(file, Files.exists(file) ? "is not as it was written" : "is missing"));
+    }
+    if (!ObjectCheck.isSound(file)) {
+      throw new BulkException(
+          "the backup is damaged: %s was corrupt when it was copied.".formatted(file));
     }
   }
 

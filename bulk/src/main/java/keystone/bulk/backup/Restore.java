@@ -1,5 +1,6 @@
 package keystone.bulk.backup;
 
+import java.security.SecureRandom;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -48,6 +49,7 @@ public final class Restore {
   private final Path file;
   private final BackupFile backup;
   private final Copies copies;
+  private final List<Copy> all;
   private final Workers workers;
 
   /** Reads the description of a backup, or of a folder's latest. */
@@ -55,12 +57,14 @@ public final class Restore {
     file = Series.find(path);
     backup = BackupFile.read(file);
     copies = new Copies(BackupFolder.holding(file));
+    // A later backup may have replaced a copy that was corrupt when this one took it.
+    Map<String, Copy> mended = backup.vetted() ? Map.of() : Series.read(copies.folder()).vetted();
+    all = backup.copies().stream().map(copy -> mended.getOrDefault(copy.name(), copy)).toList();
     workers = new Workers(Copies.WORKERS, progress);
   }
 
   /** Reads every byte of the backup, and throws unless it is whole and holds a graph. */
   public BackupSummary check() {
-    List<Copy> all = backup.copies();
     if (all.isEmpty()) {
       throw new BulkException(
           file + " holds no vertex and no edge. If the graph had any, this is not its backup.");
@@ -78,11 +82,12 @@ public final class Restore {
     Catalog.Fence uploading =
         session.call(cluster -> cluster.closeNames(new int[] {Catalog.UNLABELLED}, NO_TYPES));
     BucketLayout layout = session.bucketLayout();
+    long nonce = new SecureRandom().nextLong();
     Map<String, String> newNames = new HashMap<>();
     SortedMap<Integer, List<Change>> attachments =
-        attachments(partition -> layout.importPrefix(uploading.session(), partition), newNames);
+        attachments(partition -> layout.uploadPrefix(uploading.session(), partition, nonce), newNames);
     List<Copy> needed =
-        backup.copies().stream().filter(copy -> newNames.containsKey(copy.name())).toList();
+        all.stream().filter(copy -> newNames.containsKey(copy.name())).toList();
     workers.forEach(
         "Uploading",
         needed.size(),

@@ -1,5 +1,6 @@
 package keystone.bulk.backup;
 
+import java.util.Comparator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,25 +17,34 @@ import keystone.bulk.backup.BackupFile.Source;
  * What a folder's backups are, and whose. A backup may replace only earlier ones of its own
  * cluster: those of another may be all that is left of it.
  *
- * @param entries the backups that could be read, oldest first
+ * @param entries the backups that could be read, in the order of {@link BackupFolder#backups}
  * @param copies the copies that they name, by object
+ * @param vetted those that a {@link BackupFile#vetted} backup names
  * @param unreadable why each of the others could not be read
  */
 record Series(
-    BackupFolder folder, List<Entry> entries, Map<String, Copy> copies, List<String> unreadable) {
+    BackupFolder folder, List<Entry> entries, Map<String, Copy> copies, Map<String, Copy> vetted, List<String> unreadable) {
+  private static final Comparator<Entry> AGE =
+      Comparator.comparingInt((Entry entry) -> entry.source.tenure())
+          .thenComparingLong(Entry::version);
+
   record Entry(Path file, Source source, long version) {}
 
   static Series read(BackupFolder folder) throws IOException {
-    Series series = new Series(folder, new ArrayList<>(), new HashMap<>(), new ArrayList<>());
+    Series series = new Series(folder, new ArrayList<>(), new HashMap<>(), new HashMap<>(), new ArrayList<>());
     for (Path file : folder.backups()) {
       try {
         BackupFile backup = BackupFile.read(file);
         series.entries.add(new Entry(file, backup.source(), backup.graph().version()));
         backup.copies().forEach(copy -> series.copies.put(copy.name(), copy));
+        if (backup.vetted()) {
+          backup.copies().forEach(copy -> series.vetted.put(copy.name(), copy));
+        }
       } catch (BulkException e) {
         series.unreadable.add(String.valueOf(e.getMessage()));
       }
     }
+    series.copies.putAll(series.vetted);
     return series;
   }
 
@@ -49,7 +59,8 @@ record Series(
       throw new BulkException("there is no finished backup in " + path + ".");
     }
     Map<Long, Path> latest = new LinkedHashMap<>();
-    read(folder).entries.forEach(entry -> latest.put(entry.source.clusterId(), entry.file));
+    Series series = read(folder);
+    series.entries.forEach(entry -> latest.put(entry.source.clusterId(), entry.file));
     // Release 0.1.0 let any cluster add to a folder. An empty backup of its names no cluster.
     Path ofNoCluster = latest.get(Source.UNKNOWN.clusterId());
     if (ofNoCluster != null && !ofNoCluster.equals(backups.getLast())) {
@@ -60,7 +71,23 @@ record Series(
           "%s may hold backups of several clusters. Name the one to use. The latest of each are %s."
               .formatted(path, latest.values()));
     }
-    return backups.getLast();
+    return series.latest(backups.getLast());
+  }
+
+  /** The last in the folder, unless a later one has been renamed. Damage is not passed over. */
+  private Path latest(Path last) {
+    Entry latest = entries.isEmpty() ? null : entries.getLast();
+    if (latest == null || !latest.file.equals(last)) {
+      return last;
+    }
+    for (Entry entry : entries) {
+      if (!BackupFolder.isNumbered(entry.file)
+          && entry.source.clusterId() == latest.source.clusterId()
+          && AGE.compare(entry, latest) > 0) {
+        latest = entry;
+      }
+    }
+    return latest.file;
   }
 
   /** Throws unless the folder is this cluster's, or nobody's yet. */
@@ -85,10 +112,10 @@ record Series(
     }
   }
 
-  /** The backups of this cluster, but for the latest few. */
+  /** The numbered backups of this cluster, but for the latest few. */
   List<Path> surplus(Source source, int keep) {
     List<Path> own =
-        entries.stream().filter(entry -> entry.source.equals(source)).map(Entry::file).toList();
+        entries.stream().filter(entry -> entry.source.equals(source)).map(Entry::file).filter(BackupFolder::isNumbered).toList();
     return own.subList(0, Math.max(0, own.size() - keep));
   }
 }

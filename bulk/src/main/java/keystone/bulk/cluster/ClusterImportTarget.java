@@ -1,5 +1,6 @@
 package keystone.bulk.cluster;
 
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -34,6 +35,7 @@ public final class ClusterImportTarget implements ImportTarget {
   private final ClusterSession session;
   private final int partitionCount;
   private final BucketLayout layout;
+  private final long nonce = new SecureRandom().nextLong();
   private volatile Catalog.@Nullable Fence fence;
   private volatile Catalog.@Nullable Fence enlistment;
 
@@ -56,7 +58,8 @@ public final class ClusterImportTarget implements ImportTarget {
   /** The session's id tells a sweep when the objects of an import that died are garbage. */
   @Override
   public String objectPrefix(int partition) {
-    return objectPrefix((enlistment != null ? enlistment : heldFence()).session(), partition);
+    long uploader = (enlistment != null ? enlistment : heldFence()).session();
+    return layout.uploadPrefix(uploader, partition, nonce);
   }
 
   @Override

@@ -11,6 +11,9 @@ import keystone.model.io.FormatException;
  * not fit.
  */
 public final class PageWriter {
+  /** A longer run of zeros is taken for damage, by {@link ObjectCheck}. */
+  public static final int MAX_PAD_BYTES = 128;
+
   private final PageSink sink;
   private final int magic;
   private final int formatVersion;
@@ -55,7 +58,7 @@ public final class PageWriter {
     return offset;
   }
 
-  /** Leaves a gap before the next page. */
+  /** Leaves a gap of up to {@link #MAX_PAD_BYTES} before the next page. */
   public void pad(int bytes) {
     ByteWriter zeros = new ByteWriter(bytes);
     zeros.writeRaw(new byte[bytes], 0, bytes);

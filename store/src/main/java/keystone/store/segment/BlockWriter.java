@@ -76,7 +76,8 @@ final class BlockWriter {
       block.writeRaw(record.array(), 0, record.size());
       record.clear();
       firstHash = BlockIndex.between(lastHash, vertex.hash());
-      if (overflowsPage() && leftInPage() <= blockBytes / GAPS_PER_PAGE) {
+      int gapBytes = Math.min(PageWriter.MAX_PAD_BYTES, blockBytes / GAPS_PER_PAGE);
+      if (overflowsPage() && leftInPage() <= gapBytes) {
         pages.pad(leftInPage());
       }
     }
