@@ -1,14 +1,13 @@
 package keystone.bulk.backup;
 
-import java.util.function.Function;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import keystone.blob.BlobStore;
-import keystone.bulk.BulkException;
 import keystone.bulk.Progress;
 import keystone.bulk.Workers;
 import keystone.bulk.backup.BackupFile.Copy;
@@ -45,7 +44,14 @@ public final class Backup {
       throws IOException {
     BucketProof.require(session, blobs);
     Source source = new Source(session.call(Administration::clusterId), session.claim().tenure());
-    return run(source, work -> PinnedGraph.read(session, progress, work), blobs, path, keep, now, progress);
+    return run(
+        source,
+        work -> PinnedGraph.read(session, progress, work),
+        blobs,
+        path,
+        keep,
+        now,
+        progress);
   }
 
   /** Runs some work while a graph's objects stay in the bucket. */
@@ -54,7 +60,13 @@ public final class Backup {
   }
 
   static BackupSummary run(
-      Source source, Pinning pinning, BlobStore blobs, Path path, int keep, Instant now, Progress progress)
+      Source source,
+      Pinning pinning,
+      BlobStore blobs,
+      Path path,
+      int keep,
+      Instant now,
+      Progress progress)
       throws IOException {
     Backup backup = new Backup(BackupFolder.forWriting(path), blobs, progress);
     try (var _ = new FolderLock(path)) {
@@ -79,7 +91,8 @@ public final class Backup {
         .forEach(
             "Copying",
             objects.size(),
-            (_, at) -> copies[at] = copy(objects.get(at).getKey(), objects.get(at).getValue(), earlier));
+            (_, at) ->
+                copies[at] = copy(objects.get(at).getKey(), objects.get(at).getValue(), earlier));
     return List.of(copies);
   }
 

@@ -27,7 +27,8 @@ import keystone.runtime.Disk;
  *     and came from the bucket of this very history. An earlier backup may have taken a corrupt
  *     object, or another history's copy of the same name
  */
-record BackupFile(Instant taken, Source source, PinnedGraph graph, List<Copy> copies, boolean vetted) {
+record BackupFile(
+    Instant taken, Source source, PinnedGraph graph, List<Copy> copies, boolean vetted) {
   private static final int FORMAT_VERSION = 3;
 
   /** The cluster that a backup is of. Copies of one cluster differ in their tenure (B5). */

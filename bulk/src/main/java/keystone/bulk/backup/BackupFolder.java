@@ -1,8 +1,5 @@
 package keystone.bulk.backup;
 
-import java.util.ArrayList;
-import java.util.Comparator;
-import keystone.runtime.Checked;
 import static java.nio.file.StandardOpenOption.READ;
 
 import java.io.IOException;
@@ -12,7 +9,9 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -20,6 +19,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import keystone.bulk.BulkException;
+import keystone.runtime.Checked;
 import keystone.runtime.FileDisk;
 
 /**
@@ -30,7 +30,8 @@ import keystone.runtime.FileDisk;
 record BackupFolder(Path root) {
   private static final String COPIES = "keystone-objects";
   private static final int NUMBER_DIGITS = 6;
-  private static final Pattern NAME = Pattern.compile("[0-9]{6}-[0-9]{4}-[0-9]{2}-[0-9]{2}T[0-9]{6}Z\\.backup");
+  private static final Pattern NAME =
+      Pattern.compile("[0-9]{6}-[0-9]{4}-[0-9]{2}-[0-9]{2}T[0-9]{6}Z\\.backup");
   private static final DateTimeFormatter TIME =
       DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
 

@@ -1,9 +1,5 @@
 package keystone.bulk.backup;
 
-import java.nio.file.StandardCopyOption;
-import keystone.runtime.Checked;
-import keystone.store.page.ObjectCheck;
-import org.jspecify.annotations.Nullable;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -14,6 +10,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -24,7 +21,10 @@ import keystone.blob.Priority;
 import keystone.blob.Urgency;
 import keystone.bulk.BulkException;
 import keystone.bulk.backup.BackupFile.Copy;
+import keystone.runtime.Checked;
 import keystone.store.page.BlobSink;
+import keystone.store.page.ObjectCheck;
+import org.jspecify.annotations.Nullable;
 
 /** Moves objects between the blob store and a backup's files. Calls block; any thread may call. */
 record Copies(BackupFolder folder) {
@@ -50,7 +50,10 @@ record Copies(BackupFolder folder) {
                 .formatted(name));
       }
       // The file may be the bucket's already, if a run that mended it failed later.
-      if (earlier != null && !earlier.equals(copy) && !isWhole(copy) && !wasCopiedCorrupt(earlier)) {
+      if (earlier != null
+          && !earlier.equals(copy)
+          && !isWhole(copy)
+          && !wasCopiedCorrupt(earlier)) {
         throw new BulkException(
             "the folder holds backups of a diverged copy of this cluster. Use another.");
       }

@@ -1,8 +1,8 @@
 package keystone.bulk.backup;
 
-import java.security.SecureRandom;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -85,9 +85,9 @@ public final class Restore {
     long nonce = new SecureRandom().nextLong();
     Map<String, String> newNames = new HashMap<>();
     SortedMap<Integer, List<Change>> attachments =
-        attachments(partition -> layout.uploadPrefix(uploading.session(), partition, nonce), newNames);
-    List<Copy> needed =
-        all.stream().filter(copy -> newNames.containsKey(copy.name())).toList();
+        attachments(
+            partition -> layout.uploadPrefix(uploading.session(), partition, nonce), newNames);
+    List<Copy> needed = all.stream().filter(copy -> newNames.containsKey(copy.name())).toList();
     workers.forEach(
         "Uploading",
         needed.size(),

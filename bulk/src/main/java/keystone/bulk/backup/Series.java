@@ -1,10 +1,10 @@
 package keystone.bulk.backup;
 
-import java.util.Comparator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,7 +23,11 @@ import keystone.bulk.backup.BackupFile.Source;
  * @param unreadable why each of the others could not be read
  */
 record Series(
-    BackupFolder folder, List<Entry> entries, Map<String, Copy> copies, Map<String, Copy> vetted, List<String> unreadable) {
+    BackupFolder folder,
+    List<Entry> entries,
+    Map<String, Copy> copies,
+    Map<String, Copy> vetted,
+    List<String> unreadable) {
   private static final Comparator<Entry> AGE =
       Comparator.comparingInt((Entry entry) -> entry.source.tenure())
           .thenComparingLong(Entry::version);
@@ -31,7 +35,8 @@ record Series(
   record Entry(Path file, Source source, long version) {}
 
   static Series read(BackupFolder folder) throws IOException {
-    Series series = new Series(folder, new ArrayList<>(), new HashMap<>(), new HashMap<>(), new ArrayList<>());
+    Series series =
+        new Series(folder, new ArrayList<>(), new HashMap<>(), new HashMap<>(), new ArrayList<>());
     for (Path file : folder.backups()) {
       try {
         BackupFile backup = BackupFile.read(file);
@@ -115,7 +120,11 @@ record Series(
   /** The numbered backups of this cluster, but for the latest few. */
   List<Path> surplus(Source source, int keep) {
     List<Path> own =
-        entries.stream().filter(entry -> entry.source.equals(source)).map(Entry::file).filter(BackupFolder::isNumbered).toList();
+        entries.stream()
+            .filter(entry -> entry.source.equals(source))
+            .map(Entry::file)
+            .filter(BackupFolder::isNumbered)
+            .toList();
     return own.subList(0, Math.max(0, own.size() - keep));
   }
 }

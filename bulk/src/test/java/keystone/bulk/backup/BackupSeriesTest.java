@@ -115,7 +115,13 @@ final class BackupSeriesTest {
   private BackupSummary backUp(Stored object) throws IOException {
     bucket.put(object.ref.name(), ByteBuffer.wrap(object.bytes), Priority.DURABILITY).join();
     return Backup.run(
-        CLUSTER, work -> work.apply(graphOf(object)), bucket, folder, 1, Instant.EPOCH, Progress.SILENT);
+        CLUSTER,
+        work -> work.apply(graphOf(object)),
+        bucket,
+        folder,
+        1,
+        Instant.EPOCH,
+        Progress.SILENT);
   }
 
   /** As format 2 did: it recorded the checksum of whatever arrived. */
@@ -125,7 +131,8 @@ final class BackupSeriesTest {
     CRC32C checksum = new CRC32C();
     checksum.update(object.bytes);
     Copy copy = new Copy(object.ref.name(), object.bytes.length, (int) checksum.getValue());
-    return series.add(new BackupFile(Instant.EPOCH, CLUSTER, graphOf(object), List.of(copy), false));
+    return series.add(
+        new BackupFile(Instant.EPOCH, CLUSTER, graphOf(object), List.of(copy), false));
   }
 
   private static Path check(Path path) throws IOException {

@@ -21,6 +21,8 @@ import java.util.List;
  * @param tenure that of the bucket's claim (B5). Copies of a cluster repeat its terms and sessions
  */
 public record BucketLayout(long clusterId, int tenure) {
+  private static final int CLUSTER_DIGITS = 16;
+
   /** The start of the names of one job's objects. A term's one primary numbers its jobs. */
   public String jobPrefix(int partition, long term, long job, long nonce) {
     String folder = partitionFolders(partition).getFirst();
@@ -48,8 +50,28 @@ public record BucketLayout(long clusterId, int tenure) {
 
   /** Where a session's uploads for a partition are, and where they were in release 0.1.0. */
   public List<String> importFolders(long session, int partition) {
-    String folder = "%016x/import/%d/".formatted(clusterId, session);
+    return importRoots(partition).stream().map(root -> root + session + "/").toList();
+  }
+
+  /** The folders that hold all sessions' uploads for a partition, beside those for others. */
+  public List<String> importRoots(int partition) {
+    String folder = "%016x/import/".formatted(clusterId);
     return List.of("%x/".formatted(partition % 16) + folder, folder);
+  }
+
+  /** The session of a name in an import's folder, or -1. */
+  public static long sessionOf(String name) {
+    return isImported(name) ? leadingNumber(name.substring(0, name.lastIndexOf('/'))) : -1;
+  }
+
+  /** The tenure of a name in a partition's or an import's folder: 0 in release 0.1.0. Or -1. */
+  public static long tenureOf(String name) {
+    if (name.indexOf('/') == CLUSTER_DIGITS) {
+      return 0;
+    }
+    String[] fields = name.substring(name.lastIndexOf('/') + 1).split("-", -1);
+    int position = isImported(name) ? 1 : 2;
+    return position < fields.length - 1 ? leadingNumber(fields[position]) : -1;
   }
 
   private static String field(long nonce) {

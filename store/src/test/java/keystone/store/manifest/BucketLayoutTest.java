@@ -18,5 +18,9 @@ final class BucketLayoutTest {
     assertThat(uploaded).doesNotStartWith(layout.uploadPrefix(9, 17, 1));
     assertThat(uploaded).startsWith(layout.importPrefix(9, 17));
     assertThat(BucketLayout.leadingNumber(uploaded)).isEqualTo(17);
+    assertThat(BucketLayout.sessionOf(uploaded)).isEqualTo(9);
+    assertThat(BucketLayout.tenureOf(uploaded)).isEqualTo(4);
+    assertThat(BucketLayout.tenureOf(ofJob)).isEqualTo(4);
+    assertThat(BucketLayout.tenureOf(layout.importFolders(9, 17).getLast() + "17-5")).isZero();
   }
 }
