@@ -15,6 +15,7 @@ import keystone.directory.consensus.ReplicatedLog;
 import keystone.directory.consensus.RollCall;
 import keystone.directory.consensus.SlowMembers;
 import keystone.directory.consensus.Succession;
+import keystone.directory.leader.HeardNodes;
 import keystone.directory.leader.Leader;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
@@ -60,6 +61,7 @@ public final class DirectoryCore implements Receiver {
   private final QuorumClock clock;
   private final HeldTicks heldTicks = new HeldTicks();
   private final TickForwarder forwarder;
+  private final HeardNodes heardNodes = new HeardNodes();
 
   /** The storage nodes' connections, on which a new leader announces itself. */
   private final Set<Peer> nodes = new LinkedHashSet<>();
@@ -89,7 +91,7 @@ public final class DirectoryCore implements Receiver {
     admission =
         new Admission(
             loop, network, members, position, new AdmissionHost(log, new Machine(), this));
-    rollCall = new RollCall(network, members, position, this::report);
+    rollCall = new RollCall(network, members, position, this::ownCluster, this::report);
     confirmations = new Confirmations(loop, rollCall, log::leadingTerm);
     departure = new Departure(loop, rollCall, log);
     clock = new QuorumClock(loop, rollCall);
@@ -169,9 +171,9 @@ public final class DirectoryCore implements Receiver {
       forward(from, Tick.read(body));
     } else if (leader != null) {
       leader.receive(from, tag, body);
-    } else if (admission.phase() != Admission.Phase.RUNNING) {
-      receiveWhileWaiting(from, tag, body);
-    }
+    } else {
+ receiveOutOfOffice(from, tag, body);
+ }
     if (tag == Heartbeat.TAG) {
       nodes.add(from);
     }
@@ -198,10 +200,14 @@ public final class DirectoryCore implements Receiver {
     }
   }
 
-  private void receiveWhileWaiting(Peer from, int tag, ByteReader body) {
+  private void receiveOutOfOffice(Peer from, int tag, ByteReader body) {
     Standstill standstill = admission.standstill();
     if (tag == Heartbeat.TAG) {
-      admission.hear(Heartbeat.read(body).witness());
+      Heartbeat heartbeat = Heartbeat.read(body);
+      heardNodes.hear(heartbeat);
+      if (admission.phase() != Admission.Phase.RUNNING) {
+        admission.hear(heartbeat.witness());
+      }
     } else if (tag == AdminRequest.TAG && standstill != null) {
       from.send(standstill);
     }
@@ -215,6 +221,11 @@ public final class DirectoryCore implements Receiver {
     if (leader != null) {
       leader.disconnected(peer);
     }
+  }
+
+  /** A cluster in which no node has registered may yet be given up for another, so it is 0. */
+  private long ownCluster() {
+    return state.image().nodes().isEmpty() ? 0 : state.image().clusterId();
   }
 
   private RollCall.Report report() {
@@ -246,7 +257,8 @@ public final class DirectoryCore implements Receiver {
             members,
             position,
             new Command.Found(clusterId, shape.partitions(), shape.expectedNodes()),
-            admission::stopFor);
+            heardNodes,
+ admission::stopFor);
     if (log.leadingTerm() != 0) {
       heldTicks.release(loop.nowNanos(), leader::tick);
       nodes.forEach(node -> node.send(new NewLeader()));
@@ -268,6 +280,11 @@ public final class DirectoryCore implements Receiver {
       if (leader != null) {
         leader.applied();
       }
+    }
+
+    @Override
+    public long clusterId() {
+      return ownCluster();
     }
 
     @Override

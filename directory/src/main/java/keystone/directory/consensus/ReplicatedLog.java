@@ -80,6 +80,11 @@ public interface ReplicatedLog {
     /** Applies a committed entry. Versions rise, with gaps where the log has entries of its own. */
     void apply(long version, byte[] entry);
 
+    /** As {@link ClusterIds} compares it. */
+    default long clusterId() {
+      return 0;
+    }
+
     byte[] snapshot();
 
     /** Replaces all state with a snapshot's, or with the initial state if it is empty. */

@@ -2,6 +2,7 @@ package keystone.directory.consensus;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
@@ -70,12 +71,13 @@ public final class RollCall implements Receiver {
     }
   }
 
-  private record Call(int tag, long number, int sender, Report report) implements Message {
+  private record Call(int tag, long clusterId, long number, int sender, Report report) implements Message {
     static Call read(int tag, ByteReader in) {
       return new Call(
           tag,
-          in.readVarLong(),
-          in.readVarInt(),
+ in.readLong(),
+ in.readVarLong(),
+ in.readVarInt(),
           new Report(
               in.readVarLong(),
               in.readBoolean(),
@@ -91,7 +93,8 @@ public final class RollCall implements Receiver {
 
     @Override
     public void write(ByteWriter out) {
-      out.writeVarLong(number);
+      out.writeLong(clusterId);
+ out.writeVarLong(number);
       out.writeVarInt(sender);
       out.writeVarLong(report.term);
       out.writeBoolean(report.fed);
@@ -107,12 +110,14 @@ public final class RollCall implements Receiver {
   }
 
   private final int self;
+  private final LongSupplier clusterId;
   private final Supplier<Report> own;
   private final List<Member> others = new ArrayList<>();
   private final List<Listener> listeners = new ArrayList<>();
   private long lastNumber;
 
-  public RollCall(Network network, List<Address> members, int self, Supplier<Report> own) {
+  public RollCall(Network network, List<Address> members, int self, LongSupplier clusterId, Supplier<Report> own) {
+ this.clusterId = clusterId;
     this.self = self;
     this.own = own;
     for (int position = 0; position < members.size(); position++) {
@@ -149,7 +154,7 @@ public final class RollCall implements Receiver {
 
   /** Asks every other member, and returns the question's number. */
   long ask() {
-    Call call = new Call(ASK, ++lastNumber, self, own.get());
+    Call call = new Call(ASK, clusterId.getAsLong(), ++lastNumber, self, own.get());
     others.forEach(member -> member.peer.send(call));
     return lastNumber;
   }
@@ -157,13 +162,16 @@ public final class RollCall implements Receiver {
   @Override
   public void receive(Peer from, int tag, ByteReader body) {
     Call call = Call.read(tag, body);
+    if (!ClusterIds.mayBeSame(call.clusterId, clusterId.getAsLong())) {
+      return;
+    }
     if ((tag != ASK && tag != ANSWER) || call.sender == self || call.sender >= size()) {
       throw new FormatException("a roll call takes no message " + tag + " from " + call.sender);
     }
     Member member = at(call.sender);
     if (tag == ASK) {
       listeners.forEach(listener -> listener.askedBy(member, call.report));
-      from.send(new Call(ANSWER, call.number, self, own.get()));
+      from.send(new Call(ANSWER, clusterId.getAsLong(), call.number, self, own.get()));
     } else if (call.number > member.answeredNumber) {
       member.answeredNumber = call.number;
       member.answer = call.report;

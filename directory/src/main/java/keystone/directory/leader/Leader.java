@@ -46,6 +46,8 @@ public final class Leader implements Receiver {
   private final NodeService nodes;
   private final AdminService admin;
   private final Retentions retentions;
+  private final HeardNodes heardNodes;
+  private boolean vouched;
   private boolean stopped;
 
   /**
@@ -67,8 +69,10 @@ public final class Leader implements Receiver {
       List<Address> members,
       int position,
       Command.Found founding,
-      Consumer<Witness> refuted) {
+ HeardNodes heardNodes,
+ Consumer<Witness> refuted) {
     this.refuted = refuted;
+ this.heardNodes = heardNodes;
     history = new History(state);
     this.loop = loop;
     this.state = state;
@@ -109,7 +113,7 @@ public final class Leader implements Receiver {
 
   /** Call it only while this member is still in the term in which it took office. */
   public void tick(Peer from, Tick tick) {
-    if (isLocated() && accepts(from, tick.witness())) {
+    if (isLocated() && accepts(from, tick.witness()) && offersOnlyOwnNodes()) {
       ticks.receive(from, tick);
     }
   }
@@ -122,6 +126,7 @@ public final class Leader implements Receiver {
     switch (tag) {
       case Heartbeat.TAG -> {
         Heartbeat heartbeat = Heartbeat.read(body);
+ heardNodes.hear(heartbeat);
         if (accepts(from, heartbeat.witness())) {
           clock.heard(heartbeat);
           nodes.heartbeat(from, heartbeat);
@@ -129,11 +134,15 @@ public final class Leader implements Receiver {
       }
       case Registration.TAG -> {
         Registration registration = Registration.read(body);
-        if (belongs(from, registration.clusterId())) {
+        if (belongs(from, registration.clusterId()) && offersOnlyOwnNodes()) {
           nodes.register(from, registration);
         }
       }
-      case AdminRequest.TAG -> admin.receive(from, AdminRequest.read(body));
+      case AdminRequest.TAG -> {
+        if (offersOnlyOwnNodes()) {
+          admin.receive(from, AdminRequest.read(body));
+        }
+      }
       default -> throw new FormatException("the directory takes no message with the tag " + tag);
     }
   }
@@ -142,6 +151,15 @@ public final class Leader implements Receiver {
   public void disconnected(Peer peer) {
     ticks.disconnected(peer);
     nodes.disconnected(peer);
+  }
+
+  /**
+   * Until each process has been heard or suspected, no client is served, and no new process may act
+   * on the image (W15). Those that register afterwards have called this leader themselves.
+   */
+  private boolean offersOnlyOwnNodes() {
+    vouched = vouched || heardNodes.vouchesFor(state.image());
+    return vouched;
   }
 
   /** Nobody is served an image that places the directory where it no longer runs (B4). */
@@ -184,6 +202,8 @@ public final class Leader implements Receiver {
     if (!isLocated()) {
       rounds.propose(founding);
       rounds.propose(new Command.Locate(members));
+    } else if (!offersOnlyOwnNodes()) {
+      detector.check();
     } else {
       clock.check();
       detector.check();

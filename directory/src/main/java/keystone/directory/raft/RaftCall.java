@@ -10,10 +10,10 @@ import keystone.model.io.FormatException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One of JRaft's requests or responses: the call's number, the type's place in a fixed list, and
- * the Protocol Buffers encoding. Nothing outside that list is ever instantiated from the network.
+ * One of JRaft's requests or responses: the call's number, the type's place in a fixed list, the
+ * Protocol Buffers encoding, and a request's cluster. Nothing outside that list is ever instantiated from the network.
  */
-record RaftCall(int tag, long number, int type, byte[] payload) implements keystone.wire.Message {
+record RaftCall(int tag, long number, int type, byte[] payload, long clusterId) implements keystone.wire.Message {
   static final int REQUEST = 170;
   static final int RESPONSE = 171;
 
@@ -35,14 +35,19 @@ record RaftCall(int tag, long number, int type, byte[] payload) implements keyst
   static @Nullable RaftCall of(int tag, long number, Message message) {
     for (int type = 0; type < TYPES.size(); type++) {
       if (TYPES.get(type).getClass().isInstance(message)) {
-        return new RaftCall(tag, number, type, message.toByteArray());
+        return new RaftCall(tag, number, type, message.toByteArray(), 0);
       }
     }
     return null;
   }
 
   static RaftCall read(int tag, ByteReader in) {
-    return new RaftCall(tag, in.readVarLong(), in.readByte(), in.readBytes());
+    return new RaftCall(tag, in.readVarLong(), in.readByte(), in.readBytes(), in.readLong());
+  }
+
+  /** The same request, from a member of this cluster. */
+  RaftCall from(long cluster) {
+    return new RaftCall(tag, number, type, payload, cluster);
   }
 
   Message message() {
@@ -61,5 +66,6 @@ record RaftCall(int tag, long number, int type, byte[] payload) implements keyst
     out.writeVarLong(number);
     out.writeByte(type);
     out.writeBytes(payload);
+ out.writeLong(clusterId);
   }
 }

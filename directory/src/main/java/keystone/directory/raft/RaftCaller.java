@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.runtime.Loop;
@@ -37,13 +38,15 @@ final class RaftCaller implements Receiver {
   private record Pending(int member, Message request, InvokeCallback callback, Loop.Timer timer) {}
 
   private final Loop loop;
+  private final LongSupplier clusterId;
   private final List<Network.Link> links;
   private final List<Network.Link> others;
   private final List<Feeding> feedings;
   private final AtomicLong lastNumber = new AtomicLong();
   private final Map<Long, Pending> pending = new LinkedHashMap<>();
 
-  RaftCaller(Loop loop, Network network, List<Address> members, int self) {
+  RaftCaller(Loop loop, Network network, List<Address> members, int self, LongSupplier clusterId) {
+ this.clusterId = clusterId;
     this.loop = loop;
     this.links = members.stream().map(member -> network.connect(member, this)).toList();
     this.feedings = members.stream().map(_ -> new Feeding()).toList();
@@ -82,7 +85,7 @@ final class RaftCaller implements Receiver {
               MILLISECONDS.toNanos(timeoutMillis),
               () -> end(call.number(), null, new InvokeTimeoutException("no response")));
       pending.put(call.number(), new Pending(member, request, callback, timer));
-      links.get(member).send(call);
+      links.get(member).send(call.from(clusterId.getAsLong()));
     });
   }
 

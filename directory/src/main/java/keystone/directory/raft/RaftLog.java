@@ -18,6 +18,7 @@ import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import keystone.directory.admission.LogEnd;
 import keystone.directory.admission.StoredLog;
+import keystone.directory.consensus.ClusterIds;
 import keystone.directory.consensus.ReplicatedLog;
 import keystone.model.io.ByteReader;
 import keystone.runtime.Loop;
@@ -52,6 +53,7 @@ public final class RaftLog implements ReplicatedLog, Receiver {
   private @Nullable RaftRun run;
   private CompletableFuture<?> lastTask = CompletableFuture.completedFuture(true);
   private boolean closed;
+  private @Nullable Machine driven;
 
   /**
    * Reads the member's folder, and changes nothing in it yet.
@@ -73,7 +75,7 @@ public final class RaftLog implements ReplicatedLog, Receiver {
     self = RpcPlugin.peer(position);
     folder = new MemberFolder(path, peers, self);
     found = folder.read();
-    caller = new RaftCaller(loop, network, members, position);
+    caller = new RaftCaller(loop, network, members, position, this::clusterId);
   }
 
   /** Whether a tag is that of a message of JRaft's, for {@link #receive}. */
@@ -157,6 +159,9 @@ public final class RaftLog implements ReplicatedLog, Receiver {
       return;
     }
     RaftCall call = RaftCall.read(tag, body);
+    if (!ClusterIds.mayBeSame(call.clusterId(), clusterId())) {
+      return;
+    }
     Message request = call.message();
     if (request instanceof RpcRequests.AppendEntriesRequest && !lastAppender.contains(from)) {
       lastAppender = List.of(from);
@@ -169,6 +174,10 @@ public final class RaftLog implements ReplicatedLog, Receiver {
     } else {
       run.serve(request, reply);
     }
+  }
+
+  private long clusterId() {
+    return driven == null ? 0 : driven.clusterId();
   }
 
   @Override
@@ -194,6 +203,7 @@ public final class RaftLog implements ReplicatedLog, Receiver {
       return;
     }
     machine.restore(new byte[0]);
+ driven = machine;
     RaftRun started = new RaftRun(loop, blocking, machine, requireNonNull(generation), group, self);
     run = started;
     inBackground(

@@ -30,7 +30,8 @@ final class ConfirmationsTest {
           new RollCall(
               process,
               addresses,
-              self,
+ self,
+ () -> 1,
               () ->
                   new RollCall.Report(
                       terms[self],
