@@ -172,8 +172,8 @@ public final class DirectoryCore implements Receiver {
     } else if (leader != null) {
       leader.receive(from, tag, body);
     } else {
- receiveOutOfOffice(from, tag, body);
- }
+      receiveOutOfOffice(from, tag, body);
+    }
     if (tag == Heartbeat.TAG) {
       nodes.add(from);
     }
@@ -258,7 +258,7 @@ public final class DirectoryCore implements Receiver {
             position,
             new Command.Found(clusterId, shape.partitions(), shape.expectedNodes()),
             heardNodes,
- admission::stopFor);
+            admission::stopFor);
     if (log.leadingTerm() != 0) {
       heldTicks.release(loop.nowNanos(), leader::tick);
       nodes.forEach(node -> node.send(new NewLeader()));

@@ -71,13 +71,14 @@ public final class RollCall implements Receiver {
     }
   }
 
-  private record Call(int tag, long clusterId, long number, int sender, Report report) implements Message {
+  private record Call(int tag, long clusterId, long number, int sender, Report report)
+      implements Message {
     static Call read(int tag, ByteReader in) {
       return new Call(
           tag,
- in.readLong(),
- in.readVarLong(),
- in.readVarInt(),
+          in.readLong(),
+          in.readVarLong(),
+          in.readVarInt(),
           new Report(
               in.readVarLong(),
               in.readBoolean(),
@@ -94,7 +95,7 @@ public final class RollCall implements Receiver {
     @Override
     public void write(ByteWriter out) {
       out.writeLong(clusterId);
- out.writeVarLong(number);
+      out.writeVarLong(number);
       out.writeVarInt(sender);
       out.writeVarLong(report.term);
       out.writeBoolean(report.fed);
@@ -116,8 +117,13 @@ public final class RollCall implements Receiver {
   private final List<Listener> listeners = new ArrayList<>();
   private long lastNumber;
 
-  public RollCall(Network network, List<Address> members, int self, LongSupplier clusterId, Supplier<Report> own) {
- this.clusterId = clusterId;
+  public RollCall(
+      Network network,
+      List<Address> members,
+      int self,
+      LongSupplier clusterId,
+      Supplier<Report> own) {
+    this.clusterId = clusterId;
     this.self = self;
     this.own = own;
     for (int position = 0; position < members.size(); position++) {

@@ -69,10 +69,10 @@ public final class Leader implements Receiver {
       List<Address> members,
       int position,
       Command.Found founding,
- HeardNodes heardNodes,
- Consumer<Witness> refuted) {
+      HeardNodes heardNodes,
+      Consumer<Witness> refuted) {
     this.refuted = refuted;
- this.heardNodes = heardNodes;
+    this.heardNodes = heardNodes;
     history = new History(state);
     this.loop = loop;
     this.state = state;
@@ -126,7 +126,7 @@ public final class Leader implements Receiver {
     switch (tag) {
       case Heartbeat.TAG -> {
         Heartbeat heartbeat = Heartbeat.read(body);
- heardNodes.hear(heartbeat);
+        heardNodes.hear(heartbeat);
         if (accepts(from, heartbeat.witness())) {
           clock.heard(heartbeat);
           nodes.heartbeat(from, heartbeat);

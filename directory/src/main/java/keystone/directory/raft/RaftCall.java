@@ -11,9 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One of JRaft's requests or responses: the call's number, the type's place in a fixed list, the
- * Protocol Buffers encoding, and a request's cluster. Nothing outside that list is ever instantiated from the network.
+ * Protocol Buffers encoding, and a request's cluster. Nothing outside that list is ever
+ * instantiated from the network.
  */
-record RaftCall(int tag, long number, int type, byte[] payload, long clusterId) implements keystone.wire.Message {
+record RaftCall(int tag, long number, int type, byte[] payload, long clusterId)
+    implements keystone.wire.Message {
   static final int REQUEST = 170;
   static final int RESPONSE = 171;
 
@@ -66,6 +68,6 @@ record RaftCall(int tag, long number, int type, byte[] payload, long clusterId) 
     out.writeVarLong(number);
     out.writeByte(type);
     out.writeBytes(payload);
- out.writeLong(clusterId);
+    out.writeLong(clusterId);
   }
 }

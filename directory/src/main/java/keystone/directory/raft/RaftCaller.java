@@ -46,7 +46,7 @@ final class RaftCaller implements Receiver {
   private final Map<Long, Pending> pending = new LinkedHashMap<>();
 
   RaftCaller(Loop loop, Network network, List<Address> members, int self, LongSupplier clusterId) {
- this.clusterId = clusterId;
+    this.clusterId = clusterId;
     this.loop = loop;
     this.links = members.stream().map(member -> network.connect(member, this)).toList();
     this.feedings = members.stream().map(_ -> new Feeding()).toList();

@@ -203,7 +203,7 @@ public final class RaftLog implements ReplicatedLog, Receiver {
       return;
     }
     machine.restore(new byte[0]);
- driven = machine;
+    driven = machine;
     RaftRun started = new RaftRun(loop, blocking, machine, requireNonNull(generation), group, self);
     run = started;
     inBackground(

@@ -1,6 +1,7 @@
 package keystone.directory.state;
 
 import java.util.List;
+import java.util.Map;
 import keystone.wire.Address;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.PartitionRequest;
@@ -26,6 +27,9 @@ public sealed interface Command {
   record TakeOffice(long office) implements Command {}
 
   record Register(Registration registration) implements Command {}
+
+  /** Records how far storage processes have written their logs, by incarnation. */
+  record NoteLogPositions(Map<Integer, Long> positions) implements Command {}
 
   /**
    * Marks processes dead, by incarnation, and then fails over every partition that has dead

@@ -3,6 +3,7 @@ package keystone.directory.state;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import keystone.model.ErrorCode;
@@ -44,6 +45,7 @@ public final class DirectoryState {
   private final PlacementTable placements;
   private final SessionTable sessions = new SessionTable();
   private final Offices offices = new Offices();
+  private final LogPositions logPositions = new LogPositions();
   private final OutlierLog outliers = new OutlierLog();
   private final BitSet anchored = new BitSet();
   private ClusterImage image;
@@ -91,6 +93,10 @@ public final class DirectoryState {
 
   public NodeTable nodes() {
     return nodes;
+  }
+
+  public LogPositions logPositions() {
+    return logPositions;
   }
 
   public SessionTable sessions() {
@@ -172,7 +178,12 @@ public final class DirectoryState {
       case Command.Found found -> found(found);
       case Command.Locate(List<Address> members) -> claim = claim.locatedAt(members);
       case Command.TakeBucket(int tenure, long token) -> claim = claim.takenOver(tenure, token);
-      case Command.Register(Registration registration) -> nodes.register(registration, version);
+      case Command.Register(Registration registration) -> {
+        nodes.register(registration, version);
+        logPositions.prune(nodes.all(), placements.all());
+      }
+      case Command.NoteLogPositions(Map<Integer, Long> positions) ->
+          logPositions.raise(positions, nodes.all());
       case Command.Revive(int node, int incarnation) -> nodes.revive(node, incarnation, version);
       case Command.Suspect(int[] incarnations) -> {
         Arrays.stream(incarnations).forEach(incarnation -> nodes.suspect(incarnation, version));
@@ -399,6 +410,7 @@ public final class DirectoryState {
     out.writeDouble(churnPercent);
     out.writeBytes(anchored.toByteArray());
     nodes.write(out);
+    logPositions.write(out);
     sessions.write(out);
     offices.write(out);
     out.writeVarLong(lastSettingVersion);
@@ -422,6 +434,9 @@ public final class DirectoryState {
     state.churnPercent = in.readDouble();
     state.anchored.or(BitSet.valueOf(in.readBytes()));
     state.nodes.read(in);
+    if (format >= 3) {
+      state.logPositions.read(in);
+    }
     state.sessions.read(in);
     if (format > 1) {
       state.offices.read(in);

@@ -1,6 +1,7 @@
 package keystone.directory.state;
 
 import java.util.List;
+import java.util.Map;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
@@ -47,6 +48,10 @@ public final class EntryFormat {
       case Command.Register(Registration registration) -> {
         out.writeByte(1);
         registration.write(out);
+      }
+      case Command.NoteLogPositions(Map<Integer, Long> positions) -> {
+        out.writeByte(40);
+        LogPositions.writePositions(positions, out);
       }
       case Command.Suspect(int[] incarnations) -> {
         out.writeByte(2);
@@ -146,6 +151,7 @@ public final class EntryFormat {
     return switch (kind) {
       case 0 -> new Command.Found(in.readLong(), in.readVarInt(), in.readVarInt());
       case 1 -> new Command.Register(Registration.read(in));
+      case 40 -> new Command.NoteLogPositions(LogPositions.readPositions(in));
       case 2 -> new Command.Suspect(in.readIntArray());
       case 3 -> new Command.Revive(in.readVarInt(), in.readVarInt());
       case 4 -> new Command.Change(PartitionRequest.read(in));

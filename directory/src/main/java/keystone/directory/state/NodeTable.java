@@ -32,6 +32,11 @@ public final class NodeTable {
     return folders.get(copy.node()).sinceIncarnation <= copy.incarnation();
   }
 
+  /** As they stand within the entry that is being applied. */
+  List<NodeInfo> all() {
+    return nodes;
+  }
+
   boolean isAlive(CopyId copy) {
     return copy.node() >= 0 && copy.node() < nodes.size() && nodes.get(copy.node()).runs(copy);
   }

@@ -236,6 +236,11 @@ final class PlacementTable {
     published = null;
   }
 
+  /** As they stand within the entry that is being applied. */
+  List<Placement> all() {
+    return placements;
+  }
+
   void beginEntry() {
     changes = new ArrayList<>();
     replaced = new ArrayList<>();

@@ -30,8 +30,8 @@ final class ConfirmationsTest {
           new RollCall(
               process,
               addresses,
- self,
- () -> 1,
+              self,
+              () -> 1,
               () ->
                   new RollCall.Report(
                       terms[self],
