@@ -1,7 +1,7 @@
 package keystone.cli;
 
 /** Ends a command with a message for its user, and no stack trace. */
-public final class CommandFailure extends RuntimeException {
+public class CommandFailure extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
   public CommandFailure(String message) {

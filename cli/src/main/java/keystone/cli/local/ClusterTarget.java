@@ -27,11 +27,6 @@ public final class ClusterTarget {
       description = "The directory's members, for a cluster on other machines.")
   private @Nullable List<Address> members;
 
-  /** The Bolt addresses of the local cluster in a folder. */
-  public static List<Address> proxiesOf(Path folder) {
-    return load(folder).addresses(Role.PROXY);
-  }
-
   /** The authority that clients of a local cluster must trust, if its proxies use TLS. */
   public static Optional<Path> authorityOf(Path folder) {
     return new ClusterFolder(folder)
@@ -42,7 +37,7 @@ public final class ClusterTarget {
 
   public List<Address> directory() {
     if (folder != null && members == null) {
-      return join(folder).addresses(Role.DIRECTORY);
+      return join(folder, Role.DIRECTORY).addresses(Role.DIRECTORY);
     }
     if (members != null && folder == null) {
       return members;
@@ -52,23 +47,49 @@ public final class ClusterTarget {
 
   /** A local cluster's blob service. Empty without {@code --dir}. */
   public List<String> blobEndpoints() {
-    return folder == null ? List.of() : join(folder).blobEndpoints();
+    return folder == null ? List.of() : join(folder, Role.BLOB).blobEndpoints();
   }
 
   @Nullable Path folder() {
     return folder;
   }
 
-  private static Layout join(Path folder) {
-    new ClusterFolder(folder).certificates().ifPresent(Security::useCertificates);
-    return load(folder);
+  /** A port of the role belongs to a process that is not the folder's. */
+  static final class PortTaken extends CommandFailure {
+    private static final long serialVersionUID = 1;
+
+    PortTaken(String message) {
+      super(message);
+    }
   }
 
-  private static Layout load(Path folder) {
+  private static Layout join(Path root, Role role) {
+    ClusterFolder folder = new ClusterFolder(root);
+    folder.certificates().ifPresent(Security::useCertificates);
     try {
-      return new ClusterFolder(folder).load();
+      Layout layout = folder.load();
+      for (Member member : layout.withRole(role)) {
+        requireOwnOrSilent(folder, member);
+      }
+      return layout;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CommandFailure("interrupted", e);
+    }
+  }
+
+  /** A copy of the folder has the same ports and the same cluster id, so only the process tells. */
+  private static void requireOwnOrSilent(ClusterFolder folder, Member member)
+      throws IOException, InterruptedException {
+    Processes processes = new Processes(folder);
+    if (!Polling.until(
+        () -> processes.isRunning(member) || !Health.accepts(member.address()),
+        Ports.RELEASE_LIMIT)) {
+      throw new PortTaken(
+          "%s of the cluster in %s is not running, and another process holds its port %d"
+              .formatted(member.name(), folder.root(), member.address().port()));
     }
   }
 }

@@ -105,7 +105,7 @@ final class Health implements AutoCloseable {
     loop.close();
   }
 
-  private static boolean accepts(Address address) {
+  static boolean accepts(Address address) {
     try (Socket socket = new Socket()) {
       socket.connect(new InetSocketAddress(address.host(), address.port()), CONNECT_TIMEOUT_MILLIS);
       return true;

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import keystone.blob.s3.S3Settings;
 import keystone.wire.Address;
 
@@ -48,6 +49,13 @@ record Layout(
 
   List<Address> addresses(Role role) {
     return withRole(role).stream().map(Member::address).toList();
+  }
+
+  /** The directory's members, as {@code --directory} takes them. */
+  String directory() {
+    return addresses(Role.DIRECTORY).stream()
+        .map(Address::toString)
+        .collect(Collectors.joining(","));
   }
 
   List<String> blobEndpoints() {

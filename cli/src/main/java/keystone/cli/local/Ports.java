@@ -8,6 +8,7 @@ import java.net.ServerSocket;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntPredicate;
@@ -20,6 +21,9 @@ import java.util.function.IntPredicate;
  * deleted.
  */
 record Ports(Path owner) {
+  /** A process that was killed a moment ago may not have let go of its ports yet. */
+  static final Duration RELEASE_LIMIT = Duration.ofSeconds(3);
+
   // Below the ranges that outgoing connections commonly draw from, so none is taken during a
   // restart.
   private static final int FIRST = 12_000;

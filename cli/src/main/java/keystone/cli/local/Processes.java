@@ -9,7 +9,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import keystone.runtime.LocalName;
 
 /** Starts a local cluster's processes, and recognises them later. */
 record Processes(ClusterFolder folder) {
@@ -24,10 +26,12 @@ record Processes(ClusterFolder folder) {
     if (!pid.matches("[0-9]{1,18}")) {
       return Optional.empty();
     }
-    String marker = marker(member);
-    return ProcessHandle.of(Long.parseLong(pid))
-        .filter(process ->
-            process.info().arguments().stream().flatMap(Stream::of).anyMatch(marker::equals));
+    return ProcessHandle.of(Long.parseLong(pid)).filter(marked(member));
+  }
+
+  /** Whether the member runs, even if its command was run again by something other than us. */
+  boolean isRunning(Member member) throws IOException {
+    return find(member).isPresent() || ProcessHandle.allProcesses().anyMatch(marked(member));
   }
 
   List<ProcessHandle> findAll(List<Member> members) throws IOException {
@@ -70,8 +74,19 @@ record Processes(ClusterFolder folder) {
     return process;
   }
 
-  private String marker(Member member) throws IOException {
+  /** The member's {@link LocalName}. A copy of the folder has other names. */
+  String nameOf(Member member) throws IOException {
     byte[] place = folder.root().toRealPath().toString().getBytes(StandardCharsets.UTF_8);
-    return "-Dkeystone.process=" + member.name() + "@" + UUID.nameUUIDFromBytes(place);
+    return member.name() + "@" + UUID.nameUUIDFromBytes(place);
+  }
+
+  private Predicate<ProcessHandle> marked(Member member) throws IOException {
+    String marker = marker(member);
+    return process ->
+        process.info().arguments().stream().flatMap(Stream::of).anyMatch(marker::equals);
+  }
+
+  private String marker(Member member) throws IOException {
+    return "-D" + LocalName.PROPERTY + "=" + nameOf(member);
   }
 }

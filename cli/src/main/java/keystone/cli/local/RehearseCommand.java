@@ -58,18 +58,23 @@ public final class RehearseCommand implements Callable<Integer> {
         throw new CommandFailure("the rehearsal's cluster did not serve");
       }
     }
-    return execute(List.of("query", "--dir", root.toString(), statements()))
-        | rehearseImport()
-        | execute(List.of("status", "--dir", root.toString(), "--json"));
+    // The members are threads here, which --dir would take for another cluster's processes.
+    String proxy = "--address=" + layout.addresses(Role.PROXY).getFirst();
+    String directory = "--directory=" + layout.directory();
+    return execute(List.of("query", proxy, statements()))
+        | rehearseImport(directory, layout)
+        | execute(List.of("status", directory, "--json"))
+        | execute(List.of("down", "--dir=" + root));
   }
 
-  private int rehearseImport() throws IOException {
+  private int rehearseImport(String directory, Layout layout) throws IOException {
     Path vertices = Files.writeString(root.resolve("vertices.csv"), "id,name\n1,a\n2,b\n");
     Path edges = Files.writeString(root.resolve("edges.csv"), "from,to,weight\n1,2,0.5\n");
     return execute(
         List.of(
             "import",
-            "--dir=" + root,
+            directory,
+            "--blob-endpoint=" + layout.blobEndpoints().getFirst(),
             "--nodes=Imported=" + vertices,
             "--edges=IMPORTED:Imported:Imported=" + edges));
   }

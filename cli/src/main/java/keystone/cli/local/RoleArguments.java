@@ -5,8 +5,6 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
-import keystone.wire.Address;
 
 /** The command line of one member of a local cluster. */
 record RoleArguments(Layout layout, Member member, Path dataFolder) {
@@ -19,7 +17,7 @@ record RoleArguments(Layout layout, Member member, Path dataFolder) {
     switch (member.role()) {
       case DIRECTORY -> {
         add(words, "--dir", dataFolder);
-        add(words, "--members", directory());
+        add(words, "--members", layout.directory());
         add(words, "--partitions", layout.partitions());
         add(words, "--expect-nodes", layout.foundingNodes());
       }
@@ -27,7 +25,7 @@ record RoleArguments(Layout layout, Member member, Path dataFolder) {
         add(words, "--dir", dataFolder);
         add(words, "--name", member.name());
         add(words, "--read-listen", member.secondAddress());
-        add(words, "--directory", directory());
+        add(words, "--directory", layout.directory());
         add(words, "--blob-endpoint", String.join(",", layout.blobEndpoints()));
         add(words, "--memory", dataMemoryBytes());
         pass(words, Tuning.DISK_CACHE, "--disk-cache");
@@ -37,7 +35,7 @@ record RoleArguments(Layout layout, Member member, Path dataFolder) {
       case PROXY -> {
         add(words, "--page", member.secondAddress());
         add(words, "--name", member.name());
-        add(words, "--directory", directory());
+        add(words, "--directory", layout.directory());
         add(words, "--threads", threads(Tuning.PROXY_THREADS, 2));
       }
       case BLOB -> {
@@ -65,12 +63,6 @@ record RoleArguments(Layout layout, Member member, Path dataFolder) {
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
         layout.withRole(Role.STORAGE).size(),
         layout.withRole(Role.PROXY).size());
-  }
-
-  private String directory() {
-    return layout.addresses(Role.DIRECTORY).stream()
-        .map(Address::toString)
-        .collect(Collectors.joining(","));
   }
 
   /** A role's own default is for a machine that it has to itself. */

@@ -15,7 +15,6 @@ import keystone.wire.directory.Standstill;
 
 /** Starts the members of a layout that are not running, and waits until the cluster serves. */
 final class Startup {
-  private static final Duration PORT_RELEASE_LIMIT = Duration.ofSeconds(3);
   private static final Duration SERVE_LIMIT = Duration.ofMinutes(3);
   private static final Duration REPAIR_LIMIT = Duration.ofSeconds(3);
   private static final int LOG_LINES_SHOWN = 12;
@@ -67,10 +66,9 @@ final class Startup {
     return missing;
   }
 
-  /** A process that was killed a moment ago may not have let go of its ports yet. */
   private static void awaitPorts(Member member) throws IOException, InterruptedException {
     for (int port : member.ports()) {
-      if (!Polling.until(() -> Ports.isFree(port), PORT_RELEASE_LIMIT)) {
+      if (!Polling.until(() -> Ports.isFree(port), Ports.RELEASE_LIMIT)) {
         throw new CommandFailure("port " + port + ", which " + member.name() + " needs, is in use");
       }
     }

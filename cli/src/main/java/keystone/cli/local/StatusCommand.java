@@ -38,6 +38,8 @@ public final class StatusCommand implements Callable<Integer> {
               health.status().orElse(null),
               health.standstill().map(Standstill::reason).orElse(null),
               root == null ? null : new ClusterFolder(root));
+    } catch (ClusterTarget.PortTaken e) {
+      report = StatusReport.of(null, e.getMessage(), root == null ? null : new ClusterFolder(root));
     }
     PrintWriter out = spec.commandLine().getOut();
     if (json) {

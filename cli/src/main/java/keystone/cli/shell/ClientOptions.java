@@ -10,6 +10,7 @@ import java.util.Map;
 import keystone.cli.CommandFailure;
 import keystone.cli.Units;
 import keystone.cli.local.ClusterTarget;
+import keystone.cli.local.ProxyTarget;
 import keystone.wire.Address;
 import org.jspecify.annotations.Nullable;
 import org.neo4j.driver.AuthToken;
@@ -74,7 +75,7 @@ final class ClientOptions {
             : TransactionConfig.builder().withTimeout(timeout).build();
     Interpreter interpreter =
         new Interpreter(
-            Connection.open(proxies(), credentials(), driverConfig(), config),
+            Connection.open(proxies(), credentials(), this::driverConfig, config),
             format,
             out,
             err,
@@ -102,9 +103,10 @@ final class ClientOptions {
         : AuthTokens.basic(user, Secrets.password("KEYSTONE_PASSWORD", "Password of " + user));
   }
 
-  private Config driverConfig() {
+  private Config driverConfig(ProxyTarget proxy) {
     Config.ConfigBuilder config =
         Config.builder().withEventLoopThreads(1).withTelemetryDisabled(true);
+    proxy.userAgent().ifPresent(config::withUserAgent);
     Path authority =
         trusted == null && folder != null
             ? ClusterTarget.authorityOf(folder).orElse(null)
@@ -119,12 +121,12 @@ final class ClientOptions {
     return (encrypted || authority != null ? config.withEncryption() : config).build();
   }
 
-  private List<Address> proxies() {
+  private List<ProxyTarget> proxies() {
     if (folder != null && address != null) {
       throw new CommandFailure("name the cluster with either --dir or --address, not both");
     }
     return folder != null
-        ? ClusterTarget.proxiesOf(folder)
-        : List.of(address == null ? DEFAULT_PROXY : address);
+        ? ProxyTarget.runningIn(folder)
+        : List.of(ProxyTarget.at(address == null ? DEFAULT_PROXY : address));
   }
 }

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.logging.LogManager;
 import keystone.cli.CommandFailure;
+import keystone.cli.local.ProxyTarget;
 import keystone.wire.Address;
 import org.jspecify.annotations.Nullable;
 import org.neo4j.driver.AuthToken;
@@ -21,7 +22,7 @@ import org.neo4j.driver.exceptions.ServiceUnavailableException;
 /** A driver's session with one proxy, and the explicit transaction that may be open on it. */
 final class Connection implements AutoCloseable {
   private final Driver driver;
-  private final Address address;
+  private final ProxyTarget proxy;
   private final TransactionConfig config;
   private Session session;
   private @Nullable Transaction transaction;
@@ -29,28 +30,32 @@ final class Connection implements AutoCloseable {
   /** A failure rolled the transaction back, and the user has yet to end it. */
   private boolean failed;
 
-  private Connection(Driver driver, Address address, TransactionConfig config) {
+  private Connection(Driver driver, ProxyTarget proxy, TransactionConfig config) {
     this.driver = driver;
-    this.address = address;
+    this.proxy = proxy;
     this.config = config;
     this.session = driver.session();
   }
 
   /** Connects to the first of the proxies that answers. */
   static Connection open(
-      List<Address> proxies, AuthToken credentials, Config driverConfig, TransactionConfig config) {
+      List<ProxyTarget> proxies,
+      AuthToken credentials,
+      Function<ProxyTarget, Config> driverConfig,
+      TransactionConfig config) {
     // The driver logs through System.Logger, and its messages repeat the errors that it throws.
     LogManager.getLogManager().reset();
-    for (Address address : proxies) {
-      Driver driver = GraphDatabase.driver("bolt://" + address, credentials, driverConfig);
+    for (ProxyTarget proxy : proxies) {
+      Driver driver =
+          GraphDatabase.driver("bolt://" + proxy.address(), credentials, driverConfig.apply(proxy));
       try {
         driver.verifyConnectivity();
-        return new Connection(driver, address, config);
+        return new Connection(driver, proxy, config);
       } catch (ServiceUnavailableException _) {
         driver.close();
       } catch (Neo4jException e) {
         driver.close();
-        throw new CommandFailure(address + ": " + e.getMessage(), e);
+        throw new CommandFailure(proxy + ": " + e.getMessage(), e);
       }
     }
     throw new CommandFailure(
@@ -58,7 +63,7 @@ final class Connection implements AutoCloseable {
   }
 
   Address address() {
-    return address;
+    return proxy.address();
   }
 
   boolean inTransaction() {
@@ -68,6 +73,9 @@ final class Connection implements AutoCloseable {
   <T> T run(String text, Map<String, Object> parameters, Function<Result, T> consume) {
     if (failed) {
       throw new CommandFailure("the transaction has failed; end it with :rollback");
+    }
+    if (transaction == null) {
+      proxy.requireRunning();
     }
     try {
       return consume.apply(
@@ -84,6 +92,7 @@ final class Connection implements AutoCloseable {
     if (inTransaction()) {
       throw new CommandFailure("a transaction is already open");
     }
+    proxy.requireRunning();
     try {
       transaction = session.beginTransaction(config);
     } catch (Neo4jException e) {
