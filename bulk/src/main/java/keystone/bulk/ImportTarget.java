@@ -1,5 +1,7 @@
 package keystone.bulk;
 
+import java.util.function.Consumer;
+import keystone.model.read.Rows;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
@@ -47,20 +49,8 @@ public interface ImportTarget {
   /** Any one vertex that has the label now, or null. */
   @Nullable VertexId anyVertex(int label);
 
-  /**
-   * A few of the values that a property has on a label or an edge type. None only if it has none.
-   */
-  List<Object> someValues(boolean ofEdges, int labelOrType, int property);
-
-  /** The scan that {@link #someValues} makes. */
-  static ReadSpec scanForValues(boolean ofEdges, int labelOrType, int property) {
-    List<Filter> present = List.of(new Filter(property, Comparison.IS_NOT_NULL, null));
-    Limit few = new Limit(16, Limit.ANY_ORDER, false);
-    Projection value = new Projection(false, false, new int[] {property}, false, false);
-    return ofEdges
-        ? new ReadSpec.EdgeScan(labelOrType, false, present, few, value)
-        : new ReadSpec.Scan(labelOrType, present, few, value);
-  }
+  /** Hands over all that a scan gives, however long that takes. Rows may come more than once. */
+  void scan(ReadSpec scan, Consumer<Rows> sink);
 
   /** The rows whose vertices exist now. */
   BitSet existing(VertexColumn vertices);

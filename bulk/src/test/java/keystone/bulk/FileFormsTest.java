@@ -76,7 +76,7 @@ class FileFormsTest extends ImportFixture {
       reading = ReadOptions.DEFAULT;
       nodes(flag);
       assertRefusal().contains("a.csv", "--encoding");
-      reading = new ReadOptions(encoding, null, false, Set.of(), 0);
+      reading = new ReadOptions(encoding, null, false, Set.of(), 0, false);
       nodes(flag);
       load();
       assertThat(cluster.graph()).isEqualTo(GRAPH);

@@ -1,5 +1,6 @@
 package keystone.bulk;
 
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -135,11 +136,8 @@ final class MemoryCluster implements ImportTarget {
   }
 
   @Override
-  public synchronized List<Object> someValues(boolean ofEdges, int labelOrType, int property) {
-    return read(ImportTarget.scanForValues(ofEdges, labelOrType, property), VertexColumn.of())
-        .stream()
-        .flatMap(rows -> IntStream.range(0, rows.size()).mapToObj(rows.property(0)::get))
-        .toList();
+  public synchronized void scan(ReadSpec scan, Consumer<Rows> sink) {
+    read(scan, VertexColumn.of()).forEach(sink);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package keystone.bulk.cell;
 
+import java.util.Arrays;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -103,12 +104,24 @@ public final class Cell {
     return new String(chars, start, end - start);
   }
 
-  /** Whether it is exactly this text. */
-  public boolean is(String text) {
-    int from = start < end && chars[start] == '\uFEFF' ? start + 1 : start;
-    return end - from == text.length()
-        && (text.isEmpty() || chars[from] == text.charAt(0))
-        && text.contentEquals(CharBuffer.wrap(chars, from, end - from));
+  /** Whether it is this heading, but for letter case, padding and a byte-order mark. */
+  public boolean isHeading(String heading) {
+    int from = trimmedStart;
+    int to = trimmedEnd;
+    if (from < to && chars[from] == '\uFEFF') {
+      // The parser does not take a quote after the mark for one.
+      boolean inQuotes = to - from > 2 && chars[from + 1] == '"' && chars[to - 1] == '"';
+      from += inQuotes ? 2 : 1;
+      to -= inQuotes ? 1 : 0;
+    }
+    return to - from == heading.length()
+        && (from == to || Character.toLowerCase(chars[from]) == Character.toLowerCase(heading.charAt(0)))
+        && heading.equalsIgnoreCase(new String(chars, from, to - from));
+  }
+
+  /** A view of a copy of the characters, which outlives the parser's buffer. */
+  public Cell copy() {
+    return new Cell(decimalComma).set(Arrays.copyOfRange(chars, start, end), 0, end - start, quoted);
   }
 
   public String trimmed() {

@@ -29,7 +29,8 @@ public final class InferredType implements ColumnType {
   private static final Look[] LOOKS = Look.values();
 
   private final String column;
-  private final @Nullable SeenTypes seenTypes;
+  private final SeenTypes seenTypes;
+  private final boolean isKey;
   private final long[] counts = new long[LOOKS.length];
   private final Map<Look, Example> examples = new EnumMap<>(Look.class);
   private ScalarType guess = ScalarType.STRING;
@@ -40,8 +41,8 @@ public final class InferredType implements ColumnType {
   private long scales;
   private long shorterScales;
 
-  /** Makes the type of a property's column, or with no seen types that of a column of keys. */
-  public InferredType(String column, @Nullable SeenTypes seenTypes) {
+  public InferredType(String column, SeenTypes seenTypes, boolean isKey) {
+    this.isKey = isKey;
     this.column = column;
     this.seenTypes = seenTypes;
   }
@@ -52,17 +53,29 @@ public final class InferredType implements ColumnType {
 
   /** Takes the type that the property has already, if any. Call it before anything is read. */
   public synchronized void follow() {
-    followed = seenTypes == null ? null : seenTypes.settledType();
-  }
-
-  /** The name of the type that {@link #follow} took. */
-  public synchronized String followed() {
-    return String.valueOf(followed);
+    followed = seenTypes.settledType();
   }
 
   @Override
   public synchronized CellParser newParser(String file) {
-    return followed != null && isImposed() ? followed.newParser(file) : new Counting(file, guess);
+    return followed != null && isImposed()
+        ? skippingBlanks(followed.newParser(file))
+        : new Counting(file, guess);
+  }
+
+  /** Only in a column that is declared can a quoted empty cell be a value. */
+  private static CellParser skippingBlanks(CellParser parser) {
+    return new CellParser() {
+      @Override
+      public void parse(Cell cell, long line, ValueColumn values) {
+        (cell.isBlank() ? IGNORING : parser).parse(cell, line, values);
+      }
+
+      @Override
+      public void take(Object value, long line, ValueColumn values) {
+        parser.take(value, line, values);
+      }
+    };
   }
 
   /**
@@ -76,9 +89,7 @@ public final class InferredType implements ColumnType {
     guess = narrowest();
     if (whole && count(LOOKS) > 0) {
       refuseStrays();
-      if (seenTypes != null) {
-        seenTypes.addFound(guess, Collections.min(examples.values(), EARLIEST).file);
-      }
+      seenTypes.addFound(guess, Collections.min(examples.values(), EARLIEST).file);
     }
     scales = 0;
     shorterScales = 0;
@@ -123,16 +134,12 @@ public final class InferredType implements ColumnType {
         && followed != ScalarType.BOOLEAN;
   }
 
-  private boolean isKey() {
-    return seenTypes == null;
-  }
-
   private ScalarType narrowest() {
     long all = count(LOOKS);
     if (all == 0) {
-      return ScalarType.STRING;
+      return followed == ScalarType.LONG ? ScalarType.LONG : ScalarType.STRING;
     }
-    boolean doubles = !isKey() && all == count(Look.INTEGER, Look.DECIMAL, Look.PADDED_DECIMAL);
+    boolean doubles = !isKey && all == count(Look.INTEGER, Look.DECIMAL, Look.PADDED_DECIMAL);
     if (all == count(Look.INTEGER, Look.LARGE_INTEGER)
         && !(doubles && followed == ScalarType.DOUBLE)) {
       return ScalarType.LONG;
@@ -140,7 +147,7 @@ public final class InferredType implements ColumnType {
     if (doubles) {
       return ScalarType.DOUBLE;
     }
-    return !isKey() && all == count(Look.BOOLEAN) ? ScalarType.BOOLEAN : ScalarType.STRING;
+    return !isKey && all == count(Look.BOOLEAN) ? ScalarType.BOOLEAN : ScalarType.STRING;
   }
 
   /** One "N/A" must not quietly turn a million amounts into text. */
@@ -150,7 +157,7 @@ public final class InferredType implements ColumnType {
       throw stray("true or false", Stream.of(LOOKS).filter(look -> look != Look.BOOLEAN));
     }
     long decimals = count(Look.DECIMAL, Look.PADDED_DECIMAL, Look.LONG_DECIMAL);
-    long codes = isKey() ? 0 : count(Look.CODE);
+    long codes = isKey ? 0 : count(Look.CODE);
     if ((count(Look.INTEGER, Look.LARGE_INTEGER, Look.COMMA_NUMBER) + decimals + codes) * 2
         <= all) {
       return;
@@ -164,7 +171,7 @@ public final class InferredType implements ColumnType {
           "could be read in more than one way. Remove thousands separators, and pass"
               + " --decimal-comma if a comma marks the decimals");
     }
-    if (decimals > 0 && isKey()) {
+    if (decimals > 0 && isKey) {
       throw refusal(
           Stream.of(Look.DECIMAL, Look.PADDED_DECIMAL, Look.LONG_DECIMAL),
           "is no key: those are integers or text. Correct it");

@@ -1,5 +1,6 @@
 package keystone.bulk.cell;
 
+import org.jspecify.annotations.Nullable;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
@@ -32,24 +33,35 @@ public record OwnType(SeenTypes seenTypes) implements ColumnType {
   }
 
   private static Object storable(Object value) {
-    check(value);
     try {
-      return Objects.requireNonNull(PropertyValues.storable(value));
+      return Objects.requireNonNull(PropertyValues.storable(narrow(value)));
     } catch (KeystoneException e) {
       throw new BadCell(e.getMessage());
     }
   }
 
-  private static void check(Object value) {
-    switch (value) {
+  private static @Nullable Object narrow(@Nullable Object value) {
+    return switch (value) {
       case BadCell unsupported -> throw unsupported;
-      case BigDecimal number ->
-          throw new BadCell(
-              number.toPlainString()
-                  + " has more digits than a number here can hold. Choose with"
-                  + " --type COLUMN=string or --type COLUMN=double");
-      case List<?> items -> items.stream().filter(item -> item != null).forEach(OwnType::check);
-      default -> {}
+      case BigDecimal number -> exactly(number);
+      case List<?> items -> items.stream().map(OwnType::narrow).toList();
+      case null, default -> value;
+    };
+  }
+
+  private static Object exactly(BigDecimal number) {
+    if (number.scale() <= 0 && number.toBigInteger().bitLength() < Long.SIZE) {
+      return number.longValue();
     }
+    double rounded = number.doubleValue();
+    if (number.scale() > 0
+        && Double.isFinite(rounded)
+        && BigDecimal.valueOf(rounded).compareTo(number) == 0) {
+      return rounded;
+    }
+    throw new BadCell(
+        number.toPlainString()
+            + " has more digits than a number here can hold. Choose with"
+            + " --type COLUMN=string or --type COLUMN=double");
   }
 }

@@ -45,9 +45,9 @@ public final class SeenTypes {
     this.column = column;
   }
 
-  /** Notes some of the values that the cluster has. */
-  public void addStored(List<Object> values) {
-    values.forEach(value -> add(new Sighting(typeOf(value), CLUSTER, true)));
+  /** Notes a type of which the cluster has a value. */
+  public void addStored(ColumnType type) {
+    add(new Sighting(type, CLUSTER, true));
   }
 
   public void addDeclared(ColumnType type, String file) {
@@ -96,7 +96,7 @@ public final class SeenTypes {
     }
   }
 
-  static ColumnType typeOf(Object value) {
+  public static ColumnType typeOf(Object value) {
     return value instanceof List<?> items
         ? new ListType(items.isEmpty() ? ScalarType.STRING : ScalarType.of(items.getFirst()))
         : ScalarType.of(value);

@@ -1,5 +1,6 @@
 package keystone.bulk.cluster;
 
+import java.util.function.Consumer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -107,10 +108,16 @@ public final class ClusterImportTarget implements ImportTarget {
   }
 
   @Override
-  public List<Object> someValues(boolean ofEdges, int labelOrType, int property) {
-    return firstRows(ImportTarget.scanForValues(ofEdges, labelOrType, property)).stream()
-        .flatMap(rows -> IntStream.range(0, rows.size()).mapToObj(rows.property(0)::get))
-        .toList();
+  public void scan(ReadSpec scan, Consumer<Rows> sink) {
+    session.run(cluster ->
+        cluster.readPinned(pinned -> {
+          try (Read read = pinned.reader().open(scan, ReadInput.NONE)) {
+            for (Rows rows = read.next(); rows != null; rows = read.next()) {
+              sink.accept(rows);
+            }
+          }
+          return true;
+        }));
   }
 
   @Override

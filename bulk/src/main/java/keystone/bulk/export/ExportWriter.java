@@ -1,5 +1,6 @@
 package keystone.bulk.export;
 
+import keystone.bulk.mapping.Headings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,15 +49,6 @@ final class ExportWriter {
   ExportWriter(ExportFolder folder, Catalog catalog) {
     this.folder = folder;
     this.catalog = catalog;
-  }
-
-  static String heading(Catalog catalog, int property) {
-    String name = catalog.properties().name(property);
-    if (name.isEmpty() || !name.equals(name.strip()) || name.chars().anyMatch(c -> c < ' ')) {
-      throw new BulkException(
-          "the property " + BadCell.quote(name) + " cannot be named in a CSV header. Rename it.");
-    }
-    return name;
   }
 
   void writeVertices(Rows rows) throws IOException {
@@ -113,12 +105,10 @@ final class ExportWriter {
     List<String> ids = new ArrayList<>();
     if (kind.second == null) {
       int key = catalog.keyProperty(kind.token);
+      String role =
+          "ID(%s){id-type:%s}".formatted(nameOf(kind.first), kind.first.text ? "string" : "long");
       ids.add(
-          "%s:ID(%s){id-type:%s}"
-              .formatted(
-                  key == Catalog.UNKNOWN ? "" : heading(catalog, key),
-                  nameOf(kind.first),
-                  kind.first.text ? "string" : "long"));
+          key == Catalog.UNKNOWN ? ":" + role : Headings.of(catalog.properties().name(key), role));
     } else {
       ids.add(":START_ID(" + nameOf(kind.first) + ")");
       ids.add(":END_ID(" + nameOf(kind.second) + ")");

@@ -1,5 +1,10 @@
 package keystone.bulk.export;
 
+import keystone.bulk.mapping.Headings;
+import keystone.bulk.BulkException;
+import keystone.bulk.cell.BadCell;
+import keystone.bulk.table.Table;
+import keystone.bulk.table.ReadOptions;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import de.siegmar.fastcsv.writer.QuoteStrategies;
@@ -65,12 +70,19 @@ final class PartFiles {
     if (header.size() > columnsBefore) {
       finish();
     }
-    open().writeRecord(Arrays.asList(row).subList(0, header.size()));
+    List<@Nullable String> cells = Arrays.asList(row).subList(0, header.size());
+    requireShorter(cells, ReadOptions.EXPORT.maxRowChars());
+    open().writeRecord(cells);
   }
 
   /** The current file, with its header written. */
   CsvWriter open() throws IOException {
     if (file == null) {
+      if (header.size() > Table.MAX_COLUMNS) {
+        throw new BulkException(
+            "%s needs more than the %d columns that import reads.".formatted(name, Table.MAX_COLUMNS));
+      }
+      requireShorter(header, Table.MAX_HEADER_CHARS);
       Path path = folder.newFile(edges, name);
       FileChannel channel =
           FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
@@ -103,8 +115,24 @@ final class PartFiles {
     }
   }
 
+  /** Refuses a line that import would. Each cell may gain two quotes, and a quote is doubled. */
+  private void requireShorter(List<? extends @Nullable String> cells, int maxChars) {
+    long chars = 0;
+    for (String cell : cells) {
+      chars += cell == null ? 1 : cell.length() + 3;
+    }
+    if (2 * chars >= maxChars) {
+      chars += cells.stream().filter(Objects::nonNull).flatMapToInt(String::chars).filter(c -> c == '"').count();
+    }
+    if (chars >= maxChars) {
+      throw new BulkException(
+          "the line of %s that starts with %s would be longer than the %d characters that import reads."
+              .formatted(name, BadCell.quote(String.valueOf(cells.getFirst())), maxChars));
+    }
+  }
+
   private int addColumn(Column column) {
-    header.add(ExportWriter.heading(catalog, column.property) + ":" + column.type);
+    header.add(Headings.of(catalog.properties().name(column.property), column.type.toString()));
     return header.size() - 1;
   }
 }

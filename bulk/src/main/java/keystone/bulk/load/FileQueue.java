@@ -42,7 +42,8 @@ final class FileQueue implements AutoCloseable {
         Math.min(memoryBytes / 2, files.stream().mapToLong(InputFile::bufferBytes).sum());
     int chars = Math.clamp((memoryBytes - bufferRoomBytes) / BYTES_PER_CHAR, 2, Integer.MAX_VALUE);
     this.roomChars = new Semaphore(chars, true);
-    this.maxChunkChars = Math.min(Table.MAX_ROW_CHARS, chars / 2);
+    int maxRowChars = files.stream().mapToInt(InputFile::maxRowChars).max().orElse(1);
+    this.maxChunkChars = Math.min(maxRowChars, chars / 2);
     this.files = files;
     this.shares = shares;
     this.totalBytes = shares.openedBytes();

@@ -77,10 +77,7 @@ public final class Importer {
     crew.requireSame(
         Fingerprint.of(request, mapping),
         "were given different flags, or files that differ in their sizes or headers");
-    mapping.followStoredTypes(target);
-    crew.requireSame(
-        mapping.inferredTypes().values().stream().map(InferredType::followed).toList().toString(),
-        "found the stored properties to have different types. Declare them with --type");
+    mapping.followStoredTypes(target, crew);
     mapping.choices().forEach(progress::note);
     FileScan<Layout.Vertices> vertexScan =
         new FileScan<>(
@@ -125,7 +122,7 @@ public final class Importer {
     Catalog catalog = target.catalog();
     labels.recheck(catalog);
     entries.requireCurrent(usedLabels, catalog);
-    mapping.requireStoredTypes(target);
+    mapping.requireStoredTypes(target, crew);
     EdgeIds edgeIds = new EdgeIds(target, buckets);
     Linker linker = link(catalog, buckets, edgeIds, dangling);
     SegmentBuilder builder = new SegmentBuilder(buckets, edgeIds, catalog, uploads);

@@ -90,9 +90,14 @@ final class Columns {
   }
 
   /** Files of one label or edge type share an inferred type, so that they agree. */
-  InferredType inferredKeyType(String label, Field field) {
+  InferredType inferredKeyType(String label, Field field, SeenTypes seenTypes) {
     return inferred.computeIfAbsent(
-        label + "." + propertyOf(field), _ -> new InferredType(field.name(), null));
+        label + "." + propertyOf(field), _ -> new InferredType(field.name(), seenTypes, true));
+  }
+
+  /** What the cluster's keys of a label are, for a column that declares no type. */
+  SeenTypes keyTypes(String label, String key, Field field) {
+    return propertyTypes.ofUndeclared(new PropertyTypes.Property(false, label, key), field.name());
   }
 
   /**
@@ -165,7 +170,7 @@ final class Columns {
       return ScalarType.STRING;
     }
     return inferred.computeIfAbsent(
-        property.toString(), _ -> new InferredType(field.name(), seenTypes));
+        property.toString(), _ -> new InferredType(field.name(), seenTypes, false));
   }
 
   private @Nullable String option(Map<String, String> byColumn, Field field) {

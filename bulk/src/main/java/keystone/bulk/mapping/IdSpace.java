@@ -65,10 +65,15 @@ public final class IdSpace {
     return !labelsVary && fixedLabels.contains(label);
   }
 
+  /** Once every vertex is read: the type that the ids turned out to have. */
+  ColumnType settledType() {
+    return idType instanceof InferredType inferred ? inferred.type() : idType;
+  }
+
   /** How ends are read, so that "7" means in an edge file what it meant in the vertex file. */
   ColumnType endType() {
     return file -> {
-      ColumnType settled = idType instanceof InferredType inferred ? inferred.type() : idType;
+      ColumnType settled = settledType();
       boolean exact = settled.equals(ScalarType.STRING) || idType.equals(ScalarType.LONG);
       return (exact ? settled : ScalarType.INTEGER_OR_TEXT).newParser(file);
     };

@@ -109,12 +109,10 @@ public final class Labels {
     return property == Catalog.UNKNOWN ? null : catalog.properties().name(property);
   }
 
-  /** How to read keys so that they match the stored ones, or null if none is stored. */
-  synchronized @Nullable ScalarType storedKeyType(String label) {
-    return sample(label)
-        .filter(_ -> declaredKey(label) != null)
-        .map(vertex -> vertex.text() == null ? ScalarType.INTEGER_OR_TEXT : ScalarType.STRING)
-        .orElse(null);
+  /** Goes by one vertex, so it serves only as a guess that is checked later. */
+  synchronized boolean seemsToHaveIntegerKeys(String label) {
+    return declaredKey(label) != null
+        && sample(label).filter(vertex -> vertex.text() == null).isPresent();
   }
 
   private void checkAgainstCluster(String label, @Nullable String key, String file) {

@@ -1,5 +1,6 @@
 package keystone.bulk.mapping;
 
+import keystone.bulk.cell.SeenTypes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -26,7 +27,11 @@ import org.jspecify.annotations.Nullable;
 public final class Mapping {
   private static final String USUAL_KEY = "id";
 
+  /** A file's keys, whose type the user has not declared, and those that their label has. */
+  private record OpenKeys(String file, IdSpace space, SeenTypes seen) {}
+
   private final Labels labels;
+  private final List<OpenKeys> openKeys = new ArrayList<>();
   private final Columns columns;
   private final AtomicLong tableBytesLeft;
   private final Map<String, IdSpace> spaces = new LinkedHashMap<>();
@@ -68,15 +73,16 @@ public final class Mapping {
   }
 
   /** Has each column without a type take the one that its property has. Call it before reading. */
-  public void followStoredTypes(ImportTarget target) {
-    columns.propertyTypes().lookUp(target);
+  public void followStoredTypes(ImportTarget target, Crew crew) {
+    columns.propertyTypes().lookUp(target, crew);
     columns.propertyTypes().requireAgreement();
     columns.inferred().values().forEach(InferredType::follow);
   }
 
   /** Checks the types that were read. Call it behind the fence, which keeps the answer true. */
-  public void requireStoredTypes(ImportTarget target) {
-    columns.propertyTypes().lookUp(target);
+  public void requireStoredTypes(ImportTarget target, Crew crew) {
+    openKeys.forEach(keys -> keys.seen.addFound(keys.space.settledType(), keys.file));
+    columns.propertyTypes().lookUp(target, crew);
     columns.propertyTypes().requireAgreement();
   }
 
@@ -111,7 +117,15 @@ public final class Mapping {
     String key = id == null ? null : keyProperty(id, label, flag);
     IdColumn idColumn = null;
     if (id != null) {
-      idColumn = new IdColumn(id.index(), spaceOf(header, id, label), declaredIdType(id) != null);
+      boolean declared = declaredIdType(id) != null;
+      SeenTypes seen =
+          declared || key == null
+              ? new SeenTypes(id.heading(), id.name())
+              : columns.keyTypes(label, key, id);
+      idColumn = new IdColumn(id.index(), spaceOf(header, id, label, seen), declared);
+      if (!declared) {
+        openKeys.add(new OpenKeys(header.file().name(), idColumn.space(), seen));
+      }
       idColumn.space().addFile(label, labelField != null && label.isEmpty(), key != null);
       special.put(id.index(), idColumn.space().idType());
     }
@@ -156,7 +170,7 @@ public final class Mapping {
     return declared == null && id.role() != Role.PROPERTY ? columns.idType() : declared;
   }
 
-  private IdSpace spaceOf(Header header, Field id, String label) {
+  private IdSpace spaceOf(Header header, Field id, String label, SeenTypes seen) {
     ColumnType declared = declaredIdType(id);
     if (declared != null && !List.of(ScalarType.LONG, ScalarType.STRING).contains(declared)) {
       throw header.failure("the ids in " + id.heading() + " must be of the type long or string");
@@ -164,9 +178,11 @@ public final class Mapping {
     String name = id.role() == Role.ID ? id.space() : label;
     IdSpace space = spaces.get(name);
     if (space == null) {
-      ColumnType type = declared != null ? declared : labels.storedKeyType(label);
+      ColumnType type = declared;
       if (type == null) {
-        type = id.role() == Role.ID ? ScalarType.STRING : columns.inferredKeyType(label, id);
+        // As in Neo4j, an :ID column holds text, unless the label has integers already.
+        boolean text = id.role() == Role.ID && !labels.seemsToHaveIntegerKeys(label);
+        type = text ? ScalarType.STRING : columns.inferredKeyType(label, id, seen);
       }
       space = new IdSpace(name, type, tableBytesLeft);
       spaces.put(name, space);
@@ -268,7 +284,7 @@ public final class Mapping {
                   + " files, nor a label with a key in the cluster");
     }
     labels.check(name, key, header.file().name());
-    ColumnType type = Objects.requireNonNullElse(labels.storedKeyType(name), ScalarType.STRING);
+    ColumnType type = labels.seemsToHaveIntegerKeys(name) ? ScalarType.INTEGER_OR_TEXT : ScalarType.STRING;
     IdSpace stored = new IdSpace(name, type, tableBytesLeft);
     stored.addFile(name, false, true);
     spaces.put(name, stored);

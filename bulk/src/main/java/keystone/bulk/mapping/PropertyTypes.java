@@ -1,5 +1,9 @@
 package keystone.bulk.mapping;
 
+import java.util.Collection;
+import keystone.bulk.crew.Crew;
+import keystone.bulk.cell.ColumnType;
+import keystone.model.io.ByteReader;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,19 +41,30 @@ final class PropertyTypes {
     return ofDeclared(property, column);
   }
 
-  /** Asks the cluster about the properties of which it has shown no value yet. */
-  void lookUp(ImportTarget target) {
-    Catalog catalog = target.catalog();
-    unanswered.removeIf(property -> {
-      int owner = (property.ofEdges ? catalog.types() : catalog.labels()).token(property.owner);
-      int token = catalog.properties().token(property.name);
-      if (owner == Catalog.UNKNOWN || token == Catalog.UNKNOWN) {
-        return false;
-      }
-      List<Object> values = target.someValues(property.ofEdges, owner, token);
-      Objects.requireNonNull(all.get(property)).addStored(values);
-      return !values.isEmpty();
-    });
+  /** The leader asks the cluster about the properties of which it has shown no value yet. */
+  void lookUp(ImportTarget target, Crew crew) {
+    List<Property> asked = List.copyOf(unanswered);
+    Map<Property, Set<ColumnType>> stored = crew.leads() ? StoredTypes.of(asked, target) : Map.of();
+    stored.forEach(this::addStored);
+    crew.pool(
+        out -> {
+          for (Property property : asked) {
+            out.writeList(
+                stored.getOrDefault(property, Set.of()), (type, to) -> to.writeString(type.toString()));
+          }
+        },
+        in -> asked.forEach(property -> addStored(property, in.readList(PropertyTypes::readType))));
+  }
+
+  private void addStored(Property property, Collection<ColumnType> types) {
+    for (ColumnType type : types) {
+      Objects.requireNonNull(all.get(property)).addStored(type);
+      unanswered.remove(property);
+    }
+  }
+
+  private static ColumnType readType(ByteReader in) {
+    return Objects.requireNonNull(Field.typeNamed(in.readString()));
   }
 
   void requireAgreement() {

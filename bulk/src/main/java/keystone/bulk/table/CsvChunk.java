@@ -1,5 +1,6 @@
 package keystone.bulk.table;
 
+import java.util.function.ObjIntConsumer;
 import de.siegmar.fastcsv.reader.CsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
@@ -26,6 +27,7 @@ record CsvChunk(String file, CsvTable.Format format, ReadOptions options, Record
     try {
       CsvReader.builder()
           .fieldSeparator(format.delimiter())
+          .maxBufferSize(2 * options.maxRowChars())
           .trimWhitespacesAroundQuotes(format.padded())
           .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
           .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
@@ -57,16 +59,19 @@ record CsvChunk(String file, CsvTable.Format format, ReadOptions options, Record
     private final Cell cell = new Cell(options.decimalComma());
     private final boolean hasNullTexts = !options.nullTexts().isEmpty();
 
+    private final RepeatedHeaders repeats;
+    private final ObjIntConsumer<Cell> parser = this::parse;
+
     // The row being read.
     private long line;
     private int fields;
     private int fieldsThroughLastValue;
     private @Nullable BadCell badCell;
     private int badColumn;
-    private int headingsRepeated;
 
     Rows(List<ColumnType> types, Problems problems) {
       this.problems = problems;
+      repeats = new RepeatedHeaders(file, format, problems);
       parsers = types.stream().map(type -> type.newParser(file)).toArray(CellParser[]::new);
       int expectedRows = piece.length() / (8 * parsers.length);
       columns = new ValueColumn[parsers.length];
@@ -78,7 +83,9 @@ record CsvChunk(String file, CsvTable.Format format, ReadOptions options, Record
     protected void beginRecord(long lineInPiece) {
       line = piece.firstLine() + lineInPiece - 1;
       fields = 0;
-      headingsRepeated = 0;
+      if (!options.exported()) {
+        repeats.beginRow();
+      }
       fieldsThroughLastValue = 0;
       badCell = null;
     }
@@ -92,25 +99,9 @@ record CsvChunk(String file, CsvTable.Format format, ReadOptions options, Record
       if (format.padded() && !quoted) {
         cell.trim();
       }
-      if (column >= columns.length) {
-        return;
+      if (column < columns.length && !repeats.holds(cell, parser)) {
+        parse(cell, column);
       }
-      if (column == headingsRepeated && columns.length > 1 && cell.is(header.get(column))) {
-        headingsRepeated++;
-        return;
-      }
-      parseHeldBack();
-      parse(cell, column);
-    }
-
-    /**
-     * Cells that repeat the header wait, in case the whole row does, as where files were joined.
-     */
-    private void parseHeldBack() {
-      for (int column = 0; column < headingsRepeated; column++) {
-        parse(new Cell(options.decimalComma()).set(header.get(column)), column);
-      }
-      headingsRepeated = -1;
     }
 
     private void parse(Cell cell, int column) {
@@ -130,7 +121,7 @@ record CsvChunk(String file, CsvTable.Format format, ReadOptions options, Record
 
     @Override
     protected Rows buildRecord() {
-      if (headingsRepeated == columns.length) {
+      if (repeats.endRow(line, parser)) {
         return this;
       }
       boolean rightWidth = fields >= columns.length && fieldsThroughLastValue <= columns.length;
@@ -177,6 +168,7 @@ record CsvChunk(String file, CsvTable.Format format, ReadOptions options, Record
     }
 
     Batch toBatch() {
+      repeats.finish();
       return Batch.finish(parsers, columns, lines.elements(), lines.size());
     }
   }

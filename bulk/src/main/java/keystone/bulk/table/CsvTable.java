@@ -30,12 +30,27 @@ final class CsvTable implements Table {
    * @param alone the file has nothing after its header
    */
   record Format(List<String> header, char delimiter, boolean padded, boolean alone) {
-    /** Whether a later file's first row is a header. Refuses one that could be either. */
-    boolean isHeader(List<String> row, String file) {
-      if (names(row).equals(names(header)) || hasField(row, ID_COLUMN)) {
+    boolean isPlainlyHeader(List<String> row) {
+      return hasSameNames(row) || hasField(row, ID_COLUMN);
+    }
+
+    /** In any order and letter case. */
+    boolean hasSameNames(List<String> row) {
+      return names(row).equals(names(header));
+    }
+
+    /**
+     * Whether a later file's first row is a header. Refuses one that could be either.
+     *
+     * @param titled files have titles, which may look like anything
+     */
+    boolean isHeader(List<String> row, String file, boolean titled) {
+      if (isPlainlyHeader(row)) {
         return true;
       }
-      if (row.isEmpty() || alone || hasField(header, ID_COLUMN) || hasField(row, NUMBER)) {
+      if (row.isEmpty()
+          || alone
+          || (!titled && (hasField(header, ID_COLUMN) || hasField(row, NUMBER)))) {
         return false;
       }
       throw new BulkException(
@@ -57,7 +72,6 @@ final class CsvTable implements Table {
 
   private static final String ID_COLUMN = "(?is).*:(START_)?ID([({].*)?";
   private static final String NUMBER = "\\s*-?[0-9]+([.,][0-9]+)?\\s*";
-  private static final int MAX_HEADER_CHARS = 1 << 20;
 
   /** Nothing but delimiters, or the line by which Excel is told the delimiter. */
   private static final String NO_HEADER = "[\\s,;|\"]*|sep=.";
@@ -78,13 +92,20 @@ final class CsvTable implements Table {
     this.file = FileChannel.open(path);
     try {
       BufferedReader text = openText(gzipped);
-      String first = firstLine(text, earlier == null ? options.skippedLines() : 0);
+      String first = firstLine(text, options.skippedLines(), earlier);
+      if (earlier != null && options.skippedLines() > 0 && !isPlainlyHeader(first, earlier)) {
+        // Titles come before a header, so what was skipped in a file without one may be rows.
+        line = 1;
+        file.position(0);
+        text = openText(gzipped);
+        first = firstLine(text, 0, earlier);
+      }
       char found = delimiterOf(first);
       List<String> names = split(first, found);
-      if (earlier == null || earlier.isHeader(names, name)) {
+      if (earlier == null || earlier.isHeader(names, name, options.skippedLines() > 0)) {
         skipLine(text, first.length());
         text.mark(1);
-        format = new Format(names, found, isPadded(first, found), text.read() < 0);
+        format = new Format(names, found, !options.exported() && isPadded(first, found), text.read() < 0);
         text.reset();
       } else {
         format = earlier;
@@ -92,7 +113,7 @@ final class CsvTable implements Table {
       if (format.header.isEmpty()) {
         throw new BulkException(name + " is empty: it needs at least a header line");
       }
-      cutter = new RecordCutter(name, text, format, line);
+      cutter = new RecordCutter(name, text, format, line, options.maxRowChars());
     } catch (IOException | RuntimeException e) {
       file.close();
       throw explain(e);
@@ -142,8 +163,11 @@ final class CsvTable implements Table {
     return text;
   }
 
-  /** Moves to the first line that has more than delimiters on it, and returns it unconsumed. */
-  private String firstLine(BufferedReader text, int skippedLines) throws IOException {
+  /**
+   * Moves past the titles to the first line that has more than delimiters on it, and returns it
+   * unconsumed. A later file may have fewer titles than the first.
+   */
+  private String firstLine(BufferedReader text, int skippedLines, @Nullable Format earlier) throws IOException {
     while (true) {
       text.mark(MAX_HEADER_CHARS + 1);
       StringBuilder first = new StringBuilder();
@@ -157,11 +181,22 @@ final class CsvTable implements Table {
         }
       }
       text.reset();
-      boolean blank = line <= skippedLines || first.toString().matches(NO_HEADER);
+      boolean title =
+          line <= skippedLines && (earlier == null || !isPlainlyHeader(first.toString(), earlier));
+      boolean blank = title || first.toString().matches(NO_HEADER);
       if (!blank || c < 0) {
         return blank ? "" : first.toString();
       }
       skipLine(text, first.length());
+    }
+  }
+
+  private boolean isPlainlyHeader(String text, Format earlier) {
+    try {
+      return earlier.isPlainlyHeader(split(text, delimiterOf(text)));
+    } catch (BulkException _) {
+      // A title need not be CSV.
+      return false;
     }
   }
 

@@ -70,6 +70,10 @@ public final class InputFile {
     return bufferBytes;
   }
 
+  public int maxRowChars() {
+    return options.maxRowChars();
+  }
+
   /** Reads the whole file, for its CRC-32C. */
   public long checksum() throws IOException {
     CRC32C crc = new CRC32C();

@@ -17,8 +17,8 @@ final class ParquetValues {
   private ParquetValues() {}
 
   /**
-   * Returns a value that outlives the reader's row. A decimal that fits no Cypher number stays a
-   * {@link BigDecimal}, and what no property can hold becomes a {@link BadCell}.
+   * Returns a value that outlives the reader's row. A decimal stays a {@link BigDecimal}, with
+   * all its digits, and what no property can hold becomes a {@link BadCell}.
    */
   static @Nullable Object detach(@Nullable Object value, boolean unsigned) {
     return switch (value) {
@@ -29,24 +29,15 @@ final class ParquetValues {
       case Short _, Byte _ -> ((Number) value).longValue();
       // By way of its digits, so that 0.1 is 0.1, as it would be in a CSV file.
       case Float number -> Double.valueOf(number.toString());
-      case BigDecimal number -> narrow(number);
       case Instant instant -> instant.atZone(ZoneOffset.UTC);
       case UUID id -> id.toString();
       case PqInterval time ->
           CypherDuration.of(time.months(), time.days(), 0, time.milliseconds() * 1_000_000L);
       case PqList list -> list.values().stream().map(item -> detach(item, unsigned)).toList();
-      case String _, Double _, Boolean _, Temporal _, byte[] _ -> value;
+      case String _, BigDecimal _, Double _, Boolean _, Temporal _, byte[] _ -> value;
       default ->
           new BadCell(
               "a property cannot hold a struct or a map. Leave it out with --type COLUMN=ignore");
     };
-  }
-
-  private static Object narrow(BigDecimal number) {
-    if (number.scale() <= 0) {
-      return number.toBigInteger().bitLength() < Long.SIZE ? (Object) number.longValue() : number;
-    }
-    double rounded = number.doubleValue();
-    return BigDecimal.valueOf(rounded).compareTo(number) == 0 ? (Object) rounded : number;
   }
 }

@@ -10,14 +10,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param delimiter null to take it from the header line
  * @param nullTexts cells that stand for no value, as an empty one does
- * @param skippedLines how many lines come before the header
+ * @param skippedLines how many lines come before each header
+ * @param exported export wrote them, so nothing is guessed: every line after the first is a row
  */
 public record ReadOptions(
     Charset encoding,
     @Nullable Character delimiter,
     boolean decimalComma,
     Set<String> nullTexts,
-    int skippedLines) {
+    int skippedLines,
+    boolean exported) {
+  public static final ReadOptions EXPORT =
+      new ReadOptions(StandardCharsets.UTF_8, ',', false, Set.of(), 0, true);
+
   public static final ReadOptions DEFAULT =
-      new ReadOptions(StandardCharsets.UTF_8, null, false, Set.of(), 0);
+      new ReadOptions(StandardCharsets.UTF_8, null, false, Set.of(), 0, false);
+
+  /** No row is longer. An export's must hold the largest vertex, which grows as text. */
+  public int maxRowChars() {
+    return exported ? 32 << 20 : 8 << 20;
+  }
 }

@@ -18,6 +18,7 @@ final class RecordCutter {
   private final String file;
   private final Reader reader;
   private final CsvTable.Format format;
+  private final int maxRowChars;
   private char[] buffer = new char[Table.CHUNK_CHARS];
   private int length;
   private long line;
@@ -29,7 +30,8 @@ final class RecordCutter {
   private int lines;
   private int openQuoteLine;
 
-  RecordCutter(String file, Reader reader, CsvTable.Format format, long firstLine) {
+  RecordCutter(String file, Reader reader, CsvTable.Format format, long firstLine, int maxRowChars) {
+    this.maxRowChars = maxRowChars;
     this.file = file;
     this.reader = reader;
     this.format = format;
@@ -40,10 +42,10 @@ final class RecordCutter {
     fill();
     scan();
     while (cut == 0 && !ended) {
-      if (buffer.length >= Table.MAX_ROW_CHARS) {
+      if (buffer.length >= maxRowChars) {
         throw openQuoteLine >= 0
             ? unclosedQuote()
-            : failure(0, "the row is longer than " + Table.MAX_ROW_CHARS + " characters");
+            : failure(0, "the row is longer than " + maxRowChars + " characters");
       }
       buffer = Arrays.copyOf(buffer, buffer.length * 2);
       fill();

@@ -7,8 +7,11 @@ import org.jspecify.annotations.Nullable;
 
 /** An open input file: a header, then chunks of rows that can be parsed side by side. */
 public interface Table extends AutoCloseable {
-  /** No row of text is longer. */
-  int MAX_ROW_CHARS = 8 << 20;
+  /** No header line is as long. */
+  int MAX_HEADER_CHARS = 1 << 20;
+
+  /** No text file has more columns: the CSV parser's limit. */
+  int MAX_COLUMNS = 16_384;
 
   /** A chunk ends at about this length, or with its first row. */
   int CHUNK_CHARS = 128 << 10;

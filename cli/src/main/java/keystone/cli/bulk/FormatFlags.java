@@ -68,10 +68,15 @@ final class FormatFlags {
       description = "How many lines of titles come before each header.")
   private int skippedLines;
 
-  /** An export's delimiter is known, and is not left to be told from its headers. */
   ReadOptions reading(boolean exported) {
-    return new ReadOptions(
-        charset(), exported ? (Character) ',' : separator(), decimalComma, nullTexts, skippedLines);
+    ReadOptions given =
+        new ReadOptions(charset(), separator(), decimalComma, nullTexts, skippedLines, false);
+    if (exported && !given.equals(ReadOptions.DEFAULT)) {
+      throw new CommandFailure(
+          "an export is read as it was written, so --from takes no --delimiter, --encoding,"
+              + " --decimal-comma, --null-text or --skip-lines");
+    }
+    return exported ? ReadOptions.EXPORT : given;
   }
 
   ColumnOptions columns() {
