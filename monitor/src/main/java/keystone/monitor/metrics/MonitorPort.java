@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import keystone.monitor.http.HostNames;
+import keystone.wire.netty.KnownHosts;
 import keystone.monitor.http.HttpConnection;
 import keystone.monitor.http.Reply;
 import keystone.monitor.http.Site;
@@ -49,7 +49,7 @@ public final class MonitorPort implements Site, AutoCloseable {
     SslContext tls = scrapers == null ? null : Security.acceptingFrom(scrapers);
     MonitorPort port = new MonitorPort();
     Predicate<String> hosts =
-        address.isLoopback() && !Security.isOn() ? new HostNames(List.of(address)) : _ -> true;
+        address.isLoopback() && !Security.isOn() ? new KnownHosts(List.of(address)) : _ -> true;
     try {
       Sockets.listen(
           address,

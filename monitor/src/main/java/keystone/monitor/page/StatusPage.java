@@ -12,7 +12,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import keystone.model.KeystoneException;
-import keystone.monitor.http.HostNames;
+import keystone.wire.netty.KnownHosts;
 import keystone.monitor.http.HttpConnection;
 import keystone.monitor.http.Reply;
 import keystone.monitor.http.Site;
@@ -48,7 +48,7 @@ public final class StatusPage implements Site {
     Visitors visitors =
         new Visitors(tls == null ? "http" : "https", tls != null && !address.isLoopback());
     Predicate<String> hosts =
-        tls == null ? new HostNames(List.of(address, settings.advertised())) : _ -> true;
+        tls == null ? new KnownHosts(List.of(address, settings.advertised())) : _ -> true;
     StatusPage page = new StatusPage(proxy, settings, visitors);
     try {
       Sockets.listen(

@@ -1,4 +1,4 @@
-package keystone.monitor.http;
+package keystone.wire.netty;
 
 import io.netty.util.NetUtil;
 import java.util.List;
@@ -12,7 +12,7 @@ import keystone.wire.Address;
  * that site's. Its requests still carry its name, so we refuse every name that we do not know. An
  * IP address cannot be pointed anywhere, and with TLS the certificate does this job.
  */
-public record HostNames(List<Address> own) implements Predicate<String> {
+public record KnownHosts(List<Address> own) implements Predicate<String> {
   /** Takes the value of a {@code Host} header. */
   @Override
   public boolean test(String header) {
