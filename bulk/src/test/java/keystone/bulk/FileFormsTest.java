@@ -134,6 +134,12 @@ class FileFormsTest extends ImportFixture {
   }
 
   @Test
+  void judgesAParquetDictionaryByItsLongestEntry() throws IOException {
+    nodes("A=" + file("a.parquet", resource("one-long-entry.parquet")));
+    assertRefusal().contains("smaller row groups");
+  }
+
+  @Test
   void refusesParquetValuesThatWouldChange() throws IOException {
     String flag = "A=" + file("a.parquet", resource("awkward.parquet"));
     nodes(flag);

@@ -31,3 +31,7 @@ write("awkward.parquet", "gzip",
 repeated = pa.table({"id": range(2400), "body": ["x" * 100_000] * 2400})
 for name, rows in [("long-rows.parquet", 200), ("long-group.parquet", 2400)]:
     pq.write_table(repeated, Path(__file__).with_name(name), compression="zstd", row_group_size=rows)
+
+# 800 MB when decoded, though the mean entry of its dictionary is short.
+write("one-long-entry.parquet", "zstd",
+      body=[f"note {n}" for n in range(5000)] + ["x" * 20_000] * 40_000)

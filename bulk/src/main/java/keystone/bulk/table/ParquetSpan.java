@@ -28,7 +28,6 @@ record ParquetSpan(long firstRow, long rows, long bufferBytes) {
   private static final long LEAST_BATCH_ROWS = 16_384;
   private static final long BATCH_CELLS = 768 << 10;
   private static final long PAGES_AHEAD_BYTES = 8 << 20;
-  private static final int MAX_HEADER_BYTES = 1 << 20;
 
   /** Divides a file's row groups. There is always at least one span. */
   static List<ParquetSpan> of(List<RowGroup> groups, InputFile file) throws IOException {
@@ -62,34 +61,16 @@ record ParquetSpan(long firstRow, long rows, long bufferBytes) {
     return (long) (FIXED_BYTES + COPIES * Math.min((double) rows * rowBytes, aheadBytes));
   }
 
-  /** The mean size of a row, decoded. */
+  /** The size of a row, decoded: the mean, but with the longest entry of each dictionary. */
   private static double rowBytes(RowGroup group, InputFile file) throws IOException {
     double bytes = 0;
     for (int i = 0; i < group.columns().size(); i++) {
       ColumnMetaData column = group.columns().get(i).metaData();
-      double valueBytes = Long.BYTES + meanDictionaryEntryBytes(column, file);
+      double valueBytes = Long.BYTES + DictionaryPages.longestEntryBytes(column, file);
       bytes +=
           Math.max(
               (double) column.totalUncompressedSize(), (double) column.numValues() * valueBytes);
     }
     return bytes / (double) group.numRows();
-  }
-
-  /** The footer counts a dictionary's text once, but the library copies it for each row. */
-  private static double meanDictionaryEntryBytes(ColumnMetaData column, InputFile file)
-      throws IOException {
-    if (column.type() != PhysicalType.BYTE_ARRAY
-        && column.type() != PhysicalType.FIXED_LEN_BYTE_ARRAY) {
-      return 0;
-    }
-    Long dictionary = column.dictionaryPageOffset();
-    long offset = dictionary != null && dictionary > 0 ? dictionary : column.dataPageOffset();
-    int length = (int) Math.min(MAX_HEADER_BYTES, column.totalCompressedSize());
-    PageHeader first =
-        PageHeaderReader.read(new ThriftCompactReader(file.readRange(offset, length)));
-    return first.dictionaryPageHeader() == null
-        ? 0
-        : (double) first.uncompressedPageSize()
-            / Math.max(1, first.dictionaryPageHeader().numValues());
   }
 }
