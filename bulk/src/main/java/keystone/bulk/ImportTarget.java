@@ -1,19 +1,15 @@
 package keystone.bulk;
 
-import java.util.function.Consumer;
-import keystone.model.read.Rows;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.change.Change;
 import keystone.model.column.VertexColumn;
-import keystone.model.read.Comparison;
-import keystone.model.read.Filter;
-import keystone.model.read.Limit;
-import keystone.model.read.Projection;
 import keystone.model.read.ReadSpec;
+import keystone.model.read.Rows;
 import org.jspecify.annotations.Nullable;
 
 /** What an import needs of a cluster. Calls block, and any thread may make them. */

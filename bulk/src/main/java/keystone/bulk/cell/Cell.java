@@ -1,10 +1,9 @@
 package keystone.bulk.cell;
 
-import java.util.Arrays;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
-import java.nio.CharBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,13 +114,15 @@ public final class Cell {
       to -= inQuotes ? 1 : 0;
     }
     return to - from == heading.length()
-        && (from == to || Character.toLowerCase(chars[from]) == Character.toLowerCase(heading.charAt(0)))
+        && (from == to
+            || Character.toLowerCase(chars[from]) == Character.toLowerCase(heading.charAt(0)))
         && heading.equalsIgnoreCase(new String(chars, from, to - from));
   }
 
   /** A view of a copy of the characters, which outlives the parser's buffer. */
   public Cell copy() {
-    return new Cell(decimalComma).set(Arrays.copyOfRange(chars, start, end), 0, end - start, quoted);
+    return new Cell(decimalComma)
+        .set(Arrays.copyOfRange(chars, start, end), 0, end - start, quoted);
   }
 
   public String trimmed() {

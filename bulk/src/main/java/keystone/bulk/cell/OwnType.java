@@ -1,12 +1,12 @@
 package keystone.bulk.cell;
 
-import org.jspecify.annotations.Nullable;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
 import keystone.model.KeystoneException;
 import keystone.model.column.ValueColumn;
 import keystone.model.value.PropertyValues;
+import org.jspecify.annotations.Nullable;
 
 /** The type of a column in a file that has types: each value is stored as what it is. */
 public record OwnType(SeenTypes seenTypes) implements ColumnType {

@@ -1,6 +1,5 @@
 package keystone.bulk.cluster;
 
-import java.util.function.Consumer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -10,8 +9,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import keystone.bulk.ImportTarget;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;

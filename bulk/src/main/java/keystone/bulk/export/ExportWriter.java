@@ -1,6 +1,5 @@
 package keystone.bulk.export;
 
-import keystone.bulk.mapping.Headings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import keystone.bulk.BulkException;
 import keystone.bulk.cell.BadCell;
+import keystone.bulk.mapping.Headings;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;

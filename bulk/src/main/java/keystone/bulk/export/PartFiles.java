@@ -1,10 +1,5 @@
 package keystone.bulk.export;
 
-import keystone.bulk.mapping.Headings;
-import keystone.bulk.BulkException;
-import keystone.bulk.cell.BadCell;
-import keystone.bulk.table.Table;
-import keystone.bulk.table.ReadOptions;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import de.siegmar.fastcsv.writer.QuoteStrategies;
@@ -21,7 +16,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import keystone.bulk.BulkException;
+import keystone.bulk.cell.BadCell;
 import keystone.bulk.cell.CellParser;
+import keystone.bulk.mapping.Headings;
+import keystone.bulk.table.ReadOptions;
+import keystone.bulk.table.Table;
 import keystone.model.PropertyMap;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
@@ -80,7 +80,8 @@ final class PartFiles {
     if (file == null) {
       if (header.size() > Table.MAX_COLUMNS) {
         throw new BulkException(
-            "%s needs more than the %d columns that import reads.".formatted(name, Table.MAX_COLUMNS));
+            "%s needs more than the %d columns that import reads."
+                .formatted(name, Table.MAX_COLUMNS));
       }
       requireShorter(header, Table.MAX_HEADER_CHARS);
       Path path = folder.newFile(edges, name);
@@ -122,7 +123,12 @@ final class PartFiles {
       chars += cell == null ? 1 : cell.length() + 3;
     }
     if (2 * chars >= maxChars) {
-      chars += cells.stream().filter(Objects::nonNull).flatMapToInt(String::chars).filter(c -> c == '"').count();
+      chars +=
+          cells.stream()
+              .filter(Objects::nonNull)
+              .flatMapToInt(String::chars)
+              .filter(c -> c == '"')
+              .count();
     }
     if (chars >= maxChars) {
       throw new BulkException(

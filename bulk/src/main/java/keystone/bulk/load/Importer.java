@@ -12,7 +12,6 @@ import keystone.bulk.ImportSummary;
 import keystone.bulk.ImportTarget;
 import keystone.bulk.Progress;
 import keystone.bulk.Workers;
-import keystone.bulk.cell.InferredType;
 import keystone.bulk.crew.Crew;
 import keystone.bulk.mapping.Fingerprint;
 import keystone.bulk.mapping.Labels;

@@ -15,7 +15,9 @@ public final class Headings {
         || property.chars().anyMatch(c -> c < ' ')
         || !readsAs(heading, property)) {
       throw new BulkException(
-          "the property " + BadCell.quote(property) + " cannot be named in a CSV header. Rename it.");
+          "the property "
+              + BadCell.quote(property)
+              + " cannot be named in a CSV header. Rename it.");
     }
     return heading;
   }

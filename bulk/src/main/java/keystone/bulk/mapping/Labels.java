@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import keystone.bulk.BulkException;
 import keystone.bulk.ImportTarget;
-import keystone.bulk.cell.ScalarType;
 import keystone.bulk.crew.Crew;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;

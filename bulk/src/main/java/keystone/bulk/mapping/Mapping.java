@@ -1,6 +1,5 @@
 package keystone.bulk.mapping;
 
-import keystone.bulk.cell.SeenTypes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -17,6 +16,7 @@ import keystone.bulk.ImportTarget;
 import keystone.bulk.cell.ColumnType;
 import keystone.bulk.cell.InferredType;
 import keystone.bulk.cell.ScalarType;
+import keystone.bulk.cell.SeenTypes;
 import keystone.bulk.crew.Crew;
 import keystone.bulk.mapping.Field.Role;
 import keystone.bulk.mapping.Layout.IdColumn;
@@ -284,7 +284,8 @@ public final class Mapping {
                   + " files, nor a label with a key in the cluster");
     }
     labels.check(name, key, header.file().name());
-    ColumnType type = labels.seemsToHaveIntegerKeys(name) ? ScalarType.INTEGER_OR_TEXT : ScalarType.STRING;
+    ColumnType type =
+        labels.seemsToHaveIntegerKeys(name) ? ScalarType.INTEGER_OR_TEXT : ScalarType.STRING;
     IdSpace stored = new IdSpace(name, type, tableBytesLeft);
     stored.addFile(name, false, true);
     spaces.put(name, stored);

@@ -1,9 +1,6 @@
 package keystone.bulk.mapping;
 
 import java.util.Collection;
-import keystone.bulk.crew.Crew;
-import keystone.bulk.cell.ColumnType;
-import keystone.model.io.ByteReader;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,8 +8,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import keystone.bulk.ImportTarget;
+import keystone.bulk.cell.ColumnType;
 import keystone.bulk.cell.SeenTypes;
-import keystone.model.catalog.Catalog;
+import keystone.bulk.crew.Crew;
+import keystone.model.io.ByteReader;
 
 /** Compares the types that an import would give its properties with those that they have. */
 final class PropertyTypes {
@@ -50,7 +49,8 @@ final class PropertyTypes {
         out -> {
           for (Property property : asked) {
             out.writeList(
-                stored.getOrDefault(property, Set.of()), (type, to) -> to.writeString(type.toString()));
+                stored.getOrDefault(property, Set.of()),
+                (type, to) -> to.writeString(type.toString()));
           }
         },
         in -> asked.forEach(property -> addStored(property, in.readList(PropertyTypes::readType))));

@@ -19,8 +19,8 @@ import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
 
 /**
- * Finds every type that some properties, keys included, have in the cluster. No sample can show that
- * a type is absent, so it reads all of their values, in one scan for each label or edge type.
+ * Finds every type that some properties, keys included, have in the cluster. No sample can show
+ * that a type is absent, so it reads all of their values, in one scan for each label or edge type.
  */
 final class StoredTypes {
   private record Owner(boolean ofEdges, int token) {}
@@ -85,7 +85,8 @@ final class StoredTypes {
 
   private Owner ownerOf(Property property) {
     boolean ofEdges = property.ofEdges();
-    return new Owner(ofEdges, (ofEdges ? catalog.types() : catalog.labels()).token(property.owner()));
+    return new Owner(
+        ofEdges, (ofEdges ? catalog.types() : catalog.labels()).token(property.owner()));
   }
 
   private int tokenOf(Property property) {

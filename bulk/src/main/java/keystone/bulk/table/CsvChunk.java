@@ -1,6 +1,5 @@
 package keystone.bulk.table;
 
-import java.util.function.ObjIntConsumer;
 import de.siegmar.fastcsv.reader.CsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
@@ -10,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.CharArrayReader;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import keystone.bulk.cell.BadCell;
 import keystone.bulk.cell.Cell;
 import keystone.bulk.cell.CellParser;

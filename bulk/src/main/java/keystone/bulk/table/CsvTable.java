@@ -105,7 +105,9 @@ final class CsvTable implements Table {
       if (earlier == null || earlier.isHeader(names, name, options.skippedLines() > 0)) {
         skipLine(text, first.length());
         text.mark(1);
-        format = new Format(names, found, !options.exported() && isPadded(first, found), text.read() < 0);
+        format =
+            new Format(
+                names, found, !options.exported() && isPadded(first, found), text.read() < 0);
         text.reset();
       } else {
         format = earlier;
@@ -167,7 +169,8 @@ final class CsvTable implements Table {
    * Moves past the titles to the first line that has more than delimiters on it, and returns it
    * unconsumed. A later file may have fewer titles than the first.
    */
-  private String firstLine(BufferedReader text, int skippedLines, @Nullable Format earlier) throws IOException {
+  private String firstLine(BufferedReader text, int skippedLines, @Nullable Format earlier)
+      throws IOException {
     while (true) {
       text.mark(MAX_HEADER_CHARS + 1);
       StringBuilder first = new StringBuilder();

@@ -1,11 +1,7 @@
 package keystone.bulk.table;
 
 import dev.hardwood.InputFile;
-import dev.hardwood.internal.metadata.PageHeader;
-import dev.hardwood.internal.thrift.PageHeaderReader;
-import dev.hardwood.internal.thrift.ThriftCompactReader;
 import dev.hardwood.metadata.ColumnMetaData;
-import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RowGroup;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -17,8 +17,8 @@ final class ParquetValues {
   private ParquetValues() {}
 
   /**
-   * Returns a value that outlives the reader's row. A decimal stays a {@link BigDecimal}, with
-   * all its digits, and what no property can hold becomes a {@link BadCell}.
+   * Returns a value that outlives the reader's row. A decimal stays a {@link BigDecimal}, with all
+   * its digits, and what no property can hold becomes a {@link BadCell}.
    */
   static @Nullable Object detach(@Nullable Object value, boolean unsigned) {
     return switch (value) {

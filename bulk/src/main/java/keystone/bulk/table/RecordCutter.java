@@ -30,7 +30,8 @@ final class RecordCutter {
   private int lines;
   private int openQuoteLine;
 
-  RecordCutter(String file, Reader reader, CsvTable.Format format, long firstLine, int maxRowChars) {
+  RecordCutter(
+      String file, Reader reader, CsvTable.Format format, long firstLine, int maxRowChars) {
     this.maxRowChars = maxRowChars;
     this.file = file;
     this.reader = reader;

@@ -12,7 +12,6 @@ import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import keystone.model.KeystoneException;
-import keystone.wire.netty.KnownHosts;
 import keystone.monitor.http.HttpConnection;
 import keystone.monitor.http.Reply;
 import keystone.monitor.http.Site;
@@ -22,6 +21,7 @@ import keystone.proxy.access.Identity;
 import keystone.proxy.transaction.Lane;
 import keystone.runtime.Fiber;
 import keystone.wire.Address;
+import keystone.wire.netty.KnownHosts;
 import keystone.wire.netty.NettyLoop;
 import keystone.wire.netty.Sockets;
 

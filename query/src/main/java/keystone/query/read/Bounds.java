@@ -122,9 +122,10 @@ final class Bounds {
     if (column instanceof ValueColumn plain && plain.allLongs()) {
       return plain;
     }
+    Operands operands = new Operands();
     ValueColumn sendable = new ValueColumn(column.size());
     for (int row = 0; row < column.size(); row++) {
-      sendable.add(PushedFilter.sendable(column.value(row)));
+      sendable.add(operands.sendable(column.value(row)));
     }
     return sendable;
   }

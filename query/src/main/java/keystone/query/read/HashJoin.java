@@ -20,8 +20,9 @@ final class HashJoin {
 
   HashJoin(Column wanted) {
     numberOfRow = index.addAll(wanted);
+    Operands operands = new Operands();
     for (int row : Grouper.firstRows(numberOfRow, 0).toIntArray()) {
-      Object value = PushedFilter.sendable(wanted.value(row));
+      Object value = operands.sendable(wanted.value(row));
       if (value != null) {
         values.add(value);
       }

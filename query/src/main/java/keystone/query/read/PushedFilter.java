@@ -3,12 +3,8 @@ package keystone.query.read;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import keystone.model.VertexId;
 import keystone.model.read.Comparison;
 import keystone.model.read.Filter;
-import keystone.model.value.EdgeValue;
-import keystone.model.value.PathValue;
 import keystone.query.batch.Columns;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Execution;
@@ -34,6 +30,7 @@ public record PushedFilter(
     if (filters.isEmpty()) {
       return List.of();
     }
+    Operands operands = new Operands();
     Filter[] resolved = new Filter[filters.size()];
     for (int i = 0; i < resolved.length; i++) {
       PushedFilter filter = filters.get(i);
@@ -41,21 +38,10 @@ public record PushedFilter(
       if (filter.comparison == Comparison.IN && operand != null && !(operand instanceof List)) {
         throw Columns.mismatch("a list", operand);
       }
-      resolved[i] = filter.with(sendable(operand), execution);
+      resolved[i] = filter.with(operands.sendable(operand), execution);
+      execution.checkpointIfLarge(operand);
     }
     return Arrays.asList(resolved);
-  }
-
-  /**
-   * Replaces what no property can hold by null. Neither passes any pushed comparison, since {@code
-   * <>} is pushed only with a literal.
-   */
-  static @Nullable Object sendable(@Nullable Object operand) {
-    return switch (operand) {
-      case Map<?, ?> _, VertexId _, EdgeValue _, PathValue _ -> null;
-      case List<?> list -> list.stream().<@Nullable Object>map(PushedFilter::sendable).toList();
-      case null, default -> operand;
-    };
   }
 
   Filter with(@Nullable Object value, Execution execution) {
