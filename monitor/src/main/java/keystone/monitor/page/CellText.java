@@ -3,6 +3,7 @@ package keystone.monitor.page;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.TreeMap;
+import keystone.model.Strings;
 import keystone.query.result.ResultNode;
 import keystone.query.result.ResultPath;
 import keystone.query.result.ResultRelationship;
@@ -24,7 +25,7 @@ final class CellText {
     } else {
       cell.write(value);
     }
-    return cell.isFull() ? cell.out.substring(0, MAX_CHARS) + "…" : cell.out.toString();
+    return cell.isFull() ? Strings.cut(cell.out, MAX_CHARS) + "…" : cell.out.toString();
   }
 
   private void write(@Nullable Object value) {

@@ -50,6 +50,7 @@ public final class TransactionMeter implements Meter {
   private boolean holdsOthersUp;
   private boolean closed;
   private boolean admitted;
+  private boolean continues;
   private boolean running;
 
   TransactionMeter(Loop loop, TeamLedger ledger, Admission.Team team, Lifeline lifeline) {
@@ -101,6 +102,11 @@ public final class TransactionMeter implements Meter {
     holdsOthersUp = holds;
   }
 
+  /** It is a batch of a statement that has been admitted, so it may wait but is never refused. */
+  public void continueStatement() {
+    continues = true;
+  }
+
   /** Begins a statement or a commit. New work may have to wait, or be refused as retryable. */
   public void beginStep() {
     stepSinceNanos = loop.nowNanos();
@@ -145,7 +151,7 @@ public final class TransactionMeter implements Meter {
     if (running) {
       return;
     }
-    if (admitted) {
+    if (admitted || continues) {
       team.reenter();
     } else {
       queuedNanos = team.enter(lifeline);
@@ -229,10 +235,11 @@ public final class TransactionMeter implements Meter {
   }
 
   private void prepay(double nanos, double reads, long nowNanos) {
-    if (!team.debtQueue.tryToPay(nanos, reads, !admitted, nowNanos)) {
+    boolean isNew = !admitted && !continues;
+    if (!team.debtQueue.tryToPay(nanos, reads, isNew, nowNanos)) {
       stepExcused = true;
       boolean wasRunning = stop();
-      team.debtQueue.awaitAndPay(lifeline, nanos, reads, !admitted);
+      team.debtQueue.awaitAndPay(lifeline, nanos, reads, isNew);
       if (wasRunning) {
         start();
       }

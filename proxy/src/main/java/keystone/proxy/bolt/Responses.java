@@ -7,6 +7,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelOutboundBuffer;
 import java.util.Map;
 import keystone.model.KeystoneException;
+import keystone.model.Strings;
 import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.packstream.PackStreamWriter;
 import keystone.runtime.Loop;
@@ -83,7 +84,7 @@ final class Responses {
         "message",
         message.length() <= MAX_FAILURE_CHARS
             ? message
-            : message.substring(0, MAX_FAILURE_CHARS) + "...");
+            : Strings.cut(message, MAX_FAILURE_CHARS) + "...");
     if (gql) {
       GqlStatus status = GqlStatus.of(failure.code());
       writer.writeEntry("gql_status", status.code());

@@ -22,11 +22,15 @@ final class Departure {
   private static final long ROUTES_EXPIRE_NANOS = SECONDS.toNanos(Database.ROUTE_TTL_SECONDS + 2);
   private static final long FINISH_NANOS = SECONDS.toNanos(20);
 
+  /** For this last part of that time no batch starts, so that its client is told the count. */
+  private static final long LAST_BATCH_NANOS = SECONDS.toNanos(5);
+
   /** Lets the last answers reach their sockets. */
   private static final long LINGER_NANOS = MILLISECONDS.toNanos(50);
 
   private final List<Lane> lanes = new CopyOnWriteArrayList<>();
   private volatile boolean refusing;
+  private volatile boolean ending;
 
   void add(Lane lane) {
     lanes.add(lane);
@@ -37,6 +41,13 @@ final class Departure {
     if (refusing) {
       throw new KeystoneException(
           ErrorCode.UNAVAILABLE, "This proxy is shutting down. Nothing was applied; retry");
+    }
+  }
+
+  /** The same for a batch of a statement that is under way, which is given time to end. */
+  void screenBatch() {
+    if (ending) {
+      screen();
     }
   }
 
@@ -58,8 +69,10 @@ final class Departure {
         },
         ROUTES_EXPIRE_NANOS);
     refusing = true;
-    boolean finished =
-        Fiber.pollUntil(() -> lanes.stream().allMatch(Departure::isIdle), FINISH_NANOS);
+    BooleanSupplier idle = () -> lanes.stream().allMatch(Departure::isIdle);
+    Fiber.pollUntil(idle, FINISH_NANOS - LAST_BATCH_NANOS);
+    ending = true;
+    boolean finished = Fiber.pollUntil(idle, LAST_BATCH_NANOS);
     Fiber.sleep(LINGER_NANOS);
     return finished;
   }

@@ -299,8 +299,9 @@ final class ProxyTransaction implements Transaction {
 
   /** A transaction of the same user, with the same options. */
   private ProxyTransaction beginBatch() {
-    lane.shared.departure().screen();
+    lane.shared.departure().screenBatch();
     ProxyTransaction batch = new ProxyTransaction(lane, options, identity);
+    batch.attempts.meter.continueStatement();
     batch.text = text;
     return batch;
   }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
@@ -62,11 +63,17 @@ final class SimulatedLane {
   }
 
   void start(String team, BiConsumer<TransactionMeter, Lifeline> work) {
+    start(team, _ -> {}, work);
+  }
+
+  void start(
+      String team, Consumer<TransactionMeter> setUp, BiConsumer<TransactionMeter, Lifeline> work) {
     Fiber.start(
         loop,
         () -> {
           Lifeline lifeline = watchdog.watch(0, () -> {});
           TransactionMeter meter = admission.open(team, lifeline);
+          setUp.accept(meter);
           try {
             meter.beginStep();
             meter.start();

@@ -3,6 +3,7 @@ package keystone.query.read;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.StringJoiner;
+import keystone.model.KeystoneException;
 import keystone.query.batch.Batch;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Execution;
@@ -69,13 +70,44 @@ public final class ExpandStep extends StreamingStep {
 
   @Override
   protected boolean process(Execution execution, Batch batch, Sink next) {
+    Sources sources;
+    try {
+      sources = Sources.of(execution, hop, batch);
+    } catch (KeystoneException e) {
+      if (hop.bound() == null || !e.isFaultOfData()) {
+        throw e;
+      }
+      return aroundFailure(execution, batch, e, next);
+    }
+    return expand(execution, hop, batch, sources, next);
+  }
+
+  /** The bound is worked out before the read, but may fail only for a row that has an edge. */
+  private boolean aroundFailure(
+      Execution execution, Batch batch, KeystoneException failure, Sink next) {
+    if (batch.size() > 1) {
+      int half = batch.size() / 2;
+      return process(execution, slice(batch, 0, half), next)
+          && process(execution, slice(batch, half, batch.size()), next);
+    }
+    Hop unbounded = hop.withoutBound();
+    return expand(
+        execution,
+        unbounded,
+        batch,
+        Sources.of(execution, unbounded, batch),
+        _ -> {
+          throw failure;
+        });
+  }
+
+  private boolean expand(Execution execution, Hop taken, Batch batch, Sources sources, Sink next) {
     HopOutput needed = Objects.requireNonNull(output);
-    Sources sources = Sources.of(execution, hop, batch);
     if (sources.input().size() == 0) {
       return true;
     }
     sources.merge(needed);
-    return new Expansion(execution, hop, needed, batch, sources).run(next);
+    return new Expansion(execution, taken, needed, batch, sources).run(next);
   }
 
   @Override

@@ -21,4 +21,9 @@ public record Hop(
     List<PushedFilter> filters,
     @Nullable PushedFilter bound,
     List<EdgeSlots> distinctFrom,
-    String pattern) {}
+    String pattern) {
+
+  Hop withoutBound() {
+    return new Hop(edge, into, farLabel, farLabels, filters, null, distinctFrom, pattern);
+  }
+}
