@@ -37,6 +37,8 @@ public enum Procedure {
       "currentStatus",
       "default",
       "home"),
+  /** What {@code SHOW SETTINGS} calls. Tools look for Neo4j's, of which there is none here. */
+  SETTINGS("keystone.settings", 0, 0, "name", "value", "isDynamic", "defaultValue", "description"),
   /** What {@code SHOW PROCEDURES} calls. */
   PROCEDURES(
       "keystone.procedures",

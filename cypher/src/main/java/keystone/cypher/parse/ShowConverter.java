@@ -1,5 +1,6 @@
 package keystone.cypher.parse;
 
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowSettingsContext;
 import java.util.ArrayList;
 import java.util.List;
 import keystone.cypher.ast.Clause;
@@ -64,6 +65,12 @@ final class ShowConverter {
               Procedure.TRANSACTIONS,
               ids(transactions.namesAndClauses().stringsOrExpression()),
               transactions.namesAndClauses().showCommandYieldWhere(),
+              last);
+      case ShowSettingsContext settings ->
+          show(
+              Procedure.SETTINGS,
+              List.of(),
+              settings.namesAndClauses().showCommandYieldWhere(),
               last);
       case ShowProceduresContext procedures ->
           show(Procedure.PROCEDURES, List.of(), procedures.showCommandYieldWhere(), last);

@@ -83,8 +83,15 @@ public final class PackStreamReader {
     throw malformed("expected a string");
   }
 
-  /** Reads a map. Some drivers send null for an empty one. */
+  /** Reads a message's map, which is no level of its values. Some drivers send null for none. */
   public Map<String, @Nullable Object> readMap() {
+    depth--;
+    Map<String, @Nullable Object> map = mapOrNull();
+    depth++;
+    return map;
+  }
+
+  private Map<String, @Nullable Object> mapOrNull() {
     int marker = readTag();
     if ((marker & 0xF0) == Marker.TINY_MAP) {
       return map(marker & 0x0F);

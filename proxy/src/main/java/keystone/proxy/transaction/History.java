@@ -82,7 +82,7 @@ final class History {
                 step.statement(),
                 step.parameters(),
                 step.startMillis(),
-                row -> require(seen.hasNext() && Arrays.deepEquals(seen.next(), row)));
+                row -> require(seen.hasNext() && ReturnedValues.same(Arrays.asList(seen.next()), Arrays.asList(row))));
       } catch (KeystoneException e) {
         throw isAboutTheData(e.code()) ? diverged() : e;
       }

@@ -74,6 +74,18 @@ class PackStreamTest {
     assertRefused("b358010101", ErrorCode.UNSUPPORTED, "point");
   }
 
+  @Test
+  void theMapOfParametersIsNoLevelOfAParameter() {
+    String hundredLevels = "91".repeat(100) + "01";
+    assertThat(readerOf("a18176" + hundredLevels).readMap()).containsKey("v");
+    assertThatThrownBy(() -> readerOf("a1817691" + hundredLevels).readMap())
+        .hasMessageContaining("nested");
+  }
+
+  private static PackStreamReader readerOf(String hex) {
+    return new PackStreamReader(Unpooled.wrappedBuffer(ByteBufUtil.decodeHexDump(hex)));
+  }
+
   private static void assertRefused(String hex, ErrorCode code, String cause) {
     ByteBuf in = Unpooled.wrappedBuffer(ByteBufUtil.decodeHexDump(hex));
     assertThatThrownBy(() -> new PackStreamReader(in).readValue())

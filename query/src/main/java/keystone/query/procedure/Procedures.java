@@ -55,6 +55,7 @@ final class Procedures {
                   "online",
                   true,
                   true));
+      case SETTINGS -> List.of();
       case CURRENT_USER -> List.of(List.of(execution.graph().userName(), roles(execution)));
       case SHOW_CURRENT_USER ->
           List.of(List.of(execution.graph().userName(), roles(execution), List.of()));
