@@ -12,6 +12,7 @@ import keystone.cypher.ast.Statement;
  * @param nameParameters those of them that give labels or types
  * @param writes whether it can change the graph or the catalog
  * @param batches whether it has a {@code CALL { } IN TRANSACTIONS}
+ * @param expandedSize its expressions and variables, once shorthand such as {@code *} is expanded
  * @param positions for errors that the planner finds
  */
 public record CheckedStatement(
@@ -22,4 +23,5 @@ public record CheckedStatement(
     List<String> nameParameters,
     boolean writes,
     boolean batches,
+    int expandedSize,
     Positions positions) {}

@@ -27,11 +27,13 @@ public final class Cypher {
     Statement statement = parsed.statement();
     boolean writes = true;
     boolean batches = false;
+    int expandedSize = 0;
     if (statement instanceof Query query) {
       Checker checker = new Checker(parsed.positions(), parsed.barePatterns());
       statement = checker.check(query);
       writes = checker.writes();
       batches = checker.batches();
+      expandedSize = checker.expandedSize();
     }
     return new CheckedStatement(
         parsed.mode(),
@@ -41,6 +43,7 @@ public final class Cypher {
         parsed.nameParameters(),
         writes,
         batches,
+        expandedSize,
         parsed.positions());
   }
 }

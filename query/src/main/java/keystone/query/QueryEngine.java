@@ -27,7 +27,8 @@ public final class QueryEngine {
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .maximumWeight(CACHE_BYTES)
-          .<Object, PreparedStatement>weigher((key, _) -> sizeBytes(key.toString()))
+          .<Object, PreparedStatement>weigher(
+              (key, statement) -> Math.max(sizeBytes(key.toString(), 0), statement.sizeBytes()))
           .build();
 
   /**
@@ -58,21 +59,22 @@ public final class QueryEngine {
   }
 
   /** An estimate of a statement's syntax tree and plan. */
-  private static int sizeBytes(String text) {
-    return 4096 + 48 * text.length();
+  private static int sizeBytes(String text, int expandedSize) {
+    return 4096 + Math.max(48 * text.length(), 32 * expandedSize);
   }
 
   private PreparedStatement compile(String text, Map<String, List<String>> names, Catalog catalog) {
     try {
       CheckedStatement checked = Cypher.compile(text, names);
+      int sizeBytes = sizeBytes(text, checked.expandedSize());
       return switch (checked.statement()) {
         case Query query when names.isEmpty() && !checked.nameParameters().isEmpty() ->
             new DynamicNamesStatement(
                 this,
                 text,
                 checked.nameParameters(),
-                new QueryStatement(checked, query, catalog, editions, sizeBytes(text)));
-        case Query query -> new QueryStatement(checked, query, catalog, editions, sizeBytes(text));
+                new QueryStatement(checked, query, catalog, editions, sizeBytes));
+        case Query query -> new QueryStatement(checked, query, catalog, editions, sizeBytes);
         case SchemaCommand command when checked.mode() == Mode.RUN -> new SchemaStatement(command);
         case SchemaCommand _ ->
             throw KeystoneException.unsupported(checked.mode() + " of a schema command");

@@ -97,6 +97,11 @@ public final class Checker {
     return result;
   }
 
+  /** How many expressions and variables the statement has, once its shorthand is expanded. */
+  public int expandedSize() {
+    return (int) steps;
+  }
+
   /** Counts work that a short text can multiply, such as a star over thousands of variables. */
   void spend(long count) {
     steps += count;

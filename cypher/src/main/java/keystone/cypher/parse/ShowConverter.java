@@ -1,6 +1,5 @@
 package keystone.cypher.parse;
 
-import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowSettingsContext;
 import java.util.ArrayList;
 import java.util.List;
 import keystone.cypher.ast.Clause;
@@ -22,6 +21,7 @@ import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowDatabaseContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowFunctionsContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowIndexCommandContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowProceduresContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowSettingsContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ShowTransactionsContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.StringsOrExpressionContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.TerminateTransactionsContext;

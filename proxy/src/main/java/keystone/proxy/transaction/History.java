@@ -82,7 +82,11 @@ final class History {
                 step.statement(),
                 step.parameters(),
                 step.startMillis(),
-                row -> require(seen.hasNext() && ReturnedValues.same(Arrays.asList(seen.next()), Arrays.asList(row))));
+                row ->
+                    require(
+                        seen.hasNext()
+                            && ReturnedValues.same(
+                                Arrays.asList(seen.next()), Arrays.asList(row))));
       } catch (KeystoneException e) {
         throw isAboutTheData(e.code()) ? diverged() : e;
       }
