@@ -196,13 +196,16 @@ final class SessionTest {
 
   @Test
   void aRefusedCommandChangesNothing() {
+    Catalog before = read(writer).image().catalog();
     SessionCommand tooLong =
         new SessionCommand.MakeTokens(List.of("Fine"), List.of("x".repeat(20_000)), List.of());
 
     assertThat(submit(writer, tooLong).error()).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
     assertThat(submit(writer, new SessionCommand.LeaseIds(-1)).error())
         .isEqualTo(ErrorCode.LIMIT_EXCEEDED);
-    assertThat(read(writer).image().catalog()).isEqualTo(Catalog.EMPTY);
+    assertThat(read(writer).image().catalog()).isEqualTo(before);
+    assertThat(before.hasNames()).isFalse();
+    assertThat(before.idSecret()).as("set by the first leader").isNotZero();
   }
 
   @Test

@@ -16,6 +16,11 @@ public interface Loop extends Executor {
 
   RandomGenerator random();
 
+  /** A random number that cannot be worked out from others, except in a simulation. */
+  default long newSecret() {
+    return random().nextLong();
+  }
+
   /** Queues a task. Tasks from one thread run in order. */
   @Override
   void execute(Runnable task);

@@ -80,6 +80,9 @@ public final class Leader implements Receiver {
     this.founding = founding;
     rounds = new Rounds(loop, log, confirmations);
     rounds.propose(new Command.TakeOffice(loop.random().nextLong() | 1));
+    if (state.image().catalog().idSecret() == 0) {
+      rounds.propose(new Command.KeyIds(loop.newSecret() | 1));
+    }
     deltas = new Deltas(loop, state.image());
     balancer = new Balancer(loop, planning, state);
     detector = new FailureDetector(loop, state, rounds);

@@ -38,6 +38,7 @@ final class CatalogEditor {
   private final Uniques uniques;
   private final List<User> users;
   private final List<Team> teams;
+  private long idSecret;
   private boolean addedRule;
 
   CatalogEditor(Catalog old, long version) {
@@ -53,6 +54,7 @@ final class CatalogEditor {
     uniques = new Uniques(old);
     users = new ArrayList<>(old.users());
     teams = new ArrayList<>(old.teams());
+    idSecret = old.idSecret();
   }
 
   /**
@@ -82,7 +84,8 @@ final class CatalogEditor {
         List.copyOf(indexes),
         uniques.result(),
         List.copyOf(users),
-        List.copyOf(teams));
+        List.copyOf(teams),
+        idSecret);
   }
 
   void makeTokens(SessionCommand.MakeTokens names) {
@@ -237,12 +240,17 @@ final class CatalogEditor {
     times.adopt(backup);
     indexes.addAll(backup.indexes());
     uniques.adopt(backup);
+    idSecret = backup.idSecret() == 0 ? idSecret : backup.idSecret();
     if (!backup.users().isEmpty()) {
       users.clear();
       users.addAll(backup.users());
       teams.clear();
       teams.addAll(backup.teams());
     }
+  }
+
+  void keyIds(long secret) {
+    idSecret = idSecret == 0 ? secret : idSecret;
   }
 
   void raiseProgress(int id, int percent) {

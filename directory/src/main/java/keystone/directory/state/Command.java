@@ -26,6 +26,9 @@ public sealed interface Command {
   /** Opens a leader's first entry, so that histories which have parted can be told apart (T8). */
   record TakeOffice(long office) implements Command {}
 
+  /** Sets the secret that hashed ids are keyed by, unless there is one. */
+  record KeyIds(long secret) implements Command {}
+
   record Register(Registration registration) implements Command {}
 
   /** Records how far storage processes have written their logs, by incarnation. */

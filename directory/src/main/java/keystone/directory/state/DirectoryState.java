@@ -176,6 +176,7 @@ public final class DirectoryState {
       case Command.Change(PartitionRequest request) -> change(request);
       case Command.TakeOffice(long office) -> offices.begin(office, version);
       case Command.Found found -> found(found);
+      case Command.KeyIds(long secret) -> edit(editor -> editor.keyIds(secret));
       case Command.Locate(List<Address> members) -> claim = claim.locatedAt(members);
       case Command.TakeBucket(int tenure, long token) -> claim = claim.takenOver(tenure, token);
       case Command.Register(Registration registration) -> {

@@ -41,6 +41,10 @@ public final class EntryFormat {
         out.writeVarInt(partitions);
         out.writeVarInt(expectedNodes);
       }
+      case Command.KeyIds(long secret) -> {
+        out.writeByte(50);
+        out.writeLong(secret);
+      }
       case Command.TakeOffice(long office) -> {
         out.writeByte(20);
         out.writeLong(office);
@@ -174,6 +178,7 @@ public final class EntryFormat {
       case 21 -> new Command.MoveCutoffs(in.readSignedVarLong());
       case 22 -> new Command.RestartRetentions(in.readSignedVarLong());
       case 20 -> new Command.TakeOffice(in.readLong());
+      case 50 -> new Command.KeyIds(in.readLong());
       default -> throw new FormatException("unknown directory command: " + kind);
     };
   }

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param fenceVersion the version of the latest change that invalidates writes planned before it
  * @param users in the order of their names
  * @param teams likewise, and among them that of every user
+ * @param idSecret what hashed ids are keyed by, so that nobody can choose a key for its id. It is 0
+ *     until the first leader of this release sets it, and only a restore changes it again
  */
 public record Catalog(
     long version,
@@ -32,7 +34,8 @@ public record Catalog(
     List<Index> indexes,
     List<Unique> uniques,
     List<User> users,
-    List<Team> teams) {
+    List<Team> teams,
+    long idSecret) {
   /** The token of a name that nothing has. */
   public static final int UNKNOWN = -1;
 
@@ -57,6 +60,36 @@ public record Catalog(
           List.of(),
           List.of(),
           List.of());
+
+  /** A catalog with no secret. */
+  public Catalog(
+      long version,
+      long fenceVersion,
+      Tokens labels,
+      Tokens types,
+      Tokens properties,
+      List<Key> keys,
+      List<TimeProperty> timeProperties,
+      List<Fence> fences,
+      List<Index> indexes,
+      List<Unique> uniques,
+      List<User> users,
+      List<Team> teams) {
+    this(
+        version,
+        fenceVersion,
+        labels,
+        types,
+        properties,
+        keys,
+        timeProperties,
+        fences,
+        indexes,
+        uniques,
+        users,
+        teams,
+        0);
+  }
 
   /** A catalog with no user, and no constraint but keys. */
   public Catalog(
@@ -264,7 +297,8 @@ public record Catalog(
         newIndexes,
         newUniques,
         users,
-        teams);
+        teams,
+        idSecret);
   }
 
   /** Whether any label, type or property has been named. */
@@ -413,7 +447,8 @@ public record Catalog(
         indexes,
         uniques,
         other.users,
-        other.teams);
+        other.teams,
+        idSecret);
   }
 
   /**
@@ -441,7 +476,8 @@ public record Catalog(
         in.readList(from -> Index.read(from, indexNames)),
         format == 1 ? List.of() : in.readList(Unique::read),
         in.readList(User::read),
-        in.readList(Team::read));
+        in.readList(Team::read),
+        format < 3 ? 0 : in.readLong());
   }
 
   public void write(ByteWriter out) {
@@ -472,5 +508,6 @@ public record Catalog(
     out.writeList(uniques, Unique::write);
     out.writeList(users, User::write);
     out.writeList(teams, Team::write);
+    out.writeLong(idSecret);
   }
 }

@@ -18,6 +18,12 @@ import keystone.model.PropertyMap;
 public final class LabelMarks {
   private static final String SEPARATOR = "\0:";
 
+  /**
+   * The one hidden property that is no mark. It tells a keyed vertex from an earlier one with its
+   * key. Once this name exists, whatever creates such a vertex gives it a number never used before.
+   */
+  public static final String CREATION_STAMP = SEPARATOR + "created";
+
   private LabelMarks() {}
 
   /** A mark that has a token. */
@@ -29,6 +35,11 @@ public final class LabelMarks {
   }
 
   public static boolean isMark(String property) {
+    return isHidden(property) && !property.equals(CREATION_STAMP);
+  }
+
+  /** Whether users neither see a property nor write it. */
+  public static boolean isHidden(String property) {
     return property.startsWith(SEPARATOR);
   }
 
@@ -39,7 +50,7 @@ public final class LabelMarks {
 
   /** Refuses a name that a user gives to a property, if it would be taken for a mark. */
   public static void requireOrdinary(String property) {
-    if (isMark(property)) {
+    if (isHidden(property)) {
       throw new KeystoneException(
           ErrorCode.ARGUMENT, "A property's name cannot start with a null character and a colon");
     }

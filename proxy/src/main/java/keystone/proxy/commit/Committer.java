@@ -14,6 +14,7 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.TransactionId;
 import keystone.model.change.Change;
+import keystone.model.change.Misfits;
 import keystone.model.change.Premise;
 import keystone.model.io.ByteReader;
 import keystone.model.value.RowLimit;
@@ -302,6 +303,7 @@ public final class Committer {
                   ErrorCode.CONFLICT, "The transaction's version is too old to commit");
       case ROW_TOO_LARGE -> commit.refusal = RowLimit.exceeded();
       case UNCONFIRMED -> commit.refusal = new Unconfirmed();
+      case MISFIT -> commit.refusal = Misfits.refusal();
       case TOO_LARGE -> commit.refusal = Rounds.tooLarge();
       case FILLS_NODE ->
           commit.refusal =

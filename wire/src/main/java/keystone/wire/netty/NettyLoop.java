@@ -70,6 +70,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
   }
 
   @Override
+  public long newSecret() {
+    return new SecureRandom().nextLong();
+  }
+
+  @Override
   public void execute(Runnable task) {
     try {
       eventLoop.execute(() -> runGuarded(task));

@@ -37,7 +37,9 @@ public record PrepareReply(int partition, TransactionId id, int part, Status sta
     /** Its transaction would take most of the node's room for unflushed data. Give up. */
     FILLS_NODE,
     /** A premise is false, or could not be checked. Run again at a version that is up to date. */
-    UNCONFIRMED
+    UNCONFIRMED,
+    /** A change is one of the {@link keystone.model.change.Misfits}. Give up. */
+    MISFIT
   }
 
   public PrepareReply(Prepare answered, Status status, int coldReads) {
