@@ -157,6 +157,11 @@ final class BoltSession {
       state = State.CLOSED;
     } else if (state == State.AWAITING_HELLO || state == State.AWAITING_LOGON) {
       signIn(request);
+    } else if (request == Request.Signal.LOGOFF) {
+      signOut();
+    } else if (request instanceof Request.Logon || request instanceof Request.Hello) {
+      forgetUser();
+      throw Request.invalid("Send LOGOFF before signing in again");
     } else if (request == Request.Signal.RESET) {
       endTransaction();
       unreported = null;
@@ -210,6 +215,27 @@ final class BoltSession {
     setAsideMemory.moveTo(team);
   }
 
+  /**
+   * It is never ignored, since a driver takes a change of user as made. Out of turn it closes the
+   * connection, unless a RESET that has come would have cleared the way for it.
+   */
+  private void signOut() {
+    boolean inTurn = state == State.READY && transaction == null && unreported == null;
+    forgetUser();
+    if (!inTurn && !client.isInterrupted()) {
+      throw Request.invalid("LOGOFF cannot be sent inside a transaction, or after a failure");
+    }
+    client.success(Map.of());
+  }
+
+  /** From here only a sign-in leads on, and any failure closes the connection. */
+  private void forgetUser() {
+    endTransaction();
+    unreported = null;
+    identity = Identity.ANONYMOUS;
+    state = State.AWAITING_LOGON;
+  }
+
   private void outsideTransaction(Request request) {
     switch (request) {
       case Request.Run run -> {
@@ -222,10 +248,6 @@ final class BoltSession {
       }
       case Request.Route route -> route(route);
       case Request.Signal.TELEMETRY -> client.success(Map.of());
-      case Request.Signal.LOGOFF -> {
-        state = State.AWAITING_LOGON;
-        client.success(Map.of());
-      }
       default -> throw Request.invalid("That message cannot be sent outside a transaction");
     }
   }

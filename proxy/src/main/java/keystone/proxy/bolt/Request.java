@@ -58,12 +58,15 @@ sealed interface Request {
     long chargedBytes = 0;
     try {
       long bytes = in.footprint();
-      memory.charge(bytes);
-      chargedBytes = bytes;
       int fields = in.readStructureSize();
+      // A LOGOFF or a RESET must never be refused for lack of memory.
+      if (fields > 0) {
+        memory.charge(bytes);
+        chargedBytes = bytes;
+      }
       Request request = decode(in, in.readTag(), fields);
       in.expectEnd();
-      return new Charged(request, bytes);
+      return new Charged(request, chargedBytes);
     } catch (KeystoneException e) {
       memory.release(chargedBytes);
       return new Charged(new Refused(e), 0);

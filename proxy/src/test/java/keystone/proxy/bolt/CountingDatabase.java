@@ -1,5 +1,6 @@
 package keystone.proxy.bolt;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -33,14 +34,20 @@ final class CountingDatabase implements Database {
   int commits;
   int open;
 
+  /** Who began each transaction. */
+  final List<String> users = new ArrayList<>();
+
   CountingDatabase(Loop loop) {
     watchdog = new Watchdog(loop);
   }
 
   @Override
   public Identity signIn(Map<String, @Nullable Object> credentials) {
-    if (credentials.containsKey("principal")) {
-      throw new KeystoneException(ErrorCode.UNAUTHORIZED, "there are no users");
+    if (credentials.get("principal") instanceof String name) {
+      if (!credentials.containsKey("credentials")) {
+        throw new KeystoneException(ErrorCode.UNAUTHORIZED, "there is no password");
+      }
+      return new Identity(name, name, "");
     }
     return Identity.ANONYMOUS;
   }
@@ -48,6 +55,7 @@ final class CountingDatabase implements Database {
   @Override
   public Transaction begin(TransactionOptions options, Identity identity) {
     open++;
+    users.add(identity.user());
     return new Counting(watchdog.watch(Math.max(0, options.timeoutMillis()), () -> {}));
   }
 

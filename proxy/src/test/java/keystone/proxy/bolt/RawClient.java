@@ -27,6 +27,7 @@ final class RawClient {
   static final int PULL = 0x3F;
   static final int ROUTE = 0x66;
   static final int LOGON = 0x6A;
+  static final int LOGOFF = 0x6B;
 
   static final int SILENCE_SECONDS = 4;
 
