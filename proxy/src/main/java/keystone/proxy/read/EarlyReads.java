@@ -85,6 +85,10 @@ public final class EarlyReads {
     if (gaveUpPlace) {
       meter.start();
     }
+    // R may have been on its way from another thread while a later tick brought V.
+    if (current.version() < since()) {
+      throw new Unconfirmed();
+    }
     if (!current.hasCatalogOf(known)) {
       throw new Unconfirmed();
     }
