@@ -40,7 +40,8 @@ final class QueryBox {
   /** Blocks a fiber of the lane. */
   static Answer run(Lane lane, Identity identity, Site.Request request) {
     String text = Json.text(request.body(), "statement");
-    try (Transaction transaction = lane.begin(OPTIONS, identity)) {
+    Transaction transaction = lane.begin(OPTIONS, identity);
+    try (transaction) {
       request
           .abandoned()
           .thenRunAsync(
@@ -70,7 +71,8 @@ final class QueryBox {
           changes,
           summary.profile() == null ? summary.plan() : summary.profile());
     } catch (StackOverflowError _) {
-      throw new KeystoneException(ErrorCode.LIMIT_EXCEEDED, "A query or value nests too deeply");
+      throw transaction.explain(
+          new KeystoneException(ErrorCode.LIMIT_EXCEEDED, "A query or value nests too deeply"));
     }
   }
 }

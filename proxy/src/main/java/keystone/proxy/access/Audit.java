@@ -1,5 +1,9 @@
 package keystone.proxy.access;
 
+import keystone.model.KeystoneException;
+import keystone.model.ErrorCode;
+import java.util.function.Supplier;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,6 +18,20 @@ public final class Audit {
         .addKeyValue("user", actor)
         .addKeyValue("team", actor.team())
         .log("{}", oneLine(actor + " " + deed));
+  }
+
+  /** Makes a change, and records its deeds if it was made, or may have been. */
+  public static <T> T recording(Identity actor, List<String> deeds, Supplier<T> change) {
+    try {
+      T result = change.get();
+      deeds.forEach(deed -> record(actor, deed));
+      return result;
+    } catch (KeystoneException e) {
+      if (e.code() == ErrorCode.OUTCOME_UNKNOWN) {
+        deeds.forEach(deed -> record(actor, deed + ", with an unknown outcome"));
+      }
+      throw e;
+    }
   }
 
   /** Keeps a client's text from forging lines of a log. */

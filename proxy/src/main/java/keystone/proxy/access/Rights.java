@@ -8,14 +8,11 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.User;
 import keystone.model.change.Change;
-import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one statement may do. Every read and every change is checked where it leaves for the storage
- * nodes, so no plan can get around it. A read that could return something forbidden is refused
- * whole, whether or not it would; no result is ever trimmed.
+ * What a user may do. A transaction's {@link Clearance} holds its reads and changes against this.
  *
  * @param labels the only ones allowed, or null for all
  * @param types the only ones allowed, or null for all
@@ -46,25 +43,7 @@ public record Rights(User.Role role, @Nullable List<String> labels, @Nullable Li
     }
   }
 
-  public void checkRead(ReadSpec spec, ReadInput input, Catalog catalog) {
-    if (labels == null && types == null) {
-      return;
-    }
-    for (int row = 0; row < input.size(); row++) {
-      checkLabel(input.vertices().label(row), catalog);
-    }
-    switch (spec) {
-      case ReadSpec.Fetch _ -> {}
-      case ReadSpec.Scan scan -> checkLabel(scan.label(), catalog);
-      case ReadSpec.Expand expand -> checkExpand(expand, input, catalog);
-      case ReadSpec.EdgeScan scan -> {
-        checkType(scan.type(), catalog);
-        checkLabel(ReadSpec.ANY_LABEL, catalog);
-      }
-    }
-  }
-
-  public void checkWrites(List<Change> changes, Catalog catalog) {
+  void checkWrites(List<Change> changes, Catalog catalog) {
     require(User.Role.WRITE, "write");
     if (labels == null && types == null) {
       return;
@@ -73,7 +52,6 @@ public record Rights(User.Role role, @Nullable List<String> labels, @Nullable Li
       checkLabel(change.vertex().label(), catalog);
       if (change instanceof Change.EdgeChange edge) {
         checkType(edge.type(), catalog);
-
       } else if (change instanceof Change.PutVertex put
           && put.vertex().label() < Catalog.FIRST_INTERNAL_LABEL) {
         checkMarks(put.properties(), catalog);
@@ -83,23 +61,7 @@ public record Rights(User.Role role, @Nullable List<String> labels, @Nullable Li
     }
   }
 
-  private void checkExpand(ReadSpec.Expand expand, ReadInput input, Catalog catalog) {
-    if (expand.types().length == 0) {
-      checkType(ReadSpec.ANY_LABEL, catalog);
-    }
-    for (int type : expand.types()) {
-      checkType(type, catalog);
-    }
-    // Given far ends came from reads that were checked, and a bare count names none.
-    boolean findsFarEnds =
-        expand.projection().vertices() && expand.farEnds() == null && input.partners() == null;
-    if (findsFarEnds || expand.farLabel() != ReadSpec.ANY_LABEL) {
-      checkLabel(expand.farLabel(), catalog);
-    }
-  }
-
-  public void checkLabel(int label, Catalog catalog) {
-    // A label without a name is the system's own, or comes from an element id that nothing has.
+  void checkLabel(int label, Catalog catalog) {
     if (labels == null || label == Catalog.UNKNOWN || label >= catalog.labels().names().size()) {
       return;
     }
@@ -122,7 +84,7 @@ public record Rights(User.Role role, @Nullable List<String> labels, @Nullable Li
     }
   }
 
-  private void checkType(int type, Catalog catalog) {
+  void checkType(int type, Catalog catalog) {
     if (types == null || type == Catalog.UNKNOWN) {
       return;
     }

@@ -3,10 +3,8 @@ package keystone.proxy.access;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
-import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Team;
 import keystone.model.catalog.User;
 import keystone.query.graph.Teams;
@@ -20,22 +18,20 @@ public final class TeamChanges implements Teams {
   private static final long MAX_QUOTA = 1L << 50;
 
   private final Identity actor;
-  private final Rights rights;
-  private final Catalog catalog;
-  private final Consumer<SessionCommand> directory;
+  private final Clearance rights;
+  private final AccountEdit.Holder edits;
 
-  /** The consumer applies a command, and throws if it is refused. */
-  public TeamChanges(Identity actor, Catalog catalog, Consumer<SessionCommand> directory) {
+  public TeamChanges(Identity actor, Clearance rights, AccountEdit.Holder edits) {
     this.actor = actor;
-    this.rights = Rights.of(actor, catalog);
-    this.catalog = catalog;
-    this.directory = directory;
+    this.rights = rights;
+    this.edits = edits;
   }
 
   @Override
   public List<Team> list() {
-    return catalog.teams().stream()
-        .filter(team -> rights.isAdmin() || team.name().equals(actor.team()))
+    boolean all = rights.seesOthers();
+    return edits.accounts().teams().stream()
+        .filter(team -> all || team.name().equals(actor.team()))
         .toList();
   }
 
@@ -45,6 +41,20 @@ public final class TeamChanges implements Teams {
     if (!settings.keySet().stream().allMatch(SETTINGS::contains)) {
       throw invalid("A team's settings are share, cpuMillis, coldReads, memoryBytes and names");
     }
+    edits.hold(List.of("setTeam", name, settings), () -> setting(name, settings));
+  }
+
+  @Override
+  public void drop(String name) {
+    rights.require(User.Role.ADMIN, "change teams");
+    edits.hold(
+        List.of("dropTeam", name),
+        () ->
+            new AccountEdit(
+                new SessionCommand.ReplaceTeam(existing(name), null), "dropped the team " + name));
+  }
+
+  private AccountEdit setting(String name, Map<?, ?> settings) {
     Team old = existing(name);
     Team team =
         new Team(
@@ -58,19 +68,11 @@ public final class TeamChanges implements Teams {
             quota(settings, "memoryBytes", MIN_MEMORY_BYTES, old.memoryBytes()),
             quota(settings, "names", 1, old.names()),
             old.namesUsed());
-    directory.accept(new SessionCommand.ReplaceTeam(old, team));
-    Audit.record(actor, "set the team " + team);
-  }
-
-  @Override
-  public void drop(String name) {
-    rights.require(User.Role.ADMIN, "change teams");
-    directory.accept(new SessionCommand.ReplaceTeam(existing(name), null));
-    Audit.record(actor, "dropped the team " + name);
+    return new AccountEdit(new SessionCommand.ReplaceTeam(old, team), "set the team " + team);
   }
 
   private Team existing(String name) {
-    Team team = catalog.team(name);
+    Team team = edits.accounts().team(name);
     if (team == null) {
       throw invalid("There is no team named " + name + ". A team is made with its first user");
     }

@@ -4,10 +4,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
-import keystone.model.catalog.Catalog;
 import keystone.model.catalog.User;
 import keystone.proxy.waiting.Workers;
 import keystone.query.graph.Users;
@@ -21,25 +19,22 @@ public final class UserChanges implements Users {
   private static final int MAX_CHARS = 256;
 
   private final Identity actor;
-  private final Rights rights;
-  private final Catalog catalog;
+  private final Clearance rights;
   private final Workers workers;
-  private final Consumer<SessionCommand> directory;
+  private final AccountEdit.Holder edits;
 
-  /** The consumer applies a command, and throws if it is refused. */
-  public UserChanges(
-      Identity actor, Catalog catalog, Workers workers, Consumer<SessionCommand> directory) {
+  public UserChanges(Identity actor, Clearance rights, Workers workers, AccountEdit.Holder edits) {
     this.actor = actor;
-    this.rights = Rights.of(actor, catalog);
-    this.catalog = catalog;
+    this.rights = rights;
     this.workers = workers;
-    this.directory = directory;
+    this.edits = edits;
   }
 
   @Override
   public List<User> list() {
-    return catalog.users().stream()
-        .filter(user -> rights.isAdmin() || user.name().equals(actor.user()))
+    boolean all = rights.seesOthers();
+    return edits.accounts().users().stream()
+        .filter(user -> all || user.name().equals(actor.user()))
         .toList();
   }
 
@@ -51,7 +46,17 @@ public final class UserChanges implements Users {
     if (!SETTINGS.containsAll(settings.keySet())) {
       throw invalid("A user's settings are password, team, role, labels and types");
     }
-    User old = catalog.user(name);
+    edits.hold(List.of("setUser", name, settings), () -> setting(name, settings));
+  }
+
+  @Override
+  public void drop(String name) {
+    rights.require(User.Role.ADMIN, "change users");
+    edits.hold(List.of("dropUser", name), () -> dropping(name));
+  }
+
+  private AccountEdit setting(String name, Map<?, ?> settings) {
+    User old = edits.accounts().user(name);
     User base = old != null ? old : new User(name, name, "", User.Role.READ, null, null);
     User user =
         new User(
@@ -66,21 +71,18 @@ public final class UserChanges implements Users {
     if (user.role() == User.Role.ADMIN && (user.labels() != null || user.types() != null)) {
       throw invalid("An administrator cannot be limited to some labels or types");
     }
-    directory.accept(new SessionCommand.ReplaceUser(name, old, user));
-    Audit.record(
-        actor,
+    return new AccountEdit(
+        new SessionCommand.ReplaceUser(name, old, user),
         "set the user " + user + (settings.containsKey("password") ? ", with a new password" : ""));
   }
 
-  @Override
-  public void drop(String name) {
-    rights.require(User.Role.ADMIN, "change users");
-    User old = catalog.user(name);
+  private AccountEdit dropping(String name) {
+    User old = edits.accounts().user(name);
     if (old == null) {
       throw invalid("There is no user named " + name);
     }
-    directory.accept(new SessionCommand.ReplaceUser(name, old, null));
-    Audit.record(actor, "dropped the user " + name);
+    return new AccountEdit(
+        new SessionCommand.ReplaceUser(name, old, null), "dropped the user " + name);
   }
 
   private String hash(@Nullable Object password) {

@@ -1,6 +1,6 @@
 package keystone.proxy.bolt;
 
-import java.util.HashMap;
+import keystone.proxy.bolt.TransactionBlock.Mode;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -11,7 +11,7 @@ import keystone.proxy.access.Identity;
 import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.admission.TeamAccount;
 import keystone.proxy.transaction.Database;
-import keystone.proxy.transaction.Transaction;
+import keystone.proxy.transaction.TransactionOptions;
 import keystone.runtime.Build;
 import keystone.runtime.Fiber;
 import keystone.runtime.LocalName;
@@ -26,8 +26,6 @@ final class BoltSession {
 
   /** The Java driver talks only to a server whose agent starts with "Neo4j/". */
   private static final String AGENT = "Neo4j/5.26.0 (compatible; Keystone/" + Build.VERSION + ")";
-
-  private static final int MAX_OPEN_RESULTS = 1000;
 
   private enum State {
     AWAITING_HELLO,
@@ -47,17 +45,13 @@ final class BoltSession {
   private final MemoryBudget.Account setAsideMemory;
   private final String connectionId;
   private final int minorVersion;
-  private final Map<Long, ResultStream> openResults = new HashMap<>();
   private Database database;
   private Loop loop;
   private State state = State.AWAITING_HELLO;
-  private @Nullable Transaction transaction;
+  private @Nullable TransactionBlock transaction;
   private Identity identity = Identity.ANONYMOUS;
-  private String databaseName = Extras.DATABASE;
-  private Warnings connectionWarnings;
   private Warnings warnings;
   private long beganNanos;
-  private long statementCount;
 
   /** A failure that came while no request was waiting for a summary. The next one gets it. */
   private @Nullable KeystoneException unreported;
@@ -78,12 +72,7 @@ final class BoltSession {
     this.setAsideMemory = service.budget().open();
     this.connectionId = connectionId;
     this.minorVersion = minorVersion;
-    this.connectionWarnings = Warnings.of(minorVersion);
-    this.warnings = connectionWarnings;
-  }
-
-  static String bookmark(Transaction transaction) {
-    return "keystone:" + transaction.version();
+    this.warnings = Warnings.of(minorVersion);
   }
 
   /**
@@ -170,7 +159,7 @@ final class BoltSession {
     } else if (state == State.FAILED || client.isInterrupted()) {
       client.ignored();
     } else if (unreported != null) {
-      throw unreported;
+      throw inAnswerTo(request, unreported);
     } else if (request instanceof Request.Refused refused) {
       throw refused.failure();
     } else if (transaction == null) {
@@ -188,7 +177,7 @@ final class BoltSession {
       if (minorVersion == 0) {
         signInWith(hello.extra());
       }
-      connectionWarnings = connectionWarnings.with(hello.extra());
+      warnings = warnings.with(hello.extra());
       // Bolt 5.0 has no LOGON. Without the hint, a driver asks for a route before every query.
       state = minorVersion == 0 ? State.READY : State.AWAITING_LOGON;
       client.success(
@@ -239,12 +228,12 @@ final class BoltSession {
   private void outsideTransaction(Request request) {
     switch (request) {
       case Request.Run run -> {
-        run(run, begin(run.extra()), ResultStream.AUTO_COMMIT);
+        begin(Mode.AUTO_COMMIT, run.extra()).run(run);
         endTransaction();
       }
       case Request.Begin begin -> {
-        begin(begin.extra());
-        client.success(Map.of("db", databaseName));
+        begin(Extras.isImplicit(begin.extra()) ? Mode.IMPLICIT : Mode.EXPLICIT, begin.extra());
+        client.success(Map.of("db", Extras.database(begin.extra())));
       }
       case Request.Route route -> route(route);
       case Request.Signal.TELEMETRY -> client.success(Map.of());
@@ -252,13 +241,12 @@ final class BoltSession {
     }
   }
 
-  private void insideTransaction(Request request, Transaction open) {
+  private void insideTransaction(Request request, TransactionBlock open) {
     switch (request) {
-      case Request.Run run -> run(run, open, statementCount++);
-      case Request.Demand demand -> resume(demand);
+      case Request.Run run -> open.run(run);
+      case Request.Demand demand -> open.resume(demand);
       case Request.Signal.COMMIT -> {
-        open.commit();
-        client.success(Map.of("bookmark", bookmark(open)));
+        client.success(Map.of("bookmark", open.commit()));
         endTransaction();
       }
       case Request.Signal.ROLLBACK -> {
@@ -269,42 +257,14 @@ final class BoltSession {
     }
   }
 
-  private Transaction begin(Map<String, @Nullable Object> extra) {
-    databaseName = Extras.database(extra);
-    statementCount = 0;
-    warnings = connectionWarnings.with(extra);
+  private TransactionBlock begin(Mode mode, Map<String, @Nullable Object> extra) {
+    TransactionOptions options = Extras.options(extra);
+    ResultStream.Outlet outlet =
+        new ResultStream.Outlet(
+            client, loop, setAsideMemory, warnings.with(extra), Extras.database(extra));
     beganNanos = loop.nowNanos();
-    transaction = database.begin(Extras.options(extra), identity);
+    transaction = new TransactionBlock(mode, () -> database.begin(options, identity), outlet);
     return transaction;
-  }
-
-  private void run(Request.Run run, Transaction open, long queryId) {
-    if (openResults.size() == MAX_OPEN_RESULTS) {
-      throw new KeystoneException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "A transaction may have at most " + MAX_OPEN_RESULTS + " unconsumed results");
-    }
-    ResultStream result =
-        new ResultStream(
-            client, open, open.prepare(run.text()), queryId, loop, setAsideMemory, warnings);
-    if (!result.run(run.parameters(), databaseName)) {
-      openResults.put(queryId, result);
-    }
-  }
-
-  private void resume(Request.Demand demand) {
-    long queryId =
-        demand.queryId() == Request.Demand.LATEST ? statementCount - 1 : demand.queryId();
-    ResultStream result = openResults.get(queryId);
-    if (result == null) {
-      throw Request.invalid("No result with the query id " + queryId + " is open");
-    }
-    if (result.resume(demand, databaseName)) {
-      openResults.remove(queryId);
-    }
-    if (openResults.isEmpty()) {
-      setAsideMemory.shrinkTo(0);
-    }
   }
 
   /**
@@ -320,8 +280,18 @@ final class BoltSession {
         Map.of("rt", Map.of("ttl", Database.ROUTE_TTL_SECONDS, "db", name, "servers", servers)));
   }
 
-  private void fail(KeystoneException failure) {
-    if (!failure.equals(unreported)) {
+  /** A client that hears this in answer to a RUN must not take that statement for committed. */
+  private static KeystoneException inAnswerTo(Request request, KeystoneException earlier) {
+    return request instanceof Request.Run && earlier.code() == ErrorCode.OUTCOME_UNKNOWN
+        ? new KeystoneException(
+            ErrorCode.PARTLY_APPLIED,
+            "This statement was not run, since the one before it failed: " + earlier.getMessage())
+        : earlier;
+  }
+
+  private void fail(KeystoneException cause) {
+    KeystoneException failure = transaction == null ? cause : transaction.explain(cause);
+    if (unreported == null) {
       database.countError(failure.code());
     }
     endTransaction();
@@ -339,8 +309,6 @@ final class BoltSession {
       transaction.close();
       transaction = null;
       member.transactionEnded(loop.nowNanos() - beganNanos);
-      openResults.clear();
-      setAsideMemory.shrinkTo(0);
     }
   }
 }

@@ -36,6 +36,11 @@ final class Extras {
     return name;
   }
 
+  /** Whether a BEGIN only frames auto-commit statements. */
+  static boolean isImplicit(Map<String, @Nullable Object> extra) {
+    return extra.get("tx_type") instanceof String type && type.equalsIgnoreCase("IMPLICIT");
+  }
+
   static TransactionOptions options(Map<String, @Nullable Object> extra) {
     if (extra.isEmpty()) {
       return TransactionOptions.DEFAULT;

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A message from a client. */
 sealed interface Request {
+  int MAX_FREE_DEMAND_BYTES = 4096;
+
   record Hello(Map<String, @Nullable Object> extra) implements Request {}
 
   record Logon(Map<String, @Nullable Object> credentials) implements Request {}
@@ -59,12 +61,14 @@ sealed interface Request {
     try {
       long bytes = in.footprint();
       int fields = in.readStructureSize();
-      // A LOGOFF or a RESET must never be refused for lack of memory.
-      if (fields > 0) {
+      int tag = in.readTag();
+      // Nothing of these is kept. A LOGOFF, or a PULL after a commit, must never be refused.
+      boolean demand = tag == 0x2F || tag == 0x3F;
+      if (fields > 0 && !(demand && bytes <= MAX_FREE_DEMAND_BYTES)) {
         memory.charge(bytes);
         chargedBytes = bytes;
       }
-      Request request = decode(in, in.readTag(), fields);
+      Request request = decode(in, tag, fields);
       in.expectEnd();
       return new Charged(request, chargedBytes);
     } catch (KeystoneException e) {

@@ -1,5 +1,6 @@
 package keystone.proxy.bolt;
 
+import keystone.proxy.bolt.TransactionBlock.Mode;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Map;
@@ -22,47 +23,61 @@ import org.jspecify.annotations.Nullable;
  * statement must end before the next begins.
  */
 final class ResultStream implements RowSink {
+  /**
+   * What all the results of a {@link TransactionBlock} share.
+   *
+   * @param memory for rows that are set aside
+   */
+  record Outlet(
+      Conversation client,
+      Loop loop,
+      MemoryBudget.Account memory,
+      Warnings warnings,
+      String database) {}
+
   private final Conversation client;
   private final Transaction transaction;
   private final PreparedStatement statement;
+  private final Mode mode;
   private final long queryId;
   private final Loop loop;
   private final long startNanos;
   private final Warnings warnings;
+  private final String database;
   private final MemoryBudget.Account memory;
   private @Nullable ArrayDeque<@Nullable Object[]> setAside;
   private Summary summary = Summary.EMPTY;
   private long wantedRows;
   private boolean discarding;
 
-  /** An auto-commit statement has no query id. */
-  static final long AUTO_COMMIT = -1;
-
   ResultStream(
-      Conversation client,
+      Outlet outlet,
       Transaction transaction,
       PreparedStatement statement,
-      long queryId,
-      Loop loop,
-      MemoryBudget.Account memory,
-      Warnings warnings) {
-    this.warnings = warnings;
-    this.client = client;
+      Mode mode,
+      long queryId) {
+    this.client = outlet.client();
+    this.loop = outlet.loop();
+    this.memory = outlet.memory();
+    this.warnings = outlet.warnings();
+    this.database = outlet.database();
     this.transaction = transaction;
     this.statement = statement;
+    this.mode = mode;
     this.queryId = queryId;
-    this.loop = loop;
     this.startNanos = loop.nowNanos();
-    this.memory = memory;
+  }
+
+  Transaction transaction() {
+    return transaction;
   }
 
   /** Answers RUN, and runs the statement. Returns whether the client has had all of the result. */
-  boolean run(Map<String, @Nullable Object> parameters, String database) {
-    boolean autoCommit = queryId == AUTO_COMMIT;
+  boolean run(Map<String, @Nullable Object> parameters) {
     PackStreamWriter out = client.startSuccess(3);
     out.writeEntry("fields", statement.columns());
     out.writeEntry("t_first", 0L);
-    if (autoCommit) {
+    if (mode == Mode.AUTO_COMMIT) {
       out.writeEntry("db", database);
     } else {
       out.writeEntry("qid", queryId);
@@ -70,11 +85,11 @@ final class ResultStream implements RowSink {
     client.endSuccess();
     awaitDemand();
     summary =
-        autoCommit
-            ? transaction.runAndCommit(statement, parameters, this)
-            : transaction.run(statement, parameters, this);
+        mode == Mode.EXPLICIT
+            ? transaction.run(statement, parameters, this)
+            : transaction.runAndCommit(statement, parameters, this);
     if (setAside == null) {
-      sendSummary(database);
+      sendSummary();
     }
     return setAside == null;
   }
@@ -96,7 +111,7 @@ final class ResultStream implements RowSink {
   }
 
   /** Serves rows that were set aside. Returns whether the client has now had all of the result. */
-  boolean resume(Request.Demand demand, String database) {
+  boolean resume(Request.Demand demand) {
     accept(demand);
     while (setAside != null && !setAside.isEmpty()) {
       if (wantedRows == 0) {
@@ -105,7 +120,7 @@ final class ResultStream implements RowSink {
       }
       send(setAside.removeFirst());
     }
-    sendSummary(database);
+    sendSummary();
     return true;
   }
 
@@ -115,9 +130,9 @@ final class ResultStream implements RowSink {
         && (demand.queryId() == Request.Demand.LATEST || demand.queryId() == queryId)) {
       client.take();
       accept(demand);
-    } else if (next instanceof Request.Refused refused) {
+    } else if (next instanceof Request.Refused refused && mode != Mode.IMPLICIT) {
       throw refused.failure();
-    } else if (queryId == AUTO_COMMIT) {
+    } else if (mode == Mode.AUTO_COMMIT) {
       throw Request.invalid("The result of an auto-commit statement must be pulled or discarded");
     } else {
       setAside = new ArrayDeque<>();
@@ -134,6 +149,7 @@ final class ResultStream implements RowSink {
       wantedRows--;
     }
     if (!discarding) {
+      transaction.checkRights();
       client.record(transaction, values);
     }
   }
@@ -142,8 +158,8 @@ final class ResultStream implements RowSink {
     return statement.kind() == PreparedStatement.Kind.READ;
   }
 
-  private void sendSummary(String database) {
-    boolean autoCommit = queryId == AUTO_COMMIT;
+  private void sendSummary() {
+    boolean autoCommit = mode == Mode.AUTO_COMMIT;
     Map<Counter, Long> counters = summary.counters();
     PackStreamWriter out =
         client.startSuccess(
@@ -157,7 +173,7 @@ final class ResultStream implements RowSink {
     out.writeEntry("t_last", (loop.nowNanos() - startNanos) / 1_000_000);
     out.writeEntry("db", database);
     if (autoCommit) {
-      out.writeEntry("bookmark", BoltSession.bookmark(transaction));
+      out.writeEntry("bookmark", TransactionBlock.bookmark(transaction.version()));
     }
     if (!counters.isEmpty()) {
       out.writeString("stats");

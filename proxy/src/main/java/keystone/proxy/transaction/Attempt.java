@@ -1,5 +1,6 @@
 package keystone.proxy.transaction;
 
+import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
@@ -22,7 +23,7 @@ import keystone.model.column.VertexColumn;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.proxy.access.Identity;
-import keystone.proxy.access.Rights;
+import keystone.proxy.access.Clearance;
 import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.admission.TransactionMeter;
 import keystone.proxy.cluster.Snapshot;
@@ -69,12 +70,10 @@ final class Attempt implements Graph {
       Collections.newSetFromMap(new IdentityHashMap<>(1));
   private Catalog catalog;
 
-  /** Those of the running statement. The system's own work runs none. */
-  private Rights rights = Rights.ALL;
+  /** Null for the system's own work, which has every right. */
+  private @Nullable Caller caller;
 
-  /** The catalog that gave them, or null if they hold to the end. */
-  private @Nullable Catalog rightsAsOf;
-
+  private Clearance rights = new Clearance();
   private long statementMillis;
   private long chargedWriteBytes;
   private boolean hasRead;
@@ -121,9 +120,10 @@ final class Attempt implements Graph {
     return lifeline;
   }
 
-  /** Lets the running statement end with the rights that it has now. */
-  void keepRights() {
-    rightsAsOf = null;
+  /** Comes before any statement, and any read on a client's behalf. */
+  void actFor(Caller client) {
+    caller = client;
+    rights = client.rights().clearance;
   }
 
   Summary run(
@@ -132,8 +132,7 @@ final class Attempt implements Graph {
       long startMillis,
       RowSink sink) {
     statementMillis = startMillis;
-    rightsAsOf = lane.latestCatalog();
-    rights = Rights.of(identity, rightsAsOf);
+    reviewRights();
     switch (statement.kind()) {
       case READ, ADMINISTRATIVE -> {}
       case WRITE, READ_WRITE -> rights.require(User.Role.WRITE, "write");
@@ -151,7 +150,7 @@ final class Attempt implements Graph {
     if (changes.isEmpty()) {
       return changes;
     }
-    Rights.of(identity, lane.latestCatalog()).checkWrites(changes, catalog);
+    checkWrites(changes);
     requireFit(changes, MAX_COMMIT_BYTES, "A commit takes the transaction's changes to storage");
     long sizeBytes = writes.sizeBytes();
     StagedDelete.cancelFor(changes, this);
@@ -159,6 +158,12 @@ final class Attempt implements Graph {
       key.markUsed(this, lane.directory.latestMillis());
     }
     return writes.sizeBytes() == sizeBytes ? changes : writes.changes();
+  }
+
+  /** Throws unless the user's current rights cover these changes, and all that has been read. */
+  void checkWrites(List<Change> changes) {
+    reviewRights();
+    rights.checkWrites(changes, catalog);
   }
 
   /**
@@ -256,7 +261,7 @@ final class Attempt implements Graph {
             input,
             new FilteredFetch.View(lane.shared.outliers(), view, guess == Guess.KNOWN),
             asked -> lane.reads.open(view, spec, asked, own))
-        : lane.reads.open(view, spec, input, own);
+        : rights.narrowed(lane.reads.open(view, spec, input, own), spec, input.wanted());
   }
 
   @Override
@@ -351,7 +356,7 @@ final class Attempt implements Graph {
   @Override
   public Management management() {
     requireUpToDate();
-    return new ClientManagement(lane, this, identity, rights);
+    return new ClientManagement(lane, this, requireNonNull(caller));
   }
 
   @Override
@@ -414,10 +419,8 @@ final class Attempt implements Graph {
 
   /** A statement can run for minutes, and its user be dropped meanwhile. */
   private void reviewRights() {
-    Catalog latest = lane.latestCatalog();
-    if (rightsAsOf != null && rightsAsOf.version() != latest.version()) {
-      rightsAsOf = latest;
-      rights = Rights.of(identity, latest);
+    if (caller != null) {
+      caller.rights().review();
     }
   }
 

@@ -1,5 +1,6 @@
 package keystone.proxy.transaction;
 
+import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.function.Supplier;
 import keystone.model.catalog.User;
@@ -28,7 +29,8 @@ final class AttemptSeries {
   final Lifeline lifeline;
   final TransactionMeter meter;
   final Inputs inputs;
-  final History history = new History();
+  final History history;
+  final Caller caller;
   final PendingWrites pending;
   private final Lane lane;
   private final Identity identity;
@@ -50,6 +52,13 @@ final class AttemptSeries {
             ? lane.shared.limits().defaultTimeoutMillis()
             : options.timeoutMillis();
     this.lifeline = lane.watchdog.watch(timeoutMillis, this::releaseAll);
+    this.caller =
+        new Caller(
+            identity,
+            new RightsWatch(lane, lifeline, identity),
+            new AdministrativeCalls(readOnly),
+            new LastingEffects());
+    this.history = new History(caller.calls());
     this.pending = new PendingWrites(lane, lifeline);
     this.meter = lane.admission.open(identity.team(), lifeline);
   }
@@ -161,6 +170,7 @@ final class AttemptSeries {
     version = snapshot.version();
     Attempt latest =
         new Attempt(lane, snapshot, lifeline, new Inputs(lane), identity, meter::noteColdRead);
+    latest.actFor(caller);
     latest.view().willOnlyRead();
     return latest;
   }
@@ -193,9 +203,27 @@ final class AttemptSeries {
     return true;
   }
 
+  /** Whether a commit has anything to do. */
+  boolean hasChanges() {
+    return (attempt != null && !attempt.writes().isEmpty()) || caller.calls().holdsEdits();
+  }
+
   long publish() {
-    if (pending.areReady() || prepareWrites(current())) {
-      version = pending.publish();
+    // It may wait, and an early prepare lapse meanwhile.
+    caller.rights().review();
+    boolean writes = pending.areReady() || prepareWrites(current());
+    boolean edits = caller.calls().holdsEdits();
+    caller.calls().requireNoneLeftOut();
+    if (writes) {
+      // The prepare may have taken long.
+      requireNonNull(attempt).checkWrites(pending.changes());
+    }
+    if (writes || edits) {
+      version =
+          edits
+              ? new AccountCommit(lane, caller, current().catalog()).publish(pending, lifeline)
+              : pending.publish();
+      caller.effects().note(LastingEffects.Extent.COMMIT);
       releaseAll();
       meter.payForWrites();
     }
@@ -217,6 +245,7 @@ final class AttemptSeries {
   private Attempt begin(Snapshot snapshot, boolean isShort) {
     Attempt fresh = new Attempt(lane, snapshot, lifeline, inputs, identity, meter::noteColdRead);
     attempt = fresh;
+    fresh.actFor(caller);
     if (isShort) {
       fresh.makeShort();
     }

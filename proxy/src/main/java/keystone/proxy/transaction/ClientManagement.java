@@ -1,24 +1,28 @@
 package keystone.proxy.transaction;
 
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import keystone.cypher.ast.SchemaCommand;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.User;
+import keystone.proxy.access.AccountEdit;
 import keystone.proxy.access.Audit;
-import keystone.proxy.access.Identity;
-import keystone.proxy.access.Rights;
+import keystone.proxy.access.Clearance;
 import keystone.proxy.access.TeamChanges;
 import keystone.proxy.access.UserChanges;
+import keystone.proxy.transaction.LastingEffects.Extent;
 import keystone.query.graph.ExpiryChange;
+import keystone.query.graph.Footprint;
 import keystone.query.graph.Management;
 import keystone.query.graph.OpenTransaction;
 import keystone.query.graph.Teams;
 import keystone.query.graph.Users;
-import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.Accounts;
 
 /** A client's changes to the schema, users and teams, within its rights, and with an audit line. */
-record ClientManagement(Lane lane, Attempt attempt, Identity identity, Rights rights)
-    implements Management {
+record ClientManagement(Lane lane, Attempt attempt, Caller caller)
+    implements Management, AccountEdit.Holder {
 
   @Override
   public boolean changeSchema(SchemaCommand command) {
@@ -30,7 +34,8 @@ record ClientManagement(Lane lane, Attempt attempt, Identity identity, Rights ri
                   administration, new UniqueChanges(administration, lane.loop, attempt.lifeline()))
               .apply(command);
       if (changed) {
-        Audit.record(identity, "ran " + command);
+        caller.effects().note(Extent.SCHEMA_COMMAND);
+        Audit.record(caller.identity(), "ran " + command);
       }
       return changed;
     }
@@ -38,20 +43,19 @@ record ClientManagement(Lane lane, Attempt attempt, Identity identity, Rights ri
 
   @Override
   public void setTimeProperty(String type, String property, long recentWindow) {
-    rights.require(User.Role.ADMIN, "change the schema");
-    try (Administration administration = lane.administer()) {
-      administration.setTimeProperty(type, property, recentWindow);
-    }
-    Audit.record(identity, "set the time property of " + type + " to " + property);
+    changeAtOnce(
+        List.of("setTimeProperty", type, property, recentWindow),
+        "set the time property of " + type + " to " + property,
+        administration -> administration.setTimeProperty(type, property, recentWindow));
   }
 
   @Override
   public void changeExpiry(ExpiryChange change) {
-    rights.require(User.Role.ADMIN, "change the schema");
-    try (Administration administration = lane.administer()) {
-      new ExpiryChanges(administration, lane.loop, attempt.lifeline()).apply(change);
-    }
-    Audit.record(identity, "ran " + change);
+    changeAtOnce(
+        List.of(change),
+        "ran " + change,
+        administration ->
+            new ExpiryChanges(administration, lane.loop, attempt.lifeline()).apply(change));
   }
 
   @Override
@@ -61,37 +65,70 @@ record ClientManagement(Lane lane, Attempt attempt, Identity identity, Rights ri
 
   @Override
   public List<OpenTransaction> transactions() {
+    boolean all = rights().seesOthers();
     return lane.shared.roster().list().stream()
-        .filter(open -> rights.isAdmin() || open.user().equals(identity.user()))
+        .filter(open -> all || open.user().equals(caller.identity().user()))
         .toList();
   }
 
   @Override
   public boolean terminateTransaction(String id) {
-    boolean terminated =
-        transactions().stream().anyMatch(open -> open.id().equals(id))
-            && lane.shared.roster().terminate(id);
-    if (terminated) {
-      Audit.record(identity, "terminated the transaction " + id);
-    }
-    return terminated;
+    return once(
+        List.of("terminate", id),
+        () -> {
+          boolean terminated =
+              transactions().stream().anyMatch(open -> open.id().equals(id))
+                  && lane.shared.roster().terminate(id);
+          if (terminated) {
+            caller.effects().note(Extent.ADMINISTRATIVE_CALL);
+            Audit.record(caller.identity(), "terminated the transaction " + id);
+          }
+          return terminated;
+        });
   }
 
   @Override
   public Users users() {
-    return new UserChanges(identity, lane.latestCatalog(), lane.shared.workers(), this::change);
+    return new UserChanges(caller.identity(), rights(), lane.shared.workers(), this);
   }
 
   @Override
   public Teams teams() {
-    return new TeamChanges(identity, lane.latestCatalog(), this::change);
+    return new TeamChanges(caller.identity(), rights(), this);
   }
 
-  private void change(SessionCommand command) {
-    // A statement that changes its own user's password must not fail for that.
-    attempt.keepRights();
-    try (Administration administration = lane.administer()) {
-      administration.change(command);
-    }
+  @Override
+  public Accounts accounts() {
+    return caller.calls().accounts(attempt.catalog());
+  }
+
+  @Override
+  public void hold(List<?> call, Supplier<AccountEdit> edit) {
+    attempt.checkpoint();
+    attempt.charge(Footprint.of(call));
+    caller.calls().hold(call, edit, attempt.catalog());
+  }
+
+  private void changeAtOnce(List<?> call, String deed, Consumer<Administration> change) {
+    rights().require(User.Role.ADMIN, "change the schema");
+    Supplier<Boolean> changing =
+        () -> {
+          try (Administration administration = lane.administer()) {
+            change.accept(administration);
+          }
+          caller.effects().note(Extent.ADMINISTRATIVE_CALL);
+          return true;
+        };
+    once(call, () -> Audit.recording(caller.identity(), List.of(deed), changing));
+  }
+
+  private boolean once(List<?> call, Supplier<Boolean> action) {
+    attempt.checkpoint();
+    attempt.charge(Footprint.of(call.toString()));
+    return caller.calls().makeOnce(call, action);
+  }
+
+  private Clearance rights() {
+    return caller.rights().clearance;
   }
 }

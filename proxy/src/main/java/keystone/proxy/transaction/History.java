@@ -1,5 +1,6 @@
 package keystone.proxy.transaction;
 
+import keystone.proxy.transaction.AdministrativeCalls.Position;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -28,12 +29,23 @@ final class History {
       Map<String, @Nullable Object> parameters,
       long startMillis,
       List<@Nullable Object[]> rows,
-      Map<Counter, Long> counters) {}
+      Map<Counter, Long> counters,
+      Position callsFrom,
+      Position callsTo) {}
 
+  private final AdministrativeCalls calls;
   private final List<Step> steps = new ArrayList<>();
   private List<@Nullable Object[]> unfinishedRows = new ArrayList<>();
   private long rowBytes;
   private boolean lost;
+  private boolean hasReadGraph;
+
+  /** Set from a schema command until the next statement that reads the graph. */
+  private boolean replayPostponed;
+
+  History(AdministrativeCalls calls) {
+    this.calls = calls;
+  }
 
   /** A statement cannot be resumed, so none may be halfway through its rows. */
   boolean isReplayable() {
@@ -65,16 +77,54 @@ final class History {
       Map<String, @Nullable Object> parameters,
       long startMillis,
       Summary summary) {
+    calls.requireNoneLeftOut();
     if (!lost) {
-      steps.add(new Step(statement, parameters, startMillis, unfinishedRows, summary.counters()));
+      steps.add(
+          new Step(
+              statement,
+              parameters,
+              startMillis,
+              unfinishedRows,
+              summary.counters(),
+              calls.settled(),
+              calls.position()));
       unfinishedRows = new ArrayList<>();
     }
+    calls.settle();
+  }
+
+  /**
+   * A schema command moves the transaction to a later version. That matters only to what it has read
+   * of the graph, and only if it reads the graph again.
+   */
+  void addSchemaCommand() {
+    replayPostponed = true;
+  }
+
+  /** Returns whether the statement needs a new attempt, for the replay that was postponed. */
+  boolean beginStatement(PreparedStatement statement) {
+    if (!statement.readsGraph()) {
+      return false;
+    }
+    boolean due = replayPostponed;
+    if (due && lost && hasReadGraph) {
+      throw new KeystoneException(
+          ErrorCode.CONFLICT,
+          "A schema command moves a transaction to a later version, and what this one had read cannot be checked there");
+    }
+    if (due) {
+      steps.removeIf(step -> !step.statement().readsGraph());
+    }
+    replayPostponed = false;
+    hasReadGraph = true;
+    return due;
   }
 
   /** Runs every statement again, and throws a retryable error if any comes out differently. */
   void replay(Attempt attempt) {
-    for (Step step : steps) {
+    for (Step step : replayPostponed ? List.<Step>of() : steps) {
       Iterator<@Nullable Object[]> seen = step.rows().iterator();
+      calls.seek(step.callsFrom(), step.callsTo());
       Summary summary;
       try {
         summary =
@@ -91,7 +141,9 @@ final class History {
         throw isAboutTheData(e.code()) ? diverged() : e;
       }
       require(!seen.hasNext() && summary.counters().equals(step.counters()));
+      require(calls.position().equals(step.callsTo()));
     }
+    calls.restartStatement();
   }
 
   /** The statement succeeded before, so such an error only shows that the data has changed. */
@@ -102,7 +154,7 @@ final class History {
         && code != ErrorCode.INTERNAL;
   }
 
-  private static void require(boolean same) {
+  static void require(boolean same) {
     if (!same) {
       throw diverged();
     }

@@ -53,6 +53,9 @@ public final class Lane implements Database {
   final Outcomes outcomes = new Outcomes();
   final StatementHabits habits = new StatementHabits();
 
+  /** Every change of users that was acknowledged before this time has reached the process. */
+  long newsAskedNanos;
+
   /** What all the lanes of a process have in common. */
   record Shared(
       DirectoryHub hub,
@@ -79,6 +82,7 @@ public final class Lane implements Database {
     this.admission = new Admission(loop, shared.teams(), shared.limits().runningPerLoop());
     this.transactions = shared.roster().newPage(loop);
     this.slowLog = new SlowLog(loop);
+    this.newsAskedNanos = loop.nowNanos();
   }
 
   @Override

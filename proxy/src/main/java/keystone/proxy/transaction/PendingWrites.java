@@ -28,6 +28,7 @@ final class PendingWrites {
   private final Lifeline lifeline;
   private @Nullable Commit commit;
   private Loop.@Nullable Timer expiry;
+  private List<Change> changes = List.of();
   private long preparedChanges;
   private long schemaEdition;
   private boolean whole;
@@ -67,6 +68,7 @@ final class PendingWrites {
             attempt.premises(),
             lifeline);
     preparedChanges += changes.size();
+    this.changes = changes;
     whole = true;
   }
 
@@ -75,6 +77,15 @@ final class PendingWrites {
     if (commit != null && expiry == null) {
       expiry = lane.loop.schedule(MAX_LOCK_NANOS, this::abort);
     }
+  }
+
+  Commit prepared() {
+    return requireNonNull(commit);
+  }
+
+  /** Those of the latest prepare. */
+  List<Change> changes() {
+    return changes;
   }
 
   long publish() {
@@ -96,6 +107,7 @@ final class PendingWrites {
     }
     Commit taken = commit;
     commit = null;
+    changes = List.of();
     return taken;
   }
 }

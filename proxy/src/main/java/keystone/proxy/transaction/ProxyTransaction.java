@@ -1,5 +1,6 @@
 package keystone.proxy.transaction;
 
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -43,6 +44,7 @@ final class ProxyTransaction implements Transaction {
   private final long number;
   private String text = "";
   private @Nullable ProxyBatches batches;
+  private @Nullable KeystoneException explained;
   private boolean wroteData;
   private boolean changedSchema;
   private boolean closed;
@@ -73,7 +75,21 @@ final class ProxyTransaction implements Transaction {
   @Override
   public Summary run(
       PreparedStatement statement, Map<String, @Nullable Object> parameters, RowSink sink) {
+    return explaining(() -> runStatement(statement, parameters, sink));
+  }
+
+  @Override
+  public Summary runAndCommit(
+      PreparedStatement statement, Map<String, @Nullable Object> parameters, RowSink sink) {
+    return explaining(() -> runAlone(statement, parameters, sink));
+  }
+
+  private Summary runStatement(
+      PreparedStatement statement, Map<String, @Nullable Object> parameters, RowSink sink) {
     allow(statement.kind());
+    if (history.beginStatement(statement)) {
+      attempts.dropAttempt();
+    }
     boolean alone = earlyStart.beginStatement(text, statement.kind(), false);
     long startMillis = lane.loop.epochMillis();
     RowSink recording =
@@ -118,14 +134,14 @@ final class ProxyTransaction implements Transaction {
     if (statement.kind() == Kind.SCHEMA) {
       // It took effect at once, and a later statement must see it.
       attempts.dropAttempt();
+      history.addSchemaCommand();
     } else {
       history.addStatement(statement, parameters, startMillis, summary);
     }
     return summary;
   }
 
-  @Override
-  public Summary runAndCommit(
+  private Summary runAlone(
       PreparedStatement statement, Map<String, @Nullable Object> parameters, RowSink sink) {
     allow(statement.kind());
     earlyStart.beginStatement(text, statement.kind(), true);
@@ -169,18 +185,36 @@ final class ProxyTransaction implements Transaction {
           return result;
         });
     Summary whole = requireNonNull(attempts.begun()).completeStagedDeletes(summary);
-    deliverAfterCommit(rows, sink);
+    // The client may still be given up on, but must not be told that nothing was applied.
+    attempts.caller.effects().note(LastingEffects.Extent.COMMIT);
+    lifeline.setPastNoReturn(false);
+    rows.forEach(sink::row);
     return whole;
   }
 
   @Override
   public void commit() {
-    lifeline.check();
-    earlyStart.noteCommit();
-    Attempt attempt = attempts.begun();
-    if (attempt != null && !attempt.writes().isEmpty()) {
-      attempts.untilItHolds(attempts::publish);
+    explaining(() -> {
+      lifeline.check();
+      earlyStart.noteCommit();
+      return attempts.hasChanges() ? attempts.untilItHolds(attempts::publish) : version();
+    });
+  }
+
+  @Override
+  public void checkRights() {
+    attempts.caller.rights().review();
+  }
+
+  @Override
+  public KeystoneException explain(KeystoneException failure) {
+    if (!failure.equals(explained)) {
+      explained = attempts.caller.effects().explain(failure);
+      if (batches != null) {
+        explained = batches.report(explained);
+      }
     }
+    return requireNonNull(explained);
   }
 
   @Override
@@ -244,35 +278,31 @@ final class ProxyTransaction implements Transaction {
     }
     ProxyBatches own = new ProxyBatches(attempts, this::beginBatch);
     batches = own;
-    try {
-      return attempts.untilItHolds(() -> {
-        Attempt current = attempts.current();
-        current.view().willOnlyRead();
-        current.allowBatches(own);
-        return execute(current, statement, parameters, attempts.inputs.startMillis(), sink);
-      });
-    } catch (KeystoneException e) {
-      throw own.report(e);
-    }
+    return attempts.untilItHolds(() -> {
+      Attempt current = attempts.current();
+      current.view().willOnlyRead();
+      current.allowBatches(own);
+      Summary summary =
+          execute(current, statement, parameters, attempts.inputs.startMillis(), sink);
+      if (attempts.hasChanges()) {
+        // Of users and teams, by calls outside the batches.
+        attempts.publish();
+      }
+      return summary;
+    });
   }
 
-  /** The client may still be given up on, but must not be told that nothing was applied. */
-  private void deliverAfterCommit(List<@Nullable Object[]> rows, RowSink sink) {
-    lifeline.setPastNoReturn(false);
+  private <T> T explaining(Supplier<T> work) {
     try {
-      rows.forEach(sink::row);
+      return work.get();
     } catch (KeystoneException e) {
-      throw new KeystoneException(
-          ErrorCode.OUTCOME_UNKNOWN,
-          "The statement was committed, but its rows were not all read",
-          e);
+      throw explain(e);
     }
   }
 
   private void allow(Kind kind) {
     if (kind != Kind.READ && kind != Kind.ADMINISTRATIVE && options.readOnly()) {
-      throw new KeystoneException(
-          ErrorCode.ACCESS_MODE, "Writing in read access mode is not allowed");
+      throw writeInReadMode();
     }
     changedSchema = changedSchema || kind == Kind.SCHEMA;
     wroteData = wroteData || kind == Kind.WRITE || kind == Kind.READ_WRITE;
@@ -283,8 +313,14 @@ final class ProxyTransaction implements Transaction {
     }
   }
 
+  static KeystoneException writeInReadMode() {
+    return new KeystoneException(
+        ErrorCode.ACCESS_MODE, "Writing in read access mode is not allowed");
+  }
+
+  /** Whether it may leave something to commit. */
   private static boolean writes(PreparedStatement statement) {
-    return statement.kind() == Kind.WRITE || statement.kind() == Kind.READ_WRITE;
+    return statement.kind() != Kind.READ && statement.kind() != Kind.SCHEMA;
   }
 
   private Summary execute(

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>One fiber uses it, and its methods may block that fiber. Each reports failure as a {@link
  * KeystoneException}, after which the transaction can only be closed. Nothing was applied, unless
- * the code is {@link ErrorCode#OUTCOME_UNKNOWN}.
+ * the code is {@link ErrorCode#OUTCOME_UNKNOWN}, or the message says what stays.
  */
 public interface Transaction extends AutoCloseable {
   PreparedStatement prepare(String text);
@@ -31,6 +31,15 @@ public interface Transaction extends AutoCloseable {
 
   /** Commits. A conflict is replayed, and commits if all that the client has seen still holds. */
   void commit();
+
+  /** Comes before each row goes to the client. Throws if the user may no longer have it. */
+  void checkRights();
+
+  /**
+   * A failure as the client must hear it, given what has taken effect. Whoever reports one that
+   * arose elsewhere passes it through here. The transaction's own come back as they are.
+   */
+  KeystoneException explain(KeystoneException failure);
 
   /** The version that it committed at if it wrote, or else the one that it read, or else 0. */
   long version();

@@ -24,7 +24,7 @@ import keystone.wire.directory.KnownProxy.Standing;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stands in for the cluster. The statement {@code count} returns {@code $n} rows, {@code echo}
+ * Stands in for the cluster. The statement {@code count} returns {@code $n} rows, as does {@code write}, {@code echo}
  * returns {@code $n} itself and {@code repeat} a thousand of it, {@code fail} fails after {@code
  * $n} rows, {@code break} throws an {@link Error}, and {@code hang} never ends.
  */
@@ -33,6 +33,8 @@ final class CountingDatabase implements Database {
   long rowsProduced;
   int commits;
   int open;
+  boolean dropsUser;
+  TransactionOptions latestOptions = TransactionOptions.DEFAULT;
 
   /** Who began each transaction. */
   final List<String> users = new ArrayList<>();
@@ -55,6 +57,7 @@ final class CountingDatabase implements Database {
   @Override
   public Transaction begin(TransactionOptions options, Identity identity) {
     open++;
+    latestOptions = options;
     users.add(identity.user());
     return new Counting(watchdog.watch(Math.max(0, options.timeoutMillis()), () -> {}));
   }
@@ -74,7 +77,7 @@ final class CountingDatabase implements Database {
   private record Named(String text) implements PreparedStatement {
     @Override
     public Kind kind() {
-      return Kind.READ;
+      return text.equals("write") ? Kind.READ_WRITE : Kind.READ;
     }
 
     @Override
@@ -91,6 +94,7 @@ final class CountingDatabase implements Database {
 
   private final class Counting implements Transaction {
     private final Lifeline lifeline;
+    private boolean committed;
 
     Counting(Lifeline lifeline) {
       this.lifeline = lifeline;
@@ -99,7 +103,7 @@ final class CountingDatabase implements Database {
     @Override
     public PreparedStatement prepare(String text) {
       lifeline.check();
-      if (!List.of("count", "echo", "repeat", "fail", "break", "hang").contains(text)) {
+      if (!List.of("count", "write", "echo", "repeat", "fail", "break", "hang").contains(text)) {
         throw new KeystoneException(ErrorCode.SYNTAX, "unknown statement");
       }
       return new Named(text);
@@ -135,6 +139,9 @@ final class CountingDatabase implements Database {
     @Override
     public Summary runAndCommit(
         PreparedStatement statement, Map<String, @Nullable Object> parameters, RowSink sink) {
+      if (((Named) statement).kind() != PreparedStatement.Kind.READ) {
+        commit();
+      }
       return run(statement, parameters, sink);
     }
 
@@ -142,6 +149,19 @@ final class CountingDatabase implements Database {
     public void commit() {
       lifeline.check();
       commits++;
+      committed = true;
+    }
+
+    @Override
+    public void checkRights() {
+      if (dropsUser) {
+        throw new KeystoneException(ErrorCode.SIGN_IN_EXPIRED, "the user was dropped");
+      }
+    }
+
+    @Override
+    public KeystoneException explain(KeystoneException failure) {
+      return committed ? new KeystoneException(ErrorCode.OUTCOME_UNKNOWN, "committed") : failure;
     }
 
     @Override

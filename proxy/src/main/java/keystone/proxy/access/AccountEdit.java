@@ -1,0 +1,22 @@
+package keystone.proxy.access;
+
+import java.util.List;
+import java.util.function.Supplier;
+import keystone.wire.directory.Accounts;
+import keystone.wire.directory.SessionCommand;
+
+/**
+ * A change of a user or a team, which waits for its transaction's commit.
+ *
+ * @param deed for the audit
+ */
+public record AccountEdit(SessionCommand.AccountChange change, String deed) {
+  /** Where a transaction keeps its edits. */
+  public interface Holder {
+    /** The users and teams, with the edits so far. */
+    Accounts accounts();
+
+    /** Keeps the edit that a call asks for, or throws if the directory would refuse it. */
+    void hold(List<?> call, Supplier<AccountEdit> edit);
+  }
+}

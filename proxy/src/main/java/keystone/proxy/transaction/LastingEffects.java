@@ -1,0 +1,57 @@
+package keystone.proxy.transaction;
+
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+
+/** What a transaction has done that no failure undoes, so that no later failure denies it. */
+final class LastingEffects {
+  /** Each says more than those before it. */
+  enum Extent {
+    NONE,
+    SCHEMA_COMMAND,
+    ADMINISTRATIVE_CALL,
+    COMMIT
+  }
+
+  private Extent extent = Extent.NONE;
+
+  void note(Extent reached) {
+    extent = reached.compareTo(extent) > 0 ? reached : extent;
+  }
+
+  /** The failure as the client must hear it. */
+  KeystoneException explain(KeystoneException failure) {
+    if (failure.code() == ErrorCode.OUTCOME_UNKNOWN) {
+      return failure;
+    }
+    return
+        switch (extent) {
+          case NONE -> failure;
+          case SCHEMA_COMMAND ->
+              after(
+                  "Its schema commands have taken effect, and stay. The transaction then failed",
+                  isRetried(failure.code()) ? ErrorCode.PARTLY_APPLIED : failure.code(),
+                  failure);
+          case ADMINISTRATIVE_CALL ->
+              after(
+                  "An administrative call has taken effect, and stays. The transaction then failed",
+                  ErrorCode.PARTLY_APPLIED,
+                  failure);
+          case COMMIT ->
+              after(
+                  "The statement was committed, but its result was not all delivered",
+                  ErrorCode.OUTCOME_UNKNOWN,
+                  failure);
+        };
+  }
+
+  private static boolean isRetried(ErrorCode code) {
+    return code.isTransient() || code == ErrorCode.SIGN_IN_EXPIRED;
+  }
+
+  private static KeystoneException after(String what, ErrorCode code, KeystoneException failure) {
+    String reason =
+        failure.getMessage().replaceAll("[.;,] (Nothing was applied|retry|and was rolled back).*", "");
+    return new KeystoneException(code, what + ": " + reason, failure);
+  }
+}

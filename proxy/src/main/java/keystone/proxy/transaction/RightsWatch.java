@@ -1,0 +1,70 @@
+package keystone.proxy.transaction;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.Objects;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.User;
+import keystone.proxy.access.Clearance;
+import keystone.proxy.access.Identity;
+import keystone.proxy.access.Rights;
+import keystone.proxy.waiting.Lifeline;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps an open transaction's {@link Clearance} up to date. It goes by how old the proxy's news is,
+ * and not by its ticks, since a proxy that was paused or is cut off has heard none.
+ */
+final class RightsWatch {
+  /** A change of a user is promised to reach open transactions within 200 ms. */
+  private static final long MAX_AGE_NANOS = MILLISECONDS.toNanos(150);
+
+  final Clearance clearance = new Clearance();
+  private final Lane lane;
+  private final Lifeline lifeline;
+  private final Identity identity;
+  private final boolean signedIn;
+  private long heardNanos;
+  private long catalogVersion = -1;
+  private boolean changedUsers;
+  private @Nullable User userAsLeft;
+
+  /** Every earlier change comes with the transaction's snapshot. */
+  RightsWatch(Lane lane, Lifeline lifeline, Identity identity) {
+    this.lane = lane;
+    this.lifeline = lifeline;
+    this.identity = identity;
+    this.signedIn = !identity.equals(Identity.ANONYMOUS);
+    this.heardNanos = lifeline.startNanos();
+  }
+
+  /** Throws unless the user may still do all that the transaction has done. It may block. */
+  void review() {
+    if (signedIn) {
+      awaitNews();
+    }
+    Catalog latest = lane.directory.latestImage().catalog();
+    if (latest.version() != catalogVersion) {
+      if (!changedUsers || !Objects.equals(latest.user(identity.user()), userAsLeft)) {
+        clearance.renew(Rights.of(identity, latest), latest);
+      }
+      catalogVersion = latest.version();
+    }
+  }
+
+  /** The transaction has committed changes of users. Those do not keep it from its own rows. */
+  void excuse(@Nullable User ownUser) {
+    changedUsers = true;
+    userAsLeft = ownUser;
+  }
+
+  private void awaitNews() {
+    long nowNanos = lane.loop.nowNanos();
+    if (nowNanos - heardNanos > MAX_AGE_NANOS && nowNanos - lane.newsAskedNanos > MAX_AGE_NANOS) {
+      lane.directory.awaitSnapshot(lifeline).release();
+      lane.newsAskedNanos = nowNanos;
+      // Not the time of asking, or a distant directory would leave no time for work.
+      heardNanos = lane.loop.nowNanos();
+    }
+  }
+}
