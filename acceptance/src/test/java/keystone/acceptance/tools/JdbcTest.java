@@ -1,5 +1,6 @@
 package keystone.acceptance.tools;
 
+import java.sql.Statement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
@@ -49,6 +50,34 @@ class JdbcTest {
         statement.setLong(1, 1);
         assertThat(column(statement.executeQuery(), "serial")).containsExactly("a");
       }
+    }
+  }
+
+  @Test
+  void anAutoCommitStatementHasCommittedWhenItReturns() throws SQLException {
+    String count = "MATCH (n:Note) RETURN count(n)";
+    try (Connection connection =
+            DriverManager.getConnection("jdbc:neo4j://127.0.0.1:" + CLUSTER.port());
+        Statement statement = connection.createStatement()) {
+      try (ResultSet rows =
+          statement.executeQuery("UNWIND range(1, 3000) AS i CREATE (:Note) RETURN i")) {
+        assertThat(rows.next()).isTrue();
+        assertThat(CLUSTER.query(count).getFirst().get(0).asInt()).isEqualTo(3000);
+      }
+      statement.executeUpdate("MATCH (n:Note) CALL (n) { DELETE n } IN TRANSACTIONS");
+      try (PreparedStatement batch = connection.prepareStatement("CREATE (:Note {v: $1})")) {
+        for (int value = 0; value < 3; value++) {
+          batch.setInt(1, value);
+          batch.addBatch();
+        }
+        batch.executeBatch();
+      }
+      assertThat(CLUSTER.query(count).getFirst().get(0).asInt()).isEqualTo(3);
+
+      connection.setAutoCommit(false);
+      statement.executeUpdate("CREATE (:Note)");
+      connection.rollback();
+      assertThat(CLUSTER.query(count).getFirst().get(0).asInt()).isEqualTo(3);
     }
   }
 

@@ -104,6 +104,14 @@ class BoltSessionTest {
   }
 
   @Test
+  void rowsSetAsideAreNotSentToAUserWhoWasDropped() {
+    client.add(BEGIN, Map.of()).run("count", 3L).pull(1).run("echo", "b").pull(-1).exchange();
+    client.database.dropsUser = true;
+    assertThat(client.add(PULL, Map.of("n", -1L, "qid", 0L)).briefly())
+        .containsExactly("AuthorizationExpired");
+  }
+
+  @Test
   void resetInterruptsARunningStatement() {
     assertThat(client.run("hang", 0L).pull(-1).run("count", 1L).pull(-1).briefly()).isEmpty();
     assertThat(client.add(RESET).briefly())

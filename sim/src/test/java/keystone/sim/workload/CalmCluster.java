@@ -1,5 +1,8 @@
 package keystone.sim.workload;
 
+import keystone.proxy.access.Identity;
+import keystone.model.catalog.User;
+import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -113,10 +116,31 @@ final class CalmCluster {
 
   <T> CompletableFuture<T> start(
       int proxy, TransactionOptions options, Function<Transaction, T> work) {
+    return start(proxy, Identity.ANONYMOUS, options, work);
+  }
+
+  /** As a user would be who signed in now. */
+  Identity identityOf(String name) {
+    User user = requireNonNull(catalog().user(name));
+    return new Identity(name, user.team(), user.passwordHash());
+  }
+
+  /** Runs an auto-commit statement as a user, and returns its rows as text. */
+  String run(int proxy, Identity identity, String statement) {
+    return await(
+        start(
+            proxy,
+            identity,
+            TransactionOptions.DEFAULT,
+            transaction -> autoCommit(transaction, statement, Map.of())));
+  }
+
+  <T> CompletableFuture<T> start(
+      int proxy, Identity identity, TransactionOptions options, Function<Transaction, T> work) {
     return Fiber.submit(
         processes.get(proxy),
         () -> {
-          try (Transaction transaction = databases.get(proxy).begin(options)) {
+          try (Transaction transaction = databases.get(proxy).begin(options, identity)) {
             return work.apply(transaction);
           }
         });

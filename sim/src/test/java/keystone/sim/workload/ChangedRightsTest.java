@@ -1,0 +1,121 @@
+package keystone.sim.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import keystone.proxy.access.Identity;
+import keystone.proxy.transaction.Transaction;
+import keystone.runtime.Fiber;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Proxy 0 changes a user, who has a transaction open on proxy 1, which is otherwise idle. */
+final class ChangedRightsTest {
+  private static final Duration PROMISE = Duration.ofMillis(200);
+  private static final String SECRETS = "MATCH (s:Secret) RETURN s.v";
+
+  private final CalmCluster cluster = new CalmCluster(4);
+  private Identity root = Identity.ANONYMOUS;
+
+  @BeforeEach
+  void load() {
+    run("CREATE (:Secret {v: 1})-[:KNOWS]->(:Secret {v: 2}), (:Note)");
+    run("CALL keystone.setUser('root', {password: 'root-secret', role: 'admin'})");
+    root = cluster.identityOf("root");
+    run("CALL keystone.setUser('ana', {password: 'ana-secret', role: 'write'})");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "dropUser('ana') | SIGN_IN_EXPIRED",
+        "setUser('ana', {role: 'read'}) | FORBIDDEN",
+        "setUser('ana', {labels: ['Secret']}) | FORBIDDEN",
+        "setUser('ana', {labels: ['Note']}) | ok"
+      })
+  void aCommitNeedsTheRightsOfItsTime(String change, String outcome) {
+    OpenTransaction open = begin();
+    open.run("CREATE (:Note)");
+    change(change);
+    assertThat(open.commit()).startsWith(outcome);
+    assertThat(run("MATCH (n:Note) RETURN count(n)")).isEqualTo(outcome.equals("ok") ? "[2]" : "[1]");
+  }
+
+  @Test
+  void aProxyThatWasCutOffAsksBeforeItCommits() {
+    OpenTransaction open = begin();
+    open.run("CREATE (:Note)");
+    cluster.losesTicks = true;
+    change("dropUser('ana')");
+    CompletableFuture<String> commit = open.startCommit();
+    cluster.simulation.runFor(PROMISE);
+    cluster.losesTicks = false;
+    assertThat(cluster.await(commit)).startsWith("SIGN_IN_EXPIRED");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "dropUser('ana') | SIGN_IN_EXPIRED",
+        "setUser('ana', {labels: ['Note']}) | FORBIDDEN",
+        "setUser('ana', {types: []}) | FORBIDDEN",
+        "setUser('ana', {labels: ['Secret'], types: ['KNOWS'], role: 'read'}) | ok"
+      })
+  void rowsThatWereReadAlreadyNeedTheRightsToo(String change, String outcome) {
+    OpenTransaction open = begin();
+    open.run("MATCH (:Secret)-[:KNOWS]->(s:Secret) RETURN s.v");
+    change(change);
+    assertThat(cluster.await(open.start(ChangedRightsTest::pull))).startsWith(outcome);
+  }
+
+  @Test
+  void aNewPasswordOfItsOwnExcusesNoOtherChange() {
+    CompletableFuture<Boolean> dropped = new CompletableFuture<>();
+    int[] rows = {0};
+    String text = "CALL keystone.setUser('ana', {password: 'another secret'}) " + SECRETS;
+    CompletableFuture<String> outcome =
+        begin()
+            .start(transaction -> {
+              transaction.runAndCommit(
+                  transaction.prepare(text),
+                  Map.of(),
+                  _ -> {
+                    transaction.checkRights();
+                    rows[0]++;
+                    Fiber.await(dropped);
+                  });
+              return "ok";
+            });
+    cluster.runUntil(() -> rows[0] == 1);
+    change("dropUser('ana')");
+    dropped.complete(true);
+    assertThat(cluster.await(outcome)).startsWith("OUTCOME_UNKNOWN: The statement was committed");
+    assertThat(rows[0]).isOne();
+  }
+
+  private static String pull(Transaction transaction) {
+    transaction.checkRights();
+    return "ok";
+  }
+
+  private void change(String call) {
+    run("CALL keystone." + call);
+    cluster.simulation.runFor(PROMISE);
+  }
+
+  private OpenTransaction begin() {
+    return new OpenTransaction(cluster, 1, cluster.identityOf("ana"));
+  }
+
+  private String run(String statement) {
+    return cluster.run(0, root, statement);
+  }
+}
