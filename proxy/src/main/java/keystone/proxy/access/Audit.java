@@ -1,9 +1,9 @@
 package keystone.proxy.access;
 
-import keystone.model.KeystoneException;
-import keystone.model.ErrorCode;
-import java.util.function.Supplier;
 import java.util.List;
+import java.util.function.Supplier;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,17 +1,17 @@
 package keystone.proxy.access;
 
-import keystone.query.graph.Read;
-import keystone.model.read.Wanted;
-import keystone.model.column.VertexSet;
-import org.jspecify.annotations.Nullable;
 import java.util.BitSet;
 import java.util.List;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.User;
 import keystone.model.change.Change;
 import keystone.model.column.VertexColumn;
+import keystone.model.column.VertexSet;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
+import keystone.model.read.Wanted;
+import keystone.query.graph.Read;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A transaction's rights, and all that it has needed them for, so that other rights can be held

@@ -1,6 +1,5 @@
 package keystone.proxy.bolt;
 
-import keystone.proxy.bolt.TransactionBlock.Mode;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -10,6 +9,7 @@ import keystone.model.RedactedFailure;
 import keystone.proxy.access.Identity;
 import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.admission.TeamAccount;
+import keystone.proxy.bolt.TransactionBlock.Mode;
 import keystone.proxy.transaction.Database;
 import keystone.proxy.transaction.TransactionOptions;
 import keystone.runtime.Build;

@@ -1,10 +1,10 @@
 package keystone.proxy.bolt;
 
-import keystone.proxy.bolt.TransactionBlock.Mode;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Map;
 import keystone.proxy.admission.MemoryBudget;
+import keystone.proxy.bolt.TransactionBlock.Mode;
 import keystone.proxy.packstream.PackStreamWriter;
 import keystone.proxy.transaction.Transaction;
 import keystone.query.PreparedStatement;

@@ -1,6 +1,7 @@
 package keystone.proxy.transaction;
 
 import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
@@ -22,8 +23,8 @@ import keystone.model.change.Premise;
 import keystone.model.column.VertexColumn;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
-import keystone.proxy.access.Identity;
 import keystone.proxy.access.Clearance;
+import keystone.proxy.access.Identity;
 import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.admission.TransactionMeter;
 import keystone.proxy.cluster.Snapshot;

@@ -1,6 +1,7 @@
 package keystone.proxy.transaction;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.function.Supplier;
 import keystone.model.catalog.User;

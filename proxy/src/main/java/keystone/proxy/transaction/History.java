@@ -1,6 +1,5 @@
 package keystone.proxy.transaction;
 
-import keystone.proxy.transaction.AdministrativeCalls.Position;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.proxy.transaction.AdministrativeCalls.Position;
 import keystone.query.PreparedStatement;
 import keystone.query.graph.Footprint;
 import keystone.query.result.Counter;
@@ -94,8 +94,8 @@ final class History {
   }
 
   /**
-   * A schema command moves the transaction to a later version. That matters only to what it has read
-   * of the graph, and only if it reads the graph again.
+   * A schema command moves the transaction to a later version. That matters only to what it has
+   * read of the graph, and only if it reads the graph again.
    */
   void addSchemaCommand() {
     replayPostponed = true;

@@ -24,25 +24,24 @@ final class LastingEffects {
     if (failure.code() == ErrorCode.OUTCOME_UNKNOWN) {
       return failure;
     }
-    return
-        switch (extent) {
-          case NONE -> failure;
-          case SCHEMA_COMMAND ->
-              after(
-                  "Its schema commands have taken effect, and stay. The transaction then failed",
-                  isRetried(failure.code()) ? ErrorCode.PARTLY_APPLIED : failure.code(),
-                  failure);
-          case ADMINISTRATIVE_CALL ->
-              after(
-                  "An administrative call has taken effect, and stays. The transaction then failed",
-                  ErrorCode.PARTLY_APPLIED,
-                  failure);
-          case COMMIT ->
-              after(
-                  "The statement was committed, but its result was not all delivered",
-                  ErrorCode.OUTCOME_UNKNOWN,
-                  failure);
-        };
+    return switch (extent) {
+      case NONE -> failure;
+      case SCHEMA_COMMAND ->
+          after(
+              "Its schema commands have taken effect, and stay. The transaction then failed",
+              isRetried(failure.code()) ? ErrorCode.PARTLY_APPLIED : failure.code(),
+              failure);
+      case ADMINISTRATIVE_CALL ->
+          after(
+              "An administrative call has taken effect, and stays. The transaction then failed",
+              ErrorCode.PARTLY_APPLIED,
+              failure);
+      case COMMIT ->
+          after(
+              "The statement was committed, but its result was not all delivered",
+              ErrorCode.OUTCOME_UNKNOWN,
+              failure);
+    };
   }
 
   private static boolean isRetried(ErrorCode code) {
@@ -51,7 +50,9 @@ final class LastingEffects {
 
   private static KeystoneException after(String what, ErrorCode code, KeystoneException failure) {
     String reason =
-        failure.getMessage().replaceAll("[.;,] (Nothing was applied|retry|and was rolled back).*", "");
+        failure
+            .getMessage()
+            .replaceAll("[.;,] (Nothing was applied|retry|and was rolled back).*", "");
     return new KeystoneException(code, what + ": " + reason, failure);
   }
 }

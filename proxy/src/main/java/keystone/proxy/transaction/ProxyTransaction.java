@@ -1,6 +1,5 @@
 package keystone.proxy.transaction;
 
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.proxy.access.Identity;

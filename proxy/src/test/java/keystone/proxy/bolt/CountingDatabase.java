@@ -24,9 +24,9 @@ import keystone.wire.directory.KnownProxy.Standing;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stands in for the cluster. The statement {@code count} returns {@code $n} rows, as does {@code write}, {@code echo}
- * returns {@code $n} itself and {@code repeat} a thousand of it, {@code fail} fails after {@code
- * $n} rows, {@code break} throws an {@link Error}, and {@code hang} never ends.
+ * Stands in for the cluster. The statement {@code count} returns {@code $n} rows, as does {@code
+ * write}, {@code echo} returns {@code $n} itself and {@code repeat} a thousand of it, {@code fail}
+ * fails after {@code $n} rows, {@code break} throws an {@link Error}, and {@code hang} never ends.
  */
 final class CountingDatabase implements Database {
   private final Watchdog watchdog;

@@ -23,7 +23,8 @@ final class AdministrativeCallTest {
   private static final String ADD_ANA = "CALL keystone.setUser('ana', {password: 'ana-secret'})";
   private static final String USERS = "CALL keystone.users() YIELD user RETURN user";
   private static final String SHARE = "CALL keystone.teams() YIELD share RETURN share";
-  private static final String DAYS = "CALL keystone.retentions() YIELD retention AS r RETURN r.days";
+  private static final String DAYS =
+      "CALL keystone.retentions() YIELD retention AS r RETURN r.days";
 
   private final CalmCluster cluster = new CalmCluster(4);
   private Identity root = Identity.ANONYMOUS;
@@ -32,7 +33,8 @@ final class AdministrativeCallTest {
   void load() {
     run("CREATE CONSTRAINT FOR (c:Counter) REQUIRE c.id IS UNIQUE");
     run("CREATE (:Counter {id: 1, n: 0})");
-    assertThat(run("CALL keystone.setUser('root', {password: 'root-secret', role: 'admin'}) RETURN 1"))
+    assertThat(
+            run("CALL keystone.setUser('root', {password: 'root-secret', role: 'admin'}) RETURN 1"))
         .isEqualTo("[1]");
     root = cluster.identityOf("root");
   }
@@ -99,7 +101,9 @@ final class AdministrativeCallTest {
     CompletableFuture<String> other = start(1, "CALL keystone.setTeam('root', {names: 9})");
     CompletableFuture<String> third = start(1, "CALL keystone.setTeam('root', {coldReads: 3})");
     cluster.await(CompletableFuture.allOf(one, other, third).thenApply(_ -> true));
-    assertThat(run("CALL keystone.teams() YIELD share, names, coldReads RETURN share, names, coldReads"))
+    assertThat(
+            run(
+                "CALL keystone.teams() YIELD share, names, coldReads RETURN share, names, coldReads"))
         .isEqualTo("[5, 9, 3]");
     assertThat(run(COUNTED)).isEqualTo("[1]");
   }

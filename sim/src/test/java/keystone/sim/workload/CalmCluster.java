@@ -1,8 +1,7 @@
 package keystone.sim.workload;
 
-import keystone.proxy.access.Identity;
-import keystone.model.catalog.User;
 import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,7 +15,9 @@ import java.util.function.Predicate;
 import keystone.directory.client.ProxySession;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CommonValue;
+import keystone.model.catalog.User;
 import keystone.node.replica.NodeSettings;
+import keystone.proxy.access.Identity;
 import keystone.proxy.transaction.Administration;
 import keystone.proxy.transaction.Database;
 import keystone.proxy.transaction.Lane;

@@ -44,7 +44,8 @@ final class ChangedRightsTest {
     open.run("CREATE (:Note)");
     change(change);
     assertThat(open.commit()).startsWith(outcome);
-    assertThat(run("MATCH (n:Note) RETURN count(n)")).isEqualTo(outcome.equals("ok") ? "[2]" : "[1]");
+    assertThat(run("MATCH (n:Note) RETURN count(n)"))
+        .isEqualTo(outcome.equals("ok") ? "[2]" : "[1]");
   }
 
   @Test

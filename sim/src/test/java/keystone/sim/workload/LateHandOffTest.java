@@ -40,9 +40,7 @@ final class LateHandOffTest {
     CompletableFuture<?> first =
         start(transaction ->
             transaction.runAndCommit(
-                transaction.prepare("RETURN 1"),
-                Map.of(),
-                _ -> Fiber.await(heard)));
+                transaction.prepare("RETURN 1"), Map.of(), _ -> Fiber.await(heard)));
     cluster.simulation.runFor(Duration.ofMillis(20));
 
     thread.lagNanos = MILLISECONDS.toNanos(1000);
@@ -59,7 +57,7 @@ final class LateHandOffTest {
             () -> {
               thread.lagNanos = 0;
               lane.administer().catalog();
- return heard.complete(true);
+              return heard.complete(true);
             }));
 
     cluster.await(first);

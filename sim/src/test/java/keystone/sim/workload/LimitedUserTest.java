@@ -77,7 +77,8 @@ final class LimitedUserTest {
   }
 
   /** A forbidden edge has the weight 99, on which one of the statements' tests fails. */
-  private static void load(CalmCluster cluster, int seed, List<String> labels, List<String> types, boolean all) {
+  private static void load(
+      CalmCluster cluster, int seed, List<String> labels, List<String> types, boolean all) {
     Random random = new Random(seed);
     cluster.run(0, "CREATE CONSTRAINT FOR (n:Account) REQUIRE n.id IS UNIQUE");
     cluster.run(0, "CREATE CONSTRAINT FOR (n:Person) REQUIRE n.id IS UNIQUE");
