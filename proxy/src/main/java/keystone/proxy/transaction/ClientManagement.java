@@ -1,7 +1,7 @@
 package keystone.proxy.transaction;
 
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import keystone.cypher.ast.SchemaCommand;
 import keystone.model.catalog.Catalog;
@@ -46,7 +46,10 @@ record ClientManagement(Lane lane, Attempt attempt, Caller caller)
     changeAtOnce(
         List.of("setTimeProperty", type, property, recentWindow),
         "set the time property of " + type + " to " + property,
-        administration -> administration.setTimeProperty(type, property, recentWindow));
+        administration -> {
+          administration.setTimeProperty(type, property, recentWindow);
+          return () -> {};
+        });
   }
 
   @Override
@@ -109,17 +112,21 @@ record ClientManagement(Lane lane, Attempt attempt, Caller caller)
     caller.calls().hold(call, edit, attempt.catalog());
   }
 
-  private void changeAtOnce(List<?> call, String deed, Consumer<Administration> change) {
+  /** The change returns what is left to wait for once it has been made. */
+  private void changeAtOnce(List<?> call, String deed, Function<Administration, Runnable> change) {
     rights().require(User.Role.ADMIN, "change the schema");
-    Supplier<Boolean> changing =
+    once(
+        call,
         () -> {
           try (Administration administration = lane.administer()) {
-            change.accept(administration);
+            Runnable rest =
+                Audit.recording(
+                    caller.identity(), List.of(deed), () -> change.apply(administration));
+            caller.effects().note(Extent.ADMINISTRATIVE_CALL);
+            rest.run();
+            return true;
           }
-          caller.effects().note(Extent.ADMINISTRATIVE_CALL);
-          return true;
-        };
-    once(call, () -> Audit.recording(caller.identity(), List.of(deed), changing));
+        });
   }
 
   private boolean once(List<?> call, Supplier<Boolean> action) {

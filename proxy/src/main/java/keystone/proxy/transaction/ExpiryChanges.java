@@ -33,13 +33,17 @@ record ExpiryChanges(Administration administration, Loop loop, Lifeline lifeline
   private static final Limit ONE = new Limit(1, Limit.ANY_ORDER, false);
   private static final Projection IDS = new Projection(false, true, new int[0], false, false);
 
-  void apply(ExpiryChange change) {
+  /** Makes the change, and returns the wait for its first cutoff, which cannot fail. */
+  Runnable apply(ExpiryChange change) {
     Catalog catalog =
         administration.createTokens(List.of(), List.of(change.type()), List.of(change.property()));
     int type = catalog.types().token(change.type());
     int property = catalog.properties().token(change.property());
     switch (change) {
-      case ExpiryChange.Retain retain -> retain(retain, type, property);
+      case ExpiryChange.Retain retain -> {
+        Retention declared = retain(retain, type, property);
+        return () -> awaitFirstCutoff(type, declared);
+      }
       case ExpiryChange.Stop _ ->
           administration.set(new SessionCommand.SetRetention(type, property, null));
       case ExpiryChange.BeforeInteger before ->
@@ -47,6 +51,7 @@ record ExpiryChanges(Administration administration, Loop loop, Lifeline lifeline
       case ExpiryChange.BeforeDateTime before ->
           expire(new Expiry(type, property, Expiry.NEVER, pastSeconds(before.time())));
     }
+    return () -> {};
   }
 
   private void expire(Expiry expiry) {
@@ -71,7 +76,7 @@ record ExpiryChanges(Administration administration, Loop loop, Lifeline lifeline
     }
   }
 
-  private void retain(ExpiryChange.Retain retain, int type, int property) {
+  private Retention retain(ExpiryChange.Retain retain, int type, int property) {
     ClusterTime now = administration.time();
     Retention retention = Retention.declared(retain.seconds(), retain.unit(), now.agreedSeconds());
     Expiry atMost = retention.movedAt(now.membersSeconds()).expiry(type, property);
@@ -82,9 +87,17 @@ record ExpiryChanges(Administration administration, Loop loop, Lifeline lifeline
               .formatted(retain.type()));
     }
     administration.set(new SessionCommand.SetRetention(type, property, retention));
-    // The first cutoff comes from the directory's clock, usually within a tenth of a second.
-    for (int i = 0; i < POLLS && isUnmoved(type, retention); i++) {
-      lifeline.sleep(POLL_NANOS);
+    return retention;
+  }
+
+  /** It comes from the directory's clock, usually within a tenth of a second. */
+  private void awaitFirstCutoff(int type, Retention declared) {
+    try {
+      for (int i = 0; i < POLLS && isUnmoved(type, declared); i++) {
+        lifeline.sleep(POLL_NANOS);
+      }
+    } catch (KeystoneException _) {
+      // The retention stands, and its cutoff comes all the same.
     }
   }
 
