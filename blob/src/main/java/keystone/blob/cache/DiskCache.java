@@ -275,9 +275,8 @@ public final class DiskCache extends ForwardingBlobStore implements CachingBlobS
 
   @Override
   public CompletableFuture<Void> scrub() {
-    return recovered
-        .thenComposeAsync(_ -> Fiber.submit(loop, regions::scrub), loop)
-        .thenCompose(deleted -> deleted);
+    return recovered.thenComposeAsync(
+        _ -> Fiber.submit(loop, regions::scrub).thenAccept(_ -> {}), loop);
   }
 
   @Override

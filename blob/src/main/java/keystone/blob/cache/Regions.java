@@ -2,12 +2,15 @@ package keystone.blob.cache;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -141,30 +144,56 @@ final class Regions {
   }
 
   /**
-   * Overwrites the copies that are out of use, a file at a time, and returns what completes once
-   * the freed files are gone too. Call it on a fiber of the loop.
+   * Overwrites the copies that are out of use, a file at a time, and deletes every file that is not
+   * in use, whatever became of earlier tries. Call it on a fiber of the loop.
    */
-  CompletableFuture<Void> scrub() {
+  boolean scrub() {
     filling.clear();
     for (Region region : List.copyOf(regions)) {
       while (!isIdle(region)) {
         Fiber.sleep(TimeUnit.MILLISECONDS.toNanos(10));
       }
-      BitSet stale = region.stalePages();
-      if (!stale.isEmpty() && region.livePages > 0 && regions.contains(region)) {
-        region.writesInFlight++;
-        try {
-          RegionFile file = Fiber.await(region.file);
-          Fiber.await(onDisk(() -> file.blank(stale)));
-          region.blank.or(stale);
-        } finally {
-          region.writesInFlight--;
-        }
-      } else if (region.livePages == 0 && regions.contains(region)) {
+      if (regions.contains(region)
+          && (region.livePages == 0 || !blankStalePages(region))
+          && regions.contains(region)) {
         free(region);
       }
     }
-    return deletions;
+    Fiber.await(deletions);
+    Set<String> unused = new TreeSet<>(Fiber.await(onDisk(this::listFiles)));
+    regions.forEach(region -> unused.remove(RegionFile.fileName(region.id)));
+    for (String name : unused) {
+      Fiber.await(onDisk(() -> delete(name)));
+    }
+    return true;
+  }
+
+  /** Returns false if the file cannot be written. */
+  private boolean blankStalePages(Region region) {
+    BitSet stale = region.stalePages();
+    if (stale.isEmpty()) {
+      return true;
+    }
+    region.writesInFlight++;
+    try {
+      RegionFile file = Fiber.await(region.file);
+      Fiber.await(onDisk(() -> file.blank(stale)));
+      region.blank.or(stale);
+      return true;
+    } catch (RuntimeException e) {
+      LOG.warn("Cannot overwrite part of a file of the disk cache, so it goes: {}", e.toString());
+      return false;
+    } finally {
+      region.writesInFlight--;
+    }
+  }
+
+  private List<String> listFiles() throws IOException {
+    try {
+      return disk.list();
+    } catch (NoSuchFileException _) {
+      return List.of();
+    }
   }
 
   /** Halves every file's count of hits, so that old use is forgotten. */
@@ -203,19 +232,27 @@ final class Regions {
         onEvicted.accept(copy.object());
       }
     }
+    // A scrub finds what this leaves behind.
     CompletableFuture<Boolean> deleted =
-        region.file.thenCompose(file -> onDisk(() -> delete(file)));
+        region
+            .file
+            .thenCompose(file ->
+                onDisk(() -> {
+                  close(file);
+                  return delete(RegionFile.fileName(file.id()));
+                }))
+            .exceptionally(failure -> {
+              LOG.warn("Cannot delete a file of the disk cache: {}", failure.toString());
+              return false;
+            });
     deletions = CompletableFuture.allOf(deletions, deleted);
-    deleted.exceptionally(failure -> {
-      LOG.warn("Cannot delete a file of the disk cache: {}", failure.toString());
-      return false;
-    });
   }
 
-  private boolean delete(RegionFile file) throws IOException {
-    close(file);
-    disk.delete(RegionFile.fileName(file.id()));
-    onDeleted.accept(file.id());
+  private boolean delete(String name) throws IOException {
+    disk.delete(name);
+    if (RegionFile.isCurrent(name)) {
+      onDeleted.accept(RegionFile.idOf(name));
+    }
     return true;
   }
 

@@ -41,6 +41,10 @@ public final class FlushJob {
   private final int layersBefore;
   private final @Nullable Layer absorbable;
   private final ListMerge list;
+
+  /** Edges that arrive late must not reach the bucket, or a partition would never stay purged. */
+  private final ExpiredRows expired;
+
   private final LongArrayList edges = new LongArrayList();
   private final VertexKey vertex = new VertexKey();
   private final Entry entry = new Entry();
@@ -60,6 +64,7 @@ public final class FlushJob {
     this.absorbable = absorbable;
     this.context = context;
     list = new ListMerge(context);
+    expired = new ExpiredRows(context.catalog, version);
     visibility = new Visibility(version, Map.of());
     layersBefore = view.seenBy(new Visibility(afterVersion, Map.of())).layers().size();
     this.view = view.seenBy(visibility);
@@ -266,7 +271,9 @@ public final class FlushJob {
 
     @Override
     public void write(int tag, RowBuffer rows, int row, int layer) {
-      writer.nextRowOf(tag).addFrom(rows, row);
+      if (!expired.include(tag, rows, row)) {
+        writer.nextRowOf(tag).addFrom(rows, row);
+      }
     }
   }
 

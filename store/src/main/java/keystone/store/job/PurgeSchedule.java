@@ -58,7 +58,9 @@ public final class PurgeSchedule {
   }
 
   private static boolean isPurged(SegmentRef segment, long version, ExpiredRows expired) {
-    return segment.contents().hiding().version() > version && !expired.mayBeIn(segment);
+    boolean importedLater = segment.isImported() && segment.version() > version;
+    return segment.contents().hiding().version() > version
+        && (importedLater || !expired.mayBeIn(segment));
   }
 
   private boolean hasWaited(int partition, Hiding hiding, long epochMillis) {

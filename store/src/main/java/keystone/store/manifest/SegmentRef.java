@@ -221,6 +221,11 @@ public record SegmentRef(
     return new Change.AttachSegment(anyVertex, out.toArray());
   }
 
+  /** Whether it is as an import or a restore made it, so that all of it has one version. */
+  public boolean isImported() {
+    return BucketLayout.isImported(name);
+  }
+
   /** No vertex's row in it is larger. */
   public long largestRowBytes() {
     return contents.isKnown() ? contents.largestRowBytes : sizeBytes;
