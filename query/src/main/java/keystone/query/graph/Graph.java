@@ -2,6 +2,7 @@ package keystone.query.graph;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -9,6 +10,7 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.LabelMarks;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 
@@ -39,6 +41,14 @@ public interface Graph {
 
   /** Throws if the user may not read the vertices of an identifying label. */
   default void requireReadable(int label) {}
+
+  /**
+   * The marks that would keep the user from these identifying labels, though no vertex has them. A
+   * plan must leave them out.
+   */
+  default List<LabelMarks.Mark> idleMarks(BitSet labels) {
+    return List.of();
+  }
 
   /** Throws now if the user may not make the changes so far, as the commit would. */
   default void requireWritesAllowed() {}

@@ -22,6 +22,7 @@ import keystone.query.result.UnknownName;
  * @param parameters their names, in the order of the run's first constants
  * @param inputs for a stage, the slots of its input that it reads
  * @param testsChangeableLabels whether it asks for a label that a vertex can gain or lose
+ * @param matchedLabels the identifying labels that the labelled nodes of its patterns may bind
  * @param subqueries for EXPLAIN, the pipelines within each step's expressions
  */
 public record Plan(
@@ -31,6 +32,7 @@ public record Plan(
     int constantCount,
     BitSet inputs,
     boolean testsChangeableLabels,
+    BitSet matchedLabels,
     NewNames newNames,
     List<UnknownName> unknownNames,
     Map<Step, List<Pipeline>> subqueries) {
@@ -58,6 +60,7 @@ public record Plan(
         context.constantCount(),
         inputs,
         context.testsChangeableLabels(),
+        context.matchedLabels,
         context.newNames,
         context.unknownNames(),
         context.subqueries);

@@ -44,6 +44,9 @@ final class PlanContext {
   /** The names that the statement writes and the catalog lacks. */
   final NewNames newNames = new NewNames(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
 
+  /** The identifying labels that the labelled nodes of its patterns may bind. */
+  final BitSet matchedLabels = new BitSet();
+
   /** For EXPLAIN, the subqueries in each step's expressions. */
   final IdentityHashMap<Step, List<Pipeline>> subqueries = new IdentityHashMap<>();
 

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.function.Function;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
-import keystone.model.catalog.Catalog;
 import keystone.model.column.Column;
 import keystone.query.batch.Batch;
 import keystone.query.execution.CarriedElements;
@@ -38,19 +37,16 @@ final class PlannedStage implements Stage {
   PlannedStage(
       PlanContext outer, Map<String, Binding> variables, Function<Builder, List<Binding>> clauses) {
     Map<String, Binding> inputs = new LinkedHashMap<>(variables);
-    Function<Catalog, PlanContext> contexts = outer.forStages();
     inheritedConstants = outer.constantCount();
     plans =
         new Plans(
             outer.editions(),
-            catalog ->
-                Plan.of(
-                    contexts.apply(catalog),
-                    builder -> {
-                      inputs.forEach((name, binding) -> bindInput(builder, name, binding));
-                      builder.markWritten();
-                      return clauses.apply(builder);
-                    }));
+            outer.forStages(),
+            builder -> {
+              inputs.forEach((name, binding) -> bindInput(builder, name, binding));
+              builder.markWritten();
+              return clauses.apply(builder);
+            });
     first = plans.under(outer.catalog);
     outer.include(first);
   }

@@ -1,10 +1,12 @@
 package keystone.query.plan;
 
+import java.util.List;
 import java.util.function.Function;
 import keystone.cypher.CheckedStatement;
 import keystone.cypher.ast.Query;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Editions;
+import keystone.model.catalog.LabelMarks;
 import keystone.model.change.Misfits;
 import keystone.query.graph.Graph;
 import org.jspecify.annotations.Nullable;
@@ -12,14 +14,19 @@ import org.jspecify.annotations.Nullable;
 /** The plan of a query, or of a stage, for the latest edition of the catalog that it has met. */
 public final class Plans {
   private final Editions editions;
-  private final Function<Catalog, Plan> planner;
+  private final Function<Catalog, PlanContext> contexts;
+  private final Function<Builder, List<Binding>> clauses;
   private volatile @Nullable Planned latest;
 
   private record Planned(long edition, Plan plan) {}
 
-  Plans(Editions editions, Function<Catalog, Plan> planner) {
+  Plans(
+      Editions editions,
+      Function<Catalog, PlanContext> contexts,
+      Function<Builder, List<Binding>> clauses) {
     this.editions = editions;
-    this.planner = planner;
+    this.contexts = contexts;
+    this.clauses = clauses;
   }
 
   /** Plans nothing yet. Thread-safe. */
@@ -27,17 +34,15 @@ public final class Plans {
     PlanContext.Source source = new PlanContext.Source(statement, query, editions);
     return new Plans(
         editions,
-        catalog ->
-            Plan.of(
-                new PlanContext(catalog, source),
-                builder -> new QueryPlanner(builder).plan(query)));
+        catalog -> new PlanContext(catalog, source),
+        builder -> new QueryPlanner(builder).plan(query));
   }
 
   public Plan under(Catalog catalog) {
     long edition = editions.of(catalog);
     Planned planned = latest;
     if (planned == null || planned.edition != edition) {
-      planned = new Planned(edition, planner.apply(catalog));
+      planned = new Planned(edition, Plan.of(contexts.apply(catalog), clauses));
       latest = planned;
     }
     return planned.plan;
@@ -57,6 +62,16 @@ public final class Plans {
     if (plan.testsChangeableLabels()) {
       graph.writes().noteLabelTest();
     }
-    return plan;
+    return withoutMarks(graph.idleMarks(plan.matchedLabels()), plan, graph.catalog());
+  }
+
+  /** It holds only at this transaction's version, so it is not kept. */
+  private Plan withoutMarks(List<LabelMarks.Mark> idle, Plan usual, Catalog catalog) {
+    if (idle.isEmpty()) {
+      return usual;
+    }
+    PlanContext context = contexts.apply(catalog);
+    idle.forEach(context.labels::ignore);
+    return Plan.of(context, clauses);
   }
 }

@@ -63,6 +63,9 @@ final class Predicates {
         builder.context.noteRead(UnknownName.Kind.LABEL, labelsIn(term).names());
         builder.context.noteLabelTest(labelsIn(term));
       }
+      if (fresh.contains(node) && !labelTermsOf(node).isEmpty()) {
+        builder.context.matchedLabels.or(possibleLabels(node));
+      }
     }
     if (builder.context.uses(Optimisation.PUSHED_FILTERS)) {
       pattern.nodes.stream().filter(fresh::contains).forEach(this::testMarks);
