@@ -48,6 +48,12 @@ public final class LabelMarks {
     return mark.substring(mark.lastIndexOf(SEPARATOR) + SEPARATOR.length());
   }
 
+  /** The identifying label that a mark's name starts with. */
+  public static String carrierOf(String mark) {
+    return mark.substring(
+        SEPARATOR.length(), Math.max(SEPARATOR.length(), mark.lastIndexOf(SEPARATOR)));
+  }
+
   /** Refuses a name that a user gives to a property, if it would be taken for a mark. */
   public static void requireOrdinary(String property) {
     if (isHidden(property)) {
@@ -62,8 +68,7 @@ public final class LabelMarks {
     for (int property = 0; property < properties.names().size(); property++) {
       String name = properties.name(property);
       int split = isMark(name) ? name.lastIndexOf(SEPARATOR) : 0;
-      int carrier =
-          split == 0 ? Catalog.UNKNOWN : labels.token(name.substring(SEPARATOR.length(), split));
+      int carrier = split == 0 ? Catalog.UNKNOWN : labels.token(carrierOf(name));
       if (carrier != Catalog.UNKNOWN) {
         marks.add(new Mark(property, carrier, labelOf(name)));
       }

@@ -3,6 +3,7 @@ package keystone.proxy.access;
 import java.util.BitSet;
 import java.util.List;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.User;
 import keystone.model.change.Change;
 import keystone.model.column.VertexColumn;
@@ -11,6 +12,7 @@ import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Wanted;
 import keystone.query.graph.Read;
+import keystone.wire.directory.SessionCommand;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +58,23 @@ public final class Clearance {
 
   public void checkWrites(List<Change> changes, Catalog catalog) {
     rights.checkWrites(changes, catalog);
+  }
+
+  public void checkNames(SessionCommand.MakeTokens names) {
+    rights.checkNames(names);
+  }
+
+  /** The marks by which a permitted label leads a plan to a forbidden one among these. */
+  public List<LabelMarks.Mark> obstacles(BitSet carriers, Catalog catalog) {
+    List<String> permitted = rights.labels();
+    if (permitted == null
+        || carriers.stream().mapToObj(catalog.labels()::name).allMatch(permitted::contains)) {
+      return List.of();
+    }
+    return LabelMarks.all(catalog.labels(), catalog.properties()).stream()
+        .filter(mark -> carriers.get(mark.carrier()))
+        .filter(mark -> rights.isShutOutBy(catalog.labels().name(mark.carrier()), mark.label()))
+        .toList();
   }
 
   /** If it passes, the read's answer must go through {@link #narrowed}. */

@@ -9,6 +9,7 @@ import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.User;
 import keystone.model.change.Change;
 import keystone.model.read.ReadSpec;
+import keystone.wire.directory.SessionCommand;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,10 @@ public record Rights(User.Role role, @Nullable List<String> labels, @Nullable Li
       throw new KeystoneException(
           ErrorCode.SIGN_IN_EXPIRED, "The users have changed since this connection signed in");
     }
+    return of(user);
+  }
+
+  static Rights of(User user) {
     return new Rights(user.role(), user.labels(), user.types());
   }
 
@@ -69,18 +74,42 @@ public record Rights(User.Role role, @Nullable List<String> labels, @Nullable Li
       throw forbidden(
           "touch vertices of every label. Give each node in the pattern one of " + labels);
     }
-    if (!labels.contains(catalog.labels().name(label))) {
-      throw forbidden("touch vertices with the label '" + catalog.labels().name(label) + "'");
+    checkLabel(catalog.labels().name(label));
+  }
+
+  private void checkLabel(String label) {
+    if (labels != null && !labels.contains(label)) {
+      throw forbidden("touch vertices with the label '" + label + "'");
     }
+  }
+
+  /** A name is never freed, and changes others' plans, so a refused write must not make one. */
+  void checkNames(SessionCommand.MakeTokens names) {
+    names.labels().forEach(this::checkLabel);
+    names.types().forEach(this::checkType);
+    for (String property : names.properties()) {
+      if (LabelMarks.isMark(property)) {
+        checkLabel(LabelMarks.carrierOf(property));
+        checkMark(property);
+      }
+    }
+  }
+
+  /** Whether a mark makes the plans for a label of this user's read one that is not. */
+  boolean isShutOutBy(String carrier, String label) {
+    return labels != null && labels.contains(label) && !labels.contains(carrier);
   }
 
   /** A vertex is reached by its identifying label. Changing another takes the right to that too. */
   private void checkMarks(PropertyMap written, Catalog catalog) {
     for (int i = 0; labels != null && i < written.size(); i++) {
-      String name = catalog.properties().name(written.keyAt(i));
-      if (LabelMarks.isMark(name) && !labels.contains(LabelMarks.labelOf(name))) {
-        throw forbidden("add or remove the label '" + LabelMarks.labelOf(name) + "'");
-      }
+      checkMark(catalog.properties().name(written.keyAt(i)));
+    }
+  }
+
+  private void checkMark(String name) {
+    if (labels != null && LabelMarks.isMark(name) && !labels.contains(LabelMarks.labelOf(name))) {
+      throw forbidden("add or remove the label '" + LabelMarks.labelOf(name) + "'");
     }
   }
 
@@ -93,8 +122,12 @@ public record Rights(User.Role role, @Nullable List<String> labels, @Nullable Li
           "touch edges of every type, as deleting a vertex does. Give each relationship in a pattern one of "
               + types);
     }
-    if (!types.contains(catalog.types().name(type))) {
-      throw forbidden("touch edges of the type '" + catalog.types().name(type) + "'");
+    checkType(catalog.types().name(type));
+  }
+
+  private void checkType(String type) {
+    if (types != null && !types.contains(type)) {
+      throw forbidden("touch edges of the type '" + type + "'");
     }
   }
 

@@ -4,6 +4,7 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.io.ByteWriter;
+import keystone.proxy.access.SecondLabels;
 import keystone.wire.directory.SessionCommand;
 
 /**
@@ -26,7 +27,10 @@ final class CatalogLimits {
 
   static void check(SessionCommand command, Catalog catalog) {
     switch (command) {
-      case SessionCommand.MakeTokens names -> names.admitTo(catalog);
+      case SessionCommand.MakeTokens names -> {
+        names.admitTo(catalog);
+        SecondLabels.requireHarmless(names.properties(), catalog);
+      }
       case SessionCommand.DeclareKey _,
           SessionCommand.DeclareUnique _,
           SessionCommand.CreateIndex _ ->
