@@ -64,10 +64,19 @@ final class CachedObject {
   boolean remove(Copy copy) {
     boolean current = copies.compareAndSet(copy.entry().block(), copy, null);
     if (current) {
-      copy.region().copies.remove(copy);
-      copy.region().livePages -= copy.entry().pages();
+      release(copy);
     }
     return current;
+  }
+
+  /** Keeps readers from a block's copy, on any thread. The loop must then {@link #release} it. */
+  @Nullable Copy hide(int block) {
+    return copies.getAndSet(block, null);
+  }
+
+  static void release(Copy copy) {
+    copy.region().copies.remove(copy);
+    copy.region().livePages -= copy.entry().pages();
   }
 
   void removeAll() {

@@ -36,8 +36,11 @@ public interface CachingBlobStore extends BlobStore {
   /** Drops the copy of an object that will not be read again. */
   void forget(String name);
 
-  /** Drops a copy that proved corrupt. Later reads go to the store, and it is fetched anew. */
-  void invalidate(String name);
+  /**
+   * Drops the blocks that hold bytes which proved corrupt, and keeps the rest, which may be the last
+   * good copy. Reads go to the store at once. A block is copied again once they keep missing it.
+   */
+  void invalidate(String name, long offset, int length);
 
   /** Forgets the copies from before a restart that are neither among these nor kept since. */
   void retainOnly(Set<String> names);

@@ -191,7 +191,10 @@ public final class DiskCache extends ForwardingBlobStore implements CachingBlobS
 
   @Override
   public CompletableFuture<Void> delete(String name) {
-    invalidate(name);
+    CachedObject object = objects.remove(name);
+    if (object != null) {
+      loop.execute(() -> discard(object));
+    }
     forget(name);
     return super.delete(name);
   }
@@ -245,17 +248,17 @@ public final class DiskCache extends ForwardingBlobStore implements CachingBlobS
   }
 
   @Override
-  public void invalidate(String name) {
-    // Taken out at once, so that the caller's next read already misses.
-    CachedObject object = objects.remove(name);
-    if (object != null) {
-      loop.execute(() -> {
-        boolean kept = object.filled != null && !object.forgotten;
-        discard(object);
-        if (kept) {
-          keepAgain(object);
-        }
-      });
+  public void invalidate(String name, long offset, int length) {
+    CachedObject object = objects.get(name);
+    if (object == null) {
+      return;
+    }
+    long end = Math.min(object.blocks(), Math.ceilDiv(offset + length, BLOCK_BYTES));
+    for (int block = (int) (offset / BLOCK_BYTES); block < end; block++) {
+      Copy copy = object.hide(block);
+      if (copy != null) {
+        loop.execute(() -> CachedObject.release(copy));
+      }
     }
   }
 
@@ -369,15 +372,6 @@ public final class DiskCache extends ForwardingBlobStore implements CachingBlobS
       missesSinceAgeing = 0;
       regions.age();
       objects.values().forEach(each -> Arrays.fill(each.misses, (byte) 0));
-    }
-  }
-
-  private void keepAgain(CachedObject discarded) {
-    CachedObject object = objectFor(discarded.name, discarded.sizeBytes);
-    if (object.filled == null) {
-      object.essential = discarded.essential;
-      object.filled = new CompletableFuture<>();
-      filler.add(object);
     }
   }
 

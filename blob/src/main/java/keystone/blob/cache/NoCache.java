@@ -28,7 +28,7 @@ final class NoCache extends ForwardingBlobStore implements CachingBlobStore {
   public void forget(String name) {}
 
   @Override
-  public void invalidate(String name) {}
+  public void invalidate(String name, long offset, int length) {}
 
   @Override
   public void retainOnly(Set<String> names) {}

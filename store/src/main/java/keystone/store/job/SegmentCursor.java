@@ -1,5 +1,7 @@
 package keystone.store.job;
 
+import java.util.Arrays;
+import keystone.blob.cache.CachingBlobStore;
 import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +36,7 @@ final class SegmentCursor implements Pages {
   final VertexKey vertex = new VertexKey();
 
   private final Segment segment;
-  private final BlobStore blobs;
+  private final CachingBlobStore blobs;
   private final SegmentFooter footer;
   private final Chunk chunk = new Chunk();
   private final LinkedHashMap<Integer, CompletableFuture<byte[]>> slabs =
@@ -94,16 +96,21 @@ final class SegmentCursor implements Pages {
 
   @Override
   public ByteReader page(long offset, int pageBytes) {
-    byte[][] resident = segment.slabs();
+    ByteReader resident = segment.residentPage(offset, pageBytes);
     if (resident != null) {
-      return Page.open(resident, offset, pageBytes);
+      return resident;
     }
-    if (!Page.withinOneSlab(offset, pageBytes)) {
-      byte[] page = Fiber.await(blobs.get(segment.name(), offset, pageBytes, Urgency.BACKGROUND));
-      return Page.open(page, 0, pageBytes);
+    CompletableFuture<byte[]> page;
+    if (Page.withinOneSlab(offset, pageBytes)) {
+      int start = (int) (offset % Page.SLAB_BYTES);
+      byte[] slab = coldSlab((int) (offset / Page.SLAB_BYTES));
+      page = CompletableFuture.completedFuture(Arrays.copyOfRange(slab, start, start + pageBytes));
+    } else {
+      page = blobs.get(segment.name(), offset, pageBytes, Urgency.BACKGROUND);
     }
-    return Page.open(
-        coldSlab((int) (offset / Page.SLAB_BYTES)), (int) (offset % Page.SLAB_BYTES), pageBytes);
+    return Fiber.await(
+        segment.checked(
+            page, offset, bytes -> Page.open(bytes, 0, pageBytes), blobs, Urgency.BACKGROUND));
   }
 
   private byte[] coldSlab(int slab) {

@@ -203,9 +203,9 @@ public final class Fetches {
 
   /** A scan may hold the page, and a resident segment may be too large for a hash table. */
   private @Nullable ByteReader blockAtHand(StoredObject object, long offset, int pageBytes) {
-    byte[][] slabs = object.slabs();
-    if (slabs != null) {
-      return Page.open(slabs, offset, pageBytes);
+    ByteReader resident = object.residentPage(offset, pageBytes);
+    if (resident != null) {
+      return resident;
     }
     byte[] page = held == null ? null : bytesOf(held.page(object, offset));
     return page == null ? null : Page.payload(page, pageBytes);

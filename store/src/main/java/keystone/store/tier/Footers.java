@@ -1,5 +1,6 @@
 package keystone.store.tier;
 
+import keystone.blob.cache.CachingBlobStore;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * not kept holds it for as long as it needs it. Thread-safe.
  */
 public final class Footers {
-  private final BlobStore blobs;
+  private final CachingBlobStore blobs;
   private final Map<StoredObject, Flight> flights = new HashMap<>();
   private long limitBytes;
   private long sizeBytes;
@@ -26,7 +27,7 @@ public final class Footers {
     }
   }
 
-  Footers(BlobStore blobs, long limitBytes) {
+  Footers(CachingBlobStore blobs, long limitBytes) {
     this.blobs = blobs;
     this.limitBytes = limitBytes;
   }
@@ -48,9 +49,10 @@ public final class Footers {
       }
       flights.put(object, flight);
     }
-    blobs
-        .get(object.name(), object.bodyBytes(), object.footerBytes(), urgency)
-        .thenApply(object::footerOfPage)
+    CompletableFuture<byte[]> page =
+        blobs.get(object.name(), object.bodyBytes(), object.footerBytes(), urgency);
+    object
+        .checked(page, object.bodyBytes(), object::footerOfPage, blobs, urgency)
         .whenComplete((footer, failure) -> land(object, flight, footer, failure));
     return flight.footer.copy();
   }

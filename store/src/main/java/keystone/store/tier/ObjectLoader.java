@@ -169,7 +169,8 @@ final class ObjectLoader {
       task.run();
     } catch (RuntimeException e) {
       if (BlobException.unwrap(e) instanceof FormatException) {
-        blobs.invalidate(object.name());
+        // A load checks only the footer. Each other page is checked, and replaced, by its reader.
+        blobs.invalidate(object.name(), object.bodyBytes(), object.footerBytes());
       }
       // An outage fails every load, every round, so only a thinning sample is logged.
       if (Long.bitCount(++failures) == 1) {

@@ -1,5 +1,6 @@
 package keystone.store.tier;
 
+import keystone.model.io.FormatException;
 import keystone.model.io.ByteReader;
 import keystone.store.column.Bits;
 import keystone.store.column.Shape;
@@ -57,8 +58,8 @@ public final class ResidentRecords {
   }
 
   /**
-   * Checks every block and builds the table. Returns null if the segment has over 2 GB, or a record
-   * larger than a slab: its records are then read through the cache.
+   * Checks every block and builds the table. Returns null if the segment has over 2 GB, a record
+   * larger than a slab or a corrupt block: its records are then found through its footer.
    */
   static @Nullable ResidentRecords index(SegmentFooter footer, byte[][] slabs) {
     int offsetBits = Bits.width((long) slabs.length * Page.SLAB_BYTES);
@@ -71,7 +72,11 @@ public final class ResidentRecords {
       if (!Page.withinOneSlab(block.offset(), block.sizeBytes())) {
         return null;
       }
-      records.addBlock((int) block.offset(), block.sizeBytes());
+      try {
+        records.addBlock((int) block.offset(), block.sizeBytes());
+      } catch (FormatException _) {
+        return null;
+      }
     }
     return records;
   }

@@ -51,8 +51,15 @@ final class Round {
       due.thenCompose(_ -> tiers.footers().fetch(piece.object, urgency))
           .whenComplete((footer, error) -> finished(piece, footer, error));
     } else {
-      (piece.worthCaching ? request(piece) : scanned.add(piece))
-          .whenComplete((page, error) -> arrived(piece, page, error));
+      piece
+          .object
+          .checked(
+              piece.worthCaching ? request(piece) : scanned.add(piece),
+              piece.offset,
+              page -> piece.take(page, tiers.cache()),
+              tiers.blobs(),
+              urgency)
+          .whenComplete((result, error) -> finished(piece, result, error));
     }
   }
 
@@ -70,22 +77,8 @@ final class Round {
     return request;
   }
 
-  private void arrived(Piece piece, byte @Nullable [] page, @Nullable Throwable error) {
-    byte[] result;
-    try {
-      result = page == null ? null : piece.take(page, tiers.cache());
-    } catch (RuntimeException | Error failure) {
-      finished(piece, null, failure);
-      return;
-    }
-    finished(piece, result, error);
-  }
-
   private void finished(Piece piece, @Nullable Object result, @Nullable Throwable error) {
     piece.result = error == null ? result : BlobException.unwrap(error);
-    if (piece.result instanceof FormatException) {
-      tiers.blobs().invalidate(piece.object.name());
-    }
     countDown();
   }
 

@@ -1,5 +1,8 @@
 package keystone.store.tier;
 
+import java.util.function.Function;
+import keystone.blob.cache.CachingBlobStore;
+import keystone.model.io.FormatException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import keystone.blob.BlobStore;
@@ -106,6 +109,42 @@ public abstract class StoredObject {
   /** The body, if it is resident. */
   public final byte @Nullable [][] slabs() {
     return slabs;
+  }
+
+  /**
+   * A page of the resident body, or null if there is none or the page is corrupt there. The store
+   * may have been mended since it was loaded, so the caller fetches it as it would a cold one.
+   */
+  public final @Nullable ByteReader residentPage(long offset, int pageBytes) {
+    byte[][] body = slabs;
+    try {
+      return body == null ? null : Page.open(body, offset, pageBytes);
+    } catch (FormatException corrupt) {
+      if (name.isEmpty()) {
+        throw corrupt;
+      }
+      return null;
+    }
+  }
+
+  /**
+   * Gives what a check makes of some bytes that are being fetched. If it finds them corrupt, the
+   * disk cache drops its copy of them, and the store is asked.
+   */
+  public final <T> CompletableFuture<T> checked(
+      CompletableFuture<byte[]> fetched,
+      long offset,
+      Function<byte[], T> check,
+      CachingBlobStore blobs,
+      Urgency urgency) {
+    return fetched.thenCompose(bytes -> {
+      try {
+        return CompletableFuture.completedFuture(check.apply(bytes));
+      } catch (FormatException _) {
+        blobs.invalidate(name, offset, bytes.length);
+        return blobs.get(name, offset, bytes.length, urgency).thenApply(check);
+      }
+    });
   }
 
   /** Makes the body resident, or drops it. The object is open. */
