@@ -121,7 +121,7 @@ public final class ClusterImportTarget implements ImportTarget {
 
   @Override
   public BitSet existing(VertexColumn vertices) {
-    return session.call(cluster -> cluster.read(reader -> existing(reader, vertices)));
+    return session.call(cluster -> cluster.readPinned(pinned -> existing(pinned.reader(), vertices)));
   }
 
   @Override

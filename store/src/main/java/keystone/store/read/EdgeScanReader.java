@@ -138,7 +138,8 @@ final class EdgeScanReader implements TargetReader {
       if (reached != null) {
         return reached.in(id);
       }
-      if (emitted + context.fetches.wantedCount() - wantedBefore >= anyOrderLimit) {
+      int beingFetched = context.fetches.wantedCount() - wantedBefore;
+      if (emitted + context.expectedToPass(beingFetched) >= anyOrderLimit) {
         return null;
       }
     }
@@ -162,7 +163,7 @@ final class EdgeScanReader implements TargetReader {
     return reached;
   }
 
-  /** An edge that has to be fetched counts for now: the attempt is lost, and asks for no more. */
+  /** An edge that has to be fetched may count for now, since the attempt is lost anyway. */
   private boolean stillHas(
       Partition partition, PartitionView view, VertexId owner, long id, @Nullable Object value) {
     List<Filter> filters = new ArrayList<>(spec.filters());
@@ -178,7 +179,7 @@ final class EdgeScanReader implements TargetReader {
     witness.step(partition, view, 0, null);
     boolean found = context.rows.groupCount() > groupsBefore;
     context.rows.truncate(groupsBefore);
-    return found || context.fetches.wantedCount() > wantedBefore;
+    return context.fetches.wantedCount() > wantedBefore ? context.expectsNextToPass() : found;
   }
 
   private ReadSpec.Expand outgoing(List<Filter> filters, Limit limit, Projection projection) {

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * young, they can be pointed at old arrays without the collector's write barrier doing any work.
  */
 public final class ReadContext {
+  /** After so many, only the round's bytes limit how much it fetches. */
+  private static final int MAX_SHORT_ROUNDS = 8;
+
   final Visibility visibility;
   final Fetches fetches;
   final Shapes shapes;
@@ -32,6 +35,8 @@ public final class ReadContext {
 
   /** What {@link #rows} take, as {@link RowEmitter} counts. */
   long replyBytes;
+
+  private int rowsGuessed;
 
   ReadContext(
       Visibility visibility,
@@ -70,6 +75,20 @@ public final class ReadContext {
     context.examinedRows = examinedRows;
     context.replyBytes = replyBytes;
     return context;
+  }
+
+  /**
+   * How many of so many rows that are being fetched are expected to pass a scan's filters. At first
+   * all are. Each round that falls short of a limit divides that by four, so that rows which fail
+   * cost a few rounds, and not one each.
+   */
+  int expectedToPass(int beingFetched) {
+    return beingFetched >> 2 * Math.clamp(attempt - 1, 0, MAX_SHORT_ROUNDS);
+  }
+
+  /** The same, for one more row. */
+  boolean expectsNextToPass() {
+    return isOutOfBytes() || expectedToPass(rowsGuessed) < expectedToPass(++rowsGuessed);
   }
 
   /** Whether the reply, or the round of fetches, should take no more. */

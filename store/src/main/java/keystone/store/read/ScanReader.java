@@ -218,9 +218,8 @@ final class ScanReader implements TargetReader {
     Arrays.setAll(hashes, row -> vertices.hash(row) + Long.MIN_VALUE);
     int[] order = new RowOrder().sortedBy(hashes, hashes.length);
     int wantedBefore = context.fetches.wantedCount();
-    // Under a limit, each candidate that is being fetched is expected to pass.
     for (int i = 0;
-        i < hashes.length && emitted + context.fetches.wantedCount() - wantedBefore < wanted;
+        i < hashes.length && emitted + context.expectedToPass(context.fetches.wantedCount() - wantedBefore) < wanted;
         i++) {
       vertex.set(vertices, order[i]);
       boolean mayEnd = i > 0 && hashes[order[i - 1]] != hashes[order[i]];
@@ -239,13 +238,14 @@ final class ScanReader implements TargetReader {
     }
   }
 
-  /** A vertex that has to be fetched counts for now: the attempt is lost, and asks for no more. */
+  /** A vertex that has to be fetched may count for now, since the attempt is lost anyway. */
   private boolean stillHas(PartitionView view, VertexKey candidate, @Nullable Object value) {
     int wantedBefore = context.fetches.wantedCount();
     context.examinedRows += COST_OF_A_RECORD;
     PropertyMap row = resolver.resolve(view, candidate) ? resolver.properties() : null;
     return context.fetches.wantedCount() > wantedBefore
-        || (row != null
+        ? context.expectsNextToPass()
+        : (row != null
             && filter.test(row)
             && filter.testKey(candidate)
             && Values.order(row.get(limit.orderBy()), value) == 0);

@@ -49,12 +49,10 @@ final class AdjacentPages {
     return run.bytes.thenApply(bytes -> Arrays.copyOfRange(bytes, from, from + page.sizeBytes));
   }
 
-  /** Asks for every run, and adds the requests to a list. */
-  void send(BlobStore blobs, Urgency urgency, List<CompletableFuture<?>> requests) {
+  void send(RequestWindow requests) {
     for (Run run : runs) {
       CompletableFuture<byte[]> request =
-          blobs.get(run.first.object.name(), run.first.offset, run.sizeBytes, urgency);
-      requests.add(request);
+          requests.get(run.first.object.name(), run.first.offset, run.sizeBytes);
       request.whenComplete((bytes, failure) -> {
         if (failure == null) {
           run.bytes.complete(bytes);

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class Fetches {
   private final Tiers tiers;
   private final List<Piece> wanted = new ArrayList<>();
-  private final List<CompletableFuture<?>> requests = new ArrayList<>(0);
+  private @Nullable Round lastRound;
   private long wantedBytes;
   private long heldBytes;
   private boolean isRefused;
@@ -132,8 +132,8 @@ public final class Fetches {
     if (held == null) {
       held = new HeldPieces();
     }
-    requests.clear();
-    Round round = new Round(tiers, urgency, requests);
+    Round round = new Round(tiers, urgency);
+    lastRound = round;
     for (Piece piece : wanted) {
       Piece earlier = held.put(piece);
       if (earlier != null && round.includes(earlier)) {
@@ -165,7 +165,9 @@ public final class Fetches {
 
   /** Withdraws the last round's requests, so that those still queued cost no bandwidth. */
   public void cancel() {
-    requests.forEach(request -> request.cancel(false));
+    if (lastRound != null) {
+      lastRound.cancel();
+    }
   }
 
   private boolean coldRecord(Segment segment, VertexKey vertex, int list, VertexRecord record) {

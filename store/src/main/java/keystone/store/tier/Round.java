@@ -15,17 +15,16 @@ import org.jspecify.annotations.Nullable;
 final class Round {
   private final Tiers tiers;
   private final Urgency urgency;
-  private final List<CompletableFuture<?>> requests;
+  private final RequestWindow requests;
   private final AdjacentPages scanned = new AdjacentPages();
   private final CompletableFuture<Void> done = new CompletableFuture<>();
   private final AtomicInteger unfinished = new AtomicInteger(1);
   private int size;
 
-  /** It adds the requests that can be cancelled to the list. */
-  Round(Tiers tiers, Urgency urgency, List<CompletableFuture<?>> requests) {
+  Round(Tiers tiers, Urgency urgency) {
     this.tiers = tiers;
     this.urgency = urgency;
-    this.requests = requests;
+    this.requests = new RequestWindow(tiers.blobs(), urgency);
   }
 
   boolean includes(Piece piece) {
@@ -47,7 +46,7 @@ final class Round {
       whole.whenComplete((_, error) -> finished(piece, null, error));
     } else if (piece.offset == Piece.FOOTER) {
       CompletableFuture<Void> due = tiers.whenWorthOpening(piece.object);
-      requests.add(due);
+      requests.track(due);
       due.thenCompose(_ -> tiers.footers().fetch(piece.object, urgency))
           .whenComplete((footer, error) -> finished(piece, footer, error));
     } else {
@@ -65,16 +64,17 @@ final class Round {
 
   /** Ends the adding. The future never fails: a piece's failure is its result. */
   CompletableFuture<Void> send() {
-    scanned.send(tiers.blobs(), urgency, requests);
+    scanned.send(requests);
     countDown();
     return done;
   }
 
+  void cancel() {
+    requests.cancel();
+  }
+
   private CompletableFuture<byte[]> request(Piece piece) {
-    CompletableFuture<byte[]> request =
-        tiers.blobs().get(piece.object.name(), piece.offset, piece.sizeBytes, urgency);
-    requests.add(request);
-    return request;
+    return requests.get(piece.object.name(), piece.offset, piece.sizeBytes);
   }
 
   private void finished(Piece piece, @Nullable Object result, @Nullable Throwable error) {

@@ -1,0 +1,113 @@
+package keystone.store.tier;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import keystone.blob.BlobException;
+import keystone.blob.BlobStore;
+import keystone.blob.Urgency;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one round's requests, so many at a time. The disk's and the store's queues refuse what does
+ * not fit, and a read that filled one by itself could never succeed. Thread-safe.
+ */
+final class RequestWindow {
+  /** Half of the shortest queue, which is that of a read loop for the disk cache. */
+  static final int MAX_IN_FLIGHT = 256;
+
+  private record Waiting(String name, long offset, int length, CompletableFuture<byte[]> bytes) {}
+
+  private final BlobStore blobs;
+  private final Urgency urgency;
+  private final List<CompletableFuture<?>> sent = new ArrayList<>();
+  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>(0);
+  private int inFlight;
+  private boolean draining;
+
+  /** Why the rest is not worth sending. */
+  private @Nullable Throwable stopped;
+
+  RequestWindow(BlobStore blobs, Urgency urgency) {
+    this.blobs = blobs;
+    this.urgency = urgency;
+  }
+
+  CompletableFuture<byte[]> get(String name, long offset, int length) {
+    Waiting request = new Waiting(name, offset, length, new CompletableFuture<>());
+    synchronized (this) {
+      waiting.add(request);
+    }
+    drain();
+    return request.bytes;
+  }
+
+  /** Has something else that the round waits for cancelled with it. */
+  synchronized void track(CompletableFuture<?> request) {
+    sent.add(request);
+  }
+
+  /** Withdraws the requests, so that those still queued cost no bandwidth. */
+  void cancel() {
+    List<CompletableFuture<?>> all;
+    synchronized (this) {
+      stopped = new CancellationException();
+      all = List.copyOf(sent);
+    }
+    all.forEach(request -> request.cancel(false));
+  }
+
+  /** One thread at a time, so that requests which end at once do not nest. */
+  private void drain() {
+    synchronized (this) {
+      if (draining) {
+        return;
+      }
+      draining = true;
+    }
+    while (true) {
+      Waiting next;
+      Throwable refusal;
+      synchronized (this) {
+        refusal = stopped;
+        if (waiting.isEmpty() || (refusal == null && inFlight == MAX_IN_FLIGHT)) {
+          draining = false;
+          return;
+        }
+        next = waiting.remove();
+        inFlight += refusal == null ? 1 : 0;
+      }
+      if (refusal == null) {
+        send(next);
+      } else {
+        next.bytes.completeExceptionally(refusal);
+      }
+    }
+  }
+
+  private void send(Waiting next) {
+    CompletableFuture<byte[]> request = blobs.get(next.name, next.offset, next.length, urgency);
+    track(request);
+    request.whenComplete((bytes, failure) -> {
+      ended(failure);
+      if (failure == null) {
+        next.bytes.complete(bytes);
+      } else {
+        next.bytes.completeExceptionally(failure);
+      }
+      drain();
+    });
+  }
+
+  private synchronized void ended(@Nullable Throwable failure) {
+    inFlight--;
+    if (failure != null
+        && BlobException.unwrap(failure) instanceof BlobException blob
+        && (blob.kind() == BlobException.Kind.THROTTLED
+            || blob.kind() == BlobException.Kind.TIMED_OUT)) {
+      stopped = blob;
+    }
+  }
+}
