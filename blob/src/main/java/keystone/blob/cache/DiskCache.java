@@ -1,5 +1,6 @@
 package keystone.blob.cache;
 
+import java.util.function.Supplier;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -278,8 +279,12 @@ public final class DiskCache extends ForwardingBlobStore implements CachingBlobS
 
   @Override
   public CompletableFuture<Void> scrub() {
-    return recovered.thenComposeAsync(
-        _ -> Fiber.submit(loop, regions::scrub).thenAccept(_ -> {}), loop);
+    Supplier<Boolean> scrubbing =
+        () -> {
+          regions.scrub();
+          return true;
+        };
+    return recovered.thenComposeAsync(_ -> Fiber.submit(loop, scrubbing), loop).thenAccept(_ -> {});
   }
 
   @Override

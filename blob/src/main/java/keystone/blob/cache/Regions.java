@@ -147,7 +147,7 @@ final class Regions {
    * Overwrites the copies that are out of use, a file at a time, and deletes every file that is not
    * in use, whatever became of earlier tries. Call it on a fiber of the loop.
    */
-  boolean scrub() {
+  void scrub() {
     filling.clear();
     for (Region region : List.copyOf(regions)) {
       while (!isIdle(region)) {
@@ -165,7 +165,6 @@ final class Regions {
     for (String name : unused) {
       Fiber.await(onDisk(() -> delete(name)));
     }
-    return true;
   }
 
   /** Returns false if the file cannot be written. */

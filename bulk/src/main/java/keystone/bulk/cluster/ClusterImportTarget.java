@@ -1,5 +1,8 @@
 package keystone.bulk.cluster;
 
+import keystone.model.KeystoneException;
+import keystone.model.ErrorCode;
+import java.util.function.Consumer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -121,7 +124,16 @@ public final class ClusterImportTarget implements ImportTarget {
 
   @Override
   public BitSet existing(VertexColumn vertices) {
-    return session.call(cluster -> cluster.readPinned(pinned -> existing(pinned.reader(), vertices)));
+    try {
+      return session.call(cluster -> cluster.read(reader -> existing(reader, vertices)));
+    } catch (KeystoneException e) {
+      if (e.code() != ErrorCode.OVERLOADED && e.code() != ErrorCode.UNAVAILABLE) {
+        throw e;
+      }
+      // The import's own workers can crowd a cold disk. A pinned read waits that out.
+      return session.call(
+          cluster -> cluster.readPinned(pinned -> existing(pinned.reader(), vertices)));
+    }
   }
 
   @Override
