@@ -106,7 +106,8 @@ public final class TestStore {
     restart(backing, setUp);
   }
 
-  private void restart(BlobStore over, Consumer<Store> setUp) {
+  /** The same, over a store that stands in front of {@link #blobs}. */
+  public void restart(BlobStore over, Consumer<Store> setUp) {
     Manifest manifest = partition.manifest();
     store = new Store(over, settings, process);
     setUp.accept(store);
