@@ -195,7 +195,7 @@ public final class PartitionAudit {
 
   private void checkIndexes(SegmentRef segment) {
     for (Catalog.Index index : catalog.indexes()) {
-      if (index.ready() && segment.indexFile(index.id()) == null) {
+      if (index.ready() && !segment.isIndexedBy(index)) {
         tally.report(segment.name() + " has no file for the index " + index.name());
       }
     }

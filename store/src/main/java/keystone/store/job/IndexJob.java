@@ -1,5 +1,6 @@
 package keystone.store.job;
 
+import keystone.store.manifest.Subjects;
 import java.util.ArrayList;
 import java.util.List;
 import keystone.model.Direction;
@@ -51,29 +52,48 @@ public final class IndexJob {
         layers.stream().map(Layer::ref).toList(), indexed, context.writtenNames());
   }
 
-  /** The segment with one file for each of the catalog's indexes, writing those that it lacks. */
-  static SegmentRef withFiles(JobContext context, SegmentRef ref, Segment segment) {
+  /** The segment with a file for each index that concerns it, writing those that it lacks. */
+  static SegmentRef withFiles(JobContext context, SegmentRef before, Segment segment) {
+    SegmentRef ref =
+        before.subjects() != null || hasAllFiles(before, context.catalog)
+            ? before
+            : before.with(subjectsOf(new SegmentCursor(segment, context.tiers).footer()));
     List<IndexFile> files = new ArrayList<>();
     long inlineRoomBytes =
         context.limits.inlineIndexBytes()
             - ref.indexFiles().stream().mapToLong(file -> file.inline().remaining()).sum();
     for (Catalog.Index index : context.catalog.indexes()) {
-      IndexFile file = ref.indexFile(index.id());
-      if (file == null) {
-        file = build(context, index, segment, inlineRoomBytes);
-        inlineRoomBytes -= file.inline().remaining();
+      if (!ref.lacks(index.onEdges(), index.labelOrType())) {
+        IndexFile file = ref.indexFile(index.id());
+        if (file == null) {
+          file = build(context, index, segment, inlineRoomBytes);
+          inlineRoomBytes -= file.inline().remaining();
+        }
+        files.add(file);
       }
-      files.add(file);
     }
     return ref.withIndexFiles(files);
   }
 
+  private static Subjects subjectsOf(SegmentFooter footer) {
+    return Subjects.of(
+        footer.labels().intStream(),
+        footer
+            .summaries()
+            .tags()
+            .intStream()
+            .filter(tag ->
+                ListTag.isEdges(tag) && tag == ListTag.of(ListTag.type(tag), Direction.OUT))
+            .map(ListTag::type));
+  }
+
   private static boolean isCurrent(SegmentRef ref, Catalog catalog) {
-    return ref.indexFiles().size() == catalog.indexes().size() && hasAllFiles(ref, catalog);
+    return hasAllFiles(ref, catalog)
+        && ref.indexFiles().stream().allMatch(file -> catalog.index(file.indexId()) != null);
   }
 
   private static boolean hasAllFiles(SegmentRef ref, Catalog catalog) {
-    return catalog.indexes().stream().allMatch(index -> ref.indexFile(index.id()) != null);
+    return catalog.indexes().stream().allMatch(ref::isIndexedBy);
   }
 
   private static IndexFile build(
@@ -83,12 +103,7 @@ public final class IndexJob {
     IndexWriter writer = new IndexWriter(index, small, context.limits);
     SegmentCursor cursor = new SegmentCursor(segment, context.tiers);
     int tag = index.onEdges() ? ListTag.of(index.labelOrType(), Direction.OUT) : ListTag.ROW;
-    SegmentFooter footer = cursor.footer();
-    boolean hasAny =
-        index.onEdges()
-            ? footer.summary(tag) != null
-            : footer.labels().contains(index.labelOrType());
-    while (hasAny && cursor.next()) {
+    while (cursor.next()) {
       if ((index.onEdges() || cursor.vertex.label() == index.labelOrType())
           && cursor.record.seek(tag)) {
         cursor.forEachChunk(

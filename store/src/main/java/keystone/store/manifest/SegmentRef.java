@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
  * @param version nothing in the segment is newer; for an import, its commit version
  * @param layout a digest of the time properties that its lists were ordered by
  * @param contents absent from version 1 of the encoding
- * @param indexFiles the files that index this segment, one for each index that has reached it
+ * @param indexFiles the files that index this segment, one for each index that has reached it and
+ *     whose label or type it has
+ * @param subjects the labels and edge types that it has, or null until an index has asked. Absent
+ *     from versions 1 and 2, which have an empty file for each of the other indexes
  */
 public record SegmentRef(
     String name,
@@ -28,8 +31,9 @@ public record SegmentRef(
     Age age,
     int layout,
     Contents contents,
-    List<IndexFile> indexFiles) {
-  private static final int FORMAT_VERSION = 2;
+    List<IndexFile> indexFiles,
+    @Nullable Subjects subjects) {
+  private static final int FORMAT_VERSION = 3;
   private static final Age[] AGES = Age.values();
 
   /** Which edges a segment holds, as a hint for what is worth keeping in memory. */
@@ -185,6 +189,19 @@ public record SegmentRef(
     }
   }
 
+  /** One that no index has asked about. */
+  public SegmentRef(
+      String name,
+      long sizeBytes,
+      int footerBytes,
+      long version,
+      Age age,
+      int layout,
+      Contents contents,
+      List<IndexFile> indexFiles) {
+    this(name, sizeBytes, footerBytes, version, age, layout, contents, indexFiles, null);
+  }
+
   public static SegmentRef read(ByteReader in) {
     int format = in.readFormat("a segment reference", FORMAT_VERSION);
     return new SegmentRef(
@@ -195,7 +212,8 @@ public record SegmentRef(
         in.readEnum(AGES),
         in.readInt(),
         format == 1 ? Contents.UNKNOWN : Contents.read(in),
-        in.readList(IndexFile::read));
+        in.readList(IndexFile::read),
+        format < 3 ? null : in.readOptional(Subjects::read));
   }
 
   public static SegmentRef of(Change.AttachSegment attach) {
@@ -212,6 +230,7 @@ public record SegmentRef(
     out.writeInt(layout);
     contents.write(out);
     out.writeList(indexFiles, IndexFile::write);
+    out.writeOptional(subjects, Subjects::write);
   }
 
   /** The change that adds this segment to the partition of one of its vertices. */
@@ -244,12 +263,28 @@ public record SegmentRef(
         age,
         layout,
         contents.with(hiding.atTheLatest(newVersion)),
-        indexFiles);
+        indexFiles,
+        subjects);
   }
 
   public SegmentRef withIndexFiles(List<IndexFile> files) {
     return new SegmentRef(
-        name, sizeBytes, footerBytes, version, age, layout, contents, List.copyOf(files));
+        name, sizeBytes, footerBytes, version, age, layout, contents, List.copyOf(files), subjects);
+  }
+
+  public SegmentRef with(Subjects found) {
+    return new SegmentRef(
+        name, sizeBytes, footerBytes, version, age, layout, contents, indexFiles, found);
+  }
+
+  /** Whether it is known to have nothing of a label, or no outgoing edge of a type. */
+  public boolean lacks(boolean onEdges, int labelOrType) {
+    return subjects != null && !subjects.include(onEdges, labelOrType);
+  }
+
+  /** Whether an index needs nothing more of it. */
+  public boolean isIndexedBy(Catalog.Index index) {
+    return lacks(index.onEdges(), index.labelOrType()) || indexFile(index.id()) != null;
   }
 
   /** The same segment and index files, as copied to other names. */
@@ -259,7 +294,7 @@ public record SegmentRef(
             .map(file -> file.isObject() ? file.named(newName.apply(file.name)) : file)
             .toList();
     return new SegmentRef(
-        newName.apply(name), sizeBytes, footerBytes, version, age, layout, contents, files);
+        newName.apply(name), sizeBytes, footerBytes, version, age, layout, contents, files, subjects);
   }
 
   public @Nullable IndexFile indexFile(long indexId) {

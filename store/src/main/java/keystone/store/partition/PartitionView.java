@@ -113,7 +113,7 @@ public final class PartitionView {
   /**
    * An index's filters in all layers, or null if one of those lacks its file or has not opened it.
    */
-  public @Nullable IndexFilters indexFilters(int indexId) {
+  public @Nullable IndexFilters indexFilters(int indexId, boolean onEdges, int labelOrType) {
     IndexFilters[] known = indexFilters;
     for (IndexFilters filters : known) {
       if (filters.indexId() == indexId) {
@@ -122,6 +122,9 @@ public final class PartitionView {
     }
     List<IndexObject> objects = new ArrayList<>();
     for (Layer layer : layers) {
+      if (layer.ref().lacks(onEdges, labelOrType)) {
+        continue;
+      }
       SegmentRef.IndexFile file = layer.ref().indexFile(indexId);
       if (file == null) {
         return null;

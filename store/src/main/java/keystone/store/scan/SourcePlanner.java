@@ -95,7 +95,7 @@ public final class SourcePlanner {
    * @param cutoff if the scan has an ordered limit, learns it from the indexes and applies it
    */
   public Plan plan(PartitionView view, @Nullable IndexCutoff cutoff) {
-    IndexFilters filters = soughtHashes == null ? null : view.indexFilters(soughtIndex);
+    IndexFilters filters = soughtHashes == null ? null : filtersIn(view);
     if (filters != null && soughtHashes != null && !filters.mayContainAny(soughtHashes)) {
       return NO_MATCH;
     }
@@ -139,7 +139,7 @@ public final class SourcePlanner {
     for (int i = 0; i < views.length; i++) {
       PartitionView view = views[i];
       if (view != null) {
-        filters[i] = view.indexFilters(soughtIndex);
+        filters[i] = filtersIn(view);
         touched[0] += view.memory().rowCount();
       }
     }
@@ -148,8 +148,13 @@ public final class SourcePlanner {
     }
   }
 
+  private @Nullable IndexFilters filtersIn(PartitionView view) {
+    return view.indexFilters(soughtIndex, onEdges, labelOrType);
+  }
+
   private boolean addScanned(Layer layer, List<Source> sources) {
-    SegmentFooter footer = fetches.footer(layer.segment());
+    boolean hasNothing = labelOrType >= 0 && layer.ref().lacks(onEdges, labelOrType);
+    SegmentFooter footer = hasNothing ? null : fetches.footer(layer.segment());
     return footer != null
         && hasRows.test(footer)
         && sources.add(new Source.Blocks(footer, fetches.pages(layer.segment(), false)));
