@@ -1,5 +1,8 @@
 package keystone.bulk.cluster;
 
+import java.util.stream.IntStream;
+import java.util.HashSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import keystone.model.KeystoneException;
 import keystone.model.ErrorCode;
 import java.util.function.Consumer;
@@ -138,8 +141,18 @@ public final class ClusterImportTarget implements ImportTarget {
 
   @Override
   public Catalog fence(int[] labels, int[] types) {
-    fence = session.call(cluster -> cluster.closeNames(labels, types));
-    return catalog();
+    while (true) {
+      boolean wasHeld = isHeld(labels, types);
+      try {
+        fence = session.call(cluster -> cluster.closeNames(labels, types));
+        return catalog();
+      } catch (KeystoneException e) {
+        // Another import may hold them for hours, and its fence ends if it dies.
+        if (e.code() != ErrorCode.UNAVAILABLE || !(wasHeld || isHeld(labels, types))) {
+          throw e;
+        }
+      }
+    }
   }
 
   @Override
@@ -150,7 +163,8 @@ public final class ClusterImportTarget implements ImportTarget {
   @Override
   public void declareKey(int label, int property) {
     Catalog catalog = catalog();
-    String name = catalog.labels().name(label) + "_" + catalog.properties().name(property);
+    String name =
+        freeName(catalog.labels().name(label) + "_" + catalog.properties().name(property), catalog);
     session.run(cluster -> cluster.declareKey(heldFence(), new Catalog.Key(name, label, property)));
   }
 
@@ -166,6 +180,28 @@ public final class ClusterImportTarget implements ImportTarget {
     List<Catalog.Fence> needed = new ArrayList<>(List.of(heldFence()));
     uploaders.forEach(uploader -> needed.add(new Catalog.Fence(uploader, NOTHING, NOTHING)));
     session.run(cluster -> cluster.commit(needed, byPartition));
+  }
+
+  private boolean isHeld(int[] labels, int[] types) {
+    return catalog().fences().stream()
+        .anyMatch(held -> overlap(held.labels(), labels) || overlap(held.types(), types));
+  }
+
+  private static boolean overlap(int[] some, int[] others) {
+    return IntStream.of(some).anyMatch(new IntOpenHashSet(others)::contains);
+  }
+
+  /** Keys, other constraints and indexes share their names. */
+  private static String freeName(String usual, Catalog catalog) {
+    Set<String> taken = new HashSet<>();
+    catalog.keys().forEach(key -> taken.add(key.name()));
+    catalog.uniques().forEach(unique -> taken.add(unique.name()));
+    catalog.indexes().forEach(index -> taken.add(index.name()));
+    String name = usual;
+    for (int number = 2; taken.contains(name); number++) {
+      name = usual + "_" + number;
+    }
+    return name;
   }
 
   private void reopen(Catalog.@Nullable Fence held) {
