@@ -36,7 +36,10 @@ final class ColdRoundsTest {
 
   private final TestStore test = new TestStore(StoreSettings.withMemory(300_000));
   private final List<VertexId> all =
-      LongStream.range(0, VERTICES).mapToObj(key -> VertexId.of(0, key)).sorted(VertexKey.ORDER).toList();
+      LongStream.range(0, VERTICES)
+          .mapToObj(key -> VertexId.of(0, key))
+          .sorted(VertexKey.ORDER)
+          .toList();
 
   @BeforeEach
   void load() {
@@ -73,7 +76,10 @@ final class ColdRoundsTest {
         _ -> {});
     test.settle();
 
-    assertThat(count(test.read(Reads.expand(Reads.IDS, Limit.NONE), Reads.of(all.toArray(VertexId[]::new)))))
+    assertThat(
+            count(
+                test.read(
+                    Reads.expand(Reads.IDS, Limit.NONE), Reads.of(all.toArray(VertexId[]::new)))))
         .isEqualTo(VERTICES);
   }
 

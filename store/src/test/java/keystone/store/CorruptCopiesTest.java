@@ -75,6 +75,8 @@ final class CorruptCopiesTest {
 
   private static void put(TestStore test, SegmentRef segment, byte[] bytes) {
     test.await(
-        test.blobs.put(segment.name(), ByteBuffer.wrap(bytes), Priority.QUERY).thenApply(_ -> true));
+        test.blobs
+            .put(segment.name(), ByteBuffer.wrap(bytes), Priority.QUERY)
+            .thenApply(_ -> true));
   }
 }

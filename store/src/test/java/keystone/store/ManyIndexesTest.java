@@ -27,7 +27,8 @@ final class ManyIndexesTest {
         TestStore.catalogWith(
             List.of(),
             IntStream.range(0, 1000)
-                .mapToObj(id -> new Catalog.Index(id, "i" + id, id % 2 == 0, id / 2, List.of(0), 100))
+                .mapToObj(
+                    id -> new Catalog.Index(id, "i" + id, id % 2 == 0, id / 2, List.of(0), 100))
                 .toList());
     test.commit(List.of(new Change.PutVertex(VertexId.of(7, 1), PropertyMap.EMPTY.with(0, 5L))));
     test.flush();

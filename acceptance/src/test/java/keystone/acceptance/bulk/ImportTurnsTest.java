@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import keystone.acceptance.Keystone;
 import keystone.acceptance.TestCluster;
 import keystone.bulk.cluster.ClusterImportTarget;
 import keystone.bulk.cluster.ClusterSession;
@@ -45,7 +44,8 @@ final class ImportTurnsTest {
       ClusterImportTarget second = new ClusterImportTarget(other);
       int[] label = {first.defineNames(List.of("A"), List.of(), List.of()).labels().token("A")};
       first.fence(label, new int[0]);
-      CompletableFuture<?> turn = CompletableFuture.supplyAsync(() -> second.fence(label, new int[0]));
+      CompletableFuture<?> turn =
+          CompletableFuture.supplyAsync(() -> second.fence(label, new int[0]));
 
       Thread.sleep(LONG_IMPORT);
       assertThat(turn).isNotDone();

@@ -37,8 +37,9 @@ public interface CachingBlobStore extends BlobStore {
   void forget(String name);
 
   /**
-   * Drops the blocks that hold bytes which proved corrupt, and keeps the rest, which may be the last
-   * good copy. Reads go to the store at once. A block is copied again once they keep missing it.
+   * Drops the blocks that hold bytes which proved corrupt, and keeps the rest, which may be the
+   * last good copy. Reads go to the store at once. A block is copied again once they keep missing
+   * it.
    */
   void invalidate(String name, long offset, int length);
 

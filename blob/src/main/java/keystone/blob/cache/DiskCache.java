@@ -1,6 +1,5 @@
 package keystone.blob.cache;
 
-import java.util.function.Supplier;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import keystone.blob.BlobException;
 import keystone.blob.BlobStore;
 import keystone.blob.ForwardingBlobStore;

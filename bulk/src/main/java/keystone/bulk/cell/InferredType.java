@@ -59,8 +59,24 @@ public final class InferredType implements ColumnType {
   @Override
   public synchronized CellParser newParser(String file) {
     return followed != null && isImposed()
-        ? skippingBlanks(followed.newParser(file))
+        ? skippingBlanks(withPlainItems(followed).newParser(file))
         : new Counting(file, guess);
+  }
+
+  /** Each item of a list must look like its type, as a value by itself must. */
+  private ColumnType withPlainItems(ColumnType type) {
+    if (!(type instanceof ListType(ScalarType item)) || !isToldByItsLook(item)) {
+      return type;
+    }
+    return new ListType((cell, _, values) -> {
+      if (cell.isBlank()) {
+        values.addNull();
+      } else if (!item.append(cell, cell.look(), values)) {
+        throw new BadCell(
+            "%s is not plainly an item of a %s, which the property holds. Say which the column holds, with --type %3$s=%2$s or --type %3$s=string[]"
+                .formatted(BadCell.quote(cell.trimmed()), type, column));
+      }
+    });
   }
 
   /** Only in a column that is declared can a quoted empty cell be a value. */
@@ -129,9 +145,11 @@ public final class InferredType implements ColumnType {
 
   /** A number or a truth value must still look like one, or it may be a reference after all. */
   private boolean isImposed() {
-    return followed != ScalarType.LONG
-        && followed != ScalarType.DOUBLE
-        && followed != ScalarType.BOOLEAN;
+    return !isToldByItsLook(followed);
+  }
+
+  private static boolean isToldByItsLook(@Nullable ColumnType type) {
+    return type == ScalarType.LONG || type == ScalarType.DOUBLE || type == ScalarType.BOOLEAN;
   }
 
   private ScalarType narrowest() {

@@ -84,6 +84,9 @@ public enum ScalarType implements ColumnType, CellParser {
   public void take(Object value, long line, ValueColumn column) {
     if (value instanceof Long && (this == LONG || this == INTEGER_OR_TEXT)) {
       column.add(value);
+    } else if (value instanceof OffsetTime time && this == LOCALTIME) {
+      // Parquet's older form of a time says that it is in UTC, whatever its writer meant.
+      column.add(time.toLocalTime());
     } else {
       CellParser.super.take(value, line, column);
     }

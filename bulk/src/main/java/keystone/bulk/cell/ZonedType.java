@@ -13,7 +13,8 @@ import keystone.model.column.ValueColumn;
  * zone of each cell that gives none.
  */
 public record ZonedType(ScalarType type, ZoneId zone) implements ColumnType, CellParser {
-  private static final Pattern TIME_WITH_ZONE = Pattern.compile("[^Z+\\[-]*[Z+\\[-].*");
+  private static final Pattern TIME_WITH_ZONE =
+      Pattern.compile("[^Z+\\[-]*[Z+\\[-].*", Pattern.CASE_INSENSITIVE);
 
   /** Throws {@link BadCell} if the type cannot have such a zone. */
   public static ZonedType of(ScalarType type, String zoneName) {
@@ -59,7 +60,8 @@ public record ZonedType(ScalarType type, ZoneId zone) implements ColumnType, Cel
   }
 
   private boolean hasZone(String text) {
-    int time = type == ScalarType.TIME ? 0 : TemporalCells.withT(text).indexOf('T');
+    int time =
+        type == ScalarType.TIME ? 0 : TemporalCells.withT(text).replace('t', 'T').indexOf('T');
     return time >= 0 && TIME_WITH_ZONE.matcher(text.substring(time)).matches();
   }
 }

@@ -1,14 +1,10 @@
 package keystone.bulk.cluster;
 
-import java.util.stream.IntStream;
-import java.util.HashSet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import keystone.model.KeystoneException;
-import keystone.model.ErrorCode;
-import java.util.function.Consumer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -17,7 +13,10 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import keystone.bulk.ImportTarget;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.change.Change;

@@ -11,14 +11,14 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import java.util.zip.GZIPInputStream;
 import keystone.bulk.BulkException;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** A delimited text file, plain or gzipped. Its first line that is not blank is the header. */
@@ -73,8 +73,10 @@ final class CsvTable implements Table {
   private static final String ID_COLUMN = "(?is).*:(START_)?ID([({].*)?";
   private static final String NUMBER = "\\s*-?[0-9]+([.,][0-9]+)?\\s*";
 
-  /** Nothing but delimiters, or the line by which Excel is told the delimiter. */
-  private static final String NO_HEADER = "[\\s,;|\"]*|sep=.";
+  /** The line by which Excel is told the delimiter. */
+  private static final String NAMES_DELIMITER = "sep=[^\"]";
+
+  private static final String NO_HEADER = "[\\s,;|\"]*|" + NAMES_DELIMITER;
 
   private static final int BUFFER_BYTES = 64 << 10;
 
@@ -84,6 +86,7 @@ final class CsvTable implements Table {
   private final Format format;
   private final RecordCutter cutter;
   private long line = 1;
+  private @Nullable Character namedDelimiter;
 
   CsvTable(Path path, boolean gzipped, ReadOptions options, @Nullable Format earlier)
       throws IOException {
@@ -100,9 +103,15 @@ final class CsvTable implements Table {
         text = openText(gzipped);
         first = firstLine(text, 0, earlier);
       }
-      char found = delimiterOf(first);
+      List<Character> likely = delimitersOf(first, earlier);
+      char found = likely.getFirst();
       List<String> names = split(first, found);
       if (earlier == null || earlier.isHeader(names, name, options.skippedLines() > 0)) {
+        if (likely.size() > 1) {
+          throw new BulkException(
+              "%s, line %d: cannot tell which of %s is the delimiter. Name it with --delimiter"
+                  .formatted(name, line, likely.stream().map(mark -> "'" + mark + "'").toList()));
+        }
         skipLine(text, first.length());
         text.mark(1);
         format =
@@ -156,7 +165,12 @@ final class CsvTable implements Table {
     BufferedReader text =
         new BufferedReader(
             new InputStreamReader(
-                gzipped ? new GZIPInputStream(bytes, BUFFER_BYTES) : bytes,
+                gzipped
+                    ? GzipCompressorInputStream.builder()
+                        .setInputStream(bytes)
+                        .setDecompressConcatenated(true)
+                        .get()
+                    : bytes,
                 options.encoding().newDecoder()));
     text.mark(1);
     if (text.read() != '\uFEFF') {
@@ -184,6 +198,9 @@ final class CsvTable implements Table {
         }
       }
       text.reset();
+      if (first.toString().matches(NAMES_DELIMITER)) {
+        namedDelimiter = first.charAt(first.length() - 1);
+      }
       boolean title =
           line <= skippedLines && (earlier == null || !isPlainlyHeader(first.toString(), earlier));
       boolean blank = title || first.toString().matches(NO_HEADER);
@@ -196,7 +213,7 @@ final class CsvTable implements Table {
 
   private boolean isPlainlyHeader(String text, Format earlier) {
     try {
-      return earlier.isPlainlyHeader(split(text, delimiterOf(text)));
+      return earlier.isPlainlyHeader(split(text, delimitersOf(text, earlier).getFirst()));
     } catch (BulkException _) {
       // A title need not be CSV.
       return false;
@@ -214,14 +231,25 @@ final class CsvTable implements Table {
     line++;
   }
 
-  private char delimiterOf(String headerLine) {
-    if (options.delimiter() != null) {
-      return options.delimiter();
+  /** The one that is named, or else those that a header has most of. */
+  private List<Character> delimitersOf(String headerLine, @Nullable Format earlier) {
+    Character named = options.delimiter() != null ? options.delimiter() : namedDelimiter;
+    if (named != null) {
+      return List.of(named);
     }
     String bare = headerLine.replaceAll("\"[^\"]*\"|\\{[^{}]*}", "");
-    return Stream.of(',', '\t', ';', '|')
-        .max(Comparator.comparingLong(mark -> bare.chars().filter(c -> c == mark).count()))
-        .orElseThrow();
+    TreeMap<Long, List<Character>> byCount =
+        Stream.of(',', '\t', ';', '|')
+            .collect(
+                Collectors.groupingBy(
+                    mark -> bare.chars().filter(c -> c == mark).count(),
+                    TreeMap::new,
+                    Collectors.toList()));
+    List<Character> most = byCount.lastEntry().getValue();
+    if (earlier != null && most.contains(earlier.delimiter)) {
+      return List.of(earlier.delimiter);
+    }
+    return byCount.lastKey() == 0 ? List.of(',') : most;
   }
 
   private static boolean isPadded(String headerLine, char separator) {

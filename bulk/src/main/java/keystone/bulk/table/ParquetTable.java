@@ -1,6 +1,5 @@
 package keystone.bulk.table;
 
-import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.ColumnSchema;
@@ -8,6 +7,7 @@ import dev.hardwood.schema.SchemaNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import keystone.bulk.BulkException;
@@ -20,7 +20,7 @@ final class ParquetTable implements Table {
   private final String name;
   private final ParquetFileReader file;
   private final List<String> header;
-  private final boolean[] unsigned;
+  private final ParquetValues[] values;
   private final List<ParquetSpan> spans;
   private int nextSpan;
   private @Nullable RowReader rows;
@@ -37,18 +37,14 @@ final class ParquetTable implements Table {
               file.getFileSchema().getRootNode().children().stream()
                   .map(SchemaNode::name)
                   .toList());
-      unsigned = new boolean[header.size()];
-      findUnsignedColumns();
+      values = new ParquetValues[header.size()];
+      Arrays.fill(values, ParquetValues.of(null, null));
+      for (ColumnSchema column : file.getFileSchema().getColumns()) {
+        values[header.indexOf(column.fieldPath().elements().getFirst())] =
+            ParquetValues.of(column.logicalType(), file.getFileMetaData().createdBy());
+      }
     } catch (IOException | RuntimeException e) {
       throw unreadable(name, e);
-    }
-  }
-
-  private void findUnsignedColumns() {
-    for (ColumnSchema column : file.getFileSchema().getColumns()) {
-      if (column.logicalType() instanceof LogicalType.IntType type && !type.isSigned()) {
-        unsigned[header.indexOf(column.fieldPath().elements().getFirst())] = true;
-      }
     }
   }
 
@@ -69,7 +65,8 @@ final class ParquetTable implements Table {
           rowsRead++) {
         reader.next();
         for (int column = 0; column < header.size(); column++) {
-          cells.add(ParquetValues.detach(reader.getValue(column), unsigned[column]));
+          int at = column;
+          cells.add(values[at].detach(reader.getValue(at), () -> reader.getRawValue(at)));
           lengthChars += lengthOf(cells.getLast());
         }
       }

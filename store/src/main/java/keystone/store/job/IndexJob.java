@@ -1,6 +1,5 @@
 package keystone.store.job;
 
-import keystone.store.manifest.Subjects;
 import java.util.ArrayList;
 import java.util.List;
 import keystone.model.Direction;
@@ -9,6 +8,7 @@ import keystone.store.index.IndexWriter;
 import keystone.store.manifest.ManifestEdit;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.manifest.SegmentRef.IndexFile;
+import keystone.store.manifest.Subjects;
 import keystone.store.page.BlobSink;
 import keystone.store.page.InlineSink;
 import keystone.store.partition.Layer;
@@ -82,8 +82,8 @@ public final class IndexJob {
             .summaries()
             .tags()
             .intStream()
-            .filter(tag ->
-                ListTag.isEdges(tag) && tag == ListTag.of(ListTag.type(tag), Direction.OUT))
+            .filter(
+                tag -> ListTag.isEdges(tag) && tag == ListTag.of(ListTag.type(tag), Direction.OUT))
             .map(ListTag::type));
   }
 

@@ -1,13 +1,12 @@
 package keystone.store.job;
 
 import java.util.Arrays;
-import keystone.blob.cache.CachingBlobStore;
 import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import keystone.blob.BlobStore;
 import keystone.blob.Urgency;
+import keystone.blob.cache.CachingBlobStore;
 import keystone.model.io.ByteReader;
 import keystone.runtime.Fiber;
 import keystone.store.column.Chunk;

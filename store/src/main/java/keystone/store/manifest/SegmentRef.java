@@ -294,7 +294,15 @@ public record SegmentRef(
             .map(file -> file.isObject() ? file.named(newName.apply(file.name)) : file)
             .toList();
     return new SegmentRef(
-        newName.apply(name), sizeBytes, footerBytes, version, age, layout, contents, files, subjects);
+        newName.apply(name),
+        sizeBytes,
+        footerBytes,
+        version,
+        age,
+        layout,
+        contents,
+        files,
+        subjects);
   }
 
   public @Nullable IndexFile indexFile(long indexId) {

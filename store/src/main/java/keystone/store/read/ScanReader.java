@@ -219,7 +219,9 @@ final class ScanReader implements TargetReader {
     int[] order = new RowOrder().sortedBy(hashes, hashes.length);
     int wantedBefore = context.fetches.wantedCount();
     for (int i = 0;
-        i < hashes.length && emitted + context.expectedToPass(context.fetches.wantedCount() - wantedBefore) < wanted;
+        i < hashes.length
+            && emitted + context.expectedToPass(context.fetches.wantedCount() - wantedBefore)
+                < wanted;
         i++) {
       vertex.set(vertices, order[i]);
       boolean mayEnd = i > 0 && hashes[order[i - 1]] != hashes[order[i]];

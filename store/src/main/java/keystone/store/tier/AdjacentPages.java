@@ -4,8 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import keystone.blob.BlobStore;
-import keystone.blob.Urgency;
 
 /**
  * Gathers the pages that one round of a scan wants, and reads those that adjoin as one range. A

@@ -1,12 +1,11 @@
 package keystone.store.tier;
 
-import keystone.blob.cache.CachingBlobStore;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import keystone.blob.BlobStore;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
+import keystone.blob.cache.CachingBlobStore;
 import keystone.store.page.Footer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package keystone.store.tier;
 
-import keystone.model.io.FormatException;
 import keystone.model.io.ByteReader;
+import keystone.model.io.FormatException;
 import keystone.store.column.Bits;
 import keystone.store.column.Shape;
 import keystone.store.page.Page;

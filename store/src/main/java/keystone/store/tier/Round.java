@@ -1,11 +1,9 @@
 package keystone.store.tier;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import keystone.blob.BlobException;
 import keystone.blob.Urgency;
-import keystone.model.io.FormatException;
 import org.jspecify.annotations.Nullable;
 
 /**

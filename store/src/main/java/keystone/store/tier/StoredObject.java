@@ -1,13 +1,13 @@
 package keystone.store.tier;
 
-import java.util.function.Function;
-import keystone.blob.cache.CachingBlobStore;
-import keystone.model.io.FormatException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import keystone.blob.BlobStore;
 import keystone.blob.Urgency;
+import keystone.blob.cache.CachingBlobStore;
 import keystone.model.io.ByteReader;
+import keystone.model.io.FormatException;
 import keystone.store.manifest.SegmentRef.Age;
 import keystone.store.page.Footer;
 import keystone.store.page.Page;
