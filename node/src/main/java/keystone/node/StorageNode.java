@@ -1,13 +1,14 @@
 package keystone.node;
 
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import keystone.blob.BlobStore;
 import keystone.directory.client.NodeAgent;
 import keystone.model.io.ByteReader;
@@ -39,6 +40,7 @@ import keystone.node.upkeep.LoadReports;
 import keystone.node.upkeep.Pins;
 import keystone.node.upkeep.WalCutter;
 import keystone.node.wal.CorruptLogException;
+import keystone.node.wal.LogFolder;
 import keystone.node.wal.WalRecovery;
 import keystone.node.wal.WriteAheadLog;
 import keystone.runtime.Disk;
@@ -51,6 +53,7 @@ import keystone.wire.Peer;
 import keystone.wire.Receiver;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.Heartbeat;
+import keystone.wire.directory.LogRun;
 import keystone.wire.directory.NodeProfile;
 import keystone.wire.directory.Verdict;
 import keystone.wire.storage.Append;
@@ -244,22 +247,18 @@ public final class StorageNode {
   private static NodeParts recover(Host host, NodeSettings settings, Consumer<Exception> onFailure)
       throws IOException {
     LogEntries.Replay replay = new LogEntries.Replay();
+    long newDiskId = host.loop.random().nextLong();
     WalRecovery.Position position;
     try {
-      if (NodeAgent.isIdentityDamaged(host.disk)) {
-        throw new CorruptLogException("the file that says whose it is fails its checksum");
-      }
-      position = WalRecovery.replay(host.disk, replay);
+      position = LogFolder.open(host.disk, newDiskId, replay);
     } catch (CorruptLogException e) {
-      NodeAgent.forgetIdentity(host.disk);
-      List<String> kept = new ArrayList<>();
-      WalRecovery.setAside(host.disk, kept::add);
       LOG.error(
           "The log is damaged: {}. Starting empty, to catch up from other replicas. Kept as {}",
           e.getMessage(),
-          kept);
-      replay = new LogEntries.Replay();
-      position = WalRecovery.Position.EMPTY;
+          LogFolder.setAside(host.disk));
+      return recover(host, settings, onFailure);
+    } catch (FormatException e) {
+      throw new IOException("cannot read the node's folder: " + e.getMessage(), e);
     }
     WriteAheadLog wal =
         new WriteAheadLog(
@@ -347,8 +346,34 @@ public final class StorageNode {
   private final class DirectoryNews implements NodeAgent.Listener {
     @Override
     public void imageChanged(ClusterImage previous, ClusterImage image, int[] changedPartitions) {
+      if (previous.version() == 0 && !beginRun(image)) {
+        return;
+      }
       membership.imageChanged(previous, image, changedPartitions);
       warmUp.imageChanged(previous, image, agent.node());
+    }
+
+    /** The log remembers the earlier processes that an in-sync set still names (P7). */
+    private boolean beginRun(ClusterImage image) {
+      BitSet named = new BitSet();
+      image.placements().forEach(at -> at.inSync().forEach(copy -> named.set(copy.incarnation())));
+      try {
+        parts.wal().index().beginRun(agent.incarnation(), named::get);
+        return true;
+      } catch (IOException e) {
+        fail(new IOException("the write-ahead log failed: " + e.getMessage(), e));
+        return false;
+      }
+    }
+
+    @Override
+    public long newDiskId(RandomGenerator random) {
+      return parts.wal().index().diskId();
+    }
+
+    @Override
+    public List<LogRun> logRuns() {
+      return parts.wal().runs();
     }
 
     @Override

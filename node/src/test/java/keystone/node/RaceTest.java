@@ -256,7 +256,8 @@ final class RaceTest {
             Heartbeat.Phase.READY,
             image.version(),
             0,
-            List.of(resign, resign),
+            List.of(),
+ List.of(resign, resign),
             List.of()));
     assertThat(cluster.image().placement(0).epoch()).isEqualTo(before.epoch() + 1);
   }

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
 import keystone.model.io.ByteReader;
 import keystone.model.io.FormatException;
 import keystone.runtime.Disk;
@@ -20,6 +21,7 @@ import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.Complaint;
 import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.ImageDelta;
+import keystone.wire.directory.LogRun;
 import keystone.wire.directory.Mark;
 import keystone.wire.directory.NewLeader;
 import keystone.wire.directory.NodeInfo;
@@ -87,6 +89,16 @@ public final class NodeAgent {
       return 0;
     }
 
+    /** The id for a folder that has no identity yet. */
+    default long newDiskId(RandomGenerator random) {
+      return random.nextLong();
+    }
+
+    /** For {@link Heartbeat#runs}. */
+    default List<LogRun> logRuns() {
+      return List.of();
+    }
+
     /** This process must stop: another has taken its name, or its folder is not this node's. */
     void failed(String reason);
   }
@@ -136,19 +148,6 @@ public final class NodeAgent {
     this.profile = profile;
     this.listener = listener;
     this.link = new LeaderLink(network, members, new Replies());
-  }
-
-  /**
-   * Makes the folder count as new, before its contents are discarded. The directory takes an old
-   * folder's lack of a copy to mean that the partition was never written.
-   */
-  public static void forgetIdentity(Disk disk) throws IOException {
-    disk.delete(NodeIdentity.FILE);
-  }
-
-  /** Whether the folder has an identity that fails its checksum, and so may be anyone's. */
-  public static boolean isIdentityDamaged(Disk disk) throws IOException {
-    return NodeIdentity.isDamaged(disk);
   }
 
   /** Registers a new incarnation, which ends every copy id of the node's earlier processes. */
@@ -251,8 +250,8 @@ public final class NodeAgent {
               phase,
               image.version(),
               MILLISECONDS.toSeconds(loop.epochMillis()),
-              requests,
-              complaints));
+              listener.logRuns(),
+ requests, complaints));
     }
     requests = new ArrayList<>();
     complaints = new ArrayList<>();
@@ -264,7 +263,7 @@ public final class NodeAgent {
     }
     if (identity == null) {
       NodeIdentity made =
-          new NodeIdentity(image.clusterId(), loop.random().nextLong(), profile.name());
+          new NodeIdentity(image.clusterId(), listener.newDiskId(loop.random()), profile.name(), true);
       try {
         made.store(disk);
       } catch (IOException e) {

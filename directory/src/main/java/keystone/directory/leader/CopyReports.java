@@ -1,17 +1,22 @@
 package keystone.directory.leader;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
 import keystone.runtime.Loop;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
+import keystone.wire.directory.LogRun;
 import keystone.wire.directory.PartitionRequest;
 import keystone.wire.directory.Placement;
 import org.slf4j.Logger;
@@ -20,8 +25,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Brings back partitions that have no live in-sync copy, from what their restarted nodes report.
  *
- * <p>Every member of the last set held every replicated record, and at most one disk is old or
- * empty. So of any two that have a copy, the higher holds them all.
+ * <p>Every member of the last set held every replicated record. A folder that is known to
+ * be old vouches for nothing, and one that has dropped its last frame not by itself. Of two others
+ * that have a copy, the higher holds every record, even if one is old and that has gone unnoticed.
  */
 final class CopyReports {
   private static final Logger LOG = LoggerFactory.getLogger(CopyReports.class);
@@ -34,10 +40,19 @@ final class CopyReports {
           .thenComparingLong(PartitionRequest.ReportCopy::lastEpoch)
           .thenComparingLong(PartitionRequest.ReportCopy::lastIndex);
 
+  /** What a node's folder holds of the process that the set names. */
+  private enum Folder {
+    WHOLE,
+    TORN,
+    /** It has less than that process is known to have written, or is another folder. */
+    OLD
+  }
+
   private static final class Reports {
     final long epoch;
     final Map<Integer, PartitionRequest.ReportCopy> byNode = new TreeMap<>();
-    long lastArrivalNanos;
+    final Map<Integer, List<LogRun>> runsByNode = new TreeMap<>();
+ long lastArrivalNanos;
 
     Reports(long epoch) {
       this.epoch = epoch;
@@ -48,7 +63,7 @@ final class CopyReports {
   private final DirectoryState state;
   private final Rounds rounds;
   private final Map<Integer, Reports> byPartition = new TreeMap<>();
-  private boolean warned;
+  private final Set<String> warnings = new HashSet<>();
 
   CopyReports(Loop loop, DirectoryState state, Rounds rounds) {
     this.loop = loop;
@@ -57,7 +72,7 @@ final class CopyReports {
   }
 
   /** Takes a report that names the current epoch. */
-  void add(PartitionRequest.ReportCopy report) {
+  void add(PartitionRequest.ReportCopy report, List<LogRun> runs) {
     CopyId named = state.image().placement(report.partition()).copyOn(report.copy().node());
     if (named == null || named.equals(report.copy())) {
       return;
@@ -71,7 +86,8 @@ final class CopyReports {
       reports = new Reports(report.epoch());
       byPartition.put(report.partition(), reports);
     }
-    if (reports.byNode.put(named.node(), report) == null) {
+    reports.runsByNode.put(named.node(), runs);
+ if (reports.byNode.put(named.node(), report) == null) {
       reports.lastArrivalNanos = loop.nowNanos();
     }
   }
@@ -91,13 +107,24 @@ final class CopyReports {
     }
     List<PartitionRequest.ReportCopy> usable =
         reports.byNode.values().stream().filter(report -> image.isAlive(report.copy())).toList();
-    long withCopy = usable.stream().filter(PartitionRequest.ReportCopy::hasCopy).count();
+    int kept = 0;
+    int withCopy = 0;
+    int whole = 0;
+    for (PartitionRequest.ReportCopy report : usable) {
+      Folder folder = folderOf(report, placement, reports);
+      kept += folder != Folder.OLD ? 1 : 0;
+      withCopy += folder != Folder.OLD && report.hasCopy() ? 1 : 0;
+      whole += folder == Folder.WHOLE && report.hasCopy() ? 1 : 0;
+    }
     boolean waited = loop.nowNanos() - reports.lastArrivalNanos >= STRAGGLER_NANOS;
-    if (usable.size() < placement.inSync().size() && !(withCopy >= 2 && waited)) {
+    if (usable.size() < placement.inSync().size() && !(withCopy >= 2 && waited && whole > 0)) {
+      if (waited && usable.size() >= 2) {
+        warn(placement, "waits for its other nodes, since those that are back may lack writes");
+      }
       return false;
     }
-    if (withCopy == 0 && placement.inSync().stream().noneMatch(state.nodes()::keptFolderOf)) {
-      warnOfLoss(placement);
+    if (kept == 0) {
+      warn(placement, "stays down, since each of its nodes has an old, empty or damaged folder");
       return false;
     }
     PartitionRequest.ReportCopy highest = Collections.max(usable, BY_LOG_END);
@@ -114,12 +141,24 @@ final class CopyReports {
   }
 
   /** "No copy" means "never written" only from a disk that would know. */
-  private void warnOfLoss(Placement placement) {
-    if (!warned) {
-      warned = true;
-      LOG.error(
-          "Every node of partition {} has lost its folder. It stays down, rather than answer as empty",
-          placement.partition());
+  private Folder folderOf(PartitionRequest.ReportCopy report, Placement placement, Reports all) {
+    CopyId named = requireNonNull(placement.copyOn(report.copy().node()));
+    long reached = state.logPositions().of(named.incarnation());
+    Optional<LogRun> run =
+        all.runsByNode.getOrDefault(named.node(), List.of()).stream()
+            .filter(each -> each.incarnation() == named.incarnation())
+            .findAny();
+    boolean kept =
+        reached > 0
+            ? run.filter(found -> found.end() >= reached).isPresent()
+            : report.hasCopy() || state.nodes().keptFolderOf(named);
+    return !kept ? Folder.OLD : run.filter(LogRun::torn).isPresent() ? Folder.TORN : Folder.WHOLE;
+  }
+
+  /** Many partitions share a fate, so only the first is named. */
+  private void warn(Placement placement, String fate) {
+    if (warnings.add(fate)) {
+      LOG.error("Partition {} {}", placement.partition(), fate);
     }
   }
 }

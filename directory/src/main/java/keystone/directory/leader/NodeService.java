@@ -40,6 +40,7 @@ final class NodeService {
   private final FailureDetector detector;
   private final SlowNodes slowNodes;
   private final CopyReports reports;
+  private final LogNotes logNotes;
   private final ExpiredSessions expired;
   private final IndexBuilds indexBuilds;
   private final Set<Long> registering = new HashSet<>();
@@ -65,7 +66,8 @@ final class NodeService {
     slowNodes = new SlowNodes(loop, state, rounds, detector::isWarming);
     reports = new CopyReports(loop, state, rounds);
 
-    expired = new ExpiredSessions(state, rounds);
+    logNotes = new LogNotes(loop, state, rounds);
+ expired = new ExpiredSessions(state, rounds);
     indexBuilds = new IndexBuilds(loop, state, rounds);
     state.image().nodes().forEach(node -> follower(node.id()));
   }
@@ -97,6 +99,7 @@ final class NodeService {
       return;
     }
     detector.heard(node, heartbeat.phase());
+ logNotes.heard(heartbeat);
     heartbeat.complaints().forEach(complaint -> slowNodes.heard(node, complaint));
     Follower follower = follower(node.id());
     follower.heard(from, heartbeat, loop.nowNanos());
@@ -105,15 +108,15 @@ final class NodeService {
       if (request instanceof PartitionRequest.Inquire inquiry) {
         inquire(follower, inquiry, verdicts);
       } else if (state.isCurrent(request.partition(), request.epoch())) {
-        take(node, request);
+        take(node, heartbeat, request);
       }
     }
     send(follower, verdicts);
   }
 
-  private void take(NodeInfo node, PartitionRequest request) {
+  private void take(NodeInfo node, Heartbeat heartbeat, PartitionRequest request) {
     switch (request) {
-      case PartitionRequest.ReportCopy report -> reports.add(report);
+      case PartitionRequest.ReportCopy report -> reports.add(report, heartbeat.runs());
       case PartitionRequest.ConfirmClean confirmation -> expired.confirm(confirmation);
       case PartitionRequest.IndexBuilt built -> indexBuilds.add(built);
       case PartitionRequest.ReportLoad load -> balancer.reportLoad(load);
@@ -218,7 +221,8 @@ final class NodeService {
 
   void check() {
     slowNodes.check();
-    reports.check();
+    logNotes.check();
+ reports.check();
     expired.check();
     indexBuilds.check();
   }

@@ -12,12 +12,13 @@ import keystone.runtime.Disk;
  *
  * <pre>
  * header  int magic "KWAL", int version, long number, long salt, int CRC32C of those, int 0
- * frame   long mark, int length, int CRC32C of the payload, payload, padding to eight bytes
+ * frame   long mark, int length, int checksum of the payload, payload, padding to eight bytes
  * </pre>
  *
  * <p>A frame is one group commit, and is written only after the one before it is durable. Its mark
  * is a hash of the salt and its position, so neither what a recycled file held before nor users'
- * data can pass for a frame. Every payload starts with a long: where the frames of the previous
+ * data can pass for a frame. The checksum is a CRC32C, exclusive-ored with the mark's low half, so a frame whose mark
+ * is damaged still shows as this file's. Every payload starts with a long: where the frames of the previous
  * file end.
  *
  * <p>All calls block. One thread at a time may write.
@@ -32,8 +33,8 @@ final class WalFile {
   static final int ALIGNMENT_BYTES = 8;
   private static final int FRAME_HEADER_BYTES = 16;
   private static final int MAGIC = 0x4C41574B;
-  // Version 1 lacks one kind of entry.
-  private static final int VERSION = 2;
+  // Version 1 lacks one kind of entry. Before version 3, a checksum is the plain CRC32C.
+  private static final int VERSION = 3;
   private static final int CHECKED_HEADER_BYTES = 24;
   private static final int IO_BYTES = 1 << 20;
   private static final String SPARE = "spare";
@@ -107,7 +108,7 @@ final class WalFile {
           "%s has format version %d, but this build reads only up to version %d"
               .formatted(name(number), view.getInt(4), VERSION));
     }
-    return new Contents(bytes, view, view.getLong(16));
+    return new Contents(bytes, view, view.getLong(16), view.getInt(4) >= 3);
   }
 
   long number() {
@@ -126,7 +127,7 @@ final class WalFile {
         .putLong(FRAME_HEADER_BYTES, previousEnd)
         .putLong(mark(salt, position))
         .putInt(length)
-        .putInt(checksum(frame, FRAME_HEADER_BYTES, length));
+        .putInt(checksum(frame, FRAME_HEADER_BYTES, length) ^ (int) mark(salt, position));
     write(file, position, frame, 0, frameBytes);
     file.force();
   }
@@ -160,20 +161,30 @@ final class WalFile {
   }
 
   /** A file as recovery finds it. */
-  record Contents(byte[] bytes, ByteBuffer view, long salt) {
+  record Contents(byte[] bytes, ByteBuffer view, long salt, boolean saltsChecksums) {
     /** The size of the whole frame at this position, prefix included, or 0 if there is none. */
     int frameBytesAt(int position) {
+      return hasMarkAt(position) && hasPayloadAt(position)
+          ? FRAME_HEADER_BYTES + view.getInt(position + 8)
+          : 0;
+    }
+
+    /** Whether part of a frame is there, at a position that has no whole one. */
+    boolean hasBrokenFrameAt(int position) {
+      return hasMarkAt(position) || (saltsChecksums && hasPayloadAt(position));
+    }
+
+    private boolean hasMarkAt(int position) {
+      return view.limit() - position >= Long.BYTES && view.getLong(position) == mark(salt, position);
+    }
+
+    private boolean hasPayloadAt(int position) {
       int room = view.limit() - position;
-      if (room < FRAME_PREFIX_BYTES || view.getLong(position) != mark(salt, position)) {
-        return 0;
-      }
-      int length = view.getInt(position + 8);
-      boolean whole =
-          length >= FRAME_PREFIX_BYTES - FRAME_HEADER_BYTES
-              && length <= room - FRAME_HEADER_BYTES
-              && view.getInt(position + 12)
-                  == checksum(bytes, position + FRAME_HEADER_BYTES, length);
-      return whole ? FRAME_HEADER_BYTES + length : 0;
+      int length = room < FRAME_PREFIX_BYTES ? 0 : view.getInt(position + 8);
+      int mask = saltsChecksums ? (int) mark(salt, position) : 0;
+      return length >= FRAME_PREFIX_BYTES - FRAME_HEADER_BYTES
+          && length <= room - FRAME_HEADER_BYTES
+          && view.getInt(position + 12) == (checksum(bytes, position + FRAME_HEADER_BYTES, length) ^ mask);
     }
 
     long previousEndAt(int position) {

@@ -1,8 +1,8 @@
 package keystone.node.wal;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import keystone.model.io.ByteReader;
 import keystone.runtime.Disk;
 
@@ -13,16 +13,15 @@ import keystone.runtime.Disk;
  * in a torn frame was acknowledged. A bad frame with a good one after it is damage.
  */
 public final class WalRecovery {
-  private static final String DAMAGED_PREFIX = "damaged-";
-
   /**
    * Where the log stands.
    *
-   * @param firstFile the oldest file, or {@code nextFile} if there is none
+   * @param index lists the files that hold frames
    * @param lastEnd where the frames of the last file end
+   * @param end the same place, as {@link WalIndex#position} gives it
    */
-  public record Position(long firstFile, long nextFile, long lastEnd) {
-    public static final Position EMPTY = new Position(1, 1, 0);
+  public record Position(WalIndex index, long lastEnd, long end) {
+    
   }
 
   /** Takes the entries of one frame. */
@@ -32,54 +31,62 @@ public final class WalRecovery {
 
   private WalRecovery() {}
 
-  /** Shows every whole frame to the visitor, in order, and makes sure that they are durable. */
+  /** Replays a log without asking whose it is, which {@link LogFolder} does. */
   public static Position replay(Disk disk, Visitor visitor)
       throws IOException, CorruptLogException {
+    WalIndex index = WalIndex.load(disk);
+    return replay(disk, index == null ? indexAsFound(disk, 0) : index, visitor);
+  }
+
+  /** Shows every whole frame to the visitor, in order, and makes sure that they are durable. */
+  static Position replay(Disk disk, WalIndex index, Visitor visitor)
+      throws IOException, CorruptLogException {
     List<Long> numbers = fileNumbers(disk);
-    Position position = Position.EMPTY;
-    boolean first = true;
-    for (long number : numbers) {
+    long first = index.firstFile();
+    for (long number = first; number < index.nextFile(); number++) {
+      if (!numbers.contains(number)) {
+        throw new CorruptLogException(WalFile.name(number) + " is missing");
+      }
+    }
+    long next = first;
+    long lastEnd = 0;
+    boolean torn = false;
+    for (long number : numbers.stream().filter(each -> each >= first).toList()) {
       WalFile.Contents contents = WalFile.read(disk, number);
-      if (contents.frameBytesAt(WalFile.HEADER_BYTES) > 0
-          && number != numbers.getFirst()
-          && (number != position.nextFile()
-              || contents.previousEndAt(WalFile.HEADER_BYTES) != position.lastEnd())) {
+      boolean hasFrames = contents.frameBytesAt(WalFile.HEADER_BYTES) > 0;
+      if ((hasFrames || number < index.nextFile()) && !index.lists(number, contents.salt())) {
+        throw new CorruptLogException(WalFile.name(number) + " is not one of its files");
+      }
+      if (hasFrames
+          && number != first
+          && (number != next || contents.previousEndAt(WalFile.HEADER_BYTES) != lastEnd)) {
         throw new CorruptLogException("frames are missing before " + WalFile.name(number));
       }
       int end = replayFile(disk, number, contents, visitor);
-      if (end > WalFile.HEADER_BYTES) {
-        position = new Position(first ? number : position.firstFile(), number + 1, end);
-        first = false;
+      torn = (torn && !hasFrames) || contents.hasBrokenFrameAt(end);
+      if (hasFrames) {
+        next = number + 1;
+        lastEnd = end;
       }
     }
+    long logEnd = WalIndex.position(lastEnd == 0 ? next : next - 1, lastEnd);
+ index.recovered(next, logEnd, torn);
     for (long number : numbers.reversed()) {
-      if (number >= position.nextFile()) {
+      if (number < first || number >= next) {
         WalFile.recycle(disk, number);
       }
     }
-    return position;
+    return new Position(index, lastEnd, logEnd);
   }
 
-  /**
-   * Renames a damaged log's files, so that the node starts as with an empty disk. Those of earlier
-   * damage are deleted. The oldest go first: what a crash leaves is then a suffix of the log, which
-   * shows each partition as it last was, or not at all.
-   */
-  public static void setAside(Disk disk, Consumer<String> onRenamed) throws IOException {
-    deleteDamaged(disk);
-    for (long number : fileNumbers(disk)) {
-      String name = WalFile.name(number);
-      disk.rename(name, DAMAGED_PREFIX + name);
-      onRenamed.accept(DAMAGED_PREFIX + name);
+  /** An index, not yet stored, of a log that has none. Only a gap between files can be noticed. */
+  static WalIndex indexAsFound(Disk disk, long diskId) throws IOException, CorruptLogException {
+    List<Long> numbers = fileNumbers(disk);
+    List<Long> salts = new ArrayList<>();
+    for (long number : numbers) {
+      salts.add(WalFile.read(disk, number).salt());
     }
-  }
-
-  static void deleteDamaged(Disk disk) throws IOException {
-    for (String name : disk.list()) {
-      if (name.startsWith(DAMAGED_PREFIX)) {
-        disk.delete(name);
-      }
-    }
+    return new WalIndex(disk, diskId, numbers.isEmpty() ? 1 : numbers.getFirst(), salts, List.of());
   }
 
   private static int replayFile(Disk disk, long number, WalFile.Contents contents, Visitor visitor)
@@ -109,7 +116,7 @@ public final class WalRecovery {
     return at;
   }
 
-  private static List<Long> fileNumbers(Disk disk) throws IOException {
+  static List<Long> fileNumbers(Disk disk) throws IOException {
     return disk.list().stream()
         .filter(name -> name.matches(WalFile.PREFIX + "[0-9]{12}"))
         .map(name -> Long.valueOf(name.substring(WalFile.PREFIX.length())))

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import keystone.model.io.ByteWriter;
 import keystone.runtime.Disk;
 import keystone.runtime.Loop;
+import keystone.wire.directory.LogRun;
 import keystone.wire.health.PeerHealth;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ public final class WriteAheadLog {
 
   private final Loop loop;
   private final Disk disk;
+  private final WalIndex index;
   private final Executor diskExecutor;
   private final int fileBytes;
   private final SyncBudget budget;
@@ -38,6 +40,7 @@ public final class WriteAheadLog {
   private WalFile file;
   private long positionBytes = WalFile.HEADER_BYTES;
   private long previousEndBytes;
+  private long durableEnd;
   private long firstFile;
   private long firstCleanFile;
   private @Nullable WalFile nextFile;
@@ -73,9 +76,20 @@ public final class WriteAheadLog {
     this.fileBytes = fileBytes;
     this.budget = new SyncBudget(loop.nowNanos());
     this.onFailure = onFailure;
-    this.firstFile = recovered.firstFile();
+    this.index = recovered.index();
+ this.firstFile = index.firstFile();
+ this.durableEnd = recovered.end();
     this.previousEndBytes = recovered.lastEnd();
-    this.file = WalFile.create(disk, recovered.nextFile(), loop.random().nextLong(), fileBytes);
+    this.file = createFile(index.nextFile(), loop.random().nextLong());
+  }
+
+  public WalIndex index() {
+    return index;
+  }
+
+  /** How far this process has durably written entries, and how far earlier ones did. */
+  public List<LogRun> runs() {
+    return index.runs(durableEnd);
   }
 
   /** Where to write whole entries. It is valid until the next call of {@link #sync}. */
@@ -173,12 +187,14 @@ public final class WriteAheadLog {
     long previousEnd = previousEndBytes;
     positionBytes += WalFile.padded(frameBytes);
     writtenBytes += frameBytes;
+ // A probe does not count, so an idle node gives the directory nothing to record.
+ long end = frameBytes > FRAME_PREFIX.length ? WalIndex.position(file.number(), positionBytes) : durableEnd;
     offLoop(() -> {
       if (finished != null) {
         finished.close();
       }
       target.commit(position, previousEnd, batch.frame.array(), frameBytes);
-      return this::synced;
+      return () -> synced(end);
     });
     prepareNextFile();
   }
@@ -220,7 +236,8 @@ public final class WriteAheadLog {
     firstFile = number;
     long firstRecycled = firstCleanFile;
     offLoop(() -> {
-      for (long retired = from; retired < number; retired++) {
+      index.keep(number, index.nextFile());
+ for (long retired = from; retired < number; retired++) {
         if (retired < firstRecycled) {
           disk.delete(WalFile.name(retired));
         } else {
@@ -247,10 +264,11 @@ public final class WriteAheadLog {
     createNextFile(() -> {
       if (recycled != null) {
         recycled.close();
+ index.keep(index.firstFile(), number);
         WalFile.recycle(disk, number);
       }
       WalFile.deleteSpare(disk);
-      WalRecovery.deleteDamaged(disk);
+      LogFolder.deleteDamaged(disk);
     });
     return true;
   }
@@ -274,7 +292,8 @@ public final class WriteAheadLog {
     }
   }
 
-  private void synced() {
+  private void synced(long end) {
+ durableEnd = end;
     if (health != null) {
       health.answered(syncCount, loop.nowNanos());
     }
@@ -317,12 +336,18 @@ public final class WriteAheadLog {
     long salt = loop.random().nextLong();
     offLoop(() -> {
       first.run();
-      WalFile created = WalFile.create(disk, number, salt, fileBytes);
+      WalFile created = createFile(number, salt);
       return () -> {
         nextFile = created;
         maintaining = false;
       };
     });
+  }
+
+  private WalFile createFile(long number, long salt) throws IOException {
+    WalFile created = WalFile.create(disk, number, salt, fileBytes);
+    index.add(salt);
+    return created;
   }
 
   private void offLoop(DiskWork work) {

@@ -102,14 +102,14 @@ final class WriteAheadLogTest {
   void anUnknownVersionIsRefusedAndNotSetAside() throws Exception {
     write(open(), 1);
     byte[] header = WalFile.read(disk, 1).bytes();
-    header[4] = 3;
+    header[4] = 4;
     CRC32C crc = new CRC32C();
     crc.update(header, 0, 24);
     ByteBuffer.wrap(header).order(ByteOrder.LITTLE_ENDIAN).putInt(24, (int) crc.getValue());
     overwrite(WalFile.name(1), 0, header);
     assertThatThrownBy(this::open)
         .isInstanceOf(IOException.class)
-        .hasMessageContaining("version 3");
+        .hasMessageContaining("version 4");
   }
 
   private WriteAheadLog open() throws IOException, CorruptLogException {

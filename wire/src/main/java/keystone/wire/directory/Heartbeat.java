@@ -11,6 +11,7 @@ import keystone.wire.Message;
  *
  * @param incarnation 0 from a process that is not registered yet, and only wants the image
  * @param clockSeconds its time of day, since 1970, which vouches for the members' (E2)
+ * @param runs its own, as far as that is durable, and those before it that a set may still name
  */
 public record Heartbeat(
     Witness witness,
@@ -19,6 +20,7 @@ public record Heartbeat(
     Phase phase,
     long imageVersion,
     long clockSeconds,
+ List<LogRun> runs,
     List<PartitionRequest> requests,
     List<Complaint> complaints)
     implements Message {
@@ -46,7 +48,8 @@ public record Heartbeat(
         in.readEnum(Phase.values()),
         in.readVarLong(),
         in.readSignedVarLong(),
-        in.readList(PartitionRequest::read),
+        in.readList(LogRun::read),
+ in.readList(PartitionRequest::read),
         in.readList(Complaint::read));
   }
 
@@ -58,7 +61,8 @@ public record Heartbeat(
     out.writeEnum(phase);
     out.writeVarLong(imageVersion);
     out.writeSignedVarLong(clockSeconds);
-    out.writeList(requests, PartitionRequest::write);
+    out.writeList(runs, LogRun::write);
+ out.writeList(requests, PartitionRequest::write);
     out.writeList(complaints, Complaint::write);
   }
 }
