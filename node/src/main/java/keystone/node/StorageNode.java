@@ -150,10 +150,11 @@ public final class StorageNode {
     garbage =
         new Garbage(
             host.loop, host.blobs, bucket::permitsWrites, settings.deletionGrace().toNanos());
-    importSweeps = new ImportSweeps(garbage);
+    host.blobs.origin().guardWrites(bucket::confirm);
+ importSweeps = new ImportSweeps(garbage);
     stragglers = new Stragglers(primaries, agent, settings, importSweeps::request);
     pins = new Pins(parts, primaries, agent);
-    jobs = new Jobs(parts, agent, primaries, garbage, flushHorizon, pins);
+    jobs = new Jobs(parts, agent, primaries, garbage, bucket, flushHorizon, pins);
     installer = new Installer(parts, primaries, garbage);
     walCutter = new WalCutter(parts);
     erasure = new Erasure(parts, agent, primaries, jobs, walCutter);
@@ -315,7 +316,7 @@ public final class StorageNode {
       installer.tick();
       flushHorizon.tick();
       bucket.tick();
-      jobs.tick(bucket.permitsWrites());
+      jobs.tick();
       audit.tick();
       erasure.tick(flushHorizon.version());
       walCutter.tick();

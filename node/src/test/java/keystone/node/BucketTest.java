@@ -172,7 +172,9 @@ final class BucketTest {
     cluster.runFor(2_000);
 
     assertThat(obstacle(cluster)).isEmpty();
-    assertThat(cluster.blobs.names()).hasSize(1);
+    assertThat(markers(cluster).read().join().getFirst().orElseThrow().claim().serial())
+        .isGreaterThanOrEqualTo(cluster.image().claim().serial() - 1);
+    assertThat(cluster.objects()).isEmpty();
   }
 
   @Test

@@ -39,28 +39,51 @@ public final class Markers {
    * @param claim gives the latest claim. It is called now, and then by the executor
    */
   public CompletableFuture<Standing> judge(Supplier<BucketClaim> claim, Executor executor) {
-    BucketClaim before = claim.get();
-    return onEach(at ->
-            read(at)
-                .handleAsync(
-                    (found, failure) ->
-                        failure == null
-                            ? Standing.of(
-                                endpoints.get(at),
-                                endpoints.size(),
-                                found.orElse(null),
-                                before,
-                                claim.get())
-                            : Standing.ofFailure(failure),
-                    executor))
-        .thenApplyAsync(Standing::worstOf, executor);
+    return onEach(at -> judgeAt(at, claim, executor)).thenApplyAsync(Standing::worstOf, executor);
   }
 
+  /** The same for one endpoint. */
+  public CompletableFuture<Standing> judgeAt(
+      int position, Supplier<BucketClaim> claim, Executor executor) {
+    BucketClaim before = claim.get();
+    return read(position)
+        .thenComposeAsync(
+            marker -> {
+              Standing found =
+                  Standing.of(
+                      endpoints.get(position), endpoints.size(), marker.orElse(null), before, claim.get());
+              return found.kind() == Standing.Kind.OUTDATED
+                  ? hasStamp(position, before).thenApply(has -> has ? Standing.SET_BACK : found)
+                  : CompletableFuture.completedFuture(found);
+            },
+            executor)
+        .handleAsync((found, failure) -> failure == null ? found : Standing.ofFailure(failure), executor);
+  }
+
+  /**
+   * A paused steward's write may land on top of later ones, and the bucket then looks like an old
+   * copy. So a <em>stamp</em> goes first: an object named by the serial, which no late write undoes.
+   */
   public CompletableFuture<?> write(BucketClaim claim) {
     return onEach(position -> {
       Marker marker = new Marker(endpoints.get(position).bucket(), endpoints.size(), claim);
-      return store(position).put(markerName(position), marker.encode(), Priority.DURABILITY);
+      BlobStore store = store(position);
+      return store
+          .put(stampName(position, claim, 0), ByteBuffer.allocate(1), Priority.DURABILITY)
+          .thenCompose(_ -> store.put(markerName(position), marker.encode(), Priority.DURABILITY))
+          .thenCompose(_ -> store.delete(stampName(position, claim, 2)).handle((_, _) -> true));
     });
+  }
+
+  private CompletableFuture<Boolean> hasStamp(int position, BucketClaim claim) {
+    return get(position, stampName(position, claim, 0), 1)
+        .thenCombine(
+            get(position, stampName(position, claim, 1), 1),
+            (current, previous) -> current.isPresent() || previous.isPresent());
+  }
+
+  private String stampName(int position, BucketClaim claim, int renewalsAgo) {
+    return markerName(position) + "-" + claim.tenure() + "-" + (claim.serial() - renewalsAgo);
   }
 
   /**
@@ -81,7 +104,7 @@ public final class Markers {
     return onEach(position -> store(position).delete(voteName(process, position)));
   }
 
-  /** Whether a name is a marker's or a vote's, and so not that of any data. */
+  /** Whether a name is a marker's, a stamp's or a vote's, and so not that of any data. */
   public static boolean isMarkerOrVote(String name) {
     return name.matches("[0-9a-f]{16}/(claim|vote)-[^/]*");
   }

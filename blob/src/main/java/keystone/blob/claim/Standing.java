@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public record Standing(Kind kind, String reason) {
   private static final String TAKE = "'keystone admin take-bucket'";
 
+  /** A late write has replaced the marker, in a bucket that has had a current one. */
+  static final Standing SET_BACK = new Standing(Kind.LAGGING, "");
+
   /** With several endpoints, the last in this order counts. */
   public enum Kind {
     OURS,
@@ -31,7 +34,7 @@ public record Standing(Kind kind, String reason) {
 
     /** The store did not answer. */
     UNKNOWN,
-    /** The marker is an old one of this cluster. */
+    /** It is an old copy of this cluster's bucket. */
     OUTDATED,
     /** Another copy of this cluster may be using it. */
     IN_USE,
@@ -53,7 +56,7 @@ public record Standing(Kind kind, String reason) {
   }
 
   /** What all endpoints' standings come to. */
-  static Standing worstOf(List<Standing> each) {
+  public static Standing worstOf(List<Standing> each) {
     Standing worst = Collections.max(each, Comparator.comparing(Standing::kind));
     long permitting = each.stream().filter(Standing::permitsWrites).count();
     long unknown = each.stream().filter(one -> one.kind == Kind.UNKNOWN).count();
@@ -62,7 +65,7 @@ public record Standing(Kind kind, String reason) {
         : worst;
   }
 
-  static Standing ofFailure(Throwable failure) {
+  public static Standing ofFailure(Throwable failure) {
     return BlobException.unwrap(failure) instanceof FormatException unreadable
         ? new Standing(Kind.WRONG, String.valueOf(unreadable.getMessage()))
         : new Standing(
@@ -117,12 +120,13 @@ public record Standing(Kind kind, String reason) {
       return new Standing(Kind.CHOSEN, "the directory has yet to record the cluster's bucket");
     }
     if (found.serial() < before.serial() - 1) {
-      return new Standing(
-          Kind.OUTDATED,
-          "%s is an old copy of this cluster's bucket. If the cluster is to use it even so, run %s"
-              .formatted(at, TAKE));
+      return outdated(at + " is an old copy of this cluster's bucket");
     }
     return new Standing(found.serial() == after.serial() ? Kind.OURS : Kind.LAGGING, "");
+  }
+
+  public static Standing outdated(String reason) {
+    return new Standing(Kind.OUTDATED, reason + ". If the cluster is to use it even so, run " + TAKE);
   }
 
   private static Standing inUse(String reason) {

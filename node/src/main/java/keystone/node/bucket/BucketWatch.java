@@ -1,8 +1,13 @@
 package keystone.node.bucket;
 
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import keystone.blob.BlobException;
 import keystone.blob.BlobStore;
+import keystone.blob.Endpoint;
 import keystone.blob.claim.Markers;
 import keystone.blob.claim.Standing;
 import keystone.blob.claim.Standing.Kind;
@@ -39,7 +44,7 @@ public final class BucketWatch {
   private final ObjectAudit audit;
   private final Consumer<String> stop;
   private final long leaseNanos;
-  private @Nullable Markers markers;
+  private List<EndpointCheck> endpoints = List.of();
   private @Nullable Steward steward;
   private Standing standing = new Standing(Kind.UNKNOWN, "it has yet to read the bucket's marker");
   private BucketClaim checkedClaim = BucketClaim.NONE;
@@ -89,8 +94,10 @@ public final class BucketWatch {
 
   /** Call it once the node is registered, and the partitions are placed. */
   public void tick() {
-    if (markers == null || steward == null) {
-      markers = new Markers(blobs, agent.image().clusterId());
+    if (steward == null) {
+      Markers markers = new Markers(blobs, agent.image().clusterId());
+      List<Endpoint> all = blobs.endpoints();
+      endpoints = IntStream.range(0, all.size()).mapToObj(at -> new EndpointCheck(loop, agent, markers, audit, all.get(at), at)).toList();
       steward = new Steward(loop, agent, markers, audit, leaseNanos);
     }
     if (agent.silenceNanos() > SILENCE_NANOS) {
@@ -101,18 +108,48 @@ public final class BucketWatch {
     boolean news = !claim.equals(checkedClaim) && (steward.holdsOffice() || !permitsWrites());
     if (!checking && (news || loop.nowNanos() - nextCheckNanos >= 0)) {
       checkedClaim = claim;
-      check(markers, steward);
+      check(steward);
     }
   }
 
-  private void check(Markers markers, Steward steward) {
+  /** For {@link WriteGuard#confirm}. Any thread may call, once there has been a proof. */
+  public CompletableFuture<?> confirm(int endpoint) {
+    return CompletableFuture.supplyAsync(() -> endpoints.get(endpoint).shared(), loop)
+        .thenCompose(reading -> reading)
+        .thenAcceptAsync(
+            found -> {
+              if (!found.permitsWrites()) {
+                // The reading of all endpoints decides what follows, and may renew the proof.
+                leaseEndNanos = found.isProvisional() ? leaseEndNanos : loop.nowNanos();
+                nextCheckNanos = loop.nowNanos();
+                throw new BlobException(BlobException.Kind.UNAVAILABLE, found.reason());
+              }
+            },
+            loop);
+  }
+
+  /** Succeeds, on the loop, once a job's objects are known to be in the cluster's bucket (B7). */
+  public CompletableFuture<Void> confirmUploads(int partition, List<String> names) {
+    return CompletableFuture.allOf(
+            names.stream()
+                .map(name -> new UploadProof(loop, () -> confirm(endpointOf(name)), audit, name, leaseNanos).start())
+                .toArray(CompletableFuture<?>[]::new))
+        .thenRun(() -> names.forEach(name -> endpoints.get(endpointOf(name)).uploaded(partition, name)));
+  }
+
+  private int endpointOf(String name) {
+    return Endpoint.indexOf(name, endpoints.size());
+  }
+
+  private void check(Steward steward) {
     long startNanos = loop.nowNanos();
     checking = true;
-    markers
-        .judge(() -> agent.image().claim(), loop)
-        .thenCompose(found -> {
+    List<CompletableFuture<Standing>> each = endpoints.stream().map(EndpointCheck::read).toList();
+    CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new))
+        .thenCompose(_ -> {
+          Standing found = Standing.worstOf(each.stream().map(CompletableFuture::join).toList());
           take(weigh(found), startNanos);
-          return steward.act(found, everProven);
+          return steward.act(found);
         })
         .whenCompleteAsync((_, _) -> checking = false, loop);
   }
@@ -139,10 +176,11 @@ public final class BucketWatch {
     if (found.permitsWrites() || (everProven && found.kind() == Kind.MOSTLY_OURS)) {
       everProven = true;
       leaseEndNanos = startNanos + leaseNanos;
-    } else if (found.kind() == Kind.HANDED_OVER || found.kind() == Kind.WRONG) {
+    } else if (!found.equals(DISPUTED)) {
+ // A store that has not answered may come back with other contents.
       leaseEndNanos = startNanos;
       // A node whose bucket goes wrong beneath it stays up: its caches may be the last copy.
-      if (found.kind() == Kind.HANDED_OVER || !everProven) {
+      if (found.kind() == Kind.HANDED_OVER || (found.kind() == Kind.WRONG && !everProven)) {
         // Not from within the future, which would swallow what ends the process.
         loop.execute(() -> stop.accept(found.reason()));
         return;

@@ -147,14 +147,22 @@ public final class ObjectAudit {
   }
 
   private CompletableFuture<Boolean> exists(Stored object) {
-    return origin
-        .get(object.name, object.sizeBytes - 1, 1, PROMPT)
-        .handle((_, failure) -> {
+    return hasByte(object.name, object.sizeBytes - 1);
+  }
+
+  /** Asks the bucket itself. The future fails if that does not answer. */
+  CompletableFuture<Boolean> hasByte(String name, long offset) {
+    return origin.get(name, offset, 1, PROMPT).handle((_, failure) -> {
           if (failure != null && !BlobException.of(failure).isLoss()) {
             throw BlobException.of(failure);
           }
           return failure == null;
         });
+  }
+
+  /** Whether an in-sync copy here has a latest manifest that names the object. */
+  boolean isNeeded(int partition, String name) {
+    return objectsOf(partition).anyMatch(object -> object.name.equals(name));
   }
 
   private boolean isNeeded(Stored object) {

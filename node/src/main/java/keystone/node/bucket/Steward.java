@@ -45,12 +45,8 @@ final class Steward {
     return objection;
   }
 
-  /**
-   * Does what the markers call for.
-   *
-   * @param everProven whether this process has ever found the bucket to be the cluster's
-   */
-  CompletableFuture<?> act(Standing found, boolean everProven) {
+  /** Does what the markers call for. */
+  CompletableFuture<?> act(Standing found) {
     BucketClaim claim = agent.image().claim();
     if (claim.serial() != serial) {
       serial = claim.serial();
@@ -68,9 +64,8 @@ final class Steward {
       case CHOSEN -> renew();
       case OURS -> loop.nowNanos() - serialSinceNanos >= renewalGapNanos ? renew() : NOTHING;
       case LAGGING -> markers.write(claim);
-      // A write that a paused steward had begun has landed on top of later ones.
-      case OUTDATED -> everProven ? markers.write(claim) : NOTHING;
-      case MOSTLY_OURS, UNKNOWN, IN_USE, WRONG, HANDED_OVER -> NOTHING;
+      
+      case MOSTLY_OURS, UNKNOWN, OUTDATED, IN_USE, WRONG, HANDED_OVER -> NOTHING;
     };
   }
 

@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import keystone.directory.client.NodeAgent;
 import keystone.model.catalog.Catalog;
+import keystone.node.bucket.BucketWatch;
 import keystone.node.primary.Primaries;
 import keystone.node.primary.Primary;
 import keystone.node.replica.Copy;
@@ -54,6 +55,7 @@ public final class Jobs {
   private final NodeAgent agent;
   private final Primaries primaries;
   private final Garbage garbage;
+  private final BucketWatch bucket;
   private final List<Term> mergeQueue = new ArrayList<>();
   private @Nullable Term[] terms = new Term[0];
   private final FlushHorizon horizon;
@@ -99,7 +101,8 @@ public final class Jobs {
       NodeAgent agent,
       Primaries primaries,
       Garbage garbage,
-      FlushHorizon horizon,
+ BucketWatch bucket,
+ FlushHorizon horizon,
       Pins pins) {
     this.pins = pins;
     this.horizon = horizon;
@@ -107,6 +110,7 @@ public final class Jobs {
     this.agent = agent;
     this.primaries = primaries;
     this.garbage = garbage;
+ this.bucket = bucket;
     this.sweeps = new Sweeps(node, agent, garbage, running);
     this.lastWarningNanos = node.loop().nowNanos() - WARNING_GAP_NANOS;
   }
@@ -143,12 +147,9 @@ public final class Jobs {
         .toList();
   }
 
-  /**
-   * Starts the jobs that are due.
-   *
-   * @param bucketProven whether the bucket is known to be this cluster's now. If not, none starts
-   */
-  public void tick(boolean bucketProven) {
+  /** Starts the jobs that are due, if the bucket is known to be this cluster's now. */
+  public void tick() {
+    boolean bucketProven = bucket.permitsWrites();
     if (terms.length == 0) {
       terms = new Term[node.replicas().count()];
     }
@@ -355,6 +356,9 @@ public final class Jobs {
     long nonce = node.loop().random().nextLong();
     String prefix = sweeps.layout().jobPrefix(primary.partition(), primary.term(), number, nonce);
     job.apply(prefix)
+        .thenComposeAsync(
+            edit -> bucket.confirmUploads(primary.partition(), edit.objectNames()).thenApply(_ -> edit),
+            node.loop())
         .whenComplete((edit, failure) ->
             node.loop()
                 .execute(() -> {
