@@ -1,0 +1,41 @@
+package keystone.blob.s3;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import keystone.blob.BlobException;
+import org.junit.jupiter.api.Test;
+
+final class GuardedEndpointTest {
+  private final GuardedEndpoint endpoint = new GuardedEndpoint(0);
+  private final List<CompletableFuture<Boolean>> looks = new ArrayList<>();
+  private int sent;
+
+  @Test
+  void afterAFailureNothingIsSentUntilTheBucketIsConfirmed() {
+    endpoint.setGuard(_ -> {
+      looks.add(new CompletableFuture<>());
+      return looks.getLast();
+    });
+    BlobException lost = new BlobException(BlobException.Kind.UNAVAILABLE, "connection lost");
+    assertThat(send()).isCompleted();
+    assertThat(endpoint.put("a", () -> CompletableFuture.failedFuture(lost))).isCompletedExceptionally();
+
+    CompletableFuture<Integer> refused = send();
+    looks.getLast().completeExceptionally(lost);
+    assertThat(refused).isCompletedExceptionally();
+    CompletableFuture<Integer> allowed = send();
+    assertThat(sent).isEqualTo(1);
+    looks.getLast().complete(true);
+
+    assertThat(allowed).isCompletedWithValue(2);
+    assertThat(send()).isCompletedWithValue(3);
+    assertThat(looks).hasSize(2);
+  }
+
+  private CompletableFuture<Integer> send() {
+    return endpoint.change(() -> CompletableFuture.completedFuture(++sent));
+  }
+}

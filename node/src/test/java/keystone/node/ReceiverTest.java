@@ -1,0 +1,77 @@
+package keystone.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import keystone.directory.client.ReadVersion;
+import keystone.node.replica.Copy;
+import keystone.wire.Address;
+import keystone.wire.Message;
+import keystone.wire.storage.Outcome;
+import keystone.wire.storage.Prepare;
+import keystone.wire.storage.PrepareReply;
+import org.junit.jupiter.api.Test;
+
+/** A write changes only the process that it names, and none that is down is sent one (W15). */
+final class ReceiverTest {
+  private final SimCluster cluster = new SimCluster(1, 3, 1);
+  private final TestClient client = cluster.newClient();
+
+  @Test
+  void aPrepareForAnotherProcessIsNotLogged() {
+    ReadVersion at = client.await(client.version());
+    Prepare prepare = prepare(at);
+
+    deliver(prepare.addressedTo(primaryProcess() + 1));
+    assertThat(copy().pending()).isEmpty();
+    deliver(prepare.addressedTo(primaryProcess()));
+    assertThat(copy().pending()).containsKey(prepare.id());
+  }
+
+  @Test
+  void anOutcomeForAnotherProcessDecidesNothing() {
+    Prepare prepare = prepare(client.await(client.version()));
+    client.await(client.prepare(prepare));
+
+    deliver(new Outcome(0, prepare.id(), Outcome.ABORTED).addressedTo(primaryProcess() + 1));
+
+    assertThat(copy().pending()).containsKey(prepare.id());
+  }
+
+  @Test
+  void aPrimarySendsNoRecordToAMemberThatIsDown() {
+    cluster.runFor(5_000);
+    cluster.backupOf(0, 1).process.kill();
+    cluster.runFor(2_000);
+    SimCluster.Machine suspect = cluster.backupOf(0, 0);
+    cluster.simulation.network().cut(suspect.name, "directory");
+    cluster.runFor(2_000);
+    Prepare prepare = prepare(client.await(client.version()));
+
+    CompletableFuture<PrepareReply.Status> answer = client.prepare(prepare);
+    cluster.runFor(1_000);
+    assertThat(suspect.node.replicas().get(0).heldCopy().pending()).isEmpty();
+
+    cluster.simulation.network().healCuts();
+    assertThat(client.await(answer)).isEqualTo(PrepareReply.Status.PREPARED);
+  }
+
+  private Prepare prepare(ReadVersion at) {
+    return new Prepare(0, client.newId(at), at.version(), Ledger.changes(0, 1).getOrDefault(0, List.of()));
+  }
+
+  private long primaryProcess() {
+    return cluster.image().process(cluster.image().placement(0).primary());
+  }
+
+  private Copy copy() {
+    return cluster.primaryOf(0).node.replicas().get(0).heldCopy();
+  }
+
+  private void deliver(Message message) {
+    Address address = new Address(cluster.primaryOf(0).name, 1);
+    client.process.connect(address, (_, _, _) -> {}).send(message);
+    cluster.runFor(100);
+  }
+}

@@ -1,0 +1,99 @@
+package keystone.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.TreeMap;
+import keystone.blob.BlobInfo;
+import keystone.blob.MemoryBlobStore;
+import keystone.blob.Priority;
+import keystone.blob.Urgency;
+import keystone.blob.claim.Markers;
+import keystone.store.manifest.Manifest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The endpoint comes back with another bucket while the nodes run, and later with the real one. */
+final class SwappedBucketTest {
+  private final SimCluster cluster = new SimCluster(1, 3, 4);
+  private final Ledger ledger = new Ledger(cluster);
+  private final MemoryBlobStore bucket = cluster.blobs;
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 100, 3_000})
+  void nothingThatWentToAnEmptyBucketIsCutFromTheLogs(int millis) {
+    ledger.keepWriting(16);
+    cluster.runFor(1_000);
+    for (int round = 0; round < 10; round++) {
+      Map<String, byte[]> real = swapTo(Map.of());
+      cluster.runFor(millis);
+      swapTo(real);
+      cluster.runFor(500);
+    }
+    ledger.stopWriting();
+
+    assertEveryManifestIsWhole();
+  }
+
+  @Test
+  void anOldCopyIsNeitherMendedNorFlushedTo() {
+    cluster.runFor(1_000);
+    Map<String, byte[]> old = contents();
+    cluster.runFor(5_000);
+
+    swapTo(old);
+    cluster.runFor(2_000);
+    ledger.write(40);
+
+    assertThat(bucket.names()).containsExactlyElementsOf(old.keySet());
+    assertThat(troubleOf(cluster.machines.getFirst())).contains("old copy");
+  }
+
+  @Test
+  void aCopyWithAGoodMarkerShowsByTheUploadsThatItLacks() {
+    cluster.runFor(1_000);
+    ledger.keepWriting(16);
+    cluster.runFor(1_000);
+    Map<String, byte[]> young = contents();
+    young.keySet().removeIf(name -> !Markers.isMarkerOrVote(name));
+
+    Map<String, byte[]> real = swapTo(young);
+    cluster.runFor(3_000);
+    assertThat(troubleOf(cluster.primaryOf(0))).contains("may be an old copy");
+    swapTo(real);
+    ledger.stopWriting();
+
+    assertEveryManifestIsWhole();
+  }
+
+  private String troubleOf(SimCluster.Machine machine) {
+    return cluster.bucketOf(machine.node).trouble().orElse("");
+  }
+
+  private void assertEveryManifestIsWhole() {
+    cluster.settle();
+    for (int partition = 0; partition < 4; partition++) {
+      Manifest manifest = cluster.primaryOf(partition).node.replicas().get(partition).heldCopy().latestManifest();
+      assertThat(cluster.objects()).containsAll(manifest.objectNames()).isNotEmpty();
+    }
+    ledger.checkAll();
+  }
+
+  private Map<String, byte[]> contents() {
+    Map<String, byte[]> contents = new TreeMap<>();
+    for (BlobInfo object : bucket.list("").join()) {
+      contents.put(object.name(), bucket.get(object.name(), 0, (int) object.sizeBytes(), Urgency.BACKGROUND).join());
+    }
+    return contents;
+  }
+
+  /** Returns what the bucket held. */
+  private Map<String, byte[]> swapTo(Map<String, byte[]> next) {
+    Map<String, byte[]> before = contents();
+    before.keySet().forEach(bucket::delete);
+    next.forEach((name, bytes) -> bucket.put(name, ByteBuffer.wrap(bytes), Priority.BACKGROUND));
+    return before;
+  }
+}
