@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import keystone.node.SimCluster.Machine;
+import keystone.store.manifest.BucketLayout;
 import keystone.wire.directory.AdminCommand;
 import keystone.wire.storage.ImageChunk;
 import keystone.wire.storage.JoinOffer;
@@ -81,7 +82,8 @@ final class StallTest {
   /** SlateDB RFC 26: collection freed an object's name, and a stalled writer created it again. */
   @Test
   void aDeposedPrimarysLateUploadTouchesNoNameOfItsSuccessor() {
-    primary.blobsReachable = false;
+ long term = cluster.image().placement(0).term();
+ primary.blobsReachable = false;
     ledger.write(40);
     cluster.runFor(1_000);
     cluster.simulation.network().cut(primary.name, "directory");
@@ -100,7 +102,7 @@ final class StallTest {
 
     primary.blobsReachable = true;
     cluster.runFor(1_000);
-    List<String> late = primary.node.replicas().get(0).heldCopy().latestManifest().objectNames();
+    List<String> late = cluster.objects().stream().filter(name -> BucketLayout.leadingNumber(name) == term).toList();
     assertThat(late).isNotEmpty().doesNotContainAnyElementsOf(everUsed);
     assertThat(cluster.objects()).containsAll(before).containsAll(late);
 
