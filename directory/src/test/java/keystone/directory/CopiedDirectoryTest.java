@@ -43,10 +43,13 @@ final class CopiedDirectoryTest {
   private static int answersTo(SimulatedCluster cluster, long clusterId) {
     SimProcess stranger = cluster.spawn("stranger");
     int[] answers = {0};
-    cluster.simulation.network().setTap((_, to, _) -> {
-      answers[0] += to.equals(stranger.name()) ? 1 : 0;
-      return true;
-    });
+    cluster
+        .simulation
+        .network()
+        .setTap((_, to, _) -> {
+          answers[0] += to.equals(stranger.name()) ? 1 : 0;
+          return true;
+        });
     RollCall.Report report =
         new RollCall.Report(1, true, false, false, false, false, 0, 0, 0, Departure.Intent.STAYING);
     RollCall rollCall = new RollCall(stranger, cluster.members, 2, () -> clusterId, () -> report);

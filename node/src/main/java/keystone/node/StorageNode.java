@@ -151,7 +151,7 @@ public final class StorageNode {
         new Garbage(
             host.loop, host.blobs, bucket::permitsWrites, settings.deletionGrace().toNanos());
     host.blobs.origin().guardWrites(bucket::confirm);
- importSweeps = new ImportSweeps(garbage);
+    importSweeps = new ImportSweeps(garbage);
     stragglers = new Stragglers(primaries, agent, settings, importSweeps::request);
     pins = new Pins(parts, primaries, agent);
     jobs = new Jobs(parts, agent, primaries, garbage, bucket, flushHorizon, pins);

@@ -43,7 +43,8 @@ final class OldFoldersTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"old", "empty", "without logs"})
-  void whenAllFoldersAreWrongNothingIsServedUntilTheRightOnesAreBack(String how) throws IOException {
+  void whenAllFoldersAreWrongNothingIsServedUntilTheRightOnesAreBack(String how)
+      throws IOException {
     List<SimDisk> old = writeAfterCopyingDisks();
     List<SimDisk> good = all.stream().map(machine -> machine.disk.copy()).toList();
     for (int i = 0; i < 3; i++) {
@@ -51,7 +52,10 @@ final class OldFoldersTest {
       switch (how) {
         case "old" -> machine.disk = old.get(i);
         case "empty" -> machine.disk = cluster.simulation.newDisk();
-        default -> machine.disk.list().stream().filter(name -> name.startsWith("wal-")).forEach(machine.disk::delete);
+        default ->
+            machine.disk.list().stream()
+                .filter(name -> name.startsWith("wal-"))
+                .forEach(machine.disk::delete);
       }
       machine.restart();
     }
@@ -107,7 +111,7 @@ final class OldFoldersTest {
           disk.copy(),
           (file, entries) -> {
             last[0] = file;
-            last[1] = entries.position() - 1;
+            last[1] = entries.position() - 1L;
           });
     } catch (CorruptLogException e) {
       throw new AssertionError(e);

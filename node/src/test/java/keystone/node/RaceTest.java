@@ -257,7 +257,7 @@ final class RaceTest {
             image.version(),
             0,
             List.of(),
- List.of(resign, resign),
+            List.of(resign, resign),
             List.of()));
     assertThat(cluster.image().placement(0).epoch()).isEqualTo(before.epoch() + 1);
   }

@@ -58,7 +58,8 @@ final class ReceiverTest {
   }
 
   private Prepare prepare(ReadVersion at) {
-    return new Prepare(0, client.newId(at), at.version(), Ledger.changes(0, 1).getOrDefault(0, List.of()));
+    return new Prepare(
+        0, client.newId(at), at.version(), Ledger.changes(0, 1).getOrDefault(0, List.of()));
   }
 
   private long primaryProcess() {

@@ -82,8 +82,8 @@ final class StallTest {
   /** SlateDB RFC 26: collection freed an object's name, and a stalled writer created it again. */
   @Test
   void aDeposedPrimarysLateUploadTouchesNoNameOfItsSuccessor() {
- long term = cluster.image().placement(0).term();
- primary.blobsReachable = false;
+    long term = cluster.image().placement(0).term();
+    primary.blobsReachable = false;
     ledger.write(40);
     cluster.runFor(1_000);
     cluster.simulation.network().cut(primary.name, "directory");
@@ -102,7 +102,10 @@ final class StallTest {
 
     primary.blobsReachable = true;
     cluster.runFor(1_000);
-    List<String> late = cluster.objects().stream().filter(name -> BucketLayout.leadingNumber(name) == term).toList();
+    List<String> late =
+        cluster.objects().stream()
+            .filter(name -> BucketLayout.leadingNumber(name) == term)
+            .toList();
     assertThat(late).isNotEmpty().doesNotContainAnyElementsOf(everUsed);
     assertThat(cluster.objects()).containsAll(before).containsAll(late);
 

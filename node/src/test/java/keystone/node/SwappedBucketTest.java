@@ -75,7 +75,8 @@ final class SwappedBucketTest {
   private void assertEveryManifestIsWhole() {
     cluster.settle();
     for (int partition = 0; partition < 4; partition++) {
-      Manifest manifest = cluster.primaryOf(partition).node.replicas().get(partition).heldCopy().latestManifest();
+      Manifest manifest =
+          cluster.primaryOf(partition).node.replicas().get(partition).heldCopy().latestManifest();
       assertThat(cluster.objects()).containsAll(manifest.objectNames()).isNotEmpty();
     }
     ledger.checkAll();
@@ -84,7 +85,9 @@ final class SwappedBucketTest {
   private Map<String, byte[]> contents() {
     Map<String, byte[]> contents = new TreeMap<>();
     for (BlobInfo object : bucket.list("").join()) {
-      contents.put(object.name(), bucket.get(object.name(), 0, (int) object.sizeBytes(), Urgency.BACKGROUND).join());
+      contents.put(
+          object.name(),
+          bucket.get(object.name(), 0, (int) object.sizeBytes(), Urgency.BACKGROUND).join());
     }
     return contents;
   }

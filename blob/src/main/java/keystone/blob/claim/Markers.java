@@ -51,18 +51,24 @@ public final class Markers {
             marker -> {
               Standing found =
                   Standing.of(
-                      endpoints.get(position), endpoints.size(), marker.orElse(null), before, claim.get());
+                      endpoints.get(position),
+                      endpoints.size(),
+                      marker.orElse(null),
+                      before,
+                      claim.get());
               return found.kind() == Standing.Kind.OUTDATED
                   ? hasStamp(position, before).thenApply(has -> has ? Standing.SET_BACK : found)
                   : CompletableFuture.completedFuture(found);
             },
             executor)
-        .handleAsync((found, failure) -> failure == null ? found : Standing.ofFailure(failure), executor);
+        .handleAsync(
+            (found, failure) -> failure == null ? found : Standing.ofFailure(failure), executor);
   }
 
   /**
    * A paused steward's write may land on top of later ones, and the bucket then looks like an old
-   * copy. So a <em>stamp</em> goes first: an object named by the serial, which no late write undoes.
+   * copy. So a <em>stamp</em> goes first: an object named by the serial, which no late write
+   * undoes.
    */
   public CompletableFuture<?> write(BucketClaim claim) {
     return onEach(position -> {

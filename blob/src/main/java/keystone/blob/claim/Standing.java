@@ -126,7 +126,8 @@ public record Standing(Kind kind, String reason) {
   }
 
   public static Standing outdated(String reason) {
-    return new Standing(Kind.OUTDATED, reason + ". If the cluster is to use it even so, run " + TAKE);
+    return new Standing(
+        Kind.OUTDATED, reason + ". If the cluster is to use it even so, run " + TAKE);
   }
 
   private static Standing inUse(String reason) {

@@ -21,7 +21,8 @@ final class GuardedEndpointTest {
     });
     BlobException lost = new BlobException(BlobException.Kind.UNAVAILABLE, "connection lost");
     assertThat(send()).isCompleted();
-    assertThat(endpoint.put("a", () -> CompletableFuture.failedFuture(lost))).isCompletedExceptionally();
+    assertThat(endpoint.put("a", () -> CompletableFuture.failedFuture(lost)))
+        .isCompletedExceptionally();
 
     CompletableFuture<Integer> refused = send();
     looks.getLast().completeExceptionally(lost);

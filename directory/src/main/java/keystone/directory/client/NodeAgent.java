@@ -251,7 +251,8 @@ public final class NodeAgent {
               image.version(),
               MILLISECONDS.toSeconds(loop.epochMillis()),
               listener.logRuns(),
- requests, complaints));
+              requests,
+              complaints));
     }
     requests = new ArrayList<>();
     complaints = new ArrayList<>();
@@ -263,7 +264,8 @@ public final class NodeAgent {
     }
     if (identity == null) {
       NodeIdentity made =
-          new NodeIdentity(image.clusterId(), listener.newDiskId(loop.random()), profile.name(), true);
+          new NodeIdentity(
+              image.clusterId(), listener.newDiskId(loop.random()), profile.name(), true);
       try {
         made.store(disk);
       } catch (IOException e) {

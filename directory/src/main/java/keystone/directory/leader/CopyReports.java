@@ -25,9 +25,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Brings back partitions that have no live in-sync copy, from what their restarted nodes report.
  *
- * <p>Every member of the last set held every replicated record. A folder that is known to
- * be old vouches for nothing, and one that has dropped its last frame not by itself. Of two others
- * that have a copy, the higher holds every record, even if one is old and that has gone unnoticed.
+ * <p>Every member of the last set held every replicated record. A folder that is known to be old
+ * vouches for nothing, and one that has dropped its last frame not by itself. Of two others that
+ * have a copy, the higher holds every record, even if one is old and that has gone unnoticed.
  */
 final class CopyReports {
   private static final Logger LOG = LoggerFactory.getLogger(CopyReports.class);
@@ -52,7 +52,7 @@ final class CopyReports {
     final long epoch;
     final Map<Integer, PartitionRequest.ReportCopy> byNode = new TreeMap<>();
     final Map<Integer, List<LogRun>> runsByNode = new TreeMap<>();
- long lastArrivalNanos;
+    long lastArrivalNanos;
 
     Reports(long epoch) {
       this.epoch = epoch;
@@ -87,7 +87,7 @@ final class CopyReports {
       byPartition.put(report.partition(), reports);
     }
     reports.runsByNode.put(named.node(), runs);
- if (reports.byNode.put(named.node(), report) == null) {
+    if (reports.byNode.put(named.node(), report) == null) {
       reports.lastArrivalNanos = loop.nowNanos();
     }
   }

@@ -67,7 +67,7 @@ final class NodeService {
     reports = new CopyReports(loop, state, rounds);
 
     logNotes = new LogNotes(loop, state, rounds);
- expired = new ExpiredSessions(state, rounds);
+    expired = new ExpiredSessions(state, rounds);
     indexBuilds = new IndexBuilds(loop, state, rounds);
     state.image().nodes().forEach(node -> follower(node.id()));
   }
@@ -99,7 +99,7 @@ final class NodeService {
       return;
     }
     detector.heard(node, heartbeat.phase());
- logNotes.heard(heartbeat);
+    logNotes.heard(heartbeat);
     heartbeat.complaints().forEach(complaint -> slowNodes.heard(node, complaint));
     Follower follower = follower(node.id());
     follower.heard(from, heartbeat, loop.nowNanos());
@@ -222,7 +222,7 @@ final class NodeService {
   void check() {
     slowNodes.check();
     logNotes.check();
- reports.check();
+    reports.check();
     expired.check();
     indexBuilds.check();
   }

@@ -97,7 +97,10 @@ public final class BucketWatch {
     if (steward == null) {
       Markers markers = new Markers(blobs, agent.image().clusterId());
       List<Endpoint> all = blobs.endpoints();
-      endpoints = IntStream.range(0, all.size()).mapToObj(at -> new EndpointCheck(loop, agent, markers, audit, all.get(at), at)).toList();
+      endpoints =
+          IntStream.range(0, all.size())
+              .mapToObj(at -> new EndpointCheck(loop, agent, markers, audit, all.get(at), at))
+              .toList();
       steward = new Steward(loop, agent, markers, audit, leaseNanos);
     }
     if (agent.silenceNanos() > SILENCE_NANOS) {
@@ -132,9 +135,12 @@ public final class BucketWatch {
   public CompletableFuture<Void> confirmUploads(int partition, List<String> names) {
     return CompletableFuture.allOf(
             names.stream()
-                .map(name -> new UploadProof(loop, () -> confirm(endpointOf(name)), audit, name, leaseNanos).start())
+                .map(name ->
+                    new UploadProof(loop, () -> confirm(endpointOf(name)), audit, name, leaseNanos)
+                        .start())
                 .toArray(CompletableFuture<?>[]::new))
-        .thenRun(() -> names.forEach(name -> endpoints.get(endpointOf(name)).uploaded(partition, name)));
+        .thenRun(
+            () -> names.forEach(name -> endpoints.get(endpointOf(name)).uploaded(partition, name)));
   }
 
   private int endpointOf(String name) {
@@ -177,7 +183,7 @@ public final class BucketWatch {
       everProven = true;
       leaseEndNanos = startNanos + leaseNanos;
     } else if (!found.equals(DISPUTED)) {
- // A store that has not answered may come back with other contents.
+      // A store that has not answered may come back with other contents.
       leaseEndNanos = startNanos;
       // A node whose bucket goes wrong beneath it stays up: its caches may be the last copy.
       if (found.kind() == Kind.HANDED_OVER || (found.kind() == Kind.WRONG && !everProven)) {

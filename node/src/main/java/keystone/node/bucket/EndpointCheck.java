@@ -29,7 +29,12 @@ final class EndpointCheck {
   private @Nullable CompletableFuture<Standing> next;
 
   EndpointCheck(
-      Loop loop, NodeAgent agent, Markers markers, ObjectAudit audit, Endpoint endpoint, int position) {
+      Loop loop,
+      NodeAgent agent,
+      Markers markers,
+      ObjectAudit audit,
+      Endpoint endpoint,
+      int position) {
     this.loop = loop;
     this.agent = agent;
     this.markers = markers;

@@ -152,7 +152,9 @@ public final class ObjectAudit {
 
   /** Asks the bucket itself. The future fails if that does not answer. */
   CompletableFuture<Boolean> hasByte(String name, long offset) {
-    return origin.get(name, offset, 1, PROMPT).handle((_, failure) -> {
+    return origin
+        .get(name, offset, 1, PROMPT)
+        .handle((_, failure) -> {
           if (failure != null && !BlobException.of(failure).isLoss()) {
             throw BlobException.of(failure);
           }

@@ -64,7 +64,7 @@ final class Steward {
       case CHOSEN -> renew();
       case OURS -> loop.nowNanos() - serialSinceNanos >= renewalGapNanos ? renew() : NOTHING;
       case LAGGING -> markers.write(claim);
-      
+
       case MOSTLY_OURS, UNKNOWN, OUTDATED, IN_USE, WRONG, HANDED_OVER -> NOTHING;
     };
   }

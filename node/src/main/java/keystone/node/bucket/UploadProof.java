@@ -23,7 +23,11 @@ final class UploadProof {
   private final CompletableFuture<Boolean> result = new CompletableFuture<>();
 
   UploadProof(
-      Loop loop, Supplier<CompletableFuture<?>> confirmEndpoint, ObjectAudit audit, String name, long patienceNanos) {
+      Loop loop,
+      Supplier<CompletableFuture<?>> confirmEndpoint,
+      ObjectAudit audit,
+      String name,
+      long patienceNanos) {
     this.loop = loop;
     this.confirmEndpoint = confirmEndpoint;
     this.audit = audit;

@@ -101,8 +101,8 @@ public final class Jobs {
       NodeAgent agent,
       Primaries primaries,
       Garbage garbage,
- BucketWatch bucket,
- FlushHorizon horizon,
+      BucketWatch bucket,
+      FlushHorizon horizon,
       Pins pins) {
     this.pins = pins;
     this.horizon = horizon;
@@ -110,7 +110,7 @@ public final class Jobs {
     this.agent = agent;
     this.primaries = primaries;
     this.garbage = garbage;
- this.bucket = bucket;
+    this.bucket = bucket;
     this.sweeps = new Sweeps(node, agent, garbage, running);
     this.lastWarningNanos = node.loop().nowNanos() - WARNING_GAP_NANOS;
   }
@@ -357,7 +357,8 @@ public final class Jobs {
     String prefix = sweeps.layout().jobPrefix(primary.partition(), primary.term(), number, nonce);
     job.apply(prefix)
         .thenComposeAsync(
-            edit -> bucket.confirmUploads(primary.partition(), edit.objectNames()).thenApply(_ -> edit),
+            edit ->
+                bucket.confirmUploads(primary.partition(), edit.objectNames()).thenApply(_ -> edit),
             node.loop())
         .whenComplete((edit, failure) ->
             node.loop()

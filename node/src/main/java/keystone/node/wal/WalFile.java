@@ -17,9 +17,9 @@ import keystone.runtime.Disk;
  *
  * <p>A frame is one group commit, and is written only after the one before it is durable. Its mark
  * is a hash of the salt and its position, so neither what a recycled file held before nor users'
- * data can pass for a frame. The checksum is a CRC32C, exclusive-ored with the mark's low half, so a frame whose mark
- * is damaged still shows as this file's. Every payload starts with a long: where the frames of the previous
- * file end.
+ * data can pass for a frame. The checksum is a CRC32C, exclusive-ored with the mark's low half, so
+ * a frame whose mark is damaged still shows as this file's. Every payload starts with a long: where
+ * the frames of the previous file end.
  *
  * <p>All calls block. One thread at a time may write.
  */
@@ -175,7 +175,8 @@ final class WalFile {
     }
 
     private boolean hasMarkAt(int position) {
-      return view.limit() - position >= Long.BYTES && view.getLong(position) == mark(salt, position);
+      return view.limit() - position >= Long.BYTES
+          && view.getLong(position) == mark(salt, position);
     }
 
     private boolean hasPayloadAt(int position) {
@@ -184,7 +185,8 @@ final class WalFile {
       int mask = saltsChecksums ? (int) mark(salt, position) : 0;
       return length >= FRAME_PREFIX_BYTES - FRAME_HEADER_BYTES
           && length <= room - FRAME_HEADER_BYTES
-          && view.getInt(position + 12) == (checksum(bytes, position + FRAME_HEADER_BYTES, length) ^ mask);
+          && view.getInt(position + 12)
+              == (checksum(bytes, position + FRAME_HEADER_BYTES, length) ^ mask);
     }
 
     long previousEndAt(int position) {

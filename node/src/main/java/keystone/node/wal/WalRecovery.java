@@ -20,9 +20,7 @@ public final class WalRecovery {
    * @param lastEnd where the frames of the last file end
    * @param end the same place, as {@link WalIndex#position} gives it
    */
-  public record Position(WalIndex index, long lastEnd, long end) {
-    
-  }
+  public record Position(WalIndex index, long lastEnd, long end) {}
 
   /** Takes the entries of one frame. */
   public interface Visitor {
@@ -70,7 +68,7 @@ public final class WalRecovery {
       }
     }
     long logEnd = WalIndex.position(lastEnd == 0 ? next : next - 1, lastEnd);
- index.recovered(next, logEnd, torn);
+    index.recovered(next, logEnd, torn);
     for (long number : numbers.reversed()) {
       if (number < first || number >= next) {
         WalFile.recycle(disk, number);

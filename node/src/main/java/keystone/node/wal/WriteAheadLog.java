@@ -77,8 +77,8 @@ public final class WriteAheadLog {
     this.budget = new SyncBudget(loop.nowNanos());
     this.onFailure = onFailure;
     this.index = recovered.index();
- this.firstFile = index.firstFile();
- this.durableEnd = recovered.end();
+    this.firstFile = index.firstFile();
+    this.durableEnd = recovered.end();
     this.previousEndBytes = recovered.lastEnd();
     this.file = createFile(index.nextFile(), loop.random().nextLong());
   }
@@ -187,8 +187,11 @@ public final class WriteAheadLog {
     long previousEnd = previousEndBytes;
     positionBytes += WalFile.padded(frameBytes);
     writtenBytes += frameBytes;
- // A probe does not count, so an idle node gives the directory nothing to record.
- long end = frameBytes > FRAME_PREFIX.length ? WalIndex.position(file.number(), positionBytes) : durableEnd;
+    // A probe does not count, so an idle node gives the directory nothing to record.
+    long end =
+        frameBytes > FRAME_PREFIX.length
+            ? WalIndex.position(file.number(), positionBytes)
+            : durableEnd;
     offLoop(() -> {
       if (finished != null) {
         finished.close();
@@ -237,7 +240,7 @@ public final class WriteAheadLog {
     long firstRecycled = firstCleanFile;
     offLoop(() -> {
       index.keep(number, index.nextFile());
- for (long retired = from; retired < number; retired++) {
+      for (long retired = from; retired < number; retired++) {
         if (retired < firstRecycled) {
           disk.delete(WalFile.name(retired));
         } else {
@@ -264,7 +267,7 @@ public final class WriteAheadLog {
     createNextFile(() -> {
       if (recycled != null) {
         recycled.close();
- index.keep(index.firstFile(), number);
+        index.keep(index.firstFile(), number);
         WalFile.recycle(disk, number);
       }
       WalFile.deleteSpare(disk);
@@ -293,7 +296,7 @@ public final class WriteAheadLog {
   }
 
   private void synced(long end) {
- durableEnd = end;
+    durableEnd = end;
     if (health != null) {
       health.answered(syncCount, loop.nowNanos());
     }

@@ -54,9 +54,11 @@ final class LogFolderTest {
   void anotherFoldersLogIsNoticed(boolean withItsIndex) throws Exception {
     SimDisk own = used();
     SimDisk foreign = used();
-    Checked.writeFile(foreign, NodeIdentity.FILE, requireNonNull(Checked.readFile(own, NodeIdentity.FILE)));
+    Checked.writeFile(
+        foreign, NodeIdentity.FILE, requireNonNull(Checked.readFile(own, NodeIdentity.FILE)));
     if (!withItsIndex) {
-      Checked.writeFile(foreign, WalIndex.FILE, requireNonNull(Checked.readFile(own, WalIndex.FILE)));
+      Checked.writeFile(
+          foreign, WalIndex.FILE, requireNonNull(Checked.readFile(own, WalIndex.FILE)));
     }
 
     assertThatThrownBy(() -> open(foreign)).isInstanceOf(CorruptLogException.class);
@@ -117,7 +119,9 @@ final class LogFolderTest {
       write(open(disk), 1);
       LogFolder.setAside(disk);
 
-      assertThat(disk.list()).filteredOn(name -> name.startsWith("damaged-wal-")).hasSizeGreaterThan((int) files);
+      assertThat(disk.list())
+          .filteredOn(name -> name.startsWith("damaged-wal-"))
+          .hasSizeGreaterThan((int) files);
     }
   }
 
@@ -163,7 +167,8 @@ final class LogFolderTest {
             });
     next = recovered.isEmpty() ? 0 : recovered.getLast() + 1;
     WriteAheadLog wal =
-        new WriteAheadLog(process, disk, process.newWorker(1_000_000), FILE_BYTES, position, _ -> {});
+        new WriteAheadLog(
+            process, disk, process.newWorker(1_000_000), FILE_BYTES, position, _ -> {});
     if (NodeIdentity.load(disk) == null) {
       new NodeIdentity(1, wal.index().diskId(), "node", true).store(disk);
     }

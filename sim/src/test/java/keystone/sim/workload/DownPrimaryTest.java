@@ -23,7 +23,8 @@ final class DownPrimaryTest {
     cluster.messages.clear();
 
     CompletableFuture<String> write =
-        cluster.start(1, transaction -> CalmCluster.autoCommit(transaction, "CREATE (:A)", Map.of()));
+        cluster.start(
+            1, transaction -> CalmCluster.autoCommit(transaction, "CREATE (:A)", Map.of()));
     cluster.simulation.runFor(Duration.ofSeconds(1));
     assertThat(cluster.messages).doesNotHaveAnyElementsOfTypes(Prepare.class, Relayed.class);
 

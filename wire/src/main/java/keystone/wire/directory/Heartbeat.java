@@ -20,7 +20,7 @@ public record Heartbeat(
     Phase phase,
     long imageVersion,
     long clockSeconds,
- List<LogRun> runs,
+    List<LogRun> runs,
     List<PartitionRequest> requests,
     List<Complaint> complaints)
     implements Message {
@@ -49,7 +49,7 @@ public record Heartbeat(
         in.readVarLong(),
         in.readSignedVarLong(),
         in.readList(LogRun::read),
- in.readList(PartitionRequest::read),
+        in.readList(PartitionRequest::read),
         in.readList(Complaint::read));
   }
 
@@ -62,7 +62,7 @@ public record Heartbeat(
     out.writeVarLong(imageVersion);
     out.writeSignedVarLong(clockSeconds);
     out.writeList(runs, LogRun::write);
- out.writeList(requests, PartitionRequest::write);
+    out.writeList(requests, PartitionRequest::write);
     out.writeList(complaints, Complaint::write);
   }
 }
