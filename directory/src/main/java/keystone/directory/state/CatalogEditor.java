@@ -36,6 +36,7 @@ final class CatalogEditor {
   private final List<Catalog.Fence> fences;
   private final List<Catalog.Index> indexes;
   private final Uniques uniques;
+  private final Closures closures;
   private final List<User> users;
   private final List<Team> teams;
   private long idSecret;
@@ -52,19 +53,21 @@ final class CatalogEditor {
     fences = new ArrayList<>(old.fences());
     indexes = new ArrayList<>(old.indexes());
     uniques = new Uniques(old);
+    closures = new Closures(old);
     users = new ArrayList<>(old.users());
     teams = new ArrayList<>(old.teams());
     idSecret = old.idSecret();
   }
 
   /**
-   * The new catalog, or the old one if nothing changed. Fences, constraints and common values
-   * invalidate planned writes.
+   * The new catalog, or the old one if nothing changed. Fences, closures, constraints and common
+   * values invalidate planned writes.
    */
   Catalog result() {
     boolean fenced =
         addedRule
             || uniques.outdatesWriters(properties)
+            || closures.outdatesWriters()
             || !keys.equals(old.keys())
             || !fences.equals(old.fences());
     Catalog edited = stamped(old.version(), old.fenceVersion());
@@ -85,7 +88,8 @@ final class CatalogEditor {
         uniques.result(),
         List.copyOf(users),
         List.copyOf(teams),
-        idSecret);
+        idSecret,
+        closures.result());
   }
 
   void makeTokens(SessionCommand.MakeTokens names) {
@@ -124,6 +128,7 @@ final class CatalogEditor {
           ErrorCode.CONFLICT,
           "An import or a schema change already has one of these labels or types closed");
     }
+    closures.requireNoneBehind(fence);
     fences.add(fence);
   }
 
@@ -138,6 +143,7 @@ final class CatalogEditor {
   void openAll(long session) {
     fences.removeIf(fence -> fence.session() == session);
     uniques.releaseAll(session);
+    closures.leaveAll(session);
   }
 
   void declareKey(long fenceSession, Catalog.Key key) {
@@ -164,6 +170,10 @@ final class CatalogEditor {
 
   TimeProperties times() {
     return times;
+  }
+
+  Closures closures() {
+    return closures;
   }
 
   Uniques uniques() {
@@ -241,6 +251,7 @@ final class CatalogEditor {
     indexes.addAll(backup.indexes());
     uniques.adopt(backup);
     idSecret = backup.idSecret() == 0 ? idSecret : backup.idSecret();
+    closures.adopt(backup);
     if (!backup.users().isEmpty()) {
       users.clear();
       users.addAll(backup.users());

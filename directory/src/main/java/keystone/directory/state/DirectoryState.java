@@ -297,6 +297,13 @@ public final class DirectoryState {
           value = session;
         }
         case SessionCommand.OpenFence fence -> edit(editor -> editor.open(fence));
+        case SessionCommand.CloseVertices close ->
+            edit(editor -> editor.closures().close(close, session));
+        case SessionCommand.OpenVertices open -> edit(editor -> editor.closures().open(open));
+        case SessionCommand.TakeClosure take ->
+            edit(editor -> editor.closures().take(take, session));
+        case SessionCommand.LeaveClosure(long ticket) ->
+            edit(editor -> editor.closures().leave(ticket));
         case SessionCommand.DeclareKey(long fence, Catalog.Key key) ->
             edit(editor -> editor.declareKey(fence, key));
         case SessionCommand.DropKey(long fence, int label) ->

@@ -35,7 +35,8 @@ public record Catalog(
     List<Unique> uniques,
     List<User> users,
     List<Team> teams,
-    long idSecret) {
+    long idSecret,
+    List<Closure> closures) {
   /** The token of a name that nothing has. */
   public static final int UNKNOWN = -1;
 
@@ -61,7 +62,7 @@ public record Catalog(
           List.of(),
           List.of());
 
-  /** A catalog with no secret. */
+  /** A catalog with no secret, and no closed vertex. */
   public Catalog(
       long version,
       long fenceVersion,
@@ -88,7 +89,8 @@ public record Catalog(
         uniques,
         users,
         teams,
-        0);
+        0,
+        List.of());
   }
 
   /** A catalog with no user, and no constraint but keys. */
@@ -278,6 +280,11 @@ public record Catalog(
     }
   }
 
+  /** The closure with that ticket, or null. */
+  public @Nullable Closure closure(long ticket) {
+    return closures.stream().filter(closure -> closure.ticket() == ticket).findAny().orElse(null);
+  }
+
   /** Whether any fence closes the label. */
   public boolean isClosed(int label) {
     return fences.stream().anyMatch(fence -> fence.closes(label));
@@ -298,7 +305,8 @@ public record Catalog(
         newUniques,
         users,
         teams,
-        idSecret);
+        idSecret,
+        closures);
   }
 
   /** Whether any label, type or property has been named. */
@@ -448,7 +456,8 @@ public record Catalog(
         uniques,
         other.users,
         other.teams,
-        idSecret);
+        idSecret,
+        closures);
   }
 
   /**
@@ -477,7 +486,8 @@ public record Catalog(
         format == 1 ? List.of() : in.readList(Unique::read),
         in.readList(User::read),
         in.readList(Team::read),
-        format < 3 ? 0 : in.readLong());
+        format < 3 ? 0 : in.readLong(),
+        format < 3 ? List.of() : in.readList(Closure::read));
   }
 
   public void write(ByteWriter out) {
@@ -509,5 +519,6 @@ public record Catalog(
     out.writeList(users, User::write);
     out.writeList(teams, Team::write);
     out.writeLong(idSecret);
+    out.writeList(closures, Closure::write);
   }
 }

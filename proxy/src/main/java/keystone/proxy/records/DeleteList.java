@@ -1,9 +1,8 @@
 package keystone.proxy.records;
 
 import java.util.Collections;
-import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.TreeSet;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.io.ByteReader;
@@ -11,8 +10,9 @@ import keystone.model.io.ByteWriter;
 import keystone.query.graph.Graph;
 
 /**
- * The vertices that are being deleted in stages, each with the number of edges gone so far. It is
- * one record, so that looking for unfinished work costs one read and no scan.
+ * The vertices whose delete in stages has been committed, and is not finished. It is one record, so
+ * that looking for unfinished work costs one read and no scan. After the format's byte, each vertex
+ * is followed by a number that is no longer used.
  */
 final class DeleteList {
   private static final VertexId RECORD = VertexId.of(Records.STAGED_DELETES, 0);
@@ -20,7 +20,7 @@ final class DeleteList {
   private static final int FORMAT_VERSION = 1;
 
   private final Graph graph;
-  private final SortedMap<VertexId, Long> edgesGone = new TreeMap<>();
+  private final Set<VertexId> vertices = new TreeSet<>();
 
   /** Reads the list at the graph's version. Changing it holds it exclusively. */
   DeleteList(Graph graph) {
@@ -30,22 +30,23 @@ final class DeleteList {
       ByteReader in = new ByteReader(bytes);
       in.readFormat("the list of staged deletes", FORMAT_VERSION);
       while (in.remaining() > 0) {
-        edgesGone.put(VertexId.read(in), in.readVarLong());
+        vertices.add(VertexId.read(in));
+        in.readVarLong();
       }
     }
   }
 
-  Map<VertexId, Long> edgesGone() {
-    return Collections.unmodifiableMap(edgesGone);
+  Set<VertexId> vertices() {
+    return Collections.unmodifiableSet(vertices);
   }
 
-  void add(VertexId vertex, long edges) {
-    edgesGone.merge(vertex, edges, Long::sum);
+  void add(VertexId vertex) {
+    vertices.add(vertex);
     save();
   }
 
   void remove(VertexId vertex) {
-    if (edgesGone.remove(vertex) != null) {
+    if (vertices.remove(vertex)) {
       save();
     }
   }
@@ -53,10 +54,10 @@ final class DeleteList {
   private void save() {
     ByteWriter out = new ByteWriter();
     out.writeByte(FORMAT_VERSION);
-    edgesGone.forEach((vertex, edges) -> {
+    for (VertexId vertex : vertices) {
       vertex.write(out);
-      out.writeVarLong(edges);
-    });
+      out.writeVarLong(0);
+    }
     graph.writes().putVertex(RECORD, PropertyMap.EMPTY.with(ENTRIES, out.toArray()));
   }
 }

@@ -33,7 +33,7 @@ record IdRange(long from, long width) {
       return new IdRange(0, wanted);
     }
     if (found >= wanted) {
-      return new IdRange(from, Math.max(wanted - 1, width / 8));
+      return new IdRange(from, Math.max(Math.max(1, wanted - 1), width / 8));
     }
     long growth = found == 0 ? 8 : found < wanted / 2 ? 2 : 1;
     return from + width > END ? ALL : new IdRange(from + width, width * growth);

@@ -9,6 +9,7 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
+import keystone.model.catalog.Closure;
 import keystone.model.column.VertexColumn;
 import keystone.model.read.Comparison;
 import keystone.model.read.Filter;
@@ -84,23 +85,27 @@ public final class IdempotencyKey {
 
   /** Deletes the keys that have been kept long enough. */
   public static void expireAll(Transactor transactor) {
-    while (transactor.transact(null, graph -> expireSome(graph, transactor.earliestMillis()))) {
+    BatchSize batch = new BatchSize(EXPIRY_BATCH);
+    while (batch.transact(
+        transactor,
+        Closure.NO_TICKET,
+        (graph, most) -> expireSome(graph, most, transactor.earliestMillis()))) {
       Fiber.giveWay();
     }
   }
 
   /** Says whether there were any. */
-  private static boolean expireSome(Graph graph, long nowMillis) {
+  private static boolean expireSome(Graph graph, int most, long nowMillis) {
     long cutoffMillis = nowMillis - KEPT_MILLIS;
     ReadSpec expired =
         new ReadSpec.Scan(
             Records.IDEMPOTENCY_KEY,
             List.of(new Filter(CREATED_AT, Comparison.LESS, cutoffMillis)),
-            new Limit(EXPIRY_BATCH, Limit.ANY_ORDER, false),
+            new Limit(most, Limit.ANY_ORDER, false),
             new Projection(true, false, new int[0], false, false));
     try (Read read = graph.open(expired, ReadInput.NONE)) {
       Rows rows = read.next();
-      for (int row = 0; rows != null && row < rows.size(); row++) {
+      for (int row = 0; rows != null && row < Math.min(most, rows.size()); row++) {
         graph.writes().deleteVertex(rows.vertices().get(row));
       }
       return rows != null;

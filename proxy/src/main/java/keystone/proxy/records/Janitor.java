@@ -1,11 +1,8 @@
 package keystone.proxy.records;
 
 import static java.util.concurrent.TimeUnit.HOURS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.Map;
 import keystone.model.KeystoneException;
-import keystone.model.VertexId;
 import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
 import org.slf4j.Logger;
@@ -17,36 +14,23 @@ import org.slf4j.LoggerFactory;
  */
 public final class Janitor {
   private static final Logger LOG = LoggerFactory.getLogger(Janitor.class);
-  private static final long STALL_NANOS = SECONDS.toNanos(3);
   private static final long EXPIRY_PERIOD_NANOS = HOURS.toNanos(1);
 
   private final Loop loop;
   private final Transactor transactor;
-  private Map<VertexId, Long> lastSeen = Map.of();
 
   public Janitor(Loop loop, Transactor transactor) {
     this.loop = loop;
     this.transactor = transactor;
   }
 
-  /** Takes over each staged delete that has stopped advancing, as when its proxy has died. */
+  /** Takes over each staged delete that has no worker, as when its proxy has died. */
   public void resumeDeletes() {
-    repeat(STALL_NANOS, this::resumeStalled);
+    repeat(OrphanedDeletes.PERIOD_NANOS, new OrphanedDeletes(loop, transactor)::review);
   }
 
   public void expireKeys() {
     repeat(EXPIRY_PERIOD_NANOS, () -> IdempotencyKey.expireAll(transactor));
-  }
-
-  private void resumeStalled() {
-    Map<VertexId, Long> before = lastSeen;
-    lastSeen = transactor.transact(null, graph -> new DeleteList(graph).edgesGone());
-    lastSeen.forEach((vertex, edgesGone) -> {
-      if (edgesGone.equals(before.get(vertex))) {
-        LOG.info("Resuming the delete of a vertex that has lost {} edges", edgesGone);
-        new StagedDelete(vertex).complete(transactor);
-      }
-    });
   }
 
   /** Does some work about once in each period, for ever. */

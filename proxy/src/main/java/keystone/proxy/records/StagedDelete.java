@@ -4,9 +4,11 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import keystone.model.Direction;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
-import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Closure;
 import keystone.model.catalog.UniqueCover;
 import keystone.model.catalog.UniqueEntries;
 import keystone.model.change.Change;
@@ -19,22 +21,21 @@ import keystone.model.read.Rows;
 import keystone.query.graph.EntryTable;
 import keystone.query.graph.Graph;
 import keystone.query.graph.Read;
-import org.jspecify.annotations.Nullable;
+import keystone.wire.directory.SessionCommand;
 
 /**
  * Deletes a vertex that has too many edges for one transaction.
  *
- * <p>The statement's own transaction puts the vertex on the {@link DeleteList}. Ordinary
- * transactions then delete its edges, both halves together, each only if the vertex is still
- * listed. The last deletes the vertex and takes it off the list. New edges may arrive meanwhile,
- * and are deleted too; they would make the last step lose for ever, so that one runs behind a
- * fence.
+ * <p>The statement first puts the vertex in a {@link Closure}, and its own transaction then puts it
+ * on the {@link DeleteList}. Ordinary transactions delete its edges, both halves together, each
+ * only if the vertex is still closed under their ticket. The last deletes the vertex and takes it
+ * off the list, and only then is it opened (I3).
  */
 public final class StagedDelete {
   private static final int BATCH_EDGES = 16_384;
 
   /** The read of the first batch. */
-  public static final ReadSpec SOME_EDGES = edgesIn(IdRange.ALL);
+  public static final ReadSpec SOME_EDGES = edgesIn(IdRange.ALL, BATCH_EDGES);
 
   private final VertexId vertex;
 
@@ -47,7 +48,8 @@ public final class StagedDelete {
 
   /**
    * Takes the vertices that a transaction deletes off the list, so that one created again under the
-   * same key is left alone.
+   * same key is left alone. Only a delete that was listed before there were closures is open to
+   * that.
    */
   public static void cancelFor(List<Change> changes, Graph graph) {
     DeleteList list = null;
@@ -60,58 +62,57 @@ public final class StagedDelete {
     }
   }
 
-  /** Lists the vertex. Writing it too makes a concurrent delete conflict, and then see the list. */
+  /** Lists the vertex. Writing it too makes the transaction wait for another's closure. */
   public void begin(Graph graph) {
-    new DeleteList(graph).add(vertex, 0);
+    new DeleteList(graph).add(vertex);
     graph.writes().patchVertex(vertex, PropertyMap.EMPTY);
   }
 
-  /** Returns, with the number of edges that it deleted, once the vertex is gone. */
-  public long complete(Transactor transactor) {
-    long edges = drain(transactor, null);
-    Catalog.Fence fence = transactor.closeNames(new int[] {vertex.label()}, new int[0]);
-    try {
-      return edges + drain(transactor, fence);
-    } finally {
-      transactor.reopen(fence);
-    }
-  }
-
-  private long drain(Transactor transactor, Catalog.@Nullable Fence fence) {
+  /**
+   * Returns, with the number of edges that it deleted, once the vertex is gone. It fails if another
+   * proxy has taken over, since that number would then be wrong.
+   */
+  public long complete(Transactor transactor, long ticket) {
+    BatchSize size = new BatchSize(BATCH_EDGES);
     long edges = 0;
     Batch batch = new Batch(0, IdRange.ALL, false);
     do {
+      Closure closure = transactor.latestCatalog().closure(ticket);
+      if (closure != null && closure.worker() == Closure.NO_WORKER) {
+        // The session has expired, but this process lives.
+        transactor.call(new SessionCommand.TakeClosure(ticket, ticket));
+      }
       IdRange ids = batch.next();
-      batch = transactor.transact(fence, graph -> deleteBatch(graph, ids, fence != null));
+      batch =
+          size.transact(transactor, ticket, (graph, most) -> deleteBatch(graph, ticket, ids, most));
       edges += batch.edges();
     } while (!batch.last());
+    transactor.submit(new SessionCommand.OpenVertices(ticket, List.of(Closure.digestOf(vertex))));
     return edges;
   }
 
-  private Batch deleteBatch(Graph graph, IdRange ids, boolean mayFinish) {
-    DeleteList list = new DeleteList(graph);
-    if (!list.edgesGone().containsKey(vertex)) {
-      return new Batch(0, IdRange.ALL, true);
+  private Batch deleteBatch(Graph graph, long ticket, IdRange ids, int most) {
+    Closure closure = graph.catalog().closure(ticket);
+    if (closure == null || !closure.closes(vertex)) {
+      throw new KeystoneException(ErrorCode.UNAVAILABLE, "Another proxy has taken the delete over");
     }
     // A self-loop comes once in each direction.
     LongSet deleted = new LongOpenHashSet();
     int halves = 0;
-    try (Read read = graph.open(edgesIn(ids), ReadInput.of(VertexColumn.of(vertex)))) {
+    try (Read read = graph.open(edgesIn(ids, most), ReadInput.of(VertexColumn.of(vertex)))) {
       Rows rows;
-      while (halves < BATCH_EDGES && (rows = read.next()) != null) {
+      while (halves < most && (rows = read.next()) != null) {
         halves += rows.size();
         deleteEdges(rows, deleted, graph);
       }
     }
-    boolean last = halves < BATCH_EDGES && ids.equals(IdRange.ALL);
-    if (last && mayFinish) {
+    boolean last = halves < most && ids.equals(IdRange.ALL);
+    if (last) {
       releaseEntries(graph);
       graph.writes().deleteVertex(vertex);
-      list.remove(vertex);
-    } else {
-      list.add(vertex, deleted.size());
+      new DeleteList(graph).remove(vertex);
     }
-    return new Batch(deleted.size(), ids.next(halves, BATCH_EDGES), last);
+    return new Batch(deleted.size(), ids.next(halves, most), last);
   }
 
   private void releaseEntries(Graph graph) {
@@ -122,7 +123,7 @@ public final class StagedDelete {
     }
   }
 
-  private static ReadSpec edgesIn(IdRange ids) {
+  private static ReadSpec edgesIn(IdRange ids, int most) {
     return new ReadSpec.Expand(
         true,
         true,
@@ -131,7 +132,7 @@ public final class StagedDelete {
         ids.filters(),
         null,
         null,
-        new Limit(BATCH_EDGES, Limit.ANY_ORDER, false),
+        new Limit(most, Limit.ANY_ORDER, false),
         new Projection(true, true, new int[0], false, false));
   }
 

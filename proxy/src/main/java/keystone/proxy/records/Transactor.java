@@ -1,28 +1,39 @@
 package keystone.proxy.records;
 
+import java.util.function.Consumer;
 import java.util.function.Function;
+import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Closure;
 import keystone.query.graph.Graph;
-import org.jspecify.annotations.Nullable;
+import keystone.wire.directory.CommandResult;
+import keystone.wire.directory.SessionCommand;
 
-/** Runs the system's own transactions, blocking the calling fiber. */
+/** Runs the system's own transactions and commands, blocking the calling fiber. */
 public interface Transactor {
   /**
    * Runs the work at a new version and commits its writes, again from the start after a conflict.
    *
-   * @param fence one that the caller holds, and that lets these writes through
+   * @param ticket that of the caller's own closure, which lets these writes through
+   * @param onRetry is told why the work is run again
    */
-  <T> T transact(Catalog.@Nullable Fence fence, Function<Graph, T> work);
+  <T> T transact(long ticket, Function<Graph, T> work, Consumer<KeystoneException> onRetry);
+
+  default <T> T transact(Function<Graph, T> work) {
+    return transact(Closure.NO_TICKET, work, _ -> {});
+  }
 
   /** A time since 1970 that has come, even if this process's clock is wrong. */
   long earliestMillis();
 
-  /**
-   * Closes labels and types to all other writes, waiting a while if someone else has closed them.
-   * Every write to them that will ever commit before the reopening is visible to a later read.
-   */
-  Catalog.Fence closeNames(int[] labels, int[] types);
+  /** The newest that the process has heard of. It shows the effect of every {@link #call}. */
+  Catalog latestCatalog();
 
-  /** Removes a fence. It doesn't wait: the command is resent for as long as the session lives. */
-  void reopen(Catalog.Fence fence);
+  CommandResult call(SessionCommand command);
+
+  /** Does not wait. The command is resent for as long as the process lives. */
+  void submit(SessionCommand command);
+
+  /** Starts a job on a fiber of its own. */
+  void spawn(Consumer<Transactor> job);
 }

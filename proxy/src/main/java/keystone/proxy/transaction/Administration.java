@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -22,6 +23,7 @@ import keystone.proxy.records.Transactor;
 import keystone.proxy.waiting.Lifeline;
 import keystone.query.graph.Graph;
 import keystone.query.graph.Read;
+import keystone.runtime.Fiber;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.ClusterTime;
 import keystone.wire.directory.CommandResult;
@@ -118,7 +120,10 @@ public final class Administration implements Transactor, AutoCloseable {
     return lane.directory.call(new SessionCommand.LeaseIds(count), lifeline).orThrow().value();
   }
 
-  @Override
+  /**
+   * Closes labels and types to all other writes, waiting a while if someone else has closed them.
+   * Every write to them that will ever commit before the reopening is visible to a later read.
+   */
   public Catalog.Fence closeNames(int[] labels, int[] types) {
     Retries retries = new Retries(lane.loop, lifeline);
     while (true) {
@@ -130,14 +135,40 @@ public final class Administration implements Transactor, AutoCloseable {
     }
   }
 
-  @Override
+  /** Removes a fence, without waiting. */
   public void reopen(Catalog.Fence fence) {
     submit(new SessionCommand.OpenFence(fence.session(), fence.labels(), fence.types()));
   }
 
-  /** Does not wait. The command is resent for as long as the session lives. */
-  void submit(SessionCommand command) {
+  @Override
+  public void submit(SessionCommand command) {
     lane.directory.submit(command, _ -> {});
+  }
+
+  /** Runs a task, on this loop, once every earlier command has been applied or dropped. */
+  void afterCommands(Runnable task) {
+    lane.directory.submit(new SessionCommand.Skip(), _ -> task.run());
+  }
+
+  @Override
+  public CommandResult call(SessionCommand command) {
+    return lane.directory.call(command, lifeline);
+  }
+
+  @Override
+  public Catalog latestCatalog() {
+    return image().catalog();
+  }
+
+  @Override
+  public void spawn(Consumer<Transactor> job) {
+    Fiber.start(
+        lane.loop,
+        () -> {
+          try (Administration own = lane.administer()) {
+            job.accept(own);
+          }
+        });
   }
 
   /** Publishes a key. The caller must have found the label empty behind this fence. */
@@ -202,7 +233,7 @@ public final class Administration implements Transactor, AutoCloseable {
   }
 
   @Override
-  public <T> T transact(Catalog.@Nullable Fence fence, Function<Graph, T> work) {
+  public <T> T transact(long ticket, Function<Graph, T> work, Consumer<KeystoneException> onRetry) {
     return atNewVersion(snapshot -> {
       snapshot.hold();
       Attempt attempt =
@@ -211,13 +242,16 @@ public final class Administration implements Transactor, AutoCloseable {
         T result = work.apply(attempt);
         List<Change> changes = attempt.writes().changes();
         if (!changes.isEmpty()) {
-          Fences.pass(attempt.writes(), snapshot.catalog(), fence, lane, lifeline);
+          new Fences(attempt.writes(), changes, ticket).pass(snapshot.catalog(), lane, lifeline);
           lane.committer.commit(
               snapshot,
               Committer.byPartition(changes, snapshot.partitionCount(), lifeline),
               lifeline);
         }
         return result;
+      } catch (StaleSnapshot failure) {
+        onRetry.accept(failure);
+        throw failure;
       } finally {
         attempt.release();
       }
@@ -298,15 +332,18 @@ public final class Administration implements Transactor, AutoCloseable {
     Retries retries = null;
     while (true) {
       Snapshot snapshot = lane.directory.awaitSnapshot(lifeline);
+      StaleSnapshot failure;
       try {
         requireFormed(snapshot);
         return work.apply(snapshot);
-      } catch (StaleSnapshot failure) {
-        retries = retries == null ? new Retries(lane.loop, lifeline) : retries;
-        retries.pauseAfter(failure);
+      } catch (StaleSnapshot e) {
+        failure = e;
       } finally {
+        // Before the pause, or it would hold back the flush that makes room.
         snapshot.release();
       }
+      retries = retries == null ? new Retries(lane.loop, lifeline) : retries;
+      retries.pauseAfter(failure);
     }
   }
 }

@@ -5,12 +5,10 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
-import java.util.EnumMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import keystone.model.ErrorCode;
@@ -42,7 +40,6 @@ import keystone.query.graph.Guess;
 import keystone.query.graph.Management;
 import keystone.query.graph.Read;
 import keystone.query.graph.WriteSet;
-import keystone.query.result.Counter;
 import keystone.query.result.RowSink;
 import keystone.query.result.Summary;
 import keystone.wire.directory.SessionCommand;
@@ -80,7 +77,7 @@ final class Attempt implements Graph {
   private boolean hasRead;
 
   /** Null where a vertex may not be deleted in stages. */
-  private @Nullable Set<VertexId> stagedDeletes;
+  private VertexDeletes.@Nullable Staging staging;
 
   private @Nullable Batches batches;
 
@@ -192,31 +189,8 @@ final class Attempt implements Graph {
     batches = own;
   }
 
-  void allowStagedDeletes() {
-    stagedDeletes = Set.of();
-  }
-
-  /** Call it after the commit. Returns the summary with the edges that it deleted. */
-  Summary completeStagedDeletes(Summary summary) {
-    if (stagedDeletes == null || stagedDeletes.isEmpty()) {
-      return summary;
-    }
-    Map<Counter, Long> counters = new EnumMap<>(Counter.class);
-    counters.putAll(summary.counters());
-    try (Administration administration = administer()) {
-      for (VertexId vertex : stagedDeletes) {
-        counters.merge(
-            Counter.RELATIONSHIPS_DELETED,
-            new StagedDelete(vertex).complete(administration),
-            Long::sum);
-      }
-    } catch (KeystoneException e) {
-      throw new KeystoneException(
-          ErrorCode.OUTCOME_UNKNOWN,
-          "The delete has begun, and the cluster will complete it in the background",
-          e);
-    }
-    return new Summary(counters, summary.plan(), summary.profile(), summary.warnings());
+  void allowStagedDeletes(VertexDeletes.Staging own) {
+    staging = own;
   }
 
   /** Lets go of the snapshot and the memory. It may be called again, to free later charges. */
@@ -329,19 +303,20 @@ final class Attempt implements Graph {
   }
 
   @Override
+  public boolean needsStages(VertexId vertex, long halves) {
+    return Graph.super.needsStages(vertex, halves)
+        || (staging != null && staging.hasProvedTooLarge(vertex, halves));
+  }
+
+  @Override
   public void deleteInStages(VertexId vertex) {
     rights.checkRead(StagedDelete.SOME_EDGES, ReadInput.of(VertexColumn.of(vertex)), catalog);
-    if (stagedDeletes == null) {
+    if (staging == null) {
       throw new KeystoneException(
           ErrorCode.LIMIT_EXCEEDED,
           "A vertex has too many edges to delete in one transaction. Run its DETACH DELETE as an auto-commit statement of its own");
     }
-    if (stagedDeletes.isEmpty()) {
-      stagedDeletes = new TreeSet<>();
-    }
-    if (stagedDeletes.add(vertex)) {
-      new StagedDelete(vertex).begin(this);
-    }
+    staging.add(vertex, this);
   }
 
   @Override

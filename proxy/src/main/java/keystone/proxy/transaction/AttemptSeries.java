@@ -33,6 +33,7 @@ final class AttemptSeries {
   final History history;
   final Caller caller;
   final PendingWrites pending;
+  final VertexDeletes deletes;
   private final Lane lane;
   private final Identity identity;
   private final boolean readOnly;
@@ -61,6 +62,7 @@ final class AttemptSeries {
             new LastingEffects());
     this.history = new History(caller.calls());
     this.pending = new PendingWrites(lane, lifeline);
+    this.deletes = new VertexDeletes(lane, lifeline);
     this.meter = lane.admission.open(identity.team(), lifeline);
   }
 
@@ -91,7 +93,7 @@ final class AttemptSeries {
       while (true) {
         try {
           lifeline.check();
-          return work.get();
+          return deletes.stagingWhatIsTooLarge(work);
         } catch (StaleSnapshot failure) {
           meter.stop();
           if (!(failure instanceof Unconfirmed)) {
@@ -108,12 +110,14 @@ final class AttemptSeries {
           retries.pauseAfter(failure);
           lane.outcomes.replays++;
           if (failure instanceof Conflict conflict) {
+            deletes.noteConflict();
             queueAt(conflict.element());
           }
         }
       }
     } finally {
       meter.endStep();
+      deletes.endStep();
       queueAt(Contention.NONE);
     }
   }
@@ -195,7 +199,7 @@ final class AttemptSeries {
     if (changes.isEmpty()) {
       return false;
     }
-    Fences.pass(current.writes(), current.snapshot().catalog(), null, lane, lifeline);
+    deletes.pass(current, changes);
     // One that holds locks is what the line is waiting for.
     if (turn == null && history.isReplayable() && !pending.exist()) {
       lane.shared.contention().giveWay(changes, lane.loop, lifeline);
@@ -239,6 +243,7 @@ final class AttemptSeries {
   void close() {
     releaseAll();
     attempt = null;
+    deletes.leave();
     meter.close();
     lane.watchdog.forget(lifeline);
   }

@@ -3,43 +3,74 @@ package keystone.proxy.transaction;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.Arrays;
+import java.util.List;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Closure;
+import keystone.model.change.Change;
 import keystone.proxy.cluster.StaleSnapshot;
 import keystone.proxy.waiting.Lifeline;
 import keystone.query.graph.WriteSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds back writes to closed labels and types. Checking the snapshot's catalog is enough, since
- * the directory aborts a commit that was planned before the latest change to any fence.
+ * Holds back writes to closed labels, types and vertices. Checking the snapshot's catalog is
+ * enough, since the directory aborts a commit that was planned before any of them was closed.
+ *
+ * @param changes those of the writes
+ * @param ticket that of the writer's own closure
  */
-final class Fences {
+record Fences(WriteSet writes, List<Change> changes, long ticket) {
   private static final long POLL_NANOS = MILLISECONDS.toNanos(10);
   private static final String CLOSED =
       "A label or type that the transaction writes is closed by an import or a schema change";
 
-  private Fences() {}
+  private static final String DYING = "A vertex that the transaction writes is being deleted";
 
   /**
-   * Returns if no fence but the caller's own is in the way. Otherwise it waits for the reopening
-   * and throws, since what was planned behind a fence must be planned again.
+   * Returns if nothing is in the way. Otherwise it waits for the reopening and throws, since what
+   * was planned behind a fence must be planned again.
    */
-  static void pass(
-      WriteSet writes, Catalog planned, Catalog.@Nullable Fence own, Lane lane, Lifeline lifeline) {
-    if (!blocks(planned, writes, own)) {
+  void pass(Catalog planned, Lane lane, Lifeline lifeline) {
+    String obstacle = obstacleIn(planned);
+    if (obstacle == null) {
       return;
     }
     long sinceNanos = lane.loop.nowNanos();
-    while (blocks(lane.directory.routing().image().catalog(), writes, own)) {
-      if (lane.loop.nowNanos() - sinceNanos > Lifeline.PATIENCE_NANOS) {
-        throw new KeystoneException(ErrorCode.UNAVAILABLE, CLOSED + ". Nothing was applied; retry");
+    for (Catalog seen = planned; ; lifeline.sleep(POLL_NANOS)) {
+      Catalog latest = lane.latestCatalog();
+      if (latest.version() != seen.version() && obstacleIn(latest) == null) {
+        throw new StaleSnapshot(ErrorCode.UNAVAILABLE, obstacle);
       }
+      if (lane.loop.nowNanos() - sinceNanos > Lifeline.PATIENCE_NANOS) {
+        throw new KeystoneException(
+            ErrorCode.UNAVAILABLE, obstacle + ". Nothing was applied; retry");
+      }
+      seen = latest;
       lane.directory.refresh();
-      lifeline.sleep(POLL_NANOS);
     }
-    throw new StaleSnapshot(ErrorCode.UNAVAILABLE, CLOSED);
+  }
+
+  @Nullable String obstacleIn(Catalog catalog) {
+    for (Catalog.Fence fence : catalog.fences()) {
+      if (writes.touches(fence)) {
+        return CLOSED;
+      }
+    }
+    for (Closure closure : catalog.closures()) {
+      if (closure.ticket() != ticket && touches(closure)) {
+        return DYING;
+      }
+    }
+    return null;
+  }
+
+  /** Anyone may delete an edge, or two neighbours that are both closed would wait for ever. */
+  private boolean touches(Closure closure) {
+    return changes.stream()
+        .anyMatch(
+            change -> !(change instanceof Change.DeleteEdge) && closure.closes(change.vertex()));
   }
 
   static void requireStanding(Catalog.Fence fence, Catalog catalog) {
@@ -51,15 +82,8 @@ final class Fences {
     }
   }
 
-  private static boolean blocks(Catalog catalog, WriteSet writes, Catalog.@Nullable Fence own) {
-    return !catalog.fences().isEmpty()
-        && catalog.fences().stream()
-            .anyMatch(fence -> !isSame(fence, own) && writes.touches(fence));
-  }
-
-  private static boolean isSame(Catalog.Fence one, Catalog.@Nullable Fence other) {
-    return other != null
-        && one.session() == other.session()
+  private static boolean isSame(Catalog.Fence one, Catalog.Fence other) {
+    return one.session() == other.session()
         && Arrays.equals(one.labels(), other.labels())
         && Arrays.equals(one.types(), other.types());
   }

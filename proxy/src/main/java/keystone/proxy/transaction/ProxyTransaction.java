@@ -170,7 +170,7 @@ final class ProxyTransaction implements Transaction {
     Function<Attempt, Summary> body =
         current -> {
           rows.clear();
-          current.allowStagedDeletes();
+          current.allowStagedDeletes(attempts.deletes.beginStaging());
           RowSink holding =
               row -> {
                 current.charge(Footprint.of(Arrays.asList(row)));
@@ -184,7 +184,7 @@ final class ProxyTransaction implements Transaction {
           attempts.publish();
           return result;
         });
-    Summary whole = requireNonNull(attempts.begun()).completeStagedDeletes(summary);
+    Summary whole = attempts.deletes.complete(summary);
     // The client may still be given up on, but must not be told that nothing was applied.
     attempts.caller.effects().note(LastingEffects.Extent.COMMIT);
     lifeline.setPastNoReturn(false);

@@ -36,11 +36,27 @@ final class UniqueChanges {
 
   /** Returns once the constraint is ready. */
   void create(SessionCommand.DeclareUnique declaration) {
-    int id = Math.toIntExact(administration.change(declaration).value());
+    int id;
+    try {
+      id = Math.toIntExact(administration.change(declaration).value());
+    } catch (KeystoneException e) {
+      if (e.code() == ErrorCode.OUTCOME_UNKNOWN) {
+        administration.afterCommands(() -> leaveToOthers(declaration.name()));
+      }
+      throw e;
+    }
     try {
       join(id);
     } finally {
       administration.submit(new SessionCommand.AssignUnique(id, false));
+    }
+  }
+
+  /** A declaration that got through has this session as its worker, and nobody at work. */
+  private void leaveToOthers(String name) {
+    Unique unique = administration.latestCatalog().unique(name);
+    if (unique != null) {
+      administration.submit(new SessionCommand.AssignUnique(unique.id(), false));
     }
   }
 
@@ -91,11 +107,12 @@ final class UniqueChanges {
           new UniquePass(administration, loop, unique.id(), unique.state(), () -> {}).finish();
         }
       } catch (KeystoneException e) {
-        if (e.code() != ErrorCode.CONSTRAINT_CREATION_FAILED) {
-          throw e;
+        if (e.code() == ErrorCode.CONSTRAINT_CREATION_FAILED) {
+          // The example is users' data, which the log does not get.
+          LOG.warn("The constraint {} is dropped, since its build found duplicates", unique.name());
+        } else {
+          LOG.info("Work on the constraint {} is put off: {}", unique.name(), e.getMessage());
         }
-        // The example is users' data, which the log does not get.
-        LOG.warn("The constraint {} is dropped, since its build found duplicates", unique.name());
       } finally {
         administration.submit(new SessionCommand.AssignUnique(unique.id(), false));
       }

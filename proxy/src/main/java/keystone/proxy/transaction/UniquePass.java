@@ -12,6 +12,7 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Closure;
 import keystone.model.catalog.Unique;
 import keystone.model.catalog.UniqueCover;
 import keystone.model.column.VertexColumn;
@@ -22,6 +23,7 @@ import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
 import keystone.model.value.ElementIds;
+import keystone.proxy.records.BatchSize;
 import keystone.query.graph.ClaimRows;
 import keystone.query.graph.EntryTable;
 import keystone.query.graph.Graph;
@@ -50,9 +52,9 @@ final class UniquePass {
   private final int id;
   private final Unique.State state;
   private final Runnable checkpoint;
+  private final BatchSize batchSize = new BatchSize(MOST_VERTICES);
   private int percent;
   private int slicePercent = 1;
-  private int batchVertices = MOST_VERTICES;
 
   /** The constraint has left the state that the pass is for. */
   private static final class Overtaken extends RuntimeException {
@@ -151,21 +153,19 @@ final class UniquePass {
     }
   }
 
-  /** A batch halves with each try, so it gets past users' writes and a lack of room. */
   private void commitSome(List<VertexId> waiting, BiConsumer<Graph, VertexColumn> work) {
     checkpoint.run();
     int done =
-        administration.transact(
-            null,
-            graph -> {
+        batchSize.transact(
+            administration,
+            Closure.NO_TICKET,
+            (graph, most) -> {
               current(graph.catalog());
-              List<VertexId> batch = waiting.subList(0, Math.min(waiting.size(), batchVertices));
-              batchVertices = Math.ceilDiv(batchVertices, 2);
+              List<VertexId> batch = waiting.subList(0, Math.min(waiting.size(), most));
               work.accept(graph, VertexColumn.of(batch.toArray(VertexId[]::new)));
               return batch.size();
             });
     waiting.subList(0, done).clear();
-    batchVertices = Math.min(MOST_VERTICES, 4 * batchVertices);
   }
 
   private void fill(Graph graph, VertexColumn vertices) {

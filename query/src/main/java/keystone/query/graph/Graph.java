@@ -21,6 +21,9 @@ import keystone.model.read.ReadSpec;
  * KeystoneException}, which ends the statement.
  */
 public interface Graph {
+  /** A vertex with more edge halves is never deleted in one transaction, if it can be staged. */
+  int MOST_HALVES_AT_ONCE = 100_000;
+
   /** The schema as of the transaction's version, or later once tokens have been created. */
   Catalog catalog();
 
@@ -94,6 +97,11 @@ public interface Graph {
 
   /** The source of {@code rand()} and {@code randomUUID()}. A replay gives the same sequence. */
   RandomGenerator random();
+
+  /** Whether a vertex with this many edge halves must be left to {@link #deleteInStages}. */
+  default boolean needsStages(VertexId vertex, long halves) {
+    return halves > MOST_HALVES_AT_ONCE;
+  }
 
   /**
    * Deletes a vertex that has too many edges for one transaction, and those edges, once the

@@ -37,7 +37,6 @@ import keystone.query.graph.Read;
  * Graph#deleteInStages}, if the statement does nothing else that could tell.
  */
 public final class DeleteStep extends WritingStep {
-  private static final int MOST_EDGES_AT_ONCE = 100_000;
   private static final Projection IDENTITY = new Projection(true, true, new int[0], false, false);
 
   private final List<Evaluator> targets;
@@ -104,28 +103,28 @@ public final class DeleteStep extends WritingStep {
         }
       }
     }
+    boolean[] staged = new boolean[halves.length];
+    for (int row = 0; mayStage && row < halves.length; row++) {
+      staged[row] = execution.graph().needsStages(vertices.get(row), halves[row]);
+    }
     // Only now, because a read that is still in flight must not see the write set change.
     Mutations mutations = execution.mutations();
     for (Rows rows : chunks) {
       for (int group = 0; group < rows.groupCount(); group++) {
-        if (!isStaged(halves[rows.input(group)])) {
+        if (!staged[rows.input(group)]) {
           deleteEdges(mutations, vertices.get(rows.input(group)), rows, group);
         }
       }
       execution.checkpoint();
     }
     for (int row = 0; row < vertices.size(); row++) {
-      if (isStaged(halves[row])) {
+      if (staged[row]) {
         mutations.deleteInStages(vertices.get(row));
       } else {
         mutations.delete(vertices.get(row), detach ? 0 : halves[row]);
       }
     }
     memory.release();
-  }
-
-  private boolean isStaged(long halves) {
-    return mayStage && halves > MOST_EDGES_AT_ONCE;
   }
 
   private ReadSpec allEdges() {
@@ -137,7 +136,7 @@ public final class DeleteStep extends WritingStep {
         List.of(),
         null,
         null,
-        mayStage ? new Limit(MOST_EDGES_AT_ONCE + 1, Limit.ANY_ORDER, false) : Limit.NONE,
+        mayStage ? new Limit(Graph.MOST_HALVES_AT_ONCE + 1, Limit.ANY_ORDER, false) : Limit.NONE,
         detach ? IDENTITY : Projection.COUNT);
   }
 

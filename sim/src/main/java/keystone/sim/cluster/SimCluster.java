@@ -357,6 +357,7 @@ public final class SimCluster {
     List<Lane> made = Stream.generate(() -> core.newLane(process, network)).limit(lanes).toList();
     made.getLast().startOutlierUpkeep();
     made.getLast().startUniqueUpkeep();
+    made.getLast().startJanitor();
     made.forEach(lane -> onLane.accept(process, lane));
   }
 }

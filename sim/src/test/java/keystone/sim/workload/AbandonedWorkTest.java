@@ -77,7 +77,15 @@ final class AbandonedWorkTest {
     assertThat(cluster.catalog().indexes()).hasSize(1);
   }
 
+  /** Reads keep the session alive, whose expiry would decide the matter. */
   private void assertUnknown(String statement) {
+    for (long millis = 0; millis < 20_000; millis += 200) {
+      cluster.simulation.schedule(
+          Duration.ofMillis(millis).toNanos(),
+          () ->
+              cluster.start(
+                  0, transaction -> CalmCluster.autoCommit(transaction, "RETURN 1", Map.of())));
+    }
     assertThatThrownBy(() -> cluster.run(0, statement)).hasMessageContaining("may or may not");
   }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import keystone.model.TransactionId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Closure;
 import keystone.model.catalog.CommonValue;
 import keystone.model.catalog.Expiry;
 import keystone.model.catalog.NameLimits;
@@ -95,6 +96,48 @@ public sealed interface SessionCommand {
       out.writeVarLong(session);
       out.writeIntArray(labels);
       out.writeIntArray(types);
+    }
+  }
+
+  /**
+   * Adds vertices to a {@link Closure}, which it makes if need be. It fails with a conflict if
+   * another closure has one of them.
+   */
+  record CloseVertices(long ticket, List<Long> digests) implements SessionCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(24);
+      out.writeLong(ticket);
+      Closure.writeDigests(digests, out);
+    }
+  }
+
+  /** Takes vertices out of a closure, which ends with its last. None may be listed for deletion. */
+  record OpenVertices(long ticket, List<Long> digests) implements SessionCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(25);
+      out.writeLong(ticket);
+      Closure.writeDigests(digests, out);
+    }
+  }
+
+  /** Makes this session the worker of a closure that has none. */
+  record TakeClosure(long ticket, long newTicket) implements SessionCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(26);
+      out.writeLong(ticket);
+      out.writeLong(newTicket);
+    }
+  }
+
+  /** Leaves what remains of a closure to any proxy. */
+  record LeaveClosure(long ticket) implements SessionCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(27);
+      out.writeLong(ticket);
     }
   }
 
@@ -407,6 +450,10 @@ public sealed interface SessionCommand {
               in.readString(), in.readOptional(User::read), in.readOptional(User::read));
       case 80 -> ChangeAccounts.read(in);
       case 20 -> new Withdraw();
+      case 24 -> new CloseVertices(in.readLong(), Closure.readDigests(in));
+      case 25 -> new OpenVertices(in.readLong(), Closure.readDigests(in));
+      case 26 -> new TakeClosure(in.readLong(), in.readLong());
+      case 27 -> new LeaveClosure(in.readLong());
       case 21 -> new Skip();
       case 22 -> new AbortIfUndecided(TransactionId.read(in));
       case 23 -> new Setting(in.readVarLong(), read(in));

@@ -1,0 +1,70 @@
+package keystone.model.catalog;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import keystone.model.VertexId;
+import keystone.model.io.ByteReader;
+import keystone.model.io.ByteWriter;
+
+/**
+ * Vertices that are being deleted, and that nobody else may write but to delete their edges (I3).
+ * Unlike a fence it outlives its session, since the delete may already have been committed.
+ *
+ * @param ticket random, and new whenever the work changes hands
+ * @param worker the session that does the work, or {@link #NO_WORKER}
+ * @param digests of the vertices, in ascending order
+ */
+public record Closure(long ticket, long worker, List<Long> digests) {
+  public static final long NO_WORKER = 0;
+
+  /** The ticket of no closure. */
+  public static final long NO_TICKET = 0;
+
+  /**
+   * The label and half of the hash. A key would stay in the directory's log after its erasure. A
+   * vertex that shares the digest only has to wait.
+   */
+  public static long digestOf(VertexId vertex) {
+    return (long) vertex.label() << Integer.SIZE | vertex.hash() >>> Integer.SIZE;
+  }
+
+  public static List<Long> digestsOf(Collection<VertexId> vertices) {
+    return vertices.stream().map(Closure::digestOf).distinct().sorted().toList();
+  }
+
+  public boolean closes(VertexId vertex) {
+    return has(digestOf(vertex));
+  }
+
+  public boolean has(long digest) {
+    return Collections.binarySearch(digests, digest) >= 0;
+  }
+
+  /** Whether the fence closes the label of any of its vertices. */
+  public boolean meets(Catalog.Fence fence) {
+    return digests.stream().anyMatch(digest -> fence.closes((int) (digest >>> Integer.SIZE)));
+  }
+
+  public Closure withWorker(long session) {
+    return new Closure(ticket, session, digests);
+  }
+
+  public static List<Long> readDigests(ByteReader in) {
+    return List.copyOf(in.readList(ByteReader::readLong));
+  }
+
+  public static void writeDigests(List<Long> digests, ByteWriter out) {
+    out.writeList(digests, (digest, to) -> to.writeLong(digest));
+  }
+
+  static Closure read(ByteReader in) {
+    return new Closure(in.readLong(), in.readVarLong(), readDigests(in));
+  }
+
+  void write(ByteWriter out) {
+    out.writeLong(ticket);
+    out.writeVarLong(worker);
+    writeDigests(digests, out);
+  }
+}

@@ -1,0 +1,133 @@
+package keystone.proxy.records;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import keystone.model.KeystoneException;
+import keystone.model.VertexId;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Closure;
+import keystone.runtime.Loop;
+import keystone.wire.directory.SessionCommand;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes over the closures that have no worker, as when its proxy has died (I3). It completes the
+ * deletes that were committed, and opens the other vertices.
+ */
+final class OrphanedDeletes {
+  static final long PERIOD_NANOS = MILLISECONDS.toNanos(250);
+
+  private static final Logger LOG = LoggerFactory.getLogger(OrphanedDeletes.class);
+
+  /** A proxy that only paused gets this long to go on, so that its client is told the count. */
+  private static final long GRACE_NANOS = SECONDS.toNanos(3);
+
+  private static final int MOST_AT_ONCE = 4;
+
+  private final Loop loop;
+  private final Transactor transactor;
+  private final Map<Long, Long> orphanedAtNanos = new HashMap<>();
+  private long readListAtNanos;
+  private int running;
+
+  /** The catalog and the list, at one version. */
+  private record Survey(Catalog catalog, Set<VertexId> listed) {
+    List<VertexId> listedIn(Closure closure) {
+      return listed.stream().filter(closure::closes).toList();
+    }
+
+    /** Those that an earlier release listed, here or in a backup. */
+    List<VertexId> listedButOpen() {
+      return listed.stream()
+          .filter(
+              vertex -> catalog.closures().stream().noneMatch(closure -> closure.closes(vertex)))
+          .toList();
+    }
+  }
+
+  OrphanedDeletes(Loop loop, Transactor transactor) {
+    this.loop = loop;
+    this.transactor = transactor;
+    readListAtNanos = loop.nowNanos();
+  }
+
+  void review() {
+    if (orphans(transactor.latestCatalog()).isEmpty() && loop.nowNanos() - readListAtNanos < 0) {
+      return;
+    }
+    readListAtNanos = loop.nowNanos() + GRACE_NANOS;
+    Survey survey = survey(transactor);
+    List<Closure> orphans = orphans(survey.catalog);
+    orphanedAtNanos.keySet().retainAll(orphans.stream().map(Closure::ticket).toList());
+    for (Closure orphan : orphans) {
+      long sinceNanos = orphanedAtNanos.computeIfAbsent(orphan.ticket(), _ -> loop.nowNanos());
+      if (survey.listedIn(orphan).isEmpty()
+          || (loop.nowNanos() - sinceNanos > GRACE_NANOS && running < MOST_AT_ONCE)) {
+        long ticket = newTicket();
+        start(ticket, new SessionCommand.TakeClosure(orphan.ticket(), ticket));
+      }
+    }
+    if (!survey.listedButOpen().isEmpty()) {
+      long ticket = newTicket();
+      start(
+          ticket,
+          new SessionCommand.CloseVertices(ticket, Closure.digestsOf(survey.listedButOpen())));
+    }
+  }
+
+  /** Behind a fence nothing could be deleted, and a restore's list is yet to come. */
+  private static List<Closure> orphans(Catalog catalog) {
+    return catalog.closures().stream()
+        .filter(closure -> closure.worker() == Closure.NO_WORKER)
+        .filter(closure -> catalog.fences().stream().noneMatch(closure::meets))
+        .toList();
+  }
+
+  private long newTicket() {
+    return loop.random().nextLong() | 1;
+  }
+
+  private void start(long ticket, SessionCommand taking) {
+    running++;
+    transactor.spawn(own -> {
+      try {
+        own.call(taking);
+        finish(own, ticket);
+      } catch (KeystoneException e) {
+        LOG.info("The delete of a vertex is put off: {}", e.getMessage());
+      } finally {
+        own.submit(new SessionCommand.LeaveClosure(ticket));
+        running--;
+      }
+    });
+  }
+
+  /** The new ticket has aborted every listing that was on its way, so this list is final. */
+  private static void finish(Transactor transactor, long ticket) {
+    Survey survey = survey(transactor);
+    Closure closure = survey.catalog.closure(ticket);
+    if (closure == null) {
+      return;
+    }
+    List<VertexId> listed = survey.listedIn(closure);
+    List<Long> others = new ArrayList<>(closure.digests());
+    others.removeAll(Closure.digestsOf(listed));
+    transactor.submit(new SessionCommand.OpenVertices(ticket, others));
+    for (VertexId vertex : listed) {
+      LOG.info("Resuming the delete of a vertex");
+      new StagedDelete(vertex).complete(transactor, ticket);
+    }
+  }
+
+  private static Survey survey(Transactor transactor) {
+    return transactor.transact(
+        graph -> new Survey(graph.catalog(), new DeleteList(graph).vertices()));
+  }
+}

@@ -1,0 +1,176 @@
+package keystone.sim.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import keystone.model.VertexId;
+import keystone.model.catalog.Closure;
+import keystone.node.replica.NodeSettings;
+import keystone.proxy.records.StagedDelete;
+import keystone.query.result.Counter;
+import keystone.runtime.Fiber;
+import keystone.wire.directory.SessionCommand;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A shop is deleted whose few edges are too much for the nodes' room, so it goes in stages (I3).
+ */
+final class ClosedVertexTest {
+  private static final int EDGES = 600;
+  private static final String SHOP = "MATCH (s:Shop {id: 1}) ";
+  private static final String DELETE = SHOP + "WHERE s.shut DETACH DELETE s RETURN count(*)";
+  private static final String PAY = "MERGE (s:Shop {id: 1}) CREATE (:Debt)-[:OWES]->(s)";
+
+  private final CalmCluster cluster = new CalmCluster(16, NodeSettings.withMemory(1 << 20));
+
+  @BeforeEach
+  void load() {
+    cluster.run(0, "CREATE CONSTRAINT FOR (s:Shop) REQUIRE s.id IS UNIQUE");
+    cluster.run(0, "CREATE CONSTRAINT FOR (c:Client) REQUIRE c.id IS UNIQUE");
+    cluster.run(0, "CREATE (:Debt)-[:OWES]->()");
+    cluster.run(0, "UNWIND range(1, 20) AS i CREATE (:Client {id: '" + "x".repeat(900) + "' + i})");
+    addShop(1);
+    cluster.delayMessages(Duration.ofMillis(2));
+  }
+
+  @Test
+  void aGuardedUpdateWaitsAndThenFindsNothing() {
+    CompletableFuture<String> delete = startDelete();
+    assertThat(cluster.run(1, SHOP + "WHERE s.shut SET s.shut = false RETURN count(*)"))
+        .isEqualTo("[0]");
+    assertThat(cluster.await(delete)).isEqualTo("[1]");
+  }
+
+  @Test
+  void newEdgesGoToANewVertex() {
+    CompletableFuture<String> delete = startDelete();
+    cluster.run(1, PAY);
+    cluster.await(delete);
+    assertThat(degree()).isEqualTo("[1]");
+  }
+
+  @Test
+  void ofRacingDeletesOneSucceeds() {
+    List<CompletableFuture<String>> deletes =
+        List.of(start(0, DELETE), start(1, DELETE), start(0, DELETE));
+    assertThat(deletes.stream().map(cluster::await)).containsExactlyInAnyOrder("[1]", "[0]", "[0]");
+  }
+
+  @Test
+  void aWriteThatWasPlannedBeforeTheClosureIsReplayed() {
+    CompletableFuture<Boolean> deleting = new CompletableFuture<>();
+    CompletableFuture<String> payment =
+        cluster.start(
+            1,
+            transaction -> {
+              CalmCluster.step(transaction, "RETURN 1", Map.of());
+              CalmCluster.step(transaction, SHOP + "CREATE (:Debt)-[:OWES]->(s)", Map.of());
+              Fiber.await(deleting);
+              transaction.commit();
+              return "";
+            });
+    cluster.simulation.runFor(Duration.ofMillis(100));
+    VertexId shop = shop();
+    cluster.administer(administration ->
+        administration.call(new SessionCommand.CloseVertices(1, Closure.digestsOf(List.of(shop)))));
+    deleting.complete(true);
+    assertThatThrownBy(() -> cluster.await(payment)).hasMessageContaining("being deleted");
+  }
+
+  @Test
+  void neighboursThatGoTogetherCountEachEdgeOnce() {
+    addShop(2);
+    cluster.run(0, SHOP + "MATCH (t:Shop {id: 2}) CREATE (s)-[:OWES]->(t)");
+    assertThat(
+            List.of(startCounted(0, 1), startCounted(1, 2)).stream()
+                .mapToLong(cluster::await)
+                .sum())
+        .isEqualTo(2 * EDGES + 1);
+  }
+
+  @Test
+  void theClosureOutlivesItsProxy() {
+    var _ = startDelete();
+    cluster.killProxy(0);
+    cluster.run(1, PAY);
+    cluster.simulation.runFor(Duration.ofSeconds(15));
+    assertThat(degree()).isEqualTo("[1]");
+    assertThat(cluster.catalog().closures()).isEmpty();
+  }
+
+  @Test
+  void aVertexThatWasClosedButNeverListedIsOpenedWhole() {
+    var _ = start(0, DELETE);
+    cluster.runUntil(() -> !cluster.catalog().closures().isEmpty());
+    cluster.killProxy(0);
+    cluster.run(1, PAY);
+    assertThat(degree()).isEqualTo("[" + (EDGES + 1) + "]");
+  }
+
+  @Test
+  void aDeleteThatWasListedWithoutAClosureIsCompleted() {
+    VertexId shop = shop();
+    cluster.administer(administration ->
+        administration.transact(graph -> {
+          new StagedDelete(shop).begin(graph);
+          return true;
+        }));
+    cluster.runUntil(() -> !cluster.catalog().closures().isEmpty());
+    cluster.run(1, PAY);
+    assertThat(degree()).isEqualTo("[1]");
+  }
+
+  @Test
+  void anImportWaitsForTheDelete() {
+    var _ = startDelete();
+    int[] labels = {shop().label()};
+    cluster.administer(administration -> administration.closeNames(labels, new int[0]));
+    assertThat(degree()).isEmpty();
+  }
+
+  private void addShop(int id) {
+    cluster.run(0, "CREATE (:Shop {id: %d, shut: true})".formatted(id));
+    for (int made = 0; made < EDGES; made += 20) {
+      cluster.run(0, "MATCH (s:Shop {id: %d}), (c:Client) CREATE (c)-[:PAID]->(s)".formatted(id));
+    }
+  }
+
+  private VertexId shop() {
+    return VertexId.of(cluster.catalog().labels().token("Shop"), 1);
+  }
+
+  /** Returns once a reader has seen that the delete is under way. */
+  private CompletableFuture<String> startDelete() {
+    CompletableFuture<String> delete = start(0, DELETE);
+    while (degree().equals("[" + EDGES + "]")) {
+      assertThat(delete).isNotCompletedExceptionally();
+    }
+    assertThat(delete).isNotDone();
+    return delete;
+  }
+
+  private String degree() {
+    return cluster.run(1, SHOP + "RETURN COUNT { (s)--() }");
+  }
+
+  private CompletableFuture<String> start(int proxy, String statement) {
+    return cluster.start(
+        proxy, transaction -> CalmCluster.autoCommit(transaction, statement, Map.of()));
+  }
+
+  private CompletableFuture<Long> startCounted(int proxy, int id) {
+    String text = "MATCH (s:Shop {id: %d}) DETACH DELETE s".formatted(id);
+    return cluster.start(
+        proxy,
+        transaction ->
+            transaction
+                .runAndCommit(transaction.prepare(text), Map.of(), _ -> {})
+                .counters()
+                .getOrDefault(Counter.RELATIONSHIPS_DELETED, 0L));
+  }
+}
