@@ -148,6 +148,7 @@ final class Outbox {
     for (Submitted submitted : commands) {
       boolean cannotRepeat =
           submitted.command instanceof SessionCommand.Setting
+              || submitted.command instanceof SessionCommand.ChangeAccounts
               || submitted.command instanceof SessionCommand.DeclareKey
               || submitted.command instanceof SessionCommand.DeclareUnique
               || submitted.command instanceof SessionCommand.DropKey;

@@ -234,8 +234,8 @@ final class CatalogEditor {
     indexes.removeIf(index -> index.name().equals(name));
   }
 
-  void changeAccounts(List<SessionCommand.AccountChange> changes) {
-    changes.forEach(new Accounts(users, teams)::apply);
+  Accounts accounts() {
+    return new Accounts(users, teams);
   }
 
   /** A backup with no users leaves this cluster's, so that a restore never turns sign-in off. */

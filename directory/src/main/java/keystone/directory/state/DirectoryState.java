@@ -314,14 +314,14 @@ public final class DirectoryState {
         case SessionCommand.SetCommonValue set -> setCommonValue(set);
         case SessionCommand.ListOutliers(Outliers listed) -> outliers.add(version, listed);
         case SessionCommand.AccountChange one ->
-            edit(editor -> editor.changeAccounts(List.of(one)));
+            edit(editor -> editor.accounts().applyOrRepeat(one));
         case SessionCommand.ChangeAccounts all ->
             TiedCommits.decide(
                 all,
                 sender,
                 catalog.fenceVersion(),
                 version,
-                () -> edit(editor -> editor.changeAccounts(all.changes())));
+                () -> edit(editor -> all.changes().forEach(editor.accounts()::apply)));
         case SessionCommand.AdoptCatalog adopt -> {
           adopt(session, adopt);
           value = session;

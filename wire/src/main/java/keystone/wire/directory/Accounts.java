@@ -49,16 +49,27 @@ public final class Accounts {
     return teams.stream().filter(team -> team.name().equals(name)).findAny().orElse(null);
   }
 
+  /** Refuses it unless its user or team is as it was seen. */
   public void apply(SessionCommand.AccountChange change) {
+    apply(change, false);
+  }
+
+  /** For a change that is logged by itself, as formats 1 and 2 have them: it may be a repeat. */
+  public void applyOrRepeat(SessionCommand.AccountChange change) {
+    apply(change, true);
+  }
+
+  private void apply(SessionCommand.AccountChange change, boolean mayRepeat) {
     switch (change) {
-      case SessionCommand.ReplaceUser user -> replaceUser(user);
-      case SessionCommand.ReplaceTeam team -> replaceTeam(team);
+      case SessionCommand.ReplaceUser user -> replaceUser(user, mayRepeat);
+      case SessionCommand.ReplaceTeam team -> replaceTeam(team, mayRepeat);
     }
   }
 
-  private void replaceUser(SessionCommand.ReplaceUser change) {
+  private void replaceUser(SessionCommand.ReplaceUser change, boolean mayRepeat) {
     User current = user(change.name());
-    if (!Objects.equals(current, change.seen()) && !Objects.equals(current, change.user())) {
+    if (!Objects.equals(current, change.seen())
+        && !(mayRepeat && Objects.equals(current, change.user()))) {
       throw new KeystoneException(
           ErrorCode.CONFLICT,
           "Someone else has just changed that user. Nothing was applied; retry");
@@ -80,13 +91,13 @@ public final class Accounts {
     }
   }
 
-  private void replaceTeam(SessionCommand.ReplaceTeam change) {
+  private void replaceTeam(SessionCommand.ReplaceTeam change, boolean mayRepeat) {
     String name = change.seen().name();
     Team current = team(name);
     // The team may have made names since the proxy saw it.
     long namesUsed = current == null ? 0 : current.namesUsed();
     Team changed = change.team() == null ? null : change.team().withNamesUsed(namesUsed);
-    if (Objects.equals(current, changed)) {
+    if (mayRepeat && Objects.equals(current, changed)) {
       return;
     }
     if (!change.seen().withNamesUsed(namesUsed).equals(current)) {
