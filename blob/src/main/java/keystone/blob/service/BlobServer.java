@@ -1,5 +1,11 @@
 package keystone.blob.service;
 
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.time.Instant;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import keystone.wire.netty.KnownHosts;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -57,7 +63,7 @@ public final class BlobServer implements Monitored, AutoCloseable {
               settings.listen(),
               Security.isOn(),
               loops,
-              (channel, _) -> serve(channel, operations, settings.credentials()));
+              (channel, _) -> serve(channel, operations, settings));
       int port = ((InetSocketAddress) listener.localAddress()).getPort();
       address = new Address(settings.listen().host(), port);
     } catch (UncheckedIOException e) {
@@ -100,8 +106,7 @@ public final class BlobServer implements Monitored, AutoCloseable {
     folder.close();
   }
 
-  private void serve(
-      Channel channel, Operations operations, BlobSettings.@Nullable Credentials credentials) {
+  private void serve(Channel channel, Operations operations, BlobSettings settings) {
     Security.protect(channel);
     channel
         .pipeline()
@@ -109,7 +114,22 @@ public final class BlobServer implements Monitored, AutoCloseable {
             new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(64 << 10)),
             new HttpServerKeepAliveHandler(),
             new HttpServerExpectContinueHandler(),
-            new Connection(
-                operations, faults, credentials == null ? null : new CredentialCheck(credentials)));
+            new Connection(operations, faults, guardOf(settings)));
+  }
+
+  private static Consumer<HttpRequest> guardOf(BlobSettings settings) {
+    if (settings.credentials() != null) {
+      CredentialCheck credentials = new CredentialCheck(settings.credentials());
+      return request -> credentials.check(request, Instant.now());
+    }
+    Predicate<String> hosts = KnownHosts.of(settings.listen());
+    return request -> {
+      // A browser names the page that a request comes from, and no S3 client does.
+      if (request.headers().contains(HttpHeaderNames.ORIGIN)
+          || !hosts.test(request.headers().get(HttpHeaderNames.HOST, "localhost"))) {
+        throw new S3Error(
+            421, "MisdirectedRequest", "Name this service by its address, and not from a web page");
+      }
+    };
   }
 }

@@ -1,5 +1,6 @@
 package keystone.blob.service;
 
+import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -30,15 +31,16 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   private final Operations operations;
   private final FaultInjector faults;
-  private final @Nullable CredentialCheck credentials;
+  private final Consumer<HttpRequest> guard;
   private @Nullable S3Request request;
   private @Nullable IncomingBody body;
   private @Nullable Reply refusal;
   private long linkDelayNanos;
   private boolean busy;
 
-  Connection(Operations operations, FaultInjector faults, @Nullable CredentialCheck credentials) {
-    this.credentials = credentials;
+  /** The guard throws an {@link S3Error} to refuse a request. */
+  Connection(Operations operations, FaultInjector faults, Consumer<HttpRequest> guard) {
+    this.guard = guard;
     this.operations = operations;
     this.faults = faults;
   }
@@ -52,9 +54,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     }
     try {
       if (message instanceof HttpRequest head) {
-        if (credentials != null) {
-          credentials.check(head, Instant.now());
-        }
+        guard.accept(head);
         request = S3Request.parse(head);
         body = operations.admit(request);
       }

@@ -49,7 +49,7 @@ public final class MonitorPort implements Site, AutoCloseable {
     SslContext tls = scrapers == null ? null : Security.acceptingFrom(scrapers);
     MonitorPort port = new MonitorPort();
     Predicate<String> hosts =
-        address.isLoopback() && !Security.isOn() ? new KnownHosts(List.of(address)) : _ -> true;
+        KnownHosts.of(address);
     try {
       Sockets.listen(
           address,

@@ -13,6 +13,11 @@ import keystone.wire.Address;
  * IP address cannot be pointed anywhere, and with TLS the certificate does this job.
  */
 public record KnownHosts(List<Address> own) implements Predicate<String> {
+  /** For one of the cluster's own ports. Beyond loopback it has names that it cannot know. */
+  public static Predicate<String> of(Address listen) {
+    return listen.isLoopback() && !Security.isOn() ? new KnownHosts(List.of(listen)) : _ -> true;
+  }
+
   /** Takes the value of a {@code Host} header. */
   @Override
   public boolean test(String header) {
