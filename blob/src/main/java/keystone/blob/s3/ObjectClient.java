@@ -116,7 +116,7 @@ final class ObjectClient {
 
     private Channel open(InetSocketAddress address) throws SSLException {
       Channel opened = Sockets.newClient();
-      if (S3Settings.isMember(endpoint)) {
+      if (endpoint.getScheme().equals(S3Settings.OWN_SCHEME)) {
         Security.protect(opened);
       } else if (endpoint.getScheme().equals("https")) {
         opened.pipeline().addLast(tls().newHandler(opened.alloc(), endpoint.getHost(), port));

@@ -107,7 +107,11 @@ public final class BlobServer implements Monitored, AutoCloseable {
   }
 
   private void serve(Channel channel, Operations operations, BlobSettings settings) {
-    Security.protect(channel);
+    if (settings.credentials() == null) {
+      Security.protect(channel);
+    } else {
+      Security.encrypt(channel);
+    }
     channel
         .pipeline()
         .addLast(

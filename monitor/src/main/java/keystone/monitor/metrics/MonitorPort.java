@@ -57,7 +57,7 @@ public final class MonitorPort implements Site, AutoCloseable {
           List.of(port.loop),
           (channel, _) -> {
             if (tls == null) {
-              Security.protect(channel);
+              Security.encrypt(channel);
             } else {
               channel.pipeline().addLast(tls.newHandler(channel.alloc()));
             }

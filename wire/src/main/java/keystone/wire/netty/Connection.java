@@ -213,7 +213,7 @@ abstract class Connection implements Peer {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      if (cause instanceof FormatException) {
+      if (cause instanceof FormatException || cause instanceof AccountCheck.Stranger) {
         warnOfClosing(cause.getMessage());
       } else if (cause instanceof DecoderException) {
         warnOfClosing(

@@ -1,5 +1,7 @@
 package keystone.wire.netty;
 
+import keystone.runtime.SocketOwners;
+import org.slf4j.LoggerFactory;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
@@ -18,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * opened, so that no connection can be left in the clear by oversight.
  *
  * <p>With certificates, both ends of every connection between Keystone's processes must show one
- * from the cluster's authority. Holding one is membership: host names are not checked.
+ * from the cluster's authority. Holding one is membership: host names are not checked. Without them,
+ * both ends of a connection on loopback must belong to this process's account, or to root.
  */
 public final class Security {
   public static final String AUTHORITY_FILE = "authority.pem";
@@ -26,6 +29,7 @@ public final class Security {
   public static final String KEY_FILE = "key.pem";
   public static final String BOLT_CERTIFICATE_FILE = "bolt-certificate.pem";
   public static final String BOLT_KEY_FILE = "bolt-key.pem";
+  private static final int ROOT = 0;
   private static final String PROTOCOL = "TLSv1.3";
 
   private record Contexts(
@@ -97,7 +101,7 @@ public final class Security {
     return Files.exists(folder.resolve(BOLT_CERTIFICATE_FILE));
   }
 
-  /** Lets ports that check nobody's identity listen beyond loopback. */
+  /** Lets ports that check nobody's identity listen beyond loopback, and any account connect. */
   public static void allowInsecure() {
     insecure = true;
   }
@@ -107,12 +111,40 @@ public final class Security {
     return contexts != null;
   }
 
-  /** Puts TLS first in the pipeline of a new connection between processes, if it is on. */
+  /** Guards a new connection that carries the cluster's data: by TLS, or else by its account. */
   public static void protect(Channel channel) {
+    SocketOwners owners = owners();
+    if (owners != null) {
+      channel
+          .pipeline()
+          .addFirst(
+              new AccountCheck(owners, account -> account == owners.ownAccount() || account == ROOT));
+    }
+    encrypt(channel);
+  }
+
+  /** Puts TLS first in the pipeline of a new connection between processes, if it is on. */
+  public static void encrypt(Channel channel) {
     Contexts current = contexts;
     if (current != null) {
       SslContext context = channel.parent() != null ? current.accepting : current.dialling;
       channel.pipeline().addFirst(context.newHandler(channel.alloc()));
+    }
+  }
+
+  /** Null if accounts are not checked. The first call is slow, so make it before serving. */
+  static @Nullable SocketOwners owners() {
+    return isOn() || insecure ? null : Kernel.OWNERS;
+  }
+
+  private static final class Kernel {
+    static final @Nullable SocketOwners OWNERS = SocketOwners.open();
+
+    static {
+      if (OWNERS == null) {
+        LoggerFactory.getLogger(Security.class)
+            .warn("This system cannot tell whose a connection is. Use --tls if it has other users");
+      }
     }
   }
 
