@@ -112,6 +112,9 @@ public final class Main {
     if (failure instanceof CompletionException && cause != null) {
       return reportFailure(cause, command);
     }
+    if (failure instanceof BadFlags) {
+      return reportBadFlags(new CommandLine.ParameterException(command, failure.getMessage()));
+    }
     switch (failure) {
       case CommandFailure _,
           KeystoneException _,

@@ -1,5 +1,6 @@
 package keystone.cli.bulk;
 
+import keystone.cli.BadFlags;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -54,7 +55,7 @@ public final class BackupCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (keep < 1) {
-      throw new CommandFailure("--keep must be at least 1");
+      throw new BadFlags("--keep must be at least 1");
     }
     ConsoleProgress progress = new ConsoleProgress(command.commandLine().getErr());
     BackupSummary taken;

@@ -1,5 +1,6 @@
 package keystone.cli.bulk;
 
+import keystone.cli.BadFlags;
 import java.nio.charset.Charset;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -69,10 +70,13 @@ final class FormatFlags {
   private int skippedLines;
 
   ReadOptions reading(boolean exported) {
+    if (skippedLines < 0) {
+      throw new BadFlags("--skip-lines cannot be negative");
+    }
     ReadOptions given =
         new ReadOptions(charset(), separator(), decimalComma, nullTexts, skippedLines, false);
     if (exported && !given.equals(ReadOptions.DEFAULT)) {
-      throw new CommandFailure(
+      throw new BadFlags(
           "an export is read as it was written, so --from takes no --delimiter, --encoding,"
               + " --decimal-comma, --null-text or --skip-lines");
     }
@@ -88,7 +92,7 @@ final class FormatFlags {
     try {
       return Charset.forName(encoding);
     } catch (IllegalArgumentException e) {
-      throw new CommandFailure("--encoding: there is no encoding named '" + encoding + "'", e);
+      throw new BadFlags("--encoding: there is no encoding named '" + encoding + "'", e);
     }
   }
 
@@ -100,7 +104,7 @@ final class FormatFlags {
       return '\t';
     }
     if (delimiter.length() != 1 || "\"\r\n".contains(delimiter)) {
-      throw new CommandFailure("--delimiter takes TAB, or one character that is not a quote");
+      throw new BadFlags("--delimiter takes TAB, or one character that is not a quote");
     }
     return delimiter.charAt(0);
   }

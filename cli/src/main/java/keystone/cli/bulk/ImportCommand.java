@@ -1,5 +1,6 @@
 package keystone.cli.bulk;
 
+import keystone.cli.BadFlags;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -160,18 +161,18 @@ public final class ImportCommand implements Callable<Integer> {
     }
     Matcher numbers = PART.matcher(part);
     if (!numbers.matches()) {
-      throw new CommandFailure("--part takes a form such as 2/4, for the second of four parts");
+      throw new BadFlags("--part takes a form such as 2/4, for the second of four parts");
     }
-    return new Share(
-        job, Integer.parseInt(numbers.group(1)) - 1, Integer.parseInt(numbers.group(2)));
+    return BadFlags.checking(() -> new Share(
+        job, Integer.parseInt(numbers.group(1)) - 1, Integer.parseInt(numbers.group(2))));
   }
 
   private ImportRequest request() throws IOException {
     if ((exported == null) == (nodes.isEmpty() && edges.isEmpty())) {
-      throw new CommandFailure("name the files with --nodes and --edges, or an export with --from");
+      throw new BadFlags("name the files with --nodes and --edges, or an export with --from");
     }
     if (threads < 1 || threads > MAX_THREADS) {
-      throw new CommandFailure("--threads must be from 1 to " + MAX_THREADS);
+      throw new BadFlags("--threads must be from 1 to " + MAX_THREADS);
     }
     if (!Files.isDirectory(tempFolder) || !Files.isWritable(tempFolder)) {
       throw new CommandFailure(
@@ -180,9 +181,9 @@ public final class ImportCommand implements Callable<Integer> {
     ExportManifest files =
         exported != null
             ? ExportManifest.read(exported)
-            : new ExportManifest(
+            : BadFlags.checking(() -> new ExportManifest(
                 nodes.stream().map(VertexFiles::parse).toList(),
-                edges.stream().map(EdgeFiles::parse).toList());
+                edges.stream().map(EdgeFiles::parse).toList()));
     return new ImportRequest(
         files.vertices(),
         files.edges(),

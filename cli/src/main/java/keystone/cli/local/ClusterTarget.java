@@ -1,5 +1,6 @@
 package keystone.cli.local;
 
+import keystone.cli.BadFlags;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -42,7 +43,7 @@ public final class ClusterTarget {
     if (members != null && folder == null) {
       return members;
     }
-    throw new CommandFailure("name the cluster with either --dir or --directory");
+    throw new BadFlags("name the cluster with either --dir or --directory");
   }
 
   /** A local cluster's blob service. Empty without {@code --dir}. */

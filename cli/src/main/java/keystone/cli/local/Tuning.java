@@ -1,5 +1,6 @@
 package keystone.cli.local;
 
+import keystone.cli.BadFlags;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -83,12 +84,17 @@ final class Tuning {
     put(values, STORAGE_THREADS, storageThreads, 1, 256);
     put(values, PROXY_THREADS, proxyThreads, 1, 256);
     if (eraseWithin != null) {
-      StorageSettings.checkEraseWithin(eraseWithin);
-      values.put(ERASE_WITHIN, eraseWithin.toSeconds() + "s");
+      Duration within = eraseWithin;
+      values.put(
+          ERASE_WITHIN,
+          BadFlags.checking(() -> {
+            StorageSettings.checkEraseWithin(within);
+            return within.toSeconds() + "s";
+          }));
     }
     if (blobLatency != null) {
       if (blobLatency.size() != 2 || blobLatency.getFirst().compareTo(blobLatency.getLast()) > 0) {
-        throw new IllegalArgumentException(
+        throw new BadFlags(
             BLOB_LATENCY + " takes a median and a p99 no lower than it, such as 25ms,120ms");
       }
       values.put(
@@ -104,7 +110,7 @@ final class Tuning {
   static void checkRange(String flag, Number value, long min, long max) {
     if (!(value.doubleValue() >= min && value.doubleValue() <= max)) {
       String range = max == Long.MAX_VALUE ? "at least " + min : "between " + min + " and " + max;
-      throw new IllegalArgumentException(flag + " must be " + range + ", not " + value);
+      throw new BadFlags(flag + " must be " + range + ", not " + value);
     }
   }
 

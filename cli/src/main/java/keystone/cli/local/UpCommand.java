@@ -1,5 +1,6 @@
 package keystone.cli.local;
 
+import keystone.cli.BadFlags;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -65,7 +66,7 @@ public final class UpCommand implements Callable<Integer> {
       throw new CommandFailure(root + " is a file, not a folder");
     }
     if (spec.commandLine().getParseResult().hasMatchedOption("--tls")) {
-      throw new CommandFailure(
+      throw new BadFlags(
           "a local cluster uses the certificates in its own folder: make them with 'keystone certificates --out "
               + root.resolve("tls")
               + "' while it is down");

@@ -1,5 +1,6 @@
 package keystone.cli.role;
 
+import keystone.cli.BadFlags;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import keystone.cli.CommandFailure;
@@ -18,7 +19,7 @@ final class Advertising {
    */
   static Address of(Address listen, @Nullable Address given, String flag) {
     if (given != null && given.isWildcard()) {
-      throw new CommandFailure(flag + " needs an address that others can connect to, not " + given);
+      throw new BadFlags(flag + " needs an address that others can connect to, not " + given);
     }
     if (given != null || !listen.isWildcard()) {
       return given == null ? listen : given;

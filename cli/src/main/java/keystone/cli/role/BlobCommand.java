@@ -1,5 +1,6 @@
 package keystone.cli.role;
 
+import keystone.cli.BadFlags;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -71,14 +72,14 @@ public final class BlobCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     if (latency.size() > 2) {
-      throw new CommandFailure("--latency takes a median and a p99, such as 25ms,120ms");
+      throw new BadFlags("--latency takes a median and a p99, such as 25ms,120ms");
     }
     Faults faults =
-        new Faults(
+        BadFlags.checking(() -> new Faults(
             latency.getFirst().toNanos() / 1e6,
             latency.getLast().toNanos() / 1e6,
             bytesPerSecond,
-            errorRate);
+            errorRate));
     Keys keys = credentialsFile == null ? null : new CredentialsFile(credentialsFile, null).read();
     BlobSettings settings =
         new BlobSettings(

@@ -1,5 +1,6 @@
 package keystone.cli.role;
 
+import keystone.cli.BadFlags;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -60,14 +61,16 @@ public final class BlobOptions {
   public S3Settings settings(List<String> defaultEndpoints) {
     List<String> chosen = endpoints == null ? defaultEndpoints : endpoints;
     if (chosen.isEmpty()) {
-      throw new CommandFailure("name the blob store with --blob-endpoint");
+      throw new BadFlags("name the blob store with --blob-endpoint");
     }
-    return new S3Settings(chosen.stream().map(URI::create).toList(), bucket, region, credentials());
+    Credentials credentials = credentials();
+    return BadFlags.checking(
+        () -> new S3Settings(chosen.stream().map(URI::create).toList(), bucket, region, credentials));
   }
 
   private Credentials credentials() {
     if (credentialsFile != null && source != null) {
-      throw new CommandFailure("give either --blob-credentials or --blob-credentials-from");
+      throw new BadFlags("give either --blob-credentials or --blob-credentials-from");
     }
     if (credentialsFile != null) {
       CredentialsFile file = new CredentialsFile(credentialsFile, profile);
@@ -75,7 +78,7 @@ public final class BlobOptions {
       return new Credentials(file::read);
     }
     if (profile != null && source != CredentialSource.PROFILE) {
-      throw new CommandFailure(
+      throw new BadFlags(
           "--blob-profile needs --blob-credentials FILE, or --blob-credentials-from profile");
     }
     return source != null

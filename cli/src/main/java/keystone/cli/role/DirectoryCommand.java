@@ -1,5 +1,6 @@
 package keystone.cli.role;
 
+import keystone.cli.BadFlags;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -66,14 +67,14 @@ public final class DirectoryCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     DirectorySettings settings =
-        new DirectorySettings(
+        BadFlags.checking(() -> new DirectorySettings(
             folder,
             listen,
             members,
             members.indexOf(listen),
             new ClusterShape(partitions, expectedNodes),
             DirectorySettings.SNAPSHOT_SECONDS,
-            Objects.requireNonNullElse(threads, expectedNodes > 100 ? 4 : 1));
+            Objects.requireNonNullElse(threads, expectedNodes > 100 ? 4 : 1)));
     return Roles.serve(() -> monitor.start(() -> DirectoryServer.start(settings)));
   }
 }

@@ -1,5 +1,6 @@
 package keystone.cli.role;
 
+import keystone.cli.BadFlags;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -116,13 +117,13 @@ public final class ProxyCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     if ((certificate == null) != (key == null)) {
-      throw new CommandFailure("--bolt-certificate and --bolt-key go together");
+      throw new BadFlags("--bolt-certificate and --bolt-key go together");
     }
     if (threads < 1 || runningPerLoop < 1) {
-      throw new CommandFailure(name + ": --threads and --max-running must be at least 1");
+      throw new BadFlags(name + ": --threads and --max-running must be at least 1");
     }
     if (silence.toSeconds() < 1 || silence.toHours() > 24) {
-      throw new CommandFailure(name + ": --silence-timeout must be from 1s to 24h");
+      throw new BadFlags(name + ": --silence-timeout must be from 1s to 24h");
     }
     ProxySettings settings =
         new ProxySettings(

@@ -1,5 +1,6 @@
 package keystone.cli.role;
 
+import keystone.cli.BadFlags;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -127,7 +128,7 @@ public final class StorageCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     StorageSettings settings =
-        new StorageSettings(
+        BadFlags.checking(() -> new StorageSettings(
             folder,
             new NodeProfile(
                 name,
@@ -142,7 +143,7 @@ public final class StorageCommand implements Callable<Integer> {
             memoryBytes,
             diskCacheBytes,
             blobBytesPerSecond,
-            eraseWithin);
+            eraseWithin));
     Preloading.modulesOf(
         VertexId.class,
         Loop.class,

@@ -1,5 +1,6 @@
 package keystone.cli.security;
 
+import keystone.cli.BadFlags;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -62,7 +63,7 @@ public final class CertificatesCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, GeneralSecurityException {
     if (days < 1 || days > MAX_DAYS) {
-      throw new CommandFailure("--days must be from 1 to " + MAX_DAYS);
+      throw new BadFlags("--days must be from 1 to " + MAX_DAYS);
     }
     if (Files.exists(folder)) {
       throw new CommandFailure(folder + " exists already; certificates are never overwritten");
@@ -139,7 +140,7 @@ public final class CertificatesCommand implements Callable<Integer> {
       return "ip:" + host;
     }
     if (!host.matches("(\\*\\.)?[A-Za-z0-9][A-Za-z0-9.-]*")) {
-      throw new CommandFailure(
+      throw new BadFlags(
           "--proxy-hosts takes host names and addresses, unlike '" + host + "'");
     }
     return "dns:" + host;

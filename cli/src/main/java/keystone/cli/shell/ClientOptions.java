@@ -1,5 +1,7 @@
 package keystone.cli.shell;
 
+import keystone.cli.BadFlags;
+import keystone.cli.local.ProxyTarget;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,6 +38,7 @@ final class ClientOptions {
 
   @Option(
       names = "--format",
+      converter = Format.Named.class,
       description =
           "table, csv for spreadsheets, raw-csv for programs, or json with one object a line (default: table).")
   private Format format = Format.TABLE;
@@ -123,7 +126,7 @@ final class ClientOptions {
 
   private List<ProxyTarget> proxies() {
     if (folder != null && address != null) {
-      throw new CommandFailure("name the cluster with either --dir or --address, not both");
+      throw new BadFlags("name the cluster with either --dir or --address, not both");
     }
     return folder != null
         ? ProxyTarget.runningIn(folder)

@@ -1,5 +1,7 @@
 package keystone.cli.shell;
 
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.TypeConversionException;
 import java.io.PrintWriter;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -30,6 +32,18 @@ enum Format {
       return valueOf(name.toUpperCase(Locale.ROOT).replace('-', '_'));
     } catch (IllegalArgumentException e) {
       throw new CommandFailure("the formats are table, csv, raw-csv and json", e);
+    }
+  }
+
+  /** Reads the flag, whose names are those of {@code :format}. */
+  static final class Named implements ITypeConverter<Format> {
+    @Override
+    public Format convert(String name) {
+      try {
+        return named(name);
+      } catch (CommandFailure e) {
+        throw new TypeConversionException(e.getMessage());
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package keystone.cli.shell;
 
+import keystone.cli.BadFlags;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -55,7 +56,7 @@ public final class QueryCommand implements Callable<Integer> {
       return statements == null ? readStandardInput() : statements;
     }
     if (statements != null) {
-      throw new CommandFailure("give either statements or --file, not both");
+      throw new BadFlags("give either statements or --file, not both");
     }
     try {
       return decode(Files.readAllBytes(file), file.toString());
