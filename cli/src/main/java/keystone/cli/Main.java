@@ -1,5 +1,7 @@
 package keystone.cli;
 
+import java.io.FileOutputStream;
+import java.io.FileDescriptor;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -81,7 +83,7 @@ public final class Main {
             "%nThere are also demo, bench and build, and in a checkout test, verify, simulate, release and fixture.");
     System.exit(
         commandLine
-            .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
+            .setOut(StandardOutput.over(new FileOutputStream(FileDescriptor.out)))
             .setErr(new PrintWriter(System.err, true, StandardCharsets.UTF_8))
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setExecutionStrategy(main::execute)
@@ -92,8 +94,9 @@ public final class Main {
 
   private int execute(CommandLine.ParseResult parsed) {
     try {
+      parsed.expandedArgs().forEach(argument -> Decoded.require(argument, "an argument"));
       security.apply();
-    } catch (IllegalArgumentException | UncheckedIOException e) {
+    } catch (BadFlags | IllegalArgumentException | UncheckedIOException e) {
       return reportFailure(e, parsed.commandSpec().commandLine());
     }
     return new CommandLine.RunLast().execute(parsed);

@@ -138,7 +138,8 @@ final class Connection implements AutoCloseable {
     }
     session = driver.session();
     if (cancelled) {
-      return new CommandFailure("cancelled", failure);
+      return new CommandFailure(
+          "cancelled. If it was already committing, its changes may have been made", failure);
     }
     String code = failure.code().startsWith("Neo.") ? " (" + failure.code() + ")" : "";
     // The code goes on the first line, since a syntax error goes on to point at the place.

@@ -1,5 +1,7 @@
 package keystone.cli.shell;
 
+import java.util.Set;
+import keystone.cli.StandardOutput;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +22,8 @@ import org.neo4j.driver.summary.SummaryCounters;
 /** Carries out statements and the shell's own commands. A failure is a {@link CommandFailure}. */
 final class Interpreter implements AutoCloseable {
   private static final Pattern ASSIGNMENT = Pattern.compile("(\\w+)\\s*=>?\\s*(.+)");
+  private static final Set<String> WITHOUT_ARGUMENTS =
+      Set.of(":begin", ":commit", ":rollback", ":params", ":exit", ":quit");
   private static final String HELP =
       """
       End a statement with a semicolon. Ctrl-C cancels it, and Ctrl-D leaves.
@@ -75,7 +79,11 @@ final class Interpreter implements AutoCloseable {
     }
     String[] words = entry.split("\\s+", 2);
     String argument = words.length == 2 ? words[1] : "";
-    switch (words[0].toLowerCase(Locale.ROOT)) {
+    String command = words[0].toLowerCase(Locale.ROOT);
+    if (WITHOUT_ARGUMENTS.contains(command) && !Script.of(argument).entries().isEmpty()) {
+      throw new CommandFailure(command + " takes nothing more. Put what follows on a line of its own");
+    }
+    switch (command) {
       case ":begin" -> connection.begin();
       case ":commit" -> connection.end(true);
       case ":rollback" -> connection.end(false);
@@ -133,7 +141,7 @@ final class Interpreter implements AutoCloseable {
   private List<String> print(Result result) {
     List<String> notes = new ArrayList<>();
     if (!result.keys().isEmpty()) {
-      long rows = format.print(result, out);
+      long rows = printRows(result);
       if (timed) {
         notes.add(rows == 1 ? "1 row" : rows + " rows");
       }
@@ -158,6 +166,19 @@ final class Interpreter implements AutoCloseable {
     note(notes, "indexes added", counters.indexesAdded());
     note(notes, "indexes removed", counters.indexesRemoved());
     return notes;
+  }
+
+  private long printRows(Result result) {
+    try {
+      return format.print(result, out);
+    } catch (StandardOutput.Lost lost) {
+      // This throws if the statement fails. Otherwise the user must not take it for refused.
+      boolean committed =
+          result.consume().counters().containsUpdates() && !connection.inTransaction();
+      throw committed
+          ? new CommandFailure(lost.getMessage() + ": the statement's changes are committed", lost)
+          : lost;
+    }
   }
 
   private void printPlan(Plan plan, String indent) {

@@ -1,5 +1,6 @@
 package keystone.cli.shell;
 
+import keystone.cli.Decoded;
 import java.io.Console;
 import keystone.cli.CommandFailure;
 import org.jspecify.annotations.Nullable;
@@ -20,13 +21,13 @@ final class Secrets {
   static String password(String variable, String prompt) {
     String given = System.getenv(variable);
     if (given != null) {
-      return given;
+      return Decoded.require(given, variable);
     }
     Console console = terminal();
     char[] typed = console == null ? null : console.readPassword("%s: ", prompt);
     if (typed == null) {
       throw new CommandFailure("there is no terminal to ask for a password; set " + variable);
     }
-    return new String(typed);
+    return Decoded.require(new String(typed), "the password");
   }
 }
