@@ -16,13 +16,13 @@ public record Projection(
   public static final Projection COUNT = new Projection(false, false, new int[0], false, true);
   public static final Projection EVERYTHING = new Projection(true, true, new int[0], true, false);
 
-  static Projection read(ByteReader in) {
+  public static Projection read(ByteReader in) {
     int flags = in.readByte();
     return new Projection(
         (flags & 1) != 0, (flags & 2) != 0, in.readIntArray(), (flags & 4) != 0, (flags & 8) != 0);
   }
 
-  void write(ByteWriter out) {
+  public void write(ByteWriter out) {
     out.writeByte(
         (vertices ? 1 : 0) | (edgeIds ? 2 : 0) | (wholeRows ? 4 : 0) | (countOnly ? 8 : 0));
     out.writeIntArray(properties);

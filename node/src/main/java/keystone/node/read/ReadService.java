@@ -1,5 +1,6 @@
 package keystone.node.read;
 
+import keystone.model.read.Filter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -39,6 +40,12 @@ import org.slf4j.LoggerFactory;
 public final class ReadService implements Receiver {
   private static final Logger LOG = LoggerFactory.getLogger(ReadService.class);
   private static final int MAX_WAITING = 8192;
+
+  /** Replies that have yet to leave are in no budget, so no more are made beyond this. */
+  private static final long MAX_UNSENT_BYTES = 32 << 20;
+
+  /** About what an item of a list takes once it is decoded, though it may have come in two bytes. */
+  private static final int BOXED_ITEM_BYTES = 32;
 
   /** Heat is counted for one read in this many, since the counters are shared between threads. */
   private static final int HEAT_SAMPLE = 64;
@@ -86,7 +93,7 @@ public final class ReadService implements Receiver {
   @Override
   public void receive(Peer from, int tag, ByteReader body) {
     switch (tag) {
-      case StorageTags.READ -> serve(from, body.remaining(), Read.read(body));
+      case StorageTags.READ -> serve(from, body);
       case StorageTags.CANCEL_READ -> cancel(new Request(from, CancelRead.read(body).requestId()));
       default -> throw new FormatException("the read address takes no message of the tag " + tag);
     }
@@ -97,7 +104,7 @@ public final class ReadService implements Receiver {
     waiting.keySet().stream()
         .filter(request -> request.from.equals(peer))
         .toList()
-        .forEach(request -> stopWaiting(request, waiting.get(request)));
+        .forEach(this::cancel);
   }
 
   private void cancel(Request request) {
@@ -107,15 +114,21 @@ public final class ReadService implements Receiver {
     }
   }
 
-  private void serve(Peer from, int requestBytes, Read read) {
-    if (requestBytes > maxRequestBytes) {
-      from.send(refusal(read, ReadReply.Reason.TOO_LARGE));
+  private void serve(Peer from, ByteReader body) {
+    int encodedBytes = body.remaining();
+    if (encodedBytes > maxRequestBytes) {
+      from.send(refusal(Read.Head.read(body), ReadReply.Reason.TOO_LARGE));
       return;
     }
+    Read read = Read.read(body);
+    int requestBytes = 
+        // Within half of the room, so that one with a long list still gets to wait beside others.
+        Math.max(encodedBytes, (int) Math.min(maxRequestBytes / 2, encodedBytes + boxedBytes(read)));
     long nowNanos = loop.nowNanos();
     TeamTurns.Account team = turns.account(read.team(), nowNanos);
     Waiting job =
         new Waiting(read, requestBytes, new ReadTask(read, copiesFor(read)), team, nowNanos);
+    job.task.keepRoom();
     // A probe asks whether the loop is alive, and has no targets.
     if (turns.mayRunNow(team) || read.serials().length == 0) {
       run(from, job, nowNanos);
@@ -128,6 +141,10 @@ public final class ReadService implements Receiver {
   }
 
   private void run(Peer from, Waiting job, long nowNanos) {
+    if (from.backlogBytes() > MAX_UNSENT_BYTES && job.read.serials().length > 0) {
+      shed(from, job);
+      return;
+    }
     turns.instruct(job.task, nowNanos);
     if (answer(from, job, nowNanos)) {
       return;
@@ -135,8 +152,7 @@ public final class ReadService implements Receiver {
     // A read that waits for bytes cannot be shed, so half of the room is kept for light teams.
     boolean crowds = waiting.size() >= MAX_WAITING / 2 && turns.isOverColdShare(job.team, nowNanos);
     if (crowds || !turns.mayFetchMore(job.team, nowNanos) || !makeRoomFor(job)) {
-      job.task.cancel();
-      from.send(refusal(job.read, ReadReply.Reason.OVERLOADED));
+      shed(from, job);
       return;
     }
     Request request = new Request(from, job.read.requestId());
@@ -158,7 +174,7 @@ public final class ReadService implements Receiver {
 
   private void awaitTurn(Request request, Waiting job) {
     if (!makeRoomFor(job)) {
-      request.from.send(refusal(job.read, ReadReply.Reason.OVERLOADED));
+      shed(request.from, job);
       return;
     }
     startWaiting(request, job);
@@ -174,8 +190,7 @@ public final class ReadService implements Receiver {
           @Override
           public void shed() {
             if (stopWaiting(request, job)) {
-              job.task.cancel();
-              request.from.send(refusal(job.read, ReadReply.Reason.OVERLOADED));
+              ReadService.this.shed(request.from, job);
             }
           }
         });
@@ -194,7 +209,11 @@ public final class ReadService implements Receiver {
   private void startWaiting(Request request, Waiting job) {
     job.setAside = true;
     Waiting repeated = waiting.put(request, job);
-    waitingBytes += job.requestBytes - (repeated == null ? 0 : repeated.requestBytes);
+    waitingBytes += job.requestBytes;
+    if (repeated != null) {
+      waitingBytes -= repeated.requestBytes;
+      repeated.task.cancel();
+    }
   }
 
   private boolean stopWaiting(Request request, @Nullable Waiting job) {
@@ -211,7 +230,7 @@ public final class ReadService implements Receiver {
     }
     long nowNanos = loop.nowNanos();
     if (nowNanos - job.deadlineNanos > 0) {
-      request.from.send(refusal(job.read, ReadReply.Reason.OVERLOADED));
+      shed(request.from, job);
     } else {
       run(request.from, job, nowNanos);
     }
@@ -231,7 +250,8 @@ public final class ReadService implements Receiver {
           "A read failed, and is refused: {}",
           read.spec().getClass().getSimpleName(),
           RedactedFailure.of(e));
-      reply = refusal(read, ReadReply.Reason.FAILED);
+      job.task.cancel();
+      reply = refusal(read.head(), ReadReply.Reason.FAILED);
     }
     long nowNanos = loop.nowNanos();
     job.workNanos += nowNanos - startNanos;
@@ -275,12 +295,25 @@ public final class ReadService implements Receiver {
     return copies;
   }
 
-  private ReadReply refusal(Read read, ReadReply.Reason reason) {
+  private static long boxedBytes(Read read) {
+    long items = 0;
+    for (Filter filter : read.spec().filters()) {
+      items += filter.operand() instanceof List<?> list ? list.size() : 0;
+    }
+    return items * BOXED_ITEM_BYTES;
+  }
+
+  private void shed(Peer from, Waiting job) {
+    job.task.cancel();
+    from.send(refusal(job.read.head(), ReadReply.Reason.OVERLOADED));
+  }
+
+  private ReadReply refusal(Read.Head read, ReadReply.Reason reason) {
     List<ReadReply.Refusal> refused = new ArrayList<>();
-    for (int target = read.cursor().target(); target < read.serials().length; target++) {
+    for (int target = read.firstTarget(); target < read.targetCount(); target++) {
       refused.add(new ReadReply.Refusal(target, reason));
     }
-    Rows none = new Rows(read.spec().projection(), 0);
+    Rows none = new Rows(read.projection(), 0);
     return new ReadReply(
         read.requestId(), none, 0, List.of(), refused, null, reader.holdsEverything(), 0);
   }

@@ -91,11 +91,12 @@ public final class PartitionReader {
     task.attempts++;
     task.partial = attempt.partial();
     if (fetches.wantedCount() == 0) {
+      fetches.releaseRoom();
       return attempt.reply(tiers.holdsEverything());
     }
     task.coldReads += fetches.wantedCount();
     task.wantedBytes += fetches.wantedBytes();
-    task.loading = fetches.loadIfRoom(urgencyOf(task, fetches), task.partialBytes());
+    task.loading = fetches.loadIfRoom(urgencyOf(task, fetches), task.partialBytes(), task.keepsRoom);
     return null;
   }
 

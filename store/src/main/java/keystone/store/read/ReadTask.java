@@ -16,6 +16,7 @@ public final class ReadTask {
   final @Nullable Partition[] partitions;
   @Nullable Fetches fetches;
   @Nullable Partial partial;
+  boolean keepsRoom;
   int attempts;
   int coldReads;
   long wantedBytes;
@@ -38,6 +39,14 @@ public final class ReadTask {
   /** Makes it answer in short chunks and fetch in small rounds, since others share the node. */
   public void keepShort(BooleanSupplier timeIsUp) {
     isTimeUp = timeIsUp;
+  }
+
+  /**
+   * Has what it fetches count against the node's budget until it is answered, and not only until it
+   * arrives. The caller must then run it until it gives a reply, or else {@link #cancel} it.
+   */
+  public void keepRoom() {
+    keepsRoom = true;
   }
 
   /** What it holds: all that its attempts have asked for, and its partial reply. */

@@ -33,6 +33,7 @@ public final class Fetches {
   private @Nullable Round lastRound;
   private long wantedBytes;
   private long heldBytes;
+  private long keptRoomBytes;
   private boolean isRefused;
   private @Nullable HeldPieces held;
   private @Nullable Throwable failure;
@@ -151,11 +152,17 @@ public final class Fetches {
    * As {@link #load}, unless the node's reads hold too much already: then every want fails.
    *
    * @param replyBytes what else the read holds while it waits
+   * @param keepsRoom whether the room stays taken after the round, until {@link #releaseRoom}
    */
-  public CompletableFuture<Void> loadIfRoom(Urgency urgency, long replyBytes) {
+  public CompletableFuture<Void> loadIfRoom(Urgency urgency, long replyBytes, boolean keepsRoom) {
+    releaseRoom();
     long bytes = heldBytes + wantedBytes + replyBytes;
     if (tiers.fetchBudget().tryReserve(bytes)) {
       heldBytes += wantedBytes;
+      if (keepsRoom) {
+        keptRoomBytes = bytes;
+        return load(urgency);
+      }
       return load(urgency).whenComplete((_, _) -> tiers.fetchBudget().release(bytes));
     }
     isRefused = true;
@@ -163,8 +170,16 @@ public final class Fetches {
     return CompletableFuture.completedFuture(null);
   }
 
+  public void releaseRoom() {
+    if (keptRoomBytes > 0) {
+      tiers.fetchBudget().release(keptRoomBytes);
+      keptRoomBytes = 0;
+    }
+  }
+
   /** Withdraws the last round's requests, so that those still queued cost no bandwidth. */
   public void cancel() {
+    releaseRoom();
     if (lastRound != null) {
       lastRound.cancel();
     }

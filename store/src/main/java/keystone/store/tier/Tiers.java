@@ -58,7 +58,7 @@ public final class Tiers {
   private final DiskCopies disk;
   private final ObjectLoader loader;
   private final PieceCache cache;
-  private final FetchBudget fetchBudget = new FetchBudget();
+  private final FetchBudget fetchBudget;
   private final LongAdder coldReads = new LongAdder();
   private final LongAdder coldReadBytes = new LongAdder();
   private final Map<String, StoredObject> objects = new LinkedHashMap<>();
@@ -76,6 +76,12 @@ public final class Tiers {
   private long round;
 
   public Tiers(BlobStore blobs, Shapes shapes, long budgetBytes, Loop worker) {
+    this(blobs, shapes, budgetBytes, Long.MAX_VALUE, worker);
+  }
+
+  /** Reads may hold a share of the working bytes, which the heap has beside the budget. */
+  public Tiers(BlobStore blobs, Shapes shapes, long budgetBytes, long workingBytes, Loop worker) {
+    fetchBudget = new FetchBudget(workingBytes);
     this.blobs = blobs instanceof CachingBlobStore caching ? caching : CachingBlobStore.none(blobs);
     this.shapes = shapes;
     this.worker = worker;

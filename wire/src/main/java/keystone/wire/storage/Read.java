@@ -1,5 +1,6 @@
 package keystone.wire.storage;
 
+import keystone.model.read.Projection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,9 +48,27 @@ public record Read(
   /** In place of a version: whatever the replica knows to have committed (T7). */
   public static final long LATEST = Long.MAX_VALUE;
 
+  /** What a refusal needs. It comes first, so that a read can be refused without being decoded. */
+  public record Head(long requestId, int firstTarget, int targetCount, Projection projection) {
+    public static Head read(ByteReader in) {
+      return new Head(in.readVarLong(), in.readVarInt(), in.readVarInt(), Projection.read(in));
+    }
+
+    void write(ByteWriter out) {
+      out.writeVarLong(requestId);
+      out.writeVarInt(firstTarget);
+      out.writeVarInt(targetCount);
+      projection.write(out);
+    }
+  }
+
+  public Head head() {
+    return new Head(requestId, cursor.target(), serials.length, spec.projection());
+  }
+
   public static Read read(ByteReader in) {
     return new Read(
-        in.readVarLong(),
+        Head.read(in).requestId(),
         in.readVarLong(),
         in.readVarInt(),
         in.readVarInt(),
@@ -71,7 +90,7 @@ public record Read(
 
   @Override
   public void write(ByteWriter out) {
-    out.writeVarLong(requestId);
+    head().write(out);
     out.writeVarLong(version);
     out.writeVarInt(team);
     out.writeVarInt(timeoutMillis);
