@@ -74,7 +74,11 @@ public final class Store {
     values = new ValueCache(settings.memoryBytes());
     tiers =
         new Tiers(
-            blobs, shapes, Math.max(0, settings.memoryBytes() - values.memoryBytes()), settings.workingBytes(), worker);
+            blobs,
+            shapes,
+            Math.max(0, settings.memoryBytes() - values.memoryBytes()),
+            settings.workingBytes(),
+            worker);
     backfillPace = new BackfillPace(worker, readCount::sum);
     flushMemory = new JobMemory(settings.memoryBytes(), settings.workingBytes());
     mergeMemory = new JobMemory(settings.memoryBytes(), settings.workingBytes());

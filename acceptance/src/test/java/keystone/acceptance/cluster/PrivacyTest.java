@@ -67,7 +67,8 @@ final class PrivacyTest {
     try (Socket socket = new Socket(blob.getHost(), blob.getPort())) {
       String request = "GET /keystone?list-type=2 HTTP/1.1\r\n" + headers + "\r\n\r\n";
       socket.getOutputStream().write(request.getBytes(US_ASCII));
-      return new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII)).readLine();
+      return new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII))
+          .readLine();
     }
   }
 }

@@ -16,7 +16,13 @@ final class ShellLossesTest {
   @ParameterizedTest
   @ValueSource(strings = {"-u LANG -u LC_CTYPE -u LC_ALL", "LC_ALL=C", "LC_ALL=xx_XX.UTF-8"})
   void argumentsAreUtf8WithoutALocale(String environment) {
-    assertThat(shell("env " + environment + " $query --format raw-csv $'RETURN size(\"\\xc3\\xa9\") AS n'").succeeded().out())
+    assertThat(
+            shell(
+                    "env "
+                        + environment
+                        + " $query --format raw-csv $'RETURN size(\"\\xc3\\xa9\") AS n'")
+                .succeeded()
+                .out())
         .isEqualTo("n\n1\n");
   }
 

@@ -1,13 +1,9 @@
 package keystone.blob.service;
 
-import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.time.Instant;
-import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import keystone.wire.netty.KnownHosts;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
@@ -16,20 +12,23 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import keystone.blob.s3.S3Settings;
 import keystone.runtime.Monitored;
 import keystone.runtime.Readings;
 import keystone.wire.Address;
+import keystone.wire.netty.KnownHosts;
 import keystone.wire.netty.NettyLoop;
 import keystone.wire.netty.Security;
 import keystone.wire.netty.Sockets;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An S3-compatible server over a folder, which stands in for object storage: it is as durable as

@@ -1,6 +1,5 @@
 package keystone.cli.bulk;
 
-import keystone.cli.BadFlags;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -13,6 +12,7 @@ import keystone.bulk.BulkException;
 import keystone.bulk.backup.Backup;
 import keystone.bulk.backup.BackupSummary;
 import keystone.bulk.cluster.ClusterSession;
+import keystone.cli.BadFlags;
 import keystone.cli.CommandFailure;
 import keystone.cli.Units;
 import keystone.cli.local.ClusterTarget;

@@ -1,6 +1,5 @@
 package keystone.cli.bulk;
 
-import keystone.cli.BadFlags;
 import java.nio.charset.Charset;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -9,7 +8,7 @@ import java.util.Set;
 import keystone.bulk.cell.ScalarType;
 import keystone.bulk.mapping.ColumnOptions;
 import keystone.bulk.table.ReadOptions;
-import keystone.cli.CommandFailure;
+import keystone.cli.BadFlags;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

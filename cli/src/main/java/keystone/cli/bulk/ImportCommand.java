@@ -1,6 +1,5 @@
 package keystone.cli.bulk;
 
-import keystone.cli.BadFlags;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -24,6 +23,7 @@ import keystone.bulk.export.ExportManifest;
 import keystone.bulk.load.Importer;
 import keystone.bulk.mapping.EdgeFiles;
 import keystone.bulk.mapping.VertexFiles;
+import keystone.cli.BadFlags;
 import keystone.cli.CommandFailure;
 import keystone.cli.Units;
 import keystone.cli.local.ClusterTarget;
@@ -163,8 +163,8 @@ public final class ImportCommand implements Callable<Integer> {
     if (!numbers.matches()) {
       throw new BadFlags("--part takes a form such as 2/4, for the second of four parts");
     }
-    return BadFlags.checking(() -> new Share(
-        job, Integer.parseInt(numbers.group(1)) - 1, Integer.parseInt(numbers.group(2))));
+    return BadFlags.checking(() ->
+        new Share(job, Integer.parseInt(numbers.group(1)) - 1, Integer.parseInt(numbers.group(2))));
   }
 
   private ImportRequest request() throws IOException {
@@ -181,9 +181,10 @@ public final class ImportCommand implements Callable<Integer> {
     ExportManifest files =
         exported != null
             ? ExportManifest.read(exported)
-            : BadFlags.checking(() -> new ExportManifest(
-                nodes.stream().map(VertexFiles::parse).toList(),
-                edges.stream().map(EdgeFiles::parse).toList()));
+            : BadFlags.checking(() ->
+                new ExportManifest(
+                    nodes.stream().map(VertexFiles::parse).toList(),
+                    edges.stream().map(EdgeFiles::parse).toList()));
     return new ImportRequest(
         files.vertices(),
         files.edges(),

@@ -1,11 +1,11 @@
 package keystone.cli.local;
 
-import keystone.cli.BadFlags;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import keystone.cli.BadFlags;
 import keystone.cli.CommandFailure;
 import keystone.cli.Units;
 import keystone.wire.Address;

@@ -1,10 +1,10 @@
 package keystone.cli.local;
 
-import keystone.cli.BadFlags;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import keystone.cli.BadFlags;
 import keystone.cli.Units;
 import keystone.node.StorageSettings;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package keystone.cli.local;
 
-import keystone.cli.BadFlags;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -8,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import keystone.cli.BadFlags;
 import keystone.cli.CommandFailure;
 import keystone.wire.netty.Security;
 import org.jspecify.annotations.Nullable;

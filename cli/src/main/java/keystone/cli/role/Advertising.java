@@ -1,8 +1,8 @@
 package keystone.cli.role;
 
-import keystone.cli.BadFlags;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import keystone.cli.BadFlags;
 import keystone.cli.CommandFailure;
 import keystone.wire.Address;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package keystone.cli.role;
 
-import keystone.cli.BadFlags;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -9,7 +8,7 @@ import keystone.blob.s3.Keys;
 import keystone.blob.service.BlobServer;
 import keystone.blob.service.BlobSettings;
 import keystone.blob.service.Faults;
-import keystone.cli.CommandFailure;
+import keystone.cli.BadFlags;
 import keystone.cli.Units;
 import keystone.wire.Address;
 import org.jspecify.annotations.Nullable;
@@ -75,11 +74,12 @@ public final class BlobCommand implements Callable<Integer> {
       throw new BadFlags("--latency takes a median and a p99, such as 25ms,120ms");
     }
     Faults faults =
-        BadFlags.checking(() -> new Faults(
-            latency.getFirst().toNanos() / 1e6,
-            latency.getLast().toNanos() / 1e6,
-            bytesPerSecond,
-            errorRate));
+        BadFlags.checking(() ->
+            new Faults(
+                latency.getFirst().toNanos() / 1e6,
+                latency.getLast().toNanos() / 1e6,
+                bytesPerSecond,
+                errorRate));
     Keys keys = credentialsFile == null ? null : new CredentialsFile(credentialsFile, null).read();
     BlobSettings settings =
         new BlobSettings(

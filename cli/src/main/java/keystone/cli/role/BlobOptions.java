@@ -1,13 +1,12 @@
 package keystone.cli.role;
 
-import keystone.cli.BadFlags;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import keystone.blob.s3.CredentialSource;
 import keystone.blob.s3.Credentials;
 import keystone.blob.s3.S3Settings;
-import keystone.cli.CommandFailure;
+import keystone.cli.BadFlags;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -64,8 +63,8 @@ public final class BlobOptions {
       throw new BadFlags("name the blob store with --blob-endpoint");
     }
     Credentials credentials = credentials();
-    return BadFlags.checking(
-        () -> new S3Settings(chosen.stream().map(URI::create).toList(), bucket, region, credentials));
+    return BadFlags.checking(() ->
+        new S3Settings(chosen.stream().map(URI::create).toList(), bucket, region, credentials));
   }
 
   private Credentials credentials() {

@@ -1,10 +1,10 @@
 package keystone.cli.role;
 
-import keystone.cli.BadFlags;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import keystone.cli.BadFlags;
 import keystone.cli.Units;
 import keystone.directory.ClusterShape;
 import keystone.directory.DirectoryServer;
@@ -67,14 +67,15 @@ public final class DirectoryCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     DirectorySettings settings =
-        BadFlags.checking(() -> new DirectorySettings(
-            folder,
-            listen,
-            members,
-            members.indexOf(listen),
-            new ClusterShape(partitions, expectedNodes),
-            DirectorySettings.SNAPSHOT_SECONDS,
-            Objects.requireNonNullElse(threads, expectedNodes > 100 ? 4 : 1)));
+        BadFlags.checking(() ->
+            new DirectorySettings(
+                folder,
+                listen,
+                members,
+                members.indexOf(listen),
+                new ClusterShape(partitions, expectedNodes),
+                DirectorySettings.SNAPSHOT_SECONDS,
+                Objects.requireNonNullElse(threads, expectedNodes > 100 ? 4 : 1)));
     return Roles.serve(() -> monitor.start(() -> DirectoryServer.start(settings)));
   }
 }

@@ -1,11 +1,10 @@
 package keystone.cli.role;
 
-import keystone.cli.BadFlags;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
-import keystone.cli.CommandFailure;
+import keystone.cli.BadFlags;
 import keystone.cli.Units;
 import keystone.cypher.Cypher;
 import keystone.model.VertexId;

@@ -1,11 +1,11 @@
 package keystone.cli.role;
 
-import keystone.cli.BadFlags;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import keystone.blob.BlobStore;
+import keystone.cli.BadFlags;
 import keystone.cli.Units;
 import keystone.model.VertexId;
 import keystone.node.StorageServer;
@@ -128,22 +128,23 @@ public final class StorageCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     StorageSettings settings =
-        BadFlags.checking(() -> new StorageSettings(
-            folder,
-            new NodeProfile(
-                name,
-                zone,
-                Advertising.of(listen, advertised, "--advertise"),
-                Advertising.of(readListen, readAdvertised, "--read-advertise")),
-            listen,
-            readListen,
-            directory,
-            blobs.settings(),
-            threads,
-            memoryBytes,
-            diskCacheBytes,
-            blobBytesPerSecond,
-            eraseWithin));
+        BadFlags.checking(() ->
+            new StorageSettings(
+                folder,
+                new NodeProfile(
+                    name,
+                    zone,
+                    Advertising.of(listen, advertised, "--advertise"),
+                    Advertising.of(readListen, readAdvertised, "--read-advertise")),
+                listen,
+                readListen,
+                directory,
+                blobs.settings(),
+                threads,
+                memoryBytes,
+                diskCacheBytes,
+                blobBytesPerSecond,
+                eraseWithin));
     Preloading.modulesOf(
         VertexId.class,
         Loop.class,

@@ -1,6 +1,5 @@
 package keystone.cli.security;
 
-import keystone.cli.BadFlags;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -17,6 +16,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import keystone.cli.BadFlags;
 import keystone.cli.CommandFailure;
 import keystone.wire.netty.Security;
 import picocli.CommandLine.Command;
@@ -140,8 +140,7 @@ public final class CertificatesCommand implements Callable<Integer> {
       return "ip:" + host;
     }
     if (!host.matches("(\\*\\.)?[A-Za-z0-9][A-Za-z0-9.-]*")) {
-      throw new BadFlags(
-          "--proxy-hosts takes host names and addresses, unlike '" + host + "'");
+      throw new BadFlags("--proxy-hosts takes host names and addresses, unlike '" + host + "'");
     }
     return "dns:" + host;
   }

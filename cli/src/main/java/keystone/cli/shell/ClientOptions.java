@@ -1,7 +1,5 @@
 package keystone.cli.shell;
 
-import keystone.cli.BadFlags;
-import keystone.cli.local.ProxyTarget;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +7,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import keystone.cli.BadFlags;
 import keystone.cli.CommandFailure;
 import keystone.cli.Units;
 import keystone.cli.local.ClusterTarget;

@@ -1,16 +1,16 @@
 package keystone.cli.shell;
 
-import java.util.Set;
-import keystone.cli.StandardOutput;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import keystone.cli.CommandFailure;
+import keystone.cli.StandardOutput;
 import org.neo4j.driver.Result;
 import org.neo4j.driver.Value;
 import org.neo4j.driver.Values;
@@ -81,7 +81,8 @@ final class Interpreter implements AutoCloseable {
     String argument = words.length == 2 ? words[1] : "";
     String command = words[0].toLowerCase(Locale.ROOT);
     if (WITHOUT_ARGUMENTS.contains(command) && !Script.of(argument).entries().isEmpty()) {
-      throw new CommandFailure(command + " takes nothing more. Put what follows on a line of its own");
+      throw new CommandFailure(
+          command + " takes nothing more. Put what follows on a line of its own");
     }
     switch (command) {
       case ":begin" -> connection.begin();

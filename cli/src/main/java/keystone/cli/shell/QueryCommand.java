@@ -1,6 +1,5 @@
 package keystone.cli.shell;
 
-import keystone.cli.BadFlags;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import keystone.cli.BadFlags;
 import keystone.cli.CommandFailure;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;

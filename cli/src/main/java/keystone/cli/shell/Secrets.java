@@ -1,8 +1,8 @@
 package keystone.cli.shell;
 
-import keystone.cli.Decoded;
 import java.io.Console;
 import keystone.cli.CommandFailure;
+import keystone.cli.Decoded;
 import org.jspecify.annotations.Nullable;
 
 /**

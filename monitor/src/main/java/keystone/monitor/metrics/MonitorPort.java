@@ -48,8 +48,7 @@ public final class MonitorPort implements Site, AutoCloseable {
   public static MonitorPort open(Address address, @Nullable Path scrapers) {
     SslContext tls = scrapers == null ? null : Security.acceptingFrom(scrapers);
     MonitorPort port = new MonitorPort();
-    Predicate<String> hosts =
-        KnownHosts.of(address);
+    Predicate<String> hosts = KnownHosts.of(address);
     try {
       Sockets.listen(
           address,

@@ -1,6 +1,5 @@
 package keystone.node.read;
 
-import keystone.model.read.Filter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +10,7 @@ import keystone.model.VertexHash;
 import keystone.model.column.VertexColumn;
 import keystone.model.io.ByteReader;
 import keystone.model.io.FormatException;
+import keystone.model.read.Filter;
 import keystone.model.read.Rows;
 import keystone.node.replica.NodeParts;
 import keystone.node.replica.Replica;
@@ -44,7 +44,9 @@ public final class ReadService implements Receiver {
   /** Replies that have yet to leave are in no budget, so no more are made beyond this. */
   private static final long MAX_UNSENT_BYTES = 32 << 20;
 
-  /** About what an item of a list takes once it is decoded, though it may have come in two bytes. */
+  /**
+   * About what an item of a list takes once it is decoded, though it may have come in two bytes.
+   */
   private static final int BOXED_ITEM_BYTES = 32;
 
   /** Heat is counted for one read in this many, since the counters are shared between threads. */
@@ -121,9 +123,10 @@ public final class ReadService implements Receiver {
       return;
     }
     Read read = Read.read(body);
-    int requestBytes = 
+    int requestBytes =
         // Within half of the room, so that one with a long list still gets to wait beside others.
-        Math.max(encodedBytes, (int) Math.min(maxRequestBytes / 2, encodedBytes + boxedBytes(read)));
+        Math.max(
+            encodedBytes, (int) Math.min(maxRequestBytes / 2, encodedBytes + boxedBytes(read)));
     long nowNanos = loop.nowNanos();
     TeamTurns.Account team = turns.account(read.team(), nowNanos);
     Waiting job =

@@ -96,7 +96,8 @@ public final class PartitionReader {
     }
     task.coldReads += fetches.wantedCount();
     task.wantedBytes += fetches.wantedBytes();
-    task.loading = fetches.loadIfRoom(urgencyOf(task, fetches), task.partialBytes(), task.keepsRoom);
+    task.loading =
+        fetches.loadIfRoom(urgencyOf(task, fetches), task.partialBytes(), task.keepsRoom);
     return null;
   }
 

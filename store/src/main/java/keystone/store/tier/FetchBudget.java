@@ -3,8 +3,8 @@ package keystone.store.tier;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Bounds the bytes that a node's unanswered reads have fetched or asked for. Each read is bounded by
- * itself, but thousands of cold scans at once would otherwise fill the heap. Thread-safe.
+ * Bounds the bytes that a node's unanswered reads have fetched or asked for. Each read is bounded
+ * by itself, but thousands of cold scans at once would otherwise fill the heap. Thread-safe.
  */
 final class FetchBudget {
   private static final long MOST_BYTES = 256 << 20;

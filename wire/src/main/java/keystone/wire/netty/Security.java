@@ -1,7 +1,5 @@
 package keystone.wire.netty;
 
-import keystone.runtime.SocketOwners;
-import org.slf4j.LoggerFactory;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
@@ -12,16 +10,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.Optional;
+import keystone.runtime.SocketOwners;
 import keystone.wire.Address;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * How this process protects its sockets. It is set once, for the whole process, before any is
  * opened, so that no connection can be left in the clear by oversight.
  *
  * <p>With certificates, both ends of every connection between Keystone's processes must show one
- * from the cluster's authority. Holding one is membership: host names are not checked. Without them,
- * both ends of a connection on loopback must belong to this process's account, or to root.
+ * from the cluster's authority. Holding one is membership: host names are not checked. Without
+ * them, both ends of a connection on loopback must belong to this process's account, or to root.
  */
 public final class Security {
   public static final String AUTHORITY_FILE = "authority.pem";
@@ -118,7 +118,8 @@ public final class Security {
       channel
           .pipeline()
           .addFirst(
-              new AccountCheck(owners, account -> account == owners.ownAccount() || account == ROOT));
+              new AccountCheck(
+                  owners, account -> account == owners.ownAccount() || account == ROOT));
     }
     encrypt(channel);
   }

@@ -1,6 +1,5 @@
 package keystone.wire.storage;
 
-import keystone.model.read.Projection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +8,7 @@ import keystone.model.change.Change;
 import keystone.model.change.ChangeCodec;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.wire.Message;

@@ -1,0 +1,22 @@
+# Only some readers replaced a corrupt copy
+
+**Found by** independent testing of storage (a model).
+
+**How it showed.** One byte of an object went bad in the bucket, the nodes copied it, and the operator put the good object back, as the runbook
+says. Reads of a long list went on failing for ever. So did merges, even after a restart, so `admin erase` never ended.
+
+**Cause.** Only a query's cold fetch told the disk cache of a failed checksum. A resident segment's lists and every job's pages were checked
+where they were used, and the failure went nowhere. Where the cache was told, it dropped the whole object and fetched all of it again.
+
+**Fix.** Every reader gets its pages through two methods of `StoredObject`. `residentPage` gives nothing for a page that is corrupt in memory, so
+the reader fetches it as a cold one. `checked` has the disk cache drop only the blocks that hold the bad bytes, and asks the store once more. A
+segment with a corrupt block now stays resident without its hash table, where it used to be loaded again every second. A dropped block comes
+back only after several misses, which paces reloads without a timer.
+
+**What was tried.** Writing the good page into the resident copy was dropped: readers take no lock, and the fallback already gives the right
+answer.
+
+**Cost.** A page that is corrupt in memory costs its checksum and a cached or cold read each time, until the segment is merged or reloaded.
+Jobs copy each cold page once more. Not measured.
+
+**Tests.** `CorruptCopiesTest`, and `onlyAnInvalidatedBlockIsFetchedAnew` in `DiskCacheTest`.

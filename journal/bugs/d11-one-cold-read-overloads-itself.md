@@ -1,0 +1,23 @@
+# One cold read overloaded itself
+
+**Found by** independent testing of storage and of the operators' tools (models).
+
+**How it showed.** On an idle cluster whose data was in the disk caches, a hop from 50,000 vertices was refused every time, and so was an
+import's check of its edges' ends. With an index, `WHERE c.open ORDER BY c.opened LIMIT 1` over cold data timed out, though it answered at
+once without one.
+
+**Cause.** A round was bounded to 8 MiB, which is 2,000 reads, while a loop's queue for the disk holds as few as 512. Under a limit, a scan
+expected each candidate that it was fetching to pass, so `LIMIT 1` fetched one a round, however many had failed.
+
+**Fix.** A round sends its requests through a window of 256 (`RequestWindow`), and gives up the rest once one is refused or times out. Each round
+that falls short of a limit makes a scan fetch four times as many candidates, for vertices and edges and while it looks for an ordered limit's
+cutoff. An import's many workers can still crowd a disk together, so its check falls back to a pinned read, which waits overload out.
+
+**What was tried.** Ending a round at a count of reads would have missed the steps that want thousands of pages at once, such as those of an
+index or a long list, and would have added rounds. Pinning every one of the import's checks would have cost a command in the directory's log for
+each.
+
+**Cost.** A round of over 256 requests to a distant store takes several round trips. A limit may fetch up to four times what it needs. Not
+measured.
+
+**Tests.** `ColdRoundsTest`.
