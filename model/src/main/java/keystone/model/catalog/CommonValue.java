@@ -14,16 +14,14 @@ import org.jspecify.annotations.Nullable;
  * @param value null if they lack the property
  */
 public record CommonValue(@Nullable Object value) {
-  private static final int MAX_TEXT_CHARS = 64;
 
   /**
    * Whether a value can be a common one. A number cannot: 0 and 0.0 sort as equals, so an index's
-   * bounds do not show that a page holds only one of them.
+   * bounds do not show that a page holds only one of them. Nor can a text: the catalog would keep
+   * it after its last vertex had been erased. Earlier releases declared such values.
    */
   public static boolean canBe(@Nullable Object value) {
-    return value == null
-        || value instanceof Boolean
-        || (value instanceof String text && text.length() <= MAX_TEXT_CHARS);
+    return value == null || value instanceof Boolean;
   }
 
   /** Whether a change leaves its vertex with another value for the property, or none. */

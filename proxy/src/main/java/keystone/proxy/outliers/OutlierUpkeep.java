@@ -68,6 +68,11 @@ public final class OutlierUpkeep {
 
   /** Does what is due, blocking the calling fiber. Call it about once in each period. */
   public void review() {
+    for (Catalog.Index index : graph.knownCatalog().indexes()) {
+      if (index.common() != null && !CommonValue.canBe(index.common().value())) {
+        graph.setCommonValue(index.id(), null);
+      }
+    }
     for (int id : new TreeSet<>(filters.indexes())) {
       Catalog.Index index = graph.knownCatalog().index(id);
       Upkeep upkeep = byIndex.computeIfAbsent(id, _ -> new Upkeep(filters.of(id)));
