@@ -5,6 +5,7 @@ import keystone.model.KeystoneException;
 import keystone.model.PropertyMap;
 import keystone.model.Strings;
 import keystone.model.VertexId;
+import keystone.model.catalog.Catalog;
 
 /** Finds changes that no flush could store, or no read find again. Only a bug can make one. */
 public final class Misfits {
@@ -14,7 +15,7 @@ public final class Misfits {
   public static boolean isMalformed(Change change) {
     return isMalformed(change.vertex())
         || (change instanceof Change.EdgeChange edge
-            && (edge.type() < 0 || isMalformed(edge.far())))
+            && (isNoToken(edge.type()) || isMalformed(edge.far())))
         || switch (change) {
           case Change.PutVertex put -> lacksToken(put.properties());
           case Change.PatchVertex patch -> lacksToken(patch.patch());
@@ -37,7 +38,12 @@ public final class Misfits {
 
   private static boolean isMalformed(VertexId vertex) {
     String text = vertex.text();
-    return vertex.label() < 0 || (text != null && !Strings.isWellFormed(text));
+    return isNoToken(vertex.label()) || (text != null && !Strings.isWellFormed(text));
+  }
+
+  /** A label or a type shares its number with a flag when it is sent, and so loses its sign. */
+  private static boolean isNoToken(int token) {
+    return token < 0 || token >= 2 * Catalog.FIRST_INTERNAL_LABEL;
   }
 
   /** Tokens are in ascending order. */

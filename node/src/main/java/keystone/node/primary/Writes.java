@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import keystone.model.TransactionId;
 import keystone.model.change.Change;
+import keystone.model.change.Misfits;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.node.primary.PremiseLookup.Result;
@@ -195,6 +196,12 @@ public final class Writes {
       return Status.FILLS_NODE;
     }
     List<Change> changes = prepare.changes();
+    int partitionCount = primaries.image().partitionCount();
+    for (Change change : changes) {
+      if (Misfits.isMisfit(change, prepare.partition(), partitionCount)) {
+        return Status.MISFIT;
+      }
+    }
     long roomBytes = Room.takenBy(encoded.remaining(), changes.size());
     Status noRoom = refusalForRoom(primary, prepare, roomBytes);
     if (noRoom != null) {
