@@ -65,7 +65,8 @@ final class CallChecker {
       query = imports.isEmpty() ? query : sealed(query);
     }
     checker.spend(imports.size());
-    Scope imported = new Scope();
+    Scope imported =
+        call.importing() == Clause.Importing.EVERYTHING ? scope.onlyBars().nested() : new Scope();
     for (String name : imports) {
       StaticType type = scope.find(name);
       if (type == null) {

@@ -131,6 +131,13 @@ public final class Checker {
     scope.put(name, type);
   }
 
+  void requireNotBarred(Scope scope, Object where, String name) {
+    String reason = scope.barOn(name);
+    if (reason != null) {
+      throw positions.invalid(where, reason.formatted(name));
+    }
+  }
+
   KeystoneException alreadyDeclared(Object where, String name) {
     return positions.invalid(where, "Variable `" + name + "` already declared");
   }

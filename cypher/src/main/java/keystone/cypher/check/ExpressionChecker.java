@@ -169,14 +169,9 @@ final class ExpressionChecker {
     if (type != null) {
       return type;
     }
-    if (rows != null && rows.has(variable.name())) {
-      throw positions.invalid(
-          variable,
-          "Aggregation column contains implicit grouping expressions: `"
-              + variable.name()
-              + "` is used beside an aggregate, but is not a grouping key");
-    }
-    throw checker.undefined(variable, variable.name());
+    checker.requireNotBarred(scope, variable, variable.name());
+
+throw checker.undefined(variable, variable.name());
   }
 
   private Typed unary(Unary unary) {
@@ -286,7 +281,7 @@ final class ExpressionChecker {
         .entrySet()
         .removeIf(entry ->
             Expressions.contains(
-                    entry.getKey(), part -> part instanceof Subquery || part.equals(hidden))
+                    entry.getKey(), part -> part instanceof Subquery ? !hidden.isHidden() : part.equals(hidden))
                 || entry.getValue().expression().equals(hidden));
     // Shorthand names a value by a comprehension over it, whose body is still evaluated once.
     return new ExpressionChecker(checker, inner, hidden.isHidden() ? rows : null, visible);

@@ -98,7 +98,8 @@ final class PatternChecker {
     if (name == null) {
       return;
     }
-    StaticType known = scope.find(name);
+    checker.requireNotBarred(scope, where, name);
+StaticType known = scope.find(name);
     if (known == null) {
       scope.put(name, type);
     } else if (!known.overlaps(type) || !known.element().overlaps(type.element())) {

@@ -22,6 +22,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks one WITH or RETURN, and establishes what {@link Projection} promises. */
 final class ProjectionChecker {
+  private static final String NOT_A_KEY =
+      "Aggregation column contains implicit grouping expressions: `%s` is used beside an aggregate,"
+          + " but is not a grouping key";
+  private static final String DROPPED =
+      "`%s` cannot be used after a DISTINCT or an aggregation that does not keep it";
+
   private final Checker checker;
   private final Positions positions;
   private final Projection projection;
@@ -126,7 +132,28 @@ final class ProjectionChecker {
         }
       }
     }
-    return new ExpressionChecker(checker, keys, before, properties);
+    Scope visible = aggregates ? keys.barring(droppedBy(keys), NOT_A_KEY) : keys;
+    return new ExpressionChecker(checker, visible, before, properties);
+  }
+
+  private List<String> droppedBy(Scope later) {
+    return before.ownNames().stream().filter(name -> !later.has(name)).toList();
+  }
+
+  /** Whether it has a subquery that an item has too, where the same names must mean the same. */
+  private boolean repeatsSubquery(Expression whole) {
+    Set<Expression> subqueries = new HashSet<>();
+    for (Projection.Item item : items) {
+      addSubqueries(item.expression(), subqueries);
+    }
+    return Expressions.contains(whole, e -> e instanceof Subquery && subqueries.contains(e));
+  }
+
+  private static void addSubqueries(Expression e, Set<Expression> subqueries) {
+    if (e instanceof Subquery) {
+      subqueries.add(e);
+    }
+    Expressions.children(e).forEach(child -> addSubqueries(child, subqueries));
   }
 
   /** The checker for a sort key or a WHERE, which reuses what the items have computed. */
@@ -156,6 +183,9 @@ final class ProjectionChecker {
       if ((asWhole || asPart) && !(e instanceof Literal)) {
         computed.putIfAbsent(e, new Typed(new Variable(item.name()), typeOf(item)));
       }
+    }
+    if (grouped && (onlySimpleKeys || repeatsSubquery(whole))) {
+      visible = visible.barring(droppedBy(visible), DROPPED);
     }
     return new ExpressionChecker(checker, visible, null, computed);
   }

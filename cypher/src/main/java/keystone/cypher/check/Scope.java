@@ -1,5 +1,6 @@
 package keystone.cypher.check;
 
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 /** The variables that are visible at one place in a query, with their types. */
 final class Scope {
   private final Map<String, StaticType> own = new HashMap<>();
+  // Names that exist around this scope but may not be used in it, each with the reason.
+  private final Map<String, String> barred = new HashMap<>();
   private final @Nullable Scope outer;
 
   Scope() {
@@ -37,9 +40,36 @@ final class Scope {
     return copy;
   }
 
+  /**
+   * A scope inside this one, in which these names are neither variables nor free for new ones. A
+   * pattern would otherwise take such a name for a new variable, and match the whole graph.
+   */
+  Scope barring(Collection<String> names, String reason) {
+    Scope inner = nested();
+    names.forEach(name -> inner.barred.put(name, reason));
+    return inner;
+  }
+
+  /** The names that are barred here, and no variable. */
+  Scope onlyBars() {
+    Scope bars = outer == null ? new Scope() : outer.onlyBars();
+    bars.barred.putAll(barred);
+    bars.barred.keySet().removeAll(own.keySet());
+    return bars;
+  }
+
+  /** Why a name may not be used, or null. */
+  @Nullable String barOn(String name) {
+    if (own.containsKey(name)) {
+      return null;
+    }
+    String reason = barred.get(name);
+    return reason != null || outer == null ? reason : outer.barOn(name);
+  }
+
   @Nullable StaticType find(String name) {
     StaticType type = own.get(name);
-    return type != null || outer == null ? type : outer.find(name);
+    return type != null || outer == null || barred.containsKey(name) ? type : outer.find(name);
   }
 
   /** How many variables are its own. */
@@ -68,7 +98,7 @@ final class Scope {
   List<String> allNames() {
     Set<String> names = new TreeSet<>(own.keySet());
     if (outer != null) {
-      names.addAll(outer.allNames());
+      outer.allNames().stream().filter(this::has).forEach(names::add);
     }
     return List.copyOf(names);
   }

@@ -1,5 +1,9 @@
 package keystone.cypher.check;
 
+import java.util.Set;
+import java.util.stream.Stream;
+import keystone.cypher.ast.Expressions;
+import java.util.HashSet;
 import java.util.List;
 import keystone.cypher.ast.Assignment;
 import keystone.cypher.ast.Clause;
@@ -18,10 +22,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks the clauses that write, and adds what they create to the scope. */
 final class WriteChecker {
+  private static final String BEING_WRITTEN =
+      "A subquery in the properties of a CREATE or a MERGE cannot use `%s`, which that clause binds";
+
   private final Checker checker;
   private final Positions positions;
   private final Scope scope;
   private final ExpressionChecker expressions;
+  // The variables that the CREATE or the MERGE being checked brings into scope.
+  private final Set<String> introduced = new HashSet<>();
 
   WriteChecker(Checker checker, Scope scope) {
     this.checker = checker;
@@ -36,9 +45,9 @@ final class WriteChecker {
         clause,
         switch (clause) {
           case Clause.Create(var patterns) ->
-              new Clause.Create(patterns.stream().map(path -> pattern(path, false)).toList());
+              new Clause.Create(patterns(patterns, false));
           case Clause.Merge(var pattern, var onCreate, var onMatch) ->
-              new Clause.Merge(pattern(pattern, true), assignments(onCreate), assignments(onMatch));
+              new Clause.Merge(patterns(List.of(pattern), true).getFirst(), assignments(onCreate), assignments(onMatch));
           case Clause.Update(var assignments) -> new Clause.Update(assignments(assignments));
           case Clause.Delete(var detach, var targets) ->
               new Clause.Delete(
@@ -86,6 +95,16 @@ final class WriteChecker {
               expressions.expect(value, StaticType.MAP.or(StaticType.ENTITY)).expression(),
               replace);
     };
+  }
+
+  private List<PathPattern> patterns(List<PathPattern> patterns, boolean merging) {
+    introduced.clear();
+    for (PathPattern pattern : patterns) {
+      introduced.addAll(PatternChecker.variables(pattern));
+      Stream.ofNullable(pattern.variable()).forEach(introduced::add);
+    }
+    introduced.removeIf(scope::has);
+    return patterns.stream().map(pattern -> pattern(pattern, merging)).toList();
   }
 
   private PathPattern pattern(PathPattern pattern, boolean merging) {
@@ -140,6 +159,10 @@ final class WriteChecker {
     }
     if (map instanceof MapLiteral literal) {
       literal.entries().keySet().forEach(key -> checkKey(literal, key));
+    }
+    if (map != null && Expressions.contains(map, Expression.Subquery.class::isInstance)) {
+      checker.spend(introduced.size());
+      return checker.expressions(scope.barring(introduced, BEING_WRITTEN)).check(map).expression();
     }
     return map == null ? null : expressions.check(map).expression();
   }

@@ -1,5 +1,8 @@
 package keystone.cypher.parse;
 
+import java.util.function.Function;
+import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -30,7 +33,9 @@ final class Conversion {
   private final Set<String> propertyNames = new HashSet<>();
   private int height;
   private int steps;
-  private int hiddenNames;
+  private final Map<Object, String> hiddenNames = new HashMap<>();
+  // The values that enclosing shorthand has named.
+  private final List<Expression> named = new ArrayList<>();
 
   Conversion(Positions positions, Map<String, List<String>> givenNames) {
     this.givenNames = givenNames;
@@ -114,12 +119,24 @@ final class Conversion {
     return name;
   }
 
-  /** A new variable for expanding shorthand. No text can name it: see {@link #name}. */
-  String hiddenName() {
-    return "\0" + hiddenNames++;
+  /**
+   * A variable for expanding shorthand. No text can name it: see {@link #name}. Equal shorthand gets
+   * the same one, so that an ORDER BY or a WHERE that repeats a grouping key is seen to do so.
+   */
+  String hiddenName(Object meaning) {
+    return hiddenNames.computeIfAbsent(meaning, _ -> "\0" + hiddenNames.size());
   }
 
-  /** A variable, label or key, without its backticks. */
+  /** Converts shorthand that names a value, with a variable that hides no enclosing one. */
+  Expression naming(Expression value, Function<String, Expression> body) {
+    String name = hiddenName(List.of(value, Collections.frequency(named, value)));
+    named.add(value);
+    Expression converted = body.apply(name);
+    named.removeLast();
+    return converted;
+  }
+
+/** A variable, label or key, without its backticks. */
   String name(ParseTree context) {
     String text = context.getText();
     if (!text.startsWith("`")) {

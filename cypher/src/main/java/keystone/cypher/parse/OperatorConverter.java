@@ -140,24 +140,26 @@ final class OperatorConverter {
    */
   Expression shared(Expression value, Function<Expression, Expression> use) {
     int[] nodes = {0};
-    boolean once =
+    boolean costly =
         Expressions.contains(
             value,
             e ->
                 ++nodes[0] > MAX_COPIED_NODES
                     || e instanceof Subquery
                     || (e instanceof FunctionCall call && !call.function().deterministic()));
-    if (!once) {
+    if (!costly) {
       return use.apply(value);
     }
-    String name = conversion.hiddenName();
-    Expression body = use.apply(new Variable(name));
-    return new FunctionCall(
-        ScalarFunction.HEAD,
-        List.of(new ListComprehension(name, new ListLiteral(List.of(value)), null, body)));
+    Expression once =
+        conversion.naming(
+            value,
+            name ->
+                new ListComprehension(
+                    name, new ListLiteral(List.of(value)), null, use.apply(new Variable(name))));
+    return new FunctionCall(ScalarFunction.HEAD, List.of(once));
   }
 
-  Expression binary(Expression left, ParseTree token, Expression right) {
+Expression binary(Expression left, ParseTree token, Expression right) {
     BinaryOperator operator =
         switch (((TerminalNode) token).getSymbol().getType()) {
           case Cypher25Lexer.EQ -> BinaryOperator.EQUAL;

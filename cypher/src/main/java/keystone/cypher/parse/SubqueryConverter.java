@@ -76,7 +76,7 @@ final class SubqueryConverter {
 
   private Expression shortest(ShortestPathPatternContext context) {
     PatternConverter patterns = new PatternConverter(conversion, true);
-    String name = conversion.hiddenName();
+    String name = conversion.hiddenName(context.getText());
     PathPattern path = patterns.shortest(name, context);
     Expression paths = collect(path, patterns.where(null), new Variable(name));
     return !path.selector().groups()

@@ -40,7 +40,8 @@ final class ProjectionPlanner {
     if (projection.distinct() && !projection.aggregates()) {
       distinct();
     }
-    builder.scope = withItems(projection.aggregates() ? before.onlyImports() : before.copy());
+    boolean grouped = projection.aggregates() || projection.distinct();
+    builder.scope = withItems(grouped ? before.onlyImports() : before.copy());
     sort();
     if (projection.skip() != null || projection.limit() != null) {
       builder.add(
