@@ -1,5 +1,6 @@
 package keystone.cypher;
 
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import keystone.cypher.ast.Positions;
@@ -24,4 +25,13 @@ public record CheckedStatement(
     boolean writes,
     boolean batches,
     int expandedSize,
-    Positions positions) {}
+    Positions positions) {
+
+  /** The same, with one more optimisation turned off. */
+  public CheckedStatement without(Optimisation optimisation) {
+    Set<Optimisation> more = EnumSet.of(optimisation);
+    more.addAll(disabled);
+    return new CheckedStatement(
+        mode, more, statement, parameters, nameParameters, writes, batches, expandedSize, positions);
+  }
+}

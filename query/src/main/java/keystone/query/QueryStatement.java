@@ -1,5 +1,8 @@
 package keystone.query;
 
+import keystone.query.relational.FloatsMerged;
+import keystone.cypher.Optimisation;
+import keystone.query.plan.Plans;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -27,21 +30,20 @@ final class QueryStatement implements PreparedStatement {
   private static final int MOST_NAMED = 20;
 
   private final CheckedStatement statement;
-
   private final List<String> columns;
   private final Purpose purpose;
   private final int sizeBytes;
   private final Plans plans;
+private final Plans unmerged;
 
   QueryStatement(
       CheckedStatement statement, Query query, Catalog catalog, Editions editions, int sizeBytes) {
-
     this.sizeBytes = sizeBytes;
     this.statement = statement;
-
     this.columns = query.columns();
     this.purpose = Purpose.of(statement, query);
     this.plans = Plans.of(statement, query, editions);
+this.unmerged = Plans.of(statement.without(Optimisation.MERGED_ROWS), query, editions);
     try {
       plans.under(catalog);
     } catch (KeystoneException e) {
@@ -80,24 +82,15 @@ final class QueryStatement implements PreparedStatement {
   @Override
   public Summary run(
       Graph graph, Map<String, ? extends @Nullable Object> parameters, RowSink sink) {
-    try {
-      return runPlan(graph, parameters, sink);
-    } catch (ArithmeticException e) {
-      throw Execution.overflow(e);
-    } catch (StackOverflowError tooDeep) {
-      throw tooComplex();
-    }
-  }
+    try { try { return run(plans, graph, parameters, sink); } catch (FloatsMerged _) { return run(unmerged, graph, parameters, sink); } } catch (ArithmeticException e) { throw Execution.overflow(e); } catch (StackOverflowError tooDeep) { throw tooComplex(); } }
 
-  private Summary runPlan(
-      Graph graph, Map<String, ? extends @Nullable Object> parameters, RowSink sink) {
-    Plan plan = plans.under(graph.catalog());
-    if (statement.mode() == Mode.EXPLAIN) {
+private Summary run(Plans chosen,Graph graph, Map<String, ? extends @Nullable Object> parameters, RowSink sink) {
+Plan plan = chosen.under(graph.catalog()); if (statement.mode() == Mode.EXPLAIN) {
       return new Summary(
           Map.of(), Explanation.of(plan, columns, null), null, plan.warnings(graph.catalog()));
     }
     checkGiven(plan.parameters(), parameters);
-    plan = plans.readyFor(graph);
+    plan = chosen.readyFor(graph);
 
     Profile profile = statement.mode() == Mode.PROFILE ? new Profile() : null;
     try (Execution execution = new Execution(graph, plan.constantCount(), profile)) {

@@ -1,5 +1,6 @@
 package keystone.cypher.check;
 
+import keystone.model.ErrorCode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -137,7 +138,7 @@ final class ExpressionChecker {
       case Slice(var list, var from, var to) -> {
         Typed whole = expect(list, StaticType.LIST);
         yield new Typed(
-            new Slice(whole.expression(), check(from).expression(), check(to).expression()),
+            new Slice(whole.expression(), expect(from, StaticType.INTEGER).expression(), expect(to, StaticType.INTEGER).expression()),
             whole.type().element().list());
       }
       case HasLabel(var subject, var labels) ->
@@ -148,6 +149,10 @@ final class ExpressionChecker {
       case Case choice -> choice(choice);
       case FunctionCall(var function, var arguments) -> {
         List<Typed> checked = arguments(function.signature(), arguments);
+        if (function == ScalarFunction.RANGE
+            && checked.stream().anyMatch(argument -> argument.type().within(StaticType.FLOAT))) {
+          throw positions.error(ErrorCode.ARGUMENT, e, "range() takes only integers");
+        }
         yield new Typed(
             new FunctionCall(function, expressions(checked)), TypeRules.result(function, checked));
       }

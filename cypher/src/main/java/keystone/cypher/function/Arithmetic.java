@@ -68,7 +68,7 @@ public final class Arithmetic {
   }
 
   private static @Nullable Object add(Object left, Object right) {
-    if (left instanceof List<?> || right instanceof List<?>) {
+    if (isList(left) || isList(right)) {
       return Lists.concatenate(Operators.asList(left), Operators.asList(right));
     }
     if (left instanceof String || right instanceof String) {
@@ -80,10 +80,14 @@ public final class Arithmetic {
     return left instanceof CypherDuration duration ? shift(right, duration) : null;
   }
 
+  private static boolean isList(Object value) {
+    return Operators.listed(value) instanceof List<?>;
+  }
+
   private static @Nullable Object other(BinaryOperator operator, Object left, Object right) {
     return switch (operator) {
       case CONCATENATE ->
-          (left instanceof List<?> && right instanceof List<?>)
+          (isList(left) && isList(right))
                   || (left instanceof String && right instanceof String)
               ? add(left, right)
               : null;

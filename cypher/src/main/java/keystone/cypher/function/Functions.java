@@ -1,5 +1,7 @@
 package keystone.cypher.function;
 
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -15,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Evaluates a {@link ScalarFunction}. */
 public final class Functions {
+  private static final Set<ScalarFunction> TAKING_POSITIONS =
+      EnumSet.of(
+          ScalarFunction.RANGE, ScalarFunction.SUBSTRING, ScalarFunction.LEFT, ScalarFunction.RIGHT);
+
   private Functions() {}
 
   /**
@@ -40,6 +46,13 @@ public final class Functions {
       Object argument = arguments[i];
       if (argument == null) {
         return null;
+      }
+      if (TAKING_POSITIONS.contains(function)) {
+        argument = signature.parameter(i).includes(ValueType.INTEGER) ? Operators.truncated(argument) : argument;
+      } else if (argument instanceof byte[] bytes
+          && !signature.parameter(i).includes(ValueType.BYTES)
+          && signature.parameter(i).includes(ValueType.LIST)) {
+        argument = Lists.ofBytes(bytes);
       }
       if (!signature.parameter(i).includes(ValueType.of(argument))) {
         throw Errors.type(signature.name() + "()", signature.parameter(i), argument);

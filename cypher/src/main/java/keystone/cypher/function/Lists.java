@@ -1,5 +1,6 @@
 package keystone.cypher.function;
 
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -27,6 +28,20 @@ final class Lists {
   /** A copy rather than a view, since views of views would pile up in a long reduce. */
   static List<?> slice(List<?> list, int from, int to, Environment environment) {
     return copy(list.subList(from, to), environment);
+  }
+
+  static List<Long> ofBytes(byte[] bytes) {
+    return new AbstractList<>() {
+      @Override
+      public Long get(int index) {
+        return (long) bytes[index];
+      }
+
+      @Override
+      public int size() {
+        return bytes.length;
+      }
+    };
   }
 
   static List<?> reverse(List<?> list, Environment environment) {

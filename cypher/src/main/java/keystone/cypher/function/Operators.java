@@ -87,7 +87,12 @@ public final class Operators {
 
   /** The rows of an UNWIND: none for null, and one for a value that is not a list. */
   public static List<?> asList(@Nullable Object value) {
-    return value instanceof List<?> list ? list : value == null ? List.of() : List.of(value);
+    return listed(value) instanceof List<?> list ? list : value == null ? List.of() : List.of(value);
+  }
+
+  /** Where a list is wanted, a byte array is one of integers. Any other value stays as it is. */
+  static @Nullable Object listed(@Nullable Object value) {
+    return value instanceof byte[] bytes ? Lists.ofBytes(bytes) : value;
   }
 
   /** {@code list[from..to]}. A negative bound counts from the end. */
@@ -96,12 +101,17 @@ public final class Operators {
     if (list == null || from == null || to == null) {
       return null;
     }
-    if (!(list instanceof List<?> elements)) {
+    if (!(listed(list) instanceof List<?> elements)) {
       throw Errors.type("a slice", "List", list);
     }
-    int start = Math.clamp(position(elements, from), 0, elements.size());
-    int end = Math.clamp(position(elements, to), start, elements.size());
+    int start = Math.clamp(position(elements, truncated(from)), 0, elements.size());
+    int end = Math.clamp(position(elements, truncated(to)), start, elements.size());
     return Lists.slice(elements, start, end, environment);
+  }
+
+  /** JavaScript sends floats, so where Neo4j takes one as a position it loses its fraction. */
+  static Object truncated(Object value) {
+    return value instanceof Double real ? (Object) real.longValue() : value;
   }
 
   /** {@code subject.key}, on anything but a vertex or an edge. */
@@ -143,14 +153,14 @@ public final class Operators {
   }
 
   private static @Nullable Boolean in(@Nullable Object value, Object list) {
-    if (!(list instanceof List<?> elements)) {
+    if (!(listed(list) instanceof List<?> elements)) {
       throw Errors.type("IN", "List", list);
     }
     return IndexedList.isIn(value, elements);
   }
 
   private static @Nullable Object subscript(Object subject, Object index) {
-    if (subject instanceof List<?> list) {
+    if (listed(subject) instanceof List<?> list) {
       long at = position(list, index);
       return at >= 0 && at < list.size() ? list.get((int) at) : null;
     }

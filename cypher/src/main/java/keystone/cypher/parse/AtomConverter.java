@@ -1,5 +1,6 @@
 package keystone.cypher.parse;
 
+import java.util.function.BiFunction;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -76,7 +77,7 @@ final class AtomConverter {
           case ParenthesizedExpressionContext inner -> conversion.expression(inner.expression());
           case ListLiteralContext list ->
               new ListLiteral(list.expression().stream().map(conversion::expression).toList());
-          case MapContext map -> map(map);
+          case MapContext map -> map(map, (_, last) -> last);
           case MapProjectionContext projection -> mapProjection(projection);
           case CaseExpressionContext searched -> searchedCase(searched);
           case ExtendedCaseExpressionContext simple ->
@@ -105,7 +106,7 @@ final class AtomConverter {
     return switch (context.getChild(0)) {
       case NumberLiteralContext number -> new Literal(Literals.number(conversion, number));
       case StringLiteralContext string -> new Literal(Literals.string(conversion, string));
-      case MapContext map -> map(map);
+      case MapContext map -> map(map, (_, last) -> last);
       default ->
           switch (context.start.getType()) {
             case Cypher25Lexer.TRUE -> new Literal(true);
@@ -118,12 +119,13 @@ final class AtomConverter {
     };
   }
 
-  private Expression map(MapContext context) {
+  /** Takes what to make of the two values of a repeated key. */
+Expression map(MapContext context, BiFunction<Expression, Expression, Expression> repeated) {
     Map<String, Expression> entries = new LinkedHashMap<>();
     List<PropertyKeyNameContext> keys = context.propertyKeyName();
     List<ExpressionContext> values = context.expression();
     for (int i = 0; i < keys.size(); i++) {
-      entries.put(conversion.name(keys.get(i)), conversion.expression(values.get(i)));
+      entries.merge(conversion.name(keys.get(i)), conversion.expression(values.get(i)), repeated);
     }
     return new MapLiteral(Collections.unmodifiableMap(entries));
   }

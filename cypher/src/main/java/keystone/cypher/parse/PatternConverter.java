@@ -317,7 +317,24 @@ final class PatternConverter {
   private @Nullable Expression properties(@Nullable PropertiesContext context) {
     if (matching && context != null && context.map() != null) {
       context.map().propertyKeyName().forEach(conversion::step);
+      return conversion.at(context.map(), new AtomConverter(conversion).map(context.map(), (first, second) -> both(context, first, second)));
     }
     return context == null ? null : new AtomConverter(conversion).convert(context.getChild(0));
+  }
+
+  /** A property that is named twice must equal both values, and none equals null. */
+  private Expression both(ParseTree where, Expression first, Expression second) {
+    if (Expressions.size(first) > Limits.HEIGHT) {
+      throw conversion.invalid(where, "A property is named too often in one pattern");
+    }
+    return new OperatorConverter(conversion)
+        .shared(
+            second,
+            value ->
+                new Expression.Case(
+                    List.of(
+                        new Expression.When(
+                            new Expression.Binary(BinaryOperator.EQUAL, first, value), value)),
+                    new Expression.Literal(null)));
   }
 }

@@ -1,5 +1,7 @@
 package keystone.cypher.parse;
 
+import java.util.stream.Stream;
+import keystone.cypher.ast.UnaryOperator;
 import java.util.List;
 import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Expression;
@@ -79,12 +81,21 @@ final class SubqueryConverter {
     String name = conversion.hiddenName(context.getText());
     PathPattern path = patterns.shortest(name, context);
     Expression paths = collect(path, patterns.where(null), new Variable(name));
-    return !path.selector().groups()
-        ? new FunctionCall(ScalarFunction.HEAD, List.of(paths))
-        : paths;
+    if (!path.selector().groups()) {
+      return new FunctionCall(ScalarFunction.HEAD, List.of(paths));
+    }
+    List<Expression.When> nullEnds =
+        path.nodes().stream()
+            .flatMap(end -> Stream.ofNullable(end.variable()))
+            .map(end -> conversion.at(context, new Variable(end)))
+            .map(end ->
+                new Expression.When(
+                    new Expression.Unary(UnaryOperator.IS_NULL, end), new Expression.Literal(null)))
+            .toList();
+    return nullEnds.isEmpty() ? paths : new Expression.Case(nullEnds, paths);
   }
 
-  private static Expression collect(
+private static Expression collect(
       PathPattern path, @Nullable Expression where, Expression result) {
     Projection projection = Projection.of(false, List.of(new Projection.Item(result, "\0", true)));
     return new Subquery(

@@ -132,13 +132,14 @@ public final class Mutations {
 
   /**
    * Sets properties, and removes those whose value is null. Reads the vertex only to remove. The
-   * vertex is held even if nothing changes, since applications write to a vertex to lock it.
+   * vertex is held even if nothing changes, since applications write to a vertex to lock it. One
+   * that is deleted is left alone.
    *
    * @param replace whether the properties that the patch does not name are removed too
    */
   public void update(VertexId vertex, PropertyMap patch, boolean replace) {
     if (entities.isDeleted(vertex)) {
-      throw Entities.deleted("node");
+      return;
     }
     PropertyMap stored = withoutKey(vertex, patch, replace);
     count(Counter.PROPERTIES_SET, patch.size() - stored.size());
@@ -156,7 +157,8 @@ public final class Mutations {
 
   /** As for a vertex. */
   public void update(EdgeValue edge, PropertyMap patch, boolean replace) {
-    PropertyMap before = entities.row(edge);
+    if (entities.isDeleted(edge)) { return; }
+PropertyMap before = entities.row(edge);
     PropertyMap changes = effective(before, patch, _ -> replace);
     if (changes.size() == 0) {
       writes.noteLock();

@@ -61,7 +61,8 @@ final class Neighbourhood {
     this.row = row;
     this.target = target;
     this.forwardOnly = forwardOnly;
-    start = state(from, List.of());
+    // The first repetition then recalls nothing, so a later visit to the start is another state.
+    start = forwardOnly ? newState(from, List.of()) : state(from, List.of());
     reachForward(start);
     if (!forwardOnly) {
       reachBackward(state(target, List.of()));
@@ -177,11 +178,12 @@ final class Neighbourhood {
   }
 
   private State state(VertexId vertex, List<@Nullable Object> recalled) {
-    return byKey.computeIfAbsent(
-        new Key(vertex, recalled),
-        _ -> {
-          states.add(new State(states.size(), vertex, recalled));
-          return states.getLast();
-        });
+    return byKey.computeIfAbsent(new Key(vertex, recalled), _ -> newState(vertex, recalled));
   }
+
+  private State newState(VertexId vertex, List<@Nullable Object> recalled) {
+    states.add(new State(states.size(), vertex, recalled));
+    return states.getLast();
+  }
+
 }

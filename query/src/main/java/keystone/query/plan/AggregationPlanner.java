@@ -97,7 +97,7 @@ final class AggregationPlanner {
           });
     }
     int slot = builder.newSlot();
-    aggregations.add(new Aggregation(call.function(), call.distinct(), arguments(call), slot));
+    aggregations.add(new Aggregation(call.function(), call.distinct(), arguments(call), slot, builder.mayRestart()));
     return result(call, slot);
   }
 

@@ -56,6 +56,11 @@ final class Builder {
     return unplacedSubqueries.size();
   }
 
+  /** Whether the statement can start again until a step here has given its first row. */
+  boolean mayRestart() {
+    return outer == null && context.onlyReads;
+  }
+
   int newSlot() {
     return pipeline.newSlot();
   }

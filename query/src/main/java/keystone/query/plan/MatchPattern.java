@@ -55,12 +55,15 @@ final class MatchPattern {
 
   /**
    * Whether a MATCH means the same when it is planned together with those before. It would not if
-   * their order decides what a name refers to, which path is shortest, or how often a random test
-   * is made.
+   * their order decides what a name refers to, which path is shortest, how often a random test is
+   * made, or whether a row that they reject can make it fail.
    */
-  static boolean canJoin(List<Clause.Match> earlier, Clause.Match later) {
+  static boolean canJoin(List<Clause.Match> earlier, Clause.Match later, Scope scope) {
+    Set<String> before = Mentions.of(new Query.Single(List.copyOf(earlier))).variables;
     Set<String> edges = new HashSet<>();
-    return Stream.concat(earlier.stream(), Stream.of(later))
+    return expressionsOf(later)
+            .noneMatch(e -> Failures.mayFailOn(e, name -> before.contains(name) || scope.has(name)))
+        && Stream.concat(earlier.stream(), Stream.of(later))
         .allMatch(match -> {
           Mentions mentions = Mentions.of(new Query.Single(List.of(match)));
           return !match.optional()
@@ -77,6 +80,17 @@ final class MatchPattern {
                                       // binding.
                                       && (edge.variable() == null || edges.add(edge.variable()))));
         });
+  }
+
+  private static Stream<Expression> expressionsOf(Clause.Match match) {
+    List<@Nullable Expression> all = new ArrayList<>(Expressions.conjuncts(match.where()));
+    for (PathPattern path : match.patterns()) {
+      path.nodes().forEach(node -> all.add(node.properties()));
+      for (PathPattern.Link link : path.links()) {
+        all.add(link instanceof PathPattern.Relationship edge ? edge.properties() : null);
+      }
+    }
+    return all.stream().flatMap(Stream::ofNullable);
   }
 
   private void add(PathPattern pattern) {

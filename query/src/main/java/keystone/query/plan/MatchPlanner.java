@@ -65,6 +65,9 @@ final class MatchPlanner {
   void plan() {
     pattern.nodes.stream().filter(builder.scope::has).forEach(this::reuse);
     do {
+      if (starts.seekMayFail()) {
+        predicates.applyReady();
+      }
       starts.seekAll();
       bindPaths();
       if (builder.context.uses(Optimisation.EARLY_PREDICATES)) {

@@ -79,7 +79,7 @@ final class ProjectionPlanner {
     }
     builder.add(
         new DistinctStep(
-            keys.isEmpty() ? List.of(new Constant.Fixed(null)) : keys,
+            keys,
             Text.name(String.join(", ", projection.names()))));
   }
 

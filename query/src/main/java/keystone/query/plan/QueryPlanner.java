@@ -96,7 +96,7 @@ final class QueryPlanner {
       while (joins()
           && rest.peek() instanceof Clause.Match next
           && joined.size() < MOST_JOINED_MATCHES
-          && MatchPattern.canJoin(joined, next)) {
+          && MatchPattern.canJoin(joined, next, builder.scope)) {
         joined.add(next);
         rest.remove();
       }
@@ -131,7 +131,7 @@ final class QueryPlanner {
     }
     builder.add(new UnionStep(parts, slots));
     List<Evaluator> outputs = Arrays.stream(slots).<Evaluator>mapToObj(Slot::new).toList();
-    if (!union.all() && !outputs.isEmpty()) {
+    if (!union.all()) {
       builder.add(new DistinctStep(outputs, String.join(", ", names)));
     }
     return outputs.stream().<Binding>map(Binding.Value::new).toList();

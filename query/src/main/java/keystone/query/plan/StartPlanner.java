@@ -1,5 +1,6 @@
 package keystone.query.plan;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -36,6 +37,13 @@ final class StartPlanner {
     this.pattern = pattern;
     this.predicates = predicates;
     this.scans = new ScanPlanner(builder, predicates);
+  }
+
+  /** Whether a key that is known by now is computed in a way that some row may make fail. */
+  boolean seekMayFail() {
+    return unbound().stream()
+        .flatMap(node -> Stream.ofNullable(keyTest(node, Comparison.EQUAL)))
+        .anyMatch(test -> Failures.mayFailOn(test.operand(), _ -> true));
   }
 
   /** Binds every node whose key is known. Those that must be checked share one round. */

@@ -27,7 +27,9 @@ final class Accumulator {
   private final Memory sizes;
   private final Memory.Reservation memory;
   private final @Nullable Grouper seen;
-  private long[] totals = new long[1];
+  private boolean metFloats;
+private boolean metWeights;
+private long[] totals = new long[1];
   private @Nullable Aggregator[] aggregators = new Aggregator[0];
 
   /**
@@ -79,9 +81,7 @@ final class Accumulator {
     }
     ColumnBuilder results = new ColumnBuilder(groupCount);
     for (int group = 0; group < groupCount; group++) {
-      if (totals[group] != 0) {
-        aggregator(group).add(totals[group], 1);
-      }
+      
       results.add(aggregator(group).result());
     }
     return results.build();
@@ -89,7 +89,11 @@ final class Accumulator {
 
   private void addEvery(
       Execution execution, Batch batch, int @Nullable [] groups, Column[] arguments) {
-    long[] addends = call.function() == AggregateFunction.SUM ? Columns.longs(arguments[0]) : null;
+    boolean sums = call.function() == AggregateFunction.SUM;
+    if (sums && call.mayRestart()) {
+      requireExact(batch, arguments[0]);
+    }
+    long[] addends = sums && aggregators.length == 0 ? Columns.longs(arguments[0]) : null;
     if (arguments.length == 0 || addends != null) {
       for (int row = 0; row < batch.size(); row++) {
         int group = groups == null ? 0 : groups[row];
@@ -100,6 +104,17 @@ final class Accumulator {
     }
     for (int row = 0; row < batch.size(); row++) {
       add(execution, groups == null ? 0 : groups[row], arguments, row, batch.weight(row));
+    }
+  }
+
+  private void requireExact(Batch batch, Column terms) {
+    boolean integers = Columns.longs(terms) != null;
+    for (int row = 0; row < batch.size() && !(integers && batch.weights() == null); row++) {
+      metWeights |= batch.weight(row) > 1;
+      metFloats |= !integers && terms.value(row) instanceof Double;
+    }
+    if (metWeights && metFloats) {
+      throw new FloatsMerged();
     }
   }
 
@@ -143,6 +158,9 @@ final class Accumulator {
       aggregator = call.function().newAggregator();
       aggregators[group] = aggregator;
       memory.grow(AGGREGATOR_BYTES);
+      if (totals[group] != 0) {
+        aggregator.add(totals[group], 1);
+      }
     }
     return aggregator;
   }

@@ -9,16 +9,17 @@ import keystone.query.execution.Evaluator;
  * One call of an aggregating function, and the slot for its result.
  *
  * @param arguments none for {@code count(*)}
+ * @param mayRestart whether it may throw {@link FloatsMerged}
  */
 public record Aggregation(
-    AggregateFunction function, boolean distinct, List<Evaluator> arguments, int slot) {
+    AggregateFunction function, boolean distinct, List<Evaluator> arguments, int slot, boolean mayRestart) {
 
   /** The most that may be done to equal rows without changing the result. */
   Demand.Duplicates tolerates() {
     if (distinct || function == AggregateFunction.MIN || function == AggregateFunction.MAX) {
       return Demand.Duplicates.IGNORED;
     }
-    return function == AggregateFunction.COUNT || function == AggregateFunction.SUM
+    return function == AggregateFunction.COUNT || (function == AggregateFunction.SUM && mayRestart)
         ? Demand.Duplicates.COUNTED
         : Demand.Duplicates.KEPT;
   }

@@ -1,5 +1,6 @@
 package keystone.query.relational;
 
+import keystone.query.expression.Constant;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import keystone.query.batch.Batch;
@@ -16,9 +17,9 @@ public final class DistinctStep implements Step {
   private final List<Evaluator> keys;
   private final String details;
 
-  /** Takes at least one key. */
+  /** With no keys, all rows are equal. */
   public DistinctStep(List<Evaluator> keys, String details) {
-    this.keys = keys;
+    this.keys = keys.isEmpty() ? List.of(new Constant.Fixed(null)) : keys;
     this.details = details;
   }
 

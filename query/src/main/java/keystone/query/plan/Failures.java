@@ -1,0 +1,53 @@
+package keystone.query.plan;
+
+import java.util.function.Predicate;
+import keystone.cypher.ast.Expression;
+import keystone.cypher.function.ScalarFunction;
+import keystone.cypher.ast.Expressions;
+/** Tells which expressions some rows may make fail, so that none is computed before its guard. */
+final class Failures {
+  private Failures() {}
+
+  /** Whether it computes something that can fail from a variable that passes the test. */
+  static boolean mayFailOn(Expression expression, Predicate<String> variables) {
+    return isTotal(expression)
+        ? Expressions.children(expression).stream().anyMatch(part -> mayFailOn(part, variables))
+        : Mentions.of(expression).variables.stream().anyMatch(variables);
+  }
+
+  /** Whether this node gives a value for all operands of the types that the checker allows. */
+  private static boolean isTotal(Expression expression) {
+    return switch (expression) {
+      case Expression.Variable _,
+          Expression.Property(Expression.Variable _, _),
+          Expression.ListLiteral _,
+          Expression.MapLiteral _,
+          Expression.HasLabel _,
+          Expression.HasType _ ->
+          true;
+      case Expression.Unary(var operator, var operand) ->
+          switch (operator) {
+            case IS_NULL, IS_NOT_NULL -> true;
+            case NOT -> isTest(operand);
+            default -> false;
+          };
+      case Expression.Binary(var operator, var left, var right) ->
+          switch (operator) {
+            case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> true;
+            case STARTS_WITH, ENDS_WITH, CONTAINS -> true;
+            case AND, OR, XOR -> isTest(left) && isTest(right);
+            case IN ->
+                right instanceof Expression.ListLiteral || right instanceof Expression.Parameter;
+            default -> false;
+          };
+      case Expression.FunctionCall(var function, _) ->
+          function == ScalarFunction.ID || function == ScalarFunction.ELEMENT_ID;
+      default -> false;
+    };
+  }
+
+  /** A variable or a property may hold anything, but an operator fails by itself if it must. */
+  private static boolean isTest(Expression operand) {
+    return !(operand instanceof Expression.Variable || operand instanceof Expression.Property);
+  }
+}
