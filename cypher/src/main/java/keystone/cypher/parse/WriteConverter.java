@@ -170,7 +170,10 @@ final class WriteConverter {
     return switch (new OperatorConverter(conversion).convert(target)) {
       case Property(var subject, var key) -> new Assignment.SetProperty(subject, key, value);
       case Binary(var operator, var subject, var key) when operator == BinaryOperator.SUBSCRIPT ->
-          new Assignment.SetComputed(subject, key, value);
+          // A name that is written out is a plain one, if a plain one could be spelt so.
+          key instanceof Literal(String name) && !name.isEmpty() && name.indexOf('\0') < 0
+              ? new Assignment.SetProperty(subject, name, value)
+              : new Assignment.SetComputed(subject, key, value);
       default -> throw conversion.invalid(target, "Invalid input: expected a property");
     };
   }

@@ -56,6 +56,10 @@ final class Builder {
     return unplacedSubqueries.size();
   }
 
+  boolean isNested() {
+    return outer != null;
+  }
+
   /** Whether the statement can start again until a step here has given its first row. */
   boolean mayRestart() {
     return outer == null && context.onlyReads;

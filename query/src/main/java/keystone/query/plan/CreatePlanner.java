@@ -54,12 +54,23 @@ final class CreatePlanner {
   }
 
   void plan(Clause.Create create) {
-    builder.markWritten();
     List<PathPattern> patterns =
-        create.patterns().stream().map(pattern -> Patterns.named(pattern, context)).toList();
+        create.patterns().stream()
+            .map(pattern ->
+                Patterns.rewritten(
+                    Patterns.named(pattern, context), Objects::requireNonNull, this::readFirst))
+            .toList();
+    builder.markWritten();
     patterns.forEach(pattern -> add(pattern, _ -> builder.newSlot()));
     builder.add(new CreateStep(elements));
     patterns.forEach(pattern -> Patterns.bindPath(builder, pattern));
+  }
+
+  /** The step writes a piece of its rows at a time, and no subquery may see an earlier piece. */
+  private @Nullable Expression readFirst(@Nullable Expression properties) {
+    return properties != null && Mentions.of(properties).subquery
+        ? Patterns.evaluated(builder, properties)
+        : properties;
   }
 
   /** Binds a named pattern's new variables to the given slots, and returns all elements so far. */

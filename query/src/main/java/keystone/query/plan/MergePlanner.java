@@ -54,7 +54,7 @@ final class MergePlanner {
     // The pattern's values are worked out once, before anything is merged, for both to use.
     PathPattern pattern =
         Patterns.rewritten(
-            Patterns.named(merge.pattern(), context), Objects::requireNonNull, this::evaluated);
+            Patterns.named(merge.pattern(), context), Objects::requireNonNull, map -> Patterns.evaluated(builder, map));
     List<String> bound = new ArrayList<>();
     for (int i = 0; i < pattern.nodes().size(); i++) {
       if (builder.scope.has(Patterns.nodeName(pattern, i))) {
@@ -118,18 +118,9 @@ final class MergePlanner {
     }
   }
 
-  private @Nullable Expression evaluated(@Nullable Expression properties) {
-    Map<String, Expression> values = new LinkedHashMap<>();
-    Patterns.entries(properties)
-        .forEach((key, value) -> {
-          String name = context.hiddenName();
-          builder.scope.bind(name, builder.bindingFor(value, builder.scope, key));
-          values.put(key, new Expression.Variable(name));
-        });
-    return values.isEmpty() ? null : new Expression.MapLiteral(values);
-  }
+  
 
-  /** The properties that the pattern matches on, besides keys, which nothing can change. */
+/** The properties that the pattern matches on, besides keys, which nothing can change. */
   private Set<String> storedProperties(PathPattern pattern) {
     Set<String> names = new HashSet<>();
     for (PathPattern.Node node : pattern.nodes()) {

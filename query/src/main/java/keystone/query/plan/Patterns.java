@@ -1,5 +1,6 @@
 package keystone.query.plan;
 
+import java.util.LinkedHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +75,18 @@ final class Patterns {
       case Expression.MapLiteral(var entries) -> entries;
       default -> throw KeystoneException.unsupported("A parameter as the properties of a pattern");
     };
+  }
+
+  /** Works out a pattern's property map here, and returns one of variables for its values. */
+  static @Nullable Expression evaluated(Builder builder, @Nullable Expression properties) {
+    Map<String, Expression> values = new LinkedHashMap<>();
+    entries(properties)
+        .forEach((key, value) -> {
+          String name = builder.context.hiddenName();
+          builder.scope.bind(name, builder.bindingFor(value, builder.scope, key));
+          values.put(key, new Expression.Variable(name));
+        });
+    return values.isEmpty() ? null : new Expression.MapLiteral(values);
   }
 
   /** The path that starts at one variable and follows others, each an edge or a list of edges. */

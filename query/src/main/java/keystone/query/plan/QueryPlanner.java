@@ -129,7 +129,7 @@ final class QueryPlanner {
       }
       parts.add(inner.pipeline);
     }
-    builder.add(new UnionStep(parts, slots));
+    builder.add(new UnionStep(parts, slots, builder.isNested() && Mentions.of(union).writes));
     List<Evaluator> outputs = Arrays.stream(slots).<Evaluator>mapToObj(Slot::new).toList();
     if (!union.all()) {
       builder.add(new DistinctStep(outputs, String.join(", ", names)));
@@ -152,7 +152,11 @@ final class QueryPlanner {
   }
 
   private void delete(Clause.Delete delete) {
-    List<Evaluator> targets = delete.targets().stream().map(builder::compile).toList();
+    // Worked out for all rows first, since the step deletes a piece of them at a time.
+    List<Evaluator> targets =
+        delete.targets().stream()
+            .map(target -> builder.bindingFor(target, builder.scope, Text.of(target)).value())
+            .toList();
     builder.add(
         new DeleteStep(
             targets, delete.detach(), delete.detach() && builder.context.deleteIsOnlyWrite));

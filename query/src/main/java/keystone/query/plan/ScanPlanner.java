@@ -173,7 +173,7 @@ final class ScanPlanner {
     int slot = union.newSlot();
     List<Pipeline> parts =
         labels.stream().mapToObj(label -> part(union, node, label, terms, slot)).toList();
-    union.add(new UnionStep(parts, new int[] {slot}));
+    union.add(new UnionStep(parts, new int[] {slot}, false));
     builder.add(new ApplyStep(union.pipeline, false));
     bindVertex(node, slot);
     return true;
