@@ -1,5 +1,7 @@
 package keystone.query.batch;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.function.IntToLongFunction;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import keystone.model.column.Column;
 import keystone.model.column.VertexColumn;
@@ -132,6 +134,18 @@ public final class Batch {
         select(result.origins == null ? new int[result.size] : result.origins, result.size);
     joined.setAll(slots, result);
     return joined;
+  }
+
+  /** These rows in the order of a number, with ties as they are. May return this batch. */
+  public Batch sortedBy(IntToLongFunction rank) {
+    for (int row = 1; row < size; row++) {
+      if (rank.applyAsLong(row - 1) > rank.applyAsLong(row)) {
+        int[] rows = Columns.sequence(size);
+        IntArrays.mergeSort(rows, (a, b) -> Long.compare(rank.applyAsLong(a), rank.applyAsLong(b)));
+        return select(rows, size);
+      }
+    }
+    return this;
   }
 
   /** One row as a batch. May return this batch. */

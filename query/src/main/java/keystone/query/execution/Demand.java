@@ -38,11 +38,12 @@ public final class Demand {
   private Duplicates duplicates;
   private @Nullable FirstRows firstRows;
   private boolean stopsEarly;
+private boolean ordered;
   private boolean unrepeatable;
   private int subqueries;
 
-  public Demand(Duplicates duplicates) {
-    this.duplicates = duplicates;
+  public Demand(Duplicates duplicates) { this.duplicates = duplicates;
+this.ordered = duplicates == Duplicates.KEPT;
   }
 
   public Demand copy() {
@@ -50,6 +51,7 @@ public final class Demand {
     copy.live.or(live);
     copy.firstRows = firstRows;
     copy.stopsEarly = stopsEarly;
+copy.ordered = ordered;
     return copy;
   }
 
@@ -122,6 +124,15 @@ public final class Demand {
     duplicates = tolerated;
     firstRows = null;
     stopsEarly = false;
+  }
+
+  /** Whether later steps could tell in which order the rows of one origin arrive. */
+  public boolean isOrdered() {
+    return ordered;
+  }
+
+  public void setOrdered(boolean matters) {
+    ordered = matters;
   }
 
   public @Nullable FirstRows firstRows() {

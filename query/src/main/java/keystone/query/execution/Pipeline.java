@@ -1,5 +1,6 @@
 package keystone.query.execution;
 
+import java.util.function.UnaryOperator;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
@@ -24,6 +25,9 @@ public final class Pipeline {
   private final BitSet ownSlots = new BitSet();
   // How many columns of its input each step and later ones read.
   private final IdentityHashMap<Step, Integer> widths = new IdentityHashMap<>();
+  // For steps whose results could leave the order of their rows, the slot of those rows' ranks.
+  private final IdentityHashMap<Step, Integer> rankSlots = new IdentityHashMap<>();
+  private final IdentityHashMap<Step, InOrder> keptInOrder = new IdentityHashMap<>();
   private int slotCount;
   private boolean used;
 
@@ -65,6 +69,12 @@ public final class Pipeline {
     steps.add(step);
   }
 
+  /** Adds a step whose results must keep the order of some ranks, if later steps could tell. */
+  public void addInOrder(StreamingStep step, int rankSlot) {
+    steps.add(step);
+    rankSlots.put(step, rankSlot);
+  }
+
   public List<Step> steps() {
     return steps;
   }
@@ -88,7 +98,12 @@ public final class Pipeline {
       if (!allowed.test(Optimisation.PUSHED_LIMITS)) {
         demand.consumeAll(demand.duplicates());
       }
-      step.require(demand);
+      Integer rankSlot = rankSlots.get(step);
+      if (rankSlot != null && demand.isOrdered()) {
+        keptInOrder.put(step, new InOrder((StreamingStep) step, rankSlot, demand));
+      } else {
+        step.require(demand);
+      }
       widths.put(step, demand.liveSlots().length);
     }
   }
@@ -115,11 +130,15 @@ public final class Pipeline {
     Sink sink = profile == null ? output : profile.returningToCaller(output);
     for (int i = steps.size() - 1; i >= 0; i--) {
       Step step = steps.get(i);
-      sink =
-          profile == null
-              ? step.open(execution, argument, sink)
-              : profile.open(step, execution, argument, sink);
-      sink = new ScopedSink(execution.memory(), widths.getOrDefault(step, 0), sink);
+      InOrder inOrder = keptInOrder.get(step);
+      UnaryOperator<Sink> open =
+          next ->
+              inOrder == null
+                  ? step.open(execution, argument, next)
+                  : inOrder.open(execution, argument, next);
+      sink = profile == null ? open.apply(sink) : profile.open(step, open, sink);
+
+sink = new ScopedSink(execution.memory(), widths.getOrDefault(step, 0), sink);
     }
     return sink;
   }

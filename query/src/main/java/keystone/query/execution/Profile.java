@@ -1,5 +1,6 @@
 package keystone.query.execution;
 
+import java.util.function.UnaryOperator;
 import java.util.IdentityHashMap;
 import java.util.Map;
 import keystone.model.read.ReadInput;
@@ -48,7 +49,7 @@ public final class Profile {
     return byStep.computeIfAbsent(step, _ -> new Counts());
   }
 
-  Sink open(Step step, Execution execution, Batch argument, Sink next) {
+  Sink open(Step step, UnaryOperator<Sink> open, Sink next) {
     Counts counts = of(step);
     Sink counting =
         new Sink() {
@@ -63,7 +64,7 @@ public final class Profile {
             next.finish();
           }
         };
-    return chargedTo(counts, step.open(execution, argument, counting));
+    return chargedTo(counts, open.apply(counting));
   }
 
   Sink returningToCaller(Sink output) {

@@ -1,5 +1,12 @@
 package keystone.query.plan;
 
+import keystone.query.path.OrderedPathsStep;
+import keystone.query.read.ScanStep;
+import keystone.query.read.ExpandStep;
+import keystone.query.relational.RankStep;
+import keystone.query.execution.StreamingStep;
+import keystone.query.relational.ApplyStep;
+import keystone.query.path.RepeatStep;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +28,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A pipeline under construction, with the variables that are in scope at its end. */
 final class Builder {
-  final PlanContext context;
+  private static final int UNORDERED = -1;
+private static final int UNRANKED = -2;
+
+final PlanContext context;
   final Pipeline pipeline;
   Scope scope;
 
@@ -31,6 +41,9 @@ final class Builder {
   // By slot, the names of vertices that were made from a key, and have not yet been seen to exist.
   private final Map<Integer, String> presumed = new HashMap<>();
   private final List<Pipeline> unplacedSubqueries = new ArrayList<>();
+
+  // The slot that numbers the rows as they were when a clause last gave them an order.
+  private int rankSlot = UNORDERED;
 
   Builder(PlanContext context, @Nullable Builder outer, Scope scope) {
     this.context = context;
@@ -84,8 +97,30 @@ final class Builder {
   }
 
   void add(Step step) {
-    pipeline.add(step);
+    if (rankSlot != UNORDERED && step instanceof StreamingStep reading && mixesRows(step)) {
+      if (rankSlot == UNRANKED) {
+        rankSlot = newSlot();
+        pipeline.add(new RankStep(rankSlot));
+      }
+      pipeline.addInOrder(reading, rankSlot);
+    } else {
+      pipeline.add(step);
+    }
     placeSubqueries(step);
+  }
+
+  /** Whether it may give some results of a later row before all those of an earlier one. */
+  private static boolean mixesRows(Step step) {
+    return step instanceof ExpandStep
+        || step instanceof ScanStep
+        || step instanceof RepeatStep
+        || step instanceof OrderedPathsStep
+        || step instanceof ApplyStep;
+  }
+
+  /** Notes that the order of the rows here means something, as that of a MATCH's does not. */
+  void markOrdered() {
+    rankSlot = UNRANKED;
   }
 
   void filter(@Nullable Expression predicate) {
@@ -269,6 +304,7 @@ final class Builder {
   /** For a step that passes on none of this pipeline's earlier slots. */
   void forgetReads() {
     reads.clear();
+rankSlot = rankSlot == UNORDERED ? UNORDERED : UNRANKED;
   }
 
   void markWritten() {

@@ -45,6 +45,7 @@ final class PlannedStage implements Stage {
             builder -> {
               inputs.forEach((name, binding) -> bindInput(builder, name, binding));
               builder.markWritten();
+              builder.markOrdered();
               return clauses.apply(builder);
             });
     first = plans.under(outer.catalog);

@@ -96,6 +96,7 @@ final class ProjectionPlanner {
       keys.add(new SortStep.Key(slot, projection.orderBy().get(i).descending()));
     }
     builder.add(new SortStep(keys, Text.of(expressions)));
+builder.markOrdered();
   }
 
   /** A SKIP or a LIMIT, which is worked out once for the whole statement. */

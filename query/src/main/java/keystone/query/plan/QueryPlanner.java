@@ -50,7 +50,8 @@ final class QueryPlanner {
     Deque<Clause> rest = new ArrayDeque<>(joins() ? CreatePlanner.joinAdjacent(clauses) : clauses);
     while (!rest.isEmpty()) {
       noteLabelChanges(rest.element());
-      switch (rest.remove()) {
+      Clause clause = rest.remove();
+switch (clause) {
         case Clause.Match match -> match(match, rest);
         case Clause.Unwind(var list, String name) -> builder.unwind(builder.compile(list), name);
         case Clause.With with ->
@@ -70,6 +71,11 @@ final class QueryPlanner {
         }
         case Clause.CallSubquery call -> call(call);
         case Clause.CallProcedure call -> call(call);
+      }
+      if (clause instanceof Clause.Unwind
+          || clause instanceof Clause.CallSubquery
+          || clause instanceof Clause.CallProcedure) {
+        builder.markOrdered();
       }
     }
   }

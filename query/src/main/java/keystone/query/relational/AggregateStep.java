@@ -43,6 +43,9 @@ public final class AggregateStep implements Step {
             .map(Aggregation::tolerates)
             .min(Comparator.naturalOrder())
             .orElseThrow());
+    demand.setOrdered(
+        (demand.isOrdered() && !keys.isEmpty())
+            || aggregations.stream().anyMatch(Aggregation::dependsOnOrder));
     keys.forEach(key -> key.require(demand));
     aggregations.forEach(call -> call.arguments().forEach(argument -> argument.require(demand)));
   }

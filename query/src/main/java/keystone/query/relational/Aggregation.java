@@ -23,4 +23,11 @@ public record Aggregation(
         ? Demand.Duplicates.COUNTED
         : Demand.Duplicates.KEPT;
   }
+
+  /** Lists keep the order of their rows, and floats are rounded in it. */
+  boolean dependsOnOrder() {
+    return function != AggregateFunction.COUNT
+        && function != AggregateFunction.MIN
+        && function != AggregateFunction.MAX;
+  }
 }

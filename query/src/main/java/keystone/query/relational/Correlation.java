@@ -38,7 +38,8 @@ public final class Correlation {
   public void require(Demand demand) {
     exported = demand.defineAll(inner.ownSlots());
     Demand onOutput = new Demand(demand.duplicates());
-    onOutput.useAll(exported);
+    onOutput.setOrdered(demand.isOrdered());
+onOutput.useAll(exported);
     Demand.FirstRows first = demand.firstRows();
     if (first != null && first.orderSlot() == Demand.FirstRows.ANY_ORDER) {
       onOutput.keepOnly(first);
@@ -49,6 +50,15 @@ public final class Correlation {
 
   /** Returns false if no more rows are wanted. */
   public boolean run(Execution execution, Batch batch, Sink next) {
+    return run(execution, batch, ORDERED_ROWS, next);
+  }
+
+  /** For a caller that holds all the results anyway. They come in order however many they are. */
+  public void runInOrder(Execution execution, Batch batch, Sink next) {
+    run(execution, batch, Integer.MAX_VALUE, next);
+  }
+
+  private boolean run(Execution execution, Batch batch, int mostHeld, Sink next) {
     RowBuffer results = new RowBuffer(exported);
     Memory.Reservation memory = execution.reserve();
     BitSet matched = new BitSet(batch.size());
@@ -59,7 +69,7 @@ public final class Correlation {
             rows -> {
               results.add(rows);
               memory.resize(results.sizeBytes());
-              return (batch.size() > 1 && results.size() < ORDERED_ROWS)
+              return (batch.size() > 1 && results.size() < mostHeld)
                   || flush(batch, results, matched, false, next);
             });
     more = more && flush(batch, results, matched, optional, next);

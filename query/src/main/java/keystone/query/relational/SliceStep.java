@@ -22,6 +22,7 @@ public final class SliceStep implements Step {
   @Override
   public void require(Demand demand) {
     demand.consumeAll(Demand.Duplicates.KEPT);
+demand.setOrdered(true);
     demand.keepOnly(new Demand.FirstRows(this::end, Demand.FirstRows.ANY_ORDER, false));
   }
 

@@ -75,6 +75,7 @@ public final class InTransactionsStep implements Step {
   @Override
   public void require(Demand demand) {
     demand.consumeAll(Demand.Duplicates.KEPT);
+demand.setOrdered(true);
     Arrays.stream(outputs).forEach(demand::define);
     Arrays.stream(held).forEach(slot -> variables.get(slot).require(demand));
   }

@@ -46,7 +46,7 @@ public final class WritingApplyStep extends WritingStep {
       inner.run(execution, batch, _ -> true);
       output.add(batch);
     } else {
-      results.run(execution, batch, output::add);
+      results.runInOrder(execution, batch, output::add);
     }
   }
 

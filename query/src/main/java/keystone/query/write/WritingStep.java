@@ -43,6 +43,7 @@ public abstract class WritingStep implements Step {
   @Override
   public final void require(Demand demand) {
     demand.consumeAll(Demand.Duplicates.KEPT);
+demand.setOrdered(true);
     passedOn = demand.liveSlots();
     requireInput(demand);
     held = demand.liveSlots();
@@ -65,7 +66,9 @@ public abstract class WritingStep implements Step {
       @Override
       public void finish() {
         if (input.size() > 0) {
-          pass(execution, writeAll(execution, argument, input.take(), memory), next);
+          // A subquery that runs for many rows at once must write as if it ran for each in turn.
+          Batch all = input.take();
+          pass(execution, writeAll(execution, argument, all.sortedBy(all::origin), memory), next);
         }
         memory.release();
         next.finish();

@@ -1,0 +1,121 @@
+package keystone.query.execution;
+
+import keystone.query.batch.Batch;
+import keystone.query.batch.Columns;
+import keystone.query.batch.RowBuffer;
+import static java.util.Objects.requireNonNull;
+/**
+ * Runs a step that reads for many rows at once, and whose results come as the nodes answer, so that
+ * they come in the order of those rows' ranks.
+ *
+ * <p>It holds the results and sorts them. If they prove too many, it drops them and takes fewer rows
+ * at a time. The results of one rank stream, so memory is bounded, and a LIMIT still ends it early.
+ */
+final class InOrder {
+  private static final int MOST_ROWS = 8 * Batch.ROWS;
+  private static final int MOST_BYTES = 4 << 20;
+  private static final int FACTOR = 8;
+
+  private final StreamingStep step;
+  private final int rankSlot;
+  private final int[] passedOn;
+  private final boolean stopsEarly;
+
+  /** Turns the demand on the step's output into that on its input. */
+  InOrder(StreamingStep step, int rankSlot, Demand demand) {
+    this.step = step;
+    this.rankSlot = rankSlot;
+    stopsEarly = demand.stopsEarly();
+    demand.use(rankSlot);
+    passedOn = demand.liveSlots();
+    step.require(demand);
+  }
+
+  Sink open(Execution execution, Batch argument, Sink next) {
+    return new Run(execution, argument, next);
+  }
+
+  private final class Run implements Sink {
+    private final Execution execution;
+    private final Batch argument;
+    private final Sink next;
+    private int pieceRanks;
+    // Of the latest piece.
+    private long resultRows;
+    private boolean overflowed;
+
+    Run(Execution execution, Batch argument, Sink next) {
+      this.execution = execution;
+      this.argument = argument;
+      this.next = next;
+      pieceRanks = stopsEarly && argument.size() == 1 ? 1 : Batch.ROWS;
+    }
+
+    @Override
+    public boolean accept(Batch batch) {
+      long[] ranks = ranksOf(batch);
+      for (int from = 0; from < batch.size(); ) {
+        int to = from + 1;
+        int count = 1;
+        for (; to < batch.size() && (count < pieceRanks || ranks[to] == ranks[to - 1]); to++) {
+          count += ranks[to] == ranks[to - 1] ? 0 : 1;
+        }
+        Batch piece = StreamingStep.slice(batch, from, to);
+        resultRows = 0;
+        overflowed = false;
+        try (Memory.Scope scope = execution.memory().enter()) {
+          if (!(count == 1 ? stream(piece) : sort(piece, scope))) {
+            return false;
+          }
+        }
+        if (overflowed) {
+          pieceRanks = Math.ceilDiv(count, FACTOR);
+        } else {
+          from = to;
+          boolean few = resultRows < MOST_ROWS / FACTOR;
+          pieceRanks = few ? Math.min(Batch.ROWS, 2 * pieceRanks) : pieceRanks;
+        }
+      }
+      return true;
+    }
+
+    private boolean stream(Batch piece) {
+      Sink counting =
+          rows -> {
+            resultRows += rows.size();
+            return next.accept(rows);
+          };
+      return step.open(execution, argument, counting).accept(piece);
+    }
+
+    private boolean sort(Batch piece, Memory.Scope scope) {
+      RowBuffer held = new RowBuffer(passedOn);
+      Sink holding =
+          rows -> {
+            long before = held.sizeBytes();
+            held.add(rows);
+            overflowed = held.size() > MOST_ROWS || held.sizeBytes() > MOST_BYTES;
+            scope.grow(overflowed ? 0 : held.sizeBytes() - before);
+            return !overflowed;
+          };
+      step.open(execution, argument, holding).accept(piece);
+      resultRows = held.size();
+      if (overflowed || held.size() == 0) {
+        return true;
+      }
+      Batch all = held.take();
+      long[] ranks = ranksOf(all);
+      return next.acceptAll(all.sortedBy(row -> ranks[row]));
+    }
+
+    private long[] ranksOf(Batch batch) {
+      return Columns.asValues(batch.column(rankSlot)).bits();
+    }
+
+    @Override
+    public void finish() {
+      next.finish();
+    }
+  }
+
+}

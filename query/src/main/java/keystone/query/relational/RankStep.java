@@ -1,0 +1,52 @@
+package keystone.query.relational;
+
+import keystone.query.execution.Demand;
+import java.util.stream.LongStream;
+import keystone.query.batch.Batch;
+import keystone.query.execution.Sink;
+import keystone.query.execution.Step;
+import keystone.query.execution.Execution;
+import org.jspecify.annotations.Nullable;
+import keystone.model.column.ValueColumn;
+/** Numbers rows whose order means something, so that later reads can keep to it. */
+public final class RankStep implements Step {
+  private final int slot;
+  private boolean needed;
+
+  public RankStep(int slot) {
+    this.slot = slot;
+  }
+
+  @Override
+  public void require(Demand demand) {
+    needed = demand.define(slot);
+  }
+
+  @Override
+  public Sink open(Execution execution, Batch argument, Sink next) {
+    if (!needed) {
+      return next;
+    }
+    return new Sink() {
+      private long count;
+
+      @Override
+      public boolean accept(Batch batch) {
+        long[] ranks = LongStream.range(count, count + batch.size()).toArray();
+        count += ranks.length;
+        batch.set(slot, new ValueColumn(ranks, ranks.length));
+        return next.accept(batch);
+      }
+
+      @Override
+      public void finish() {
+        next.finish();
+      }
+    };
+  }
+
+  @Override
+  public @Nullable Description describe() {
+    return null;
+  }
+}
