@@ -102,6 +102,11 @@ public final class Servers implements AutoCloseable {
 
   /** As {@link #difference}, but both may refuse it for a constraint, with the same code. */
   public Optional<String> differenceInAnswerOrRefusal(String statement) {
+    return differenceInAnswerOrRefusal(statement, ".Schema.Constraint");
+  }
+
+  /** The same, for the codes that contain a text. */
+  public Optional<String> differenceInAnswerOrRefusal(String statement, String allowed) {
     return reply(
             statement,
             Map.of(),
@@ -109,7 +114,7 @@ public final class Servers implements AutoCloseable {
               try {
                 return answer(driver, text, Map.of(), false);
               } catch (Neo4jException e) {
-                if (!e.code().contains(".Schema.Constraint")) {
+                if (!e.code().contains(allowed)) {
                   throw e;
                 }
                 return new Answer(List.of(e.code()), List.of(), List.of());

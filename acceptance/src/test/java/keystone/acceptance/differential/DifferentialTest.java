@@ -1,5 +1,7 @@
 package keystone.acceptance.differential;
 
+import java.util.List;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -17,7 +19,9 @@ class DifferentialTest {
    */
   private static final int STATEMENTS_PER_EXCUSE = 5000;
 
-  private final long first = Long.getLong("differential.firstSeed", 1);
+  private static final int STORIES_PER_SEED = 30;
+
+private final long first = Long.getLong("differential.firstSeed", 1);
   private final int seeds = Integer.getInteger("differential.seeds", 1);
 
   @Test
@@ -27,6 +31,27 @@ class DifferentialTest {
       for (long seed = first; seed < first + seeds; seed++) {
         assertThat(new UniqueCampaign(servers, seed).run()).as("seed %d", seed).isEmpty();
       }
+    }
+  }
+
+  @Test
+  void storiesAgreeWithNeo4j() throws IOException {
+    try (Servers servers = Servers.start()) {
+      servers.onBoth("CREATE CONSTRAINT FOR (v:Keyed) REQUIRE v.id IS UNIQUE");
+      List<String> differences = new ArrayList<>();
+      for (long seed = first; seed < first + seeds; seed++) {
+        Dice dice = new Dice(seed);
+        for (int story = 0; story < STORIES_PER_SEED; story++) {
+          List<String> statements = RandomStories.generate(dice.fork(), "_" + seed + "_" + story);
+          String context = "seed %d, after %s%n".formatted(seed, statements.getFirst());
+          for (String statement : statements) {
+            servers
+                .differenceInAnswerOrRefusal(statement, ".ClientError.Statement.")
+                .ifPresent(found -> differences.add(context + found));
+          }
+        }
+      }
+      assertThat(differences).isEmpty();
     }
   }
 
