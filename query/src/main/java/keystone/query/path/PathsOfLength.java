@@ -1,5 +1,8 @@
 package keystone.query.path;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -14,6 +17,10 @@ import keystone.query.execution.Memory;
  * Lists the paths of one length in a {@link Neighbourhood}, depth first. It takes a repetition only
  * if a walk of just the remaining length leads on from it to the target, so it holds one path and
  * meets few dead ends.
+ *
+ * <p>A walk may use an edge that the path has crossed, and so lead it into a part of the graph that
+ * it cannot leave. After as many fruitless steps as there are repetitions, it looks for the step at
+ * which that happened, and turns back there.
  */
 final class PathsOfLength {
   private final Execution execution;
@@ -21,6 +28,11 @@ final class PathsOfLength {
   private final int length;
   // For each number of repetitions, the states from which a walk of so many ends at the target.
   private final List<BitSet> finishers = new ArrayList<>();
+  private final List<Neighbourhood.Arc> path = new ArrayList<>();
+  private final LongSet crossed = new LongOpenHashSet();
+  private long fruitlessSteps;
+  // Whether a path has been given up that could have gone on to the target.
+  private boolean cutShort;
   private boolean longerMayExist = true;
 
   PathsOfLength(Execution execution, Neighbourhood graph, int length) {
@@ -57,45 +69,106 @@ final class PathsOfLength {
     // If no state is new one step further out, these are all that lead to the target.
     BitSet further = graph.before(useful);
     further.andNot(useful);
-    boolean cutShort = !further.isEmpty();
-    List<Neighbourhood.Arc> path = new ArrayList<>();
-    LongSet crossed = new LongOpenHashSet();
+    cutShort = !further.isEmpty() || !graph.isComplete();
     int[] tried = new int[length + 1];
     for (long steps = 1; ; steps++) {
       if (steps % Batch.ROWS == 0) {
         execution.checkpoint();
       }
+      if (++fruitlessSteps > graph.arcCount()) {
+        leaveDeadEnd();
+        fruitlessSteps = 0;
+      }
       int depth = path.size();
       List<Neighbourhood.Arc> arcs = (depth == 0 ? graph.start : path.getLast().to()).arcs;
-      if (depth == length && tried[depth] == 0 && !visitor.test(path)) {
-        return;
+      if (depth == length && tried[depth] == 0) {
+        fruitlessSteps = 0;
+        if (!visitor.test(path)) {
+          return;
+        }
       }
       if (tried[depth] < arcs.size()) {
         Neighbourhood.Arc arc = arcs.get(tried[depth]++);
         if (!useful.get(arc.to().number) || crosses(crossed, arc)) {
           continue;
         }
-        if (depth == length || !finishers.get(length - depth - 1).get(arc.to().number)) {
-          cutShort = true;
-          continue;
+        if (depth < length && finishers.get(length - depth - 1).get(arc.to().number)) {
+          push(arc);
+          tried[depth + 1] = 0;
+        } else if (!cutShort) {
+          push(arc);
+          cutShort = distanceAfter(path.size()) >= 0;
+          pop();
         }
-        path.add(arc);
-        for (long id : arc.edgeIds()) {
-          crossed.add(id);
-        }
-        tried[depth + 1] = 0;
       } else if (depth == 0) {
         longerMayExist = cutShort && length < graph.arcCount();
         return;
       } else {
-        for (long id : path.removeLast().edgeIds()) {
-          crossed.remove(id);
-        }
+        pop();
       }
     }
   }
 
-  private static boolean crosses(LongSet crossed, Neighbourhood.Arc arc) {
+  private void push(Neighbourhood.Arc arc) {
+    path.add(arc);
+    for (long id : arc.edgeIds()) {
+      crossed.add(id);
+    }
+  }
+
+  private void pop() {
+    for (long id : path.removeLast().edgeIds()) {
+      crossed.remove(id);
+    }
+  }
+
+  /** Undoes the first repetition after which the target is out of reach, if there is one. */
+  private void leaveDeadEnd() {
+    int alive = 0;
+    int dead = path.size() + 1;
+    int distanceOfDead = -1;
+    while (dead - alive > 1) {
+      int middle = (alive + dead) >>> 1;
+      int distance = distanceAfter(middle);
+      if (distance >= 0 && distance <= length - middle) {
+        alive = middle;
+      } else {
+        dead = middle;
+        distanceOfDead = distance;
+      }
+    }
+    cutShort |= distanceOfDead >= 0;
+    while (path.size() >= dead) {
+      pop();
+    }
+  }
+
+  /** The fewest repetitions to the target after the path's first few, off their edges, or -1. */
+  private int distanceAfter(int depth) {
+    LongSet used = new LongOpenHashSet();
+    path.subList(0, depth).forEach(arc -> Arrays.stream(arc.edgeIds()).forEach(used::add));
+    List<Neighbourhood.State> level = List.of(path.get(depth - 1).to());
+    IntSet seen = new IntOpenHashSet();
+    for (int distance = 0; !level.isEmpty(); distance++) {
+      execution.checkpoint();
+      List<Neighbourhood.State> next = new ArrayList<>();
+      for (Neighbourhood.State state : level) {
+        if (finishers.getFirst().get(state.number)) {
+          return distance;
+        }
+        fruitlessSteps += state.arcs.size();
+        for (Neighbourhood.Arc arc : state.arcs) {
+          if (!crosses(used, arc) && seen.add(arc.to().number)) {
+            next.add(arc.to());
+          }
+        }
+      }
+      level = next;
+    }
+    return -1;
+  }
+
+private static boolean crosses(LongSet crossed, Neighbourhood.Arc arc) {
     for (long id : arc.edgeIds()) {
       if (crossed.contains(id)) {
         return true;

@@ -1,5 +1,6 @@
 package keystone.query.plan;
 
+import java.util.function.IntPredicate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -39,13 +40,16 @@ final class MatchPattern {
   final Map<String, Expression> boundLists = new HashMap<>();
 
   private final Builder builder;
-  private int clause;
+  private final IntPredicate selected;
+private int clause;
 
   /** A path variable, its first node and its links. */
   record NamedPath(String name, String start, List<String> links) {}
 
-  MatchPattern(Builder builder, List<Clause.Match> clauses) {
+  /** Takes the positions of the links to which a pattern's selector applies, each by itself. */
+  MatchPattern(Builder builder, List<Clause.Match> clauses, IntPredicate selected) {
     this.builder = builder;
+    this.selected = selected;
     for (Clause.Match match : clauses) {
       match.patterns().forEach(pattern -> add(Patterns.named(pattern, builder.context)));
       Expressions.conjuncts(match.where()).forEach(this::addPredicate);
@@ -119,9 +123,10 @@ final class MatchPattern {
   private String addLink(PathPattern pattern, int index) {
     PathPattern.Link syntax = pattern.links().get(index);
     String left = Patterns.nodeName(pattern, index);
+PathPattern.Selector selector = selected.test(index) ? pattern.selector() : PathPattern.Selector.ALL;
     String name =
         switch (syntax) {
-          case PathPattern.Relationship edge -> addRelationship(edge, left, pattern.selector());
+          case PathPattern.Relationship edge -> addRelationship(edge, left, selector);
           case PathPattern.Group group -> {
             fresh.addAll(variablesOf(group));
             yield builder.context.hiddenName();
@@ -130,7 +135,7 @@ final class MatchPattern {
     fresh.add(name);
     String wholePath = pattern.links().size() == 1 ? pattern.variable() : null;
     String right = Patterns.nodeName(pattern, index + 1);
-    links.add(new Link(left, name, right, syntax, pattern.selector(), wholePath, clause));
+    links.add(new Link(left, name, right, syntax, selector, wholePath, clause));
     return name;
   }
 

@@ -52,8 +52,12 @@ final class MatchPlanner {
 
   /** Plans clauses that {@linkplain MatchPattern#canJoin can be joined} as one. */
   MatchPlanner(Builder builder, List<Clause.Match> clauses) {
+    this(builder, new MatchPattern(builder, clauses, _ -> true));
+  }
+
+  MatchPlanner(Builder builder, MatchPattern pattern) {
     this.builder = builder;
-    this.pattern = new MatchPattern(builder, clauses);
+    this.pattern = pattern;
     this.predicates = new Predicates(builder, pattern);
     this.starts = new StartPlanner(builder, pattern, predicates);
     this.uniqueness = new Uniqueness(builder, pattern.predicates);
@@ -129,7 +133,7 @@ final class MatchPlanner {
     }
     remaining.remove(best.link);
     if (shortest) {
-      repeats.planShortest(best.link);
+      repeats.planShortest(best.link, pathCompletedBy(best.link));
     } else if (pattern.boundLists.containsKey(best.link.name())) {
       repeats.planBound(
           best.link,
@@ -144,6 +148,16 @@ final class MatchPlanner {
         .filter(best.link::proves)
         .forEach(builder::proven);
     return true;
+  }
+
+  private MatchPattern.@Nullable NamedPath pathCompletedBy(Link last) {
+    for (MatchPattern.NamedPath path : pattern.paths) {
+      if (path.links().contains(last.name())
+          && remaining.stream().noneMatch(link -> path.links().contains(link.name()))) {
+        return path;
+      }
+    }
+    return null;
   }
 
   private int merit(Walk walk) {
@@ -166,11 +180,9 @@ final class MatchPlanner {
           || !path.links().stream().allMatch(builder.scope::has)) {
         continue;
       }
-      Evaluator length = new Constant.Fixed(0L);
-      for (String link : path.links()) {
-        length = new Infix(BinaryOperator.ADD, length, repeats.lengthOf(link));
-      }
-      int whole = builder.project(Patterns.path(builder, path.start(), path.links()), path.name());
+      Evaluator length = repeats.lengthOf(path);
+
+int whole = builder.project(Patterns.path(builder, path.start(), path.links()), path.name());
       int lengthSlot = builder.project(length, "length(" + path.name() + ")");
       builder.scope.bind(path.name(), new Binding.Path(new Slot(whole), new Slot(lengthSlot)));
     }

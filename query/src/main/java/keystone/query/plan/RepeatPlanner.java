@@ -1,5 +1,7 @@
 package keystone.query.plan;
 
+import org.jspecify.annotations.Nullable;
+import java.util.HashSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -46,7 +48,7 @@ final class RepeatPlanner {
   }
 
   /** The number of edges in a link that has been planned. */
-  Evaluator lengthOf(String link) {
+private Evaluator lengthOf(String link) {
     return lengths.getOrDefault(link, new Constant.Fixed(1L));
   }
 
@@ -71,19 +73,57 @@ final class RepeatPlanner {
     Stride stride = strides.plan(builder, reversed, false);
     Repetition repetition = bind(link, reversed, strides.listNames());
     builder.add(
-        new RepeatStep(
-            repetition, first, stride, link.syntax() instanceof PathPattern.Relationship));
+        new RepeatStep(repetition, first, stride, isPrunable(link)));
     uniqueness.addTrail(repetition.trailSlot(), stride.edges());
   }
 
-  /** Plans a shortest path whose ends are both bound. */
-  void planShortest(Link link) {
+  /** Whether each repetition is one edge, which can be crossed both ways alike or only one way. */
+  private static boolean isPrunable(Link link) {
+    if (!(link.syntax() instanceof PathPattern.Group group)) {
+      return true;
+    }
+    if (group.body().links().size() > 1 || new Mentions().add(group).unrepeatable) {
+      return false;
+    }
+    PathPattern.Relationship edge = (PathPattern.Relationship) group.body().links().getFirst();
+    PathPattern.Node one = group.body().nodes().getFirst();
+    PathPattern.Node other = group.body().nodes().getLast();
+    Set<String> tested =
+        new Mentions().add(group.where()).add(edge.properties()).add(one.properties()).variables;
+    return edge.arrow() != PathPattern.Arrow.EITHER
+        || (Objects.equals(one.labels(), other.labels())
+            && Objects.equals(one.properties(), other.properties())
+            && !tested.contains(one.variable())
+            && !tested.contains(other.variable()));
+  }
+
+  /** The number of edges in a path whose links have been planned. */
+  Evaluator lengthOf(MatchPattern.NamedPath path) {
+    Evaluator length = new Constant.Fixed(0L);
+    for (String link : path.links()) {
+      length = new Infix(BinaryOperator.ADD, length, lengthOf(link));
+    }
+    return length;
+  }
+
+  /**
+   * Plans a shortest path whose ends are both bound.
+   *
+   * @param completed the named path whose last link to be planned this is, if there is one
+   */
+  void planShortest(Link link, MatchPattern.@Nullable NamedPath completed) {
     builder.confirm(link.left());
     builder.confirm(link.right());
 
     StridePlanner strides = new StridePlanner(builder.context, link, predicates);
     predicates.applyReady();
-    Set<String> own = strides.variables();
+    Set<String> own = new HashSet<>(strides.listNames());
+    if (completed != null) {
+      own.add(completed.name());
+    }
+    if (link.selector().form() == PathPattern.Selector.Form.PREFIX) {
+      strides.avoidEdgesOf(uniqueness);
+    }
     List<Predicates.Term> onWholePath =
         predicates.pending().stream()
             .filter(term -> !Collections.disjoint(term.mentions.variables, own))
@@ -105,7 +145,7 @@ final class RepeatPlanner {
           new OrderedPathsStep(
               repetition,
               new OrderedPathsStep.Strides(first, forward, backward),
-              conditions(link, onWholePath),
+              conditions(link, completed, onWholePath),
               selection(builder, selector)));
     }
     unwrapSingleEdge(builder, link);
@@ -116,14 +156,15 @@ final class RepeatPlanner {
   }
 
   /** The pipeline that tests a path of the link which has just been bound. */
-  private Pipeline conditions(Link link, List<Predicates.Term> terms) {
+  private Pipeline conditions(Link link, MatchPattern.@Nullable NamedPath completed, List<Predicates.Term> terms) {
     Builder inner = builder.nested(builder.scope.copy());
     unwrapSingleEdge(inner, link);
-    if (link.path() != null) {
-      Evaluator path = Patterns.path(inner, link.left(), List.of(link.name()));
-      inner.scope.bind(link.path(), new Binding.Path(path, lengthOf(link.name())));
+    if (completed != null) {
+      Evaluator path = Patterns.path(inner, completed.start(), completed.links());
+      inner.scope.bind(completed.name(), new Binding.Path(path, lengthOf(completed)));
     }
-    terms.forEach(term -> inner.filter(term.expression));
+
+terms.forEach(term -> inner.filter(term.expression));
     return inner.pipeline;
   }
 

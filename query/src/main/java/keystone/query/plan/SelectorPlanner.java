@@ -1,5 +1,6 @@
 package keystone.query.plan;
 
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -45,23 +46,25 @@ final class SelectorPlanner {
     if (pattern.links().size() == 1 && builder.context.uses(Optimisation.MEETING_SEARCHES)) {
       new MatchPlanner(builder, List.of(pattern), where).plan();
     } else {
-      listAll(builder, pattern, where, List.of(start, end));
+      keepShortest(builder, pattern, where, List.of(start, end));
     }
     after.forEach(builder::filter);
   }
 
-  /** Matches every path, sorts them by length, and keeps the first for each pair of ends. */
-  private static void listAll(
+  /**
+   * Matches the paths, sorts them by length, and keeps the first for each pair of ends. Of a link
+   * that is searched, it matches only the first paths for each match of the rest.
+   */
+  private static void keepShortest(
       Builder builder, PathPattern pattern, @Nullable Expression where, List<String> ends) {
     String path = Objects.requireNonNullElseGet(pattern.variable(), builder.context::hiddenName);
     Builder inner = builder.nested(builder.scope.copy());
-    new MatchPlanner(
-            inner,
-            List.of(
-                new PathPattern(path, PathPattern.Selector.ALL, pattern.nodes(), pattern.links())),
-            where)
-        .plan();
-    int length = inner.slotOf(((Binding.Path) inner.scope.get(path)).length(), path);
+    PathPattern named = new PathPattern(path, pattern.selector(), pattern.nodes(), pattern.links());
+    Clause.Match match = new Clause.Match(false, List.of(named), where);
+    BitSet searched = SearchedLinks.of(builder, named, where);
+    new MatchPlanner(inner, new MatchPattern(inner, List.of(match), searched::get)).plan();
+
+int length = inner.slotOf(((Binding.Path) inner.scope.get(path)).length(), path);
     inner.add(new SortStep(List.of(new SortStep.Key(length, false)), "length"));
     inner.add(
         new KeepShortestStep(

@@ -1,5 +1,6 @@
 package keystone.query.plan;
 
+import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,6 +40,7 @@ final class StridePlanner {
   private final List<Expression> onVertices = new ArrayList<>();
   private final String reached;
   private final List<Succession> successions = new ArrayList<>();
+private @Nullable Uniqueness avoided;
 
   StridePlanner(PlanContext context, Link link, Predicates predicates) {
     this.link = link;
@@ -72,16 +74,12 @@ final class StridePlanner {
     return names;
   }
 
-  /** The variables that it binds: its lists, and its path. */
-  Set<String> variables() {
-    Set<String> names = new HashSet<>(listNames());
-    if (link.path() != null) {
-      names.add(link.path());
-    }
-    return names;
+  /** Keeps its repetitions off the edges that the rest of its pattern has bound. */
+  void avoidEdgesOf(Uniqueness pattern) {
+    avoided = pattern;
   }
 
-  /** Whether each repetition but the first has to look at the edge before it. */
+/** Whether each repetition but the first has to look at the edge before it. */
   boolean comparesEdges() {
     return !successions.isEmpty();
   }
@@ -118,6 +116,9 @@ final class StridePlanner {
         Patterns.edgeNames(body).stream()
             .map(name -> ((Binding.Edge) inner.scope.get(name)).slots())
             .toList();
+    if (avoided != null) {
+      avoided.keepOff(inner, edges);
+    }
     List<Evaluator> crossed = edges.stream().map(EdgeSlots::value).toList();
     List<Evaluator> items = new ArrayList<>();
     items.add(

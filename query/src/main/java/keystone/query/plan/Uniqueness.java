@@ -71,11 +71,9 @@ final class Uniqueness {
   /** Takes in an edge that a scan has just bound, which has checked nothing. */
   void addScannedEdge(Link link, EdgeSlots edge) {
     for (EdgeSlots rival : rivalsOf(link, edge)) {
-      builder.add(
-          new FilterStep(
-              new Infix(BinaryOperator.NOT_EQUAL, new Slot(rival.id()), new Slot(edge.id())),
-              DETAILS));
-    }
+      builder.add(different(rival, edge));
+
+}
     addEdge(link, edge);
   }
 
@@ -105,13 +103,34 @@ final class Uniqueness {
     trails.add(added);
   }
 
-  private void keepApart(int one, int other) {
-    Evaluator disjoint =
-        Call.pure(List.of(new Slot(one), new Slot(other)), (v, _) -> Trail.disjoint(v[0], v[1]));
-    builder.add(new FilterStep(disjoint, DETAILS));
+  /** Drops the rows of a nested pipeline in which one of its edges is one that is bound so far. */
+  void keepOff(Builder inner, List<EdgeSlots> crossed) {
+    for (EdgeSlots edge : crossed) {
+      edges.values().stream()
+          .filter(edge::sharesTypeWith)
+          .forEach(rival -> inner.add(different(rival, edge)));
+      trails.stream()
+          .filter(trail -> trail.sharesTypeWith(edge))
+          .forEach(trail -> inner.add(disjoint(trail.trailSlot, edge.id())));
+    }
   }
 
-  /** Whether some property of one variable is less than the same property of the other. */
+  private void keepApart(int one, int other) {
+    builder.add(disjoint(one, other));
+  }
+
+  private static FilterStep disjoint(int one, int other) {
+    return new FilterStep(
+        Call.pure(List.of(new Slot(one), new Slot(other)), (v, _) -> Trail.disjoint(v[0], v[1])),
+        DETAILS);
+  }
+
+  private static FilterStep different(EdgeSlots one, EdgeSlots other) {
+    return new FilterStep(
+        new Infix(BinaryOperator.NOT_EQUAL, new Slot(one.id()), new Slot(other.id())), DETAILS);
+  }
+
+/** Whether some property of one variable is less than the same property of the other. */
   private boolean precedes(String one, String other) {
     for (Expression start : greater.keySet()) {
       if (start instanceof Expression.Property(Expression.Variable(var name), var key)

@@ -1,0 +1,65 @@
+package keystone.query;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.BeforeEach;
+import keystone.query.testing.MemoryDatabase;
+import static org.assertj.core.api.Assertions.assertThat;
+/** Searches end on a grid, whose paths are far too many to list. */
+final class PathSearchesTest {
+  private final MemoryDatabase database = new MemoryDatabase(1);
+
+  @BeforeEach
+  void loadAGrid() {
+    database.run("CREATE CONSTRAINT FOR (n:G) REQUIRE n.id IS UNIQUE");
+    database.run("UNWIND range(0, 143) AS i CREATE (:G {id: i})");
+    database.run(
+        """
+        MATCH (a:G) UNWIND [CASE WHEN a.id % 12 < 11 THEN a.id + 1 END, a.id + 12] AS k
+        MATCH (b:G {id: k}) CREATE (a)-[:R {ts: 5}]->(b)
+        """);
+    database.run(
+        """
+        MATCH (a:G {id: 0}), (z:G {id: 143})
+        CREATE (:Owner)-[:OWNS]->(a), (:Leaf)<-[:R]-(:Stem)-[:R]->(a), (z)-[:S]->()-[:S]->(:End)
+        """);
+    database.limitCheckpoints(200_000);
+    database.limitMemory(64 << 20);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "p = ANY SHORTEST (:Owner)-[:OWNS]->()-[:R]-+(:G {id: 143}); [23]",
+        "p = SHORTEST 3 (:Owner)-[:OWNS]->()-[:R]-+(:G {id: 1}); [2, 4, 6]",
+        "p = ANY SHORTEST (:Stem)-[:R]-()-[:R]-+(:G {id: 143}); [23]",
+        "p = ANY SHORTEST (:Stem)-[:R]-(:G)-[:R]-+(:Leaf); []",
+        "p = ANY SHORTEST (:Leaf)-[:R]-+()-[:S]-+(:End); [26]",
+        "ANY SHORTEST (p = (:Owner)-[:OWNS]->()-[:R]-+(:G {id: 1}) WHERE length(p) > 2); [4]",
+        "p = ANY SHORTEST (a:Stem)-[:R]-+(a); []",
+        "p = ANY SHORTEST (a:G {id: 0})-[:R]-+(a); [4]",
+        "p = SHORTEST 2 (:Stem)-[:R]-+(:Leaf); [1]"
+      })
+  void aSelectorEnds(String pattern, String lengths) {
+    assertThat(valueOf("MATCH " + pattern + " WITH length(p) AS n ORDER BY n RETURN collect(n)"))
+        .isEqualTo(lengths);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "-[t:R WHERE t.ts > 1]-+; 144",
+        " ((:G)-[:R]-(:G))+ ; 144",
+        " ((u)-[:R]->(v) WHERE v.id > u.id)+ ; 143"
+      })
+  void theDistinctEndsOfAGroupAreFoundOnce(String link, String count) {
+    assertThat(valueOf("MATCH (:G {id: 0})" + link + "(x:G) RETURN count(DISTINCT x)"))
+        .isEqualTo(count);
+  }
+
+  private String valueOf(String statement) {
+    return String.valueOf(database.run(statement).rows().getFirst().getFirst());
+  }
+}

@@ -1,0 +1,51 @@
+package keystone.query;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Random;
+import org.junit.jupiter.params.provider.ValueSource;
+import keystone.query.testing.MemoryDatabase;
+import static org.assertj.core.api.Assertions.assertThat;
+/** On small random graphs, a search gives what listing every path does. */
+final class SelectorsTest {
+  private static final List<String> SELECTORS =
+      List.of("ANY SHORTEST", "SHORTEST 3", "ALL SHORTEST", "SHORTEST 2 GROUPS", "SHORTEST 50");
+  private static final List<String> LINKS =
+      List.of(
+          "-[:R]-+", "-[:S]->*", "-[:R]->", "--", "-[:S]-+", "-[]-{2,5}", "-[:R|S]->{0,2}",
+          "-[WHERE true]-+", " (()-[:R]-()-[]->())+ ", " ((:A)-[:R]-())+ ", " ((:A)--(:A))+ ", " ((:A)-->())* ");
+  private static final List<String> NODES = List.of("()", "()", "(:A)", "({k: 1})", "(a)");
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void searchingAgreesWithListing(int seed) {
+    Random random = new Random(seed);
+    MemoryDatabase database = new MemoryDatabase(seed);
+    database.run("UNWIND range(0, 5) AS k CREATE (v {k: k}) WITH v WHERE k % 3 > 0 SET v:A");
+    for (int edge = 0; edge < 7; edge++) {
+      database.run(
+          "MATCH (a {k: %d}), (b {k: %d}) CREATE (a)-[:%s]->(b)"
+              .formatted(random.nextInt(6), random.nextInt(6), random.nextBoolean() ? "R" : "S"));
+    }
+    for (int i = 0; i < 60; i++) {
+      StringBuilder path = new StringBuilder("(a)");
+      for (int links = random.nextInt(3); links > 0; links--) {
+        path.append(any(LINKS, random)).append(any(NODES, random));
+      }
+      path.append(any(LINKS, random)).append("(b)");
+      String where = random.nextInt(4) == 0 ? " WHERE length(p) % 3 > 0" : "";
+      String selected =
+          "MATCH %s (p = %s%s) RETURN a.k, b.k, length(p)"
+              .formatted(any(SELECTORS, random), path, where);
+      for (String text : List.of(selected, "MATCH " + path + " RETURN DISTINCT a.k, b.k")) {
+        assertThat(database.run(text).rows())
+            .as(text)
+            .containsExactlyInAnyOrderElementsOf(database.run("CYPHER disable=all " + text).rows());
+      }
+    }
+  }
+
+  private static String any(List<String> choices, Random random) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}
