@@ -1,5 +1,6 @@
 package keystone.query;
 
+import keystone.query.execution.CreationStamps;
 import keystone.query.relational.FloatsMerged;
 import keystone.cypher.Optimisation;
 import keystone.query.plan.Plans;
@@ -90,7 +91,12 @@ Plan plan = chosen.under(graph.catalog()); if (statement.mode() == Mode.EXPLAIN)
           Map.of(), Explanation.of(plan, columns, null), null, plan.warnings(graph.catalog()));
     }
     checkGiven(plan.parameters(), parameters);
+    int stamp = CreationStamps.token(graph.catalog());
     plan = chosen.readyFor(graph);
+    if (statement.batches() && CreationStamps.token(graph.catalog()) != stamp) {
+      // Whatever is created after the statement's version must get a stamp.
+      graph.batches().startAgain();
+    }
 
     Profile profile = statement.mode() == Mode.PROFILE ? new Profile() : null;
     try (Execution execution = new Execution(graph, plan.constantCount(), profile)) {

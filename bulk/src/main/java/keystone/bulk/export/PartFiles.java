@@ -54,13 +54,13 @@ final class PartFiles {
     this.header = new ArrayList<>(ids);
   }
 
-  /** Writes a row, without its marks. The ids beyond the header's are ignored. */
+  /** Writes a row, without its hidden properties. The ids beyond the header's are ignored. */
   void write(PropertyMap properties, String... ids) throws IOException {
     int columnsBefore = header.size();
     @Nullable String[] row = new String[columnsBefore + properties.size()];
     System.arraycopy(ids, 0, row, 0, idColumns);
     for (int i = 0; i < properties.size(); i++) {
-      if (LabelMarks.isMark(catalog.properties().name(properties.keyAt(i)))) {
+      if (LabelMarks.isHidden(catalog.properties().name(properties.keyAt(i)))) {
         continue;
       }
       TypedText cell = TypedText.of(Objects.requireNonNull(properties.valueAt(i)));

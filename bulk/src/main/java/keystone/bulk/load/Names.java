@@ -1,5 +1,7 @@
 package keystone.bulk.load;
 
+import keystone.bulk.BulkException;
+import keystone.model.PropertyMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,6 +22,7 @@ final class Names {
   private final Map<String, Integer> labels = new ConcurrentHashMap<>();
   private final Map<String, Integer> marks = new ConcurrentHashMap<>();
   private final Catalog catalog;
+private final PropertyMap stamp;
 
   Names(ImportTarget target, Mapping mapping, Labels usedLabels) {
     this.target = target;
@@ -36,6 +39,26 @@ final class Names {
             usedLabels.names(),
             mapping.edges().stream().map(Layout.Edges::type).filter(t -> !t.isEmpty()).toList(),
             named);
+    int token = catalog.properties().token(LabelMarks.CREATION_STAMP);
+    stamp =
+        token == Catalog.UNKNOWN
+            ? PropertyMap.EMPTY
+            : PropertyMap.EMPTY.with(token, target.leaseIds(1));
+  }
+
+  /** The hidden properties of a new vertex with a key, besides its marks. */
+  PropertyMap creationStamp() {
+    return stamp;
+  }
+
+  /** Call it behind the fence. */
+  void requireStampsCurrent(Catalog fenced) {
+    if (stamp.size() == 0
+        && fenced.properties().token(LabelMarks.CREATION_STAMP) != Catalog.UNKNOWN) {
+      throw new BulkException(
+          "the database's first CALL { } IN TRANSACTIONS over stored vertices began during the"
+              + " import, and changed how vertices are written. Run the import again.");
+    }
   }
 
   int label(String name) {

@@ -1,5 +1,6 @@
 package keystone.proxy.transaction;
 
+import keystone.proxy.cluster.StaleSnapshot;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -57,6 +58,11 @@ final class ProxyBatches implements Batches {
         running = null;
       }
     });
+  }
+
+  @Override
+  public void startAgain() {
+    throw new StaleSnapshot(ErrorCode.CONFLICT, "The statement needs a later version");
   }
 
   @Override

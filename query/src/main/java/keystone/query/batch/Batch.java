@@ -1,5 +1,6 @@
 package keystone.query.batch;
 
+import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.function.IntToLongFunction;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -84,6 +85,16 @@ public final class Batch {
 
   public void set(int slot, Column column) {
     columns[slot] = column;
+  }
+
+  public Column[] columns(int[] slots) {
+    return Arrays.stream(slots).mapToObj(this::column).toArray(Column[]::new);
+  }
+
+  public void setEach(int[] slots, Column[] values) {
+    for (int i = 0; i < slots.length; i++) {
+      columns[slots[i]] = values[i];
+    }
   }
 
   /** Takes these slots from a batch of the same size. */

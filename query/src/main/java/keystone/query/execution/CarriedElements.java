@@ -32,45 +32,23 @@ public final class CarriedElements {
     this.execution = execution;
   }
 
-  /** Reads every element in the columns again, at any depth, in at most two rounds. */
-  public static void refresh(Execution execution, Column... columns) {
+  /**
+   * Reads every element in the columns again, at any depth, and returns the columns as they are to
+   * be used here. They have been {@linkplain CreationStamps#pack packed}.
+   */
+  public static Column[] refresh(Execution execution, Column... packed) {
+    Column[] columns = CreationStamps.unpack(execution, packed);
     CarriedElements found = new CarriedElements(execution);
-    for (Column column : columns) {
-      Object previous = null;
-      for (int row = 0; row < column.size(); row++) {
-        // A join repeats one list over many rows.
-        if (!Footprint.isShared(column.value(row), previous)) {
-          previous = column.value(row);
-          found.add(previous);
-        }
-      }
-    }
+    Vertices.forEach(
+        execution, columns, found.vertices::add, edge -> found.edges.put(edge.id(), edge));
     execution.entities().loadOrMarkDeleted(List.copyOf(found.vertices));
     if (!found.edges.isEmpty()) {
       found.readEdges();
     }
+    return columns;
   }
 
-  private void add(@Nullable Object value) {
-    execution.checkpointIfLarge(value);
-    switch (value) {
-      case VertexId vertex -> vertices.add(vertex);
-      case EdgeValue edge -> {
-        edges.put(edge.id(), edge);
-        vertices.add(edge.start());
-        vertices.add(edge.end());
-      }
-      case PathValue path -> {
-        vertices.addAll(path.vertices());
-        path.edges().forEach(this::add);
-      }
-      case List<?> list -> list.forEach(this::add);
-      case Map<?, ?> map -> map.values().forEach(this::add);
-      case null, default -> {}
-    }
-  }
-
-  private void readEdges() {
+private void readEdges() {
     VertexColumn starts = new VertexColumn(edges.size());
     VertexColumn ends = new VertexColumn(edges.size());
     edges.values().stream()

@@ -54,7 +54,8 @@ public final class Entities {
   // Stand-ins for new vertices that have yet to be given their keys.
   private final Set<VertexId> keyless = new HashSet<>();
   private final Set<VertexId> deletedVertices = new HashSet<>();
-  private final Map<Long, PropertyMap> changedEdges = new HashMap<>();
+  private final Map<VertexId, VertexId> predecessors = new HashMap<>();
+private final Map<Long, PropertyMap> changedEdges = new HashMap<>();
   private final Set<Long> deletedEdges = new HashSet<>();
 
   Entities(Execution execution) {
@@ -263,6 +264,18 @@ public final class Entities {
     createdRows.put(vertex, row);
   }
 
+  /** What stands for any vertex that had this one's key, and was deleted before the transaction. */
+  VertexId predecessorOf(VertexId vertex) {
+    return predecessors.computeIfAbsent(
+        vertex,
+        _ -> {
+          VertexId standIn = newStandIn(vertex.label());
+          deletedVertices.add(standIn);
+          replacements.standsFor(standIn, vertex);
+          return standIn;
+        });
+  }
+
   VertexId newKeyless(int label) {
     VertexId standIn = newStandIn(label);
     keyless.add(standIn);
@@ -311,7 +324,7 @@ public final class Entities {
     Tokens names = execution.catalog().properties();
     for (int i = 0; i < row.size(); i++) {
       String name = names.name(row.keyAt(i));
-      if (!LabelMarks.isMark(name)) {
+      if (!LabelMarks.isHidden(name)) {
         named.put(name, Objects.requireNonNull(row.valueAt(i)));
       }
     }

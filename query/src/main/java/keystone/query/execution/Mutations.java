@@ -1,5 +1,6 @@
 package keystone.query.execution;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -41,7 +42,9 @@ public final class Mutations {
   private final Map<VertexId, List<EdgeValue>> edgesOfKeyless = new HashMap<>();
   private final Set<VertexId> offeredKeys = new LinkedHashSet<>();
 
-  Mutations(Execution execution) {
+  private @Nullable Long stamp;
+
+Mutations(Execution execution) {
     this.execution = execution;
     this.entities = execution.entities();
     this.writes = execution.graph().writes();
@@ -96,8 +99,7 @@ public final class Mutations {
     entities.keyGiven(standIn, vertex);
     unique.forget(standIn);
     unique.creating(vertex);
-    writes.putVertex(vertex, row);
-    for (EdgeValue old : edges) {
+    writes.putVertex(vertex, stamped(row)); for (EdgeValue old : edges) {
       EdgeValue edge = replacements.edge(old, replacements.count());
       writes.addEdge(edge.start(), edge.type(), edge.end(), edge.id(), entities.row(edge));
       expired.note(edge, entities.row(edge));
@@ -108,11 +110,11 @@ public final class Mutations {
   public void createVertex(VertexId vertex, PropertyMap row) {
     int marks = 0;
     for (int i = 0; i < row.size(); i++) {
-      marks += isMark(row.keyAt(i)) ? 1 : 0;
+      marks += isHidden(row.keyAt(i)) ? 1 : 0;
     }
-    writes.putVertex(vertex, row);
-    unique.creating(vertex);
     boolean keyed = execution.catalog().key(vertex.label()) != null && !entities.isKeyless(vertex);
+    writes.putVertex(vertex, keyed ? stamped(row) : row);
+    unique.creating(vertex);
     count(Counter.NODES_CREATED, 1);
     count(Counter.LABELS_ADDED, marks + (vertex.label() == Catalog.UNLABELLED ? 0 : 1));
     count(Counter.PROPERTIES_SET, row.size() - marks + (keyed ? 1 : 0));
@@ -144,7 +146,7 @@ public final class Mutations {
     PropertyMap stored = withoutKey(vertex, patch, replace);
     count(Counter.PROPERTIES_SET, patch.size() - stored.size());
     if (replace || removesAny(stored)) {
-      stored = effective(entities.row(vertex), stored, property -> replace && !isMark(property));
+      stored = effective(entities.row(vertex), stored, property -> replace && !isHidden(property));
     }
     if (stored.size() == 0) {
       writes.noteLock();
@@ -264,8 +266,17 @@ PropertyMap before = entities.row(edge);
     return execution.catalog().properties().token(name);
   }
 
-  private boolean isMark(int property) {
-    return LabelMarks.isMark(execution.catalog().properties().name(property));
+  /** The row of a new vertex with a key. A statement's vertices share one stamp. */
+  private PropertyMap stamped(PropertyMap row) {
+    int token = CreationStamps.token(execution.catalog());
+    if (token == Catalog.UNKNOWN) {
+      return row;
+    }
+    stamp = stamp != null ? stamp : execution.graph().newId();
+    return row.with(token, stamp);
+  }
+
+  private boolean isHidden(int property) { return LabelMarks.isHidden(execution.catalog().properties().name(property));
   }
 
   private void count(Counter counter, long amount) {

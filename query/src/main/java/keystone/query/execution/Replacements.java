@@ -51,6 +51,10 @@ public final class Replacements {
 
   void keyReused(VertexId deleted, VertexId standIn) {
     reuses.computeIfAbsent(deleted, _ -> new TreeMap<>()).put(count++, standIn);
+    standsFor(standIn, deleted);
+  }
+
+  void standsFor(VertexId standIn, VertexId deleted) {
     originals.put(standIn, deleted);
   }
 
@@ -64,55 +68,17 @@ public final class Replacements {
       return;
     }
     for (int slot = 0; slot < batch.slotCount(); slot++) {
-      if (chosen.test(slot) && batch.has(slot) && Columns.longs(batch.column(slot)) == null) {
-        batch.set(slot, updated(batch.column(slot), since));
+      if (chosen.test(slot) && batch.has(slot)) {
+        batch.set(slot, Vertices.replaced(batch.column(slot), vertex -> vertex(vertex, since)));
       }
     }
-  }
-
-  private Column updated(Column column, int since) {
-    ColumnBuilder result = new ColumnBuilder(column.size());
-    Object previous = null;
-    Object current = null;
-    for (int row = 0; row < column.size(); row++) {
-      Object value = column.value(row);
-      // A join repeats one list over many rows.
-      current = Footprint.isShared(value, previous) ? current : updated(value, since);
-      previous = value;
-      result.add(current);
-    }
-    return result.build();
-  }
-
-  private @Nullable Object updated(@Nullable Object value, int since) {
-    return switch (value) {
-      case VertexId vertex -> vertex(vertex, since);
-      case EdgeValue edge -> edge(edge, since);
-      case PathValue path ->
-          new PathValue(
-              path.vertices().stream().map(vertex -> vertex(vertex, since)).toList(),
-              path.edges().stream().map(edge -> edge(edge, since)).toList());
-      case List<?> list ->
-          list.stream().<@Nullable Object>map(element -> updated(element, since)).toList();
-      case Map<?, ?> map -> {
-        Map<Object, @Nullable Object> copy = new LinkedHashMap<>();
-        map.forEach((key, entry) -> copy.put(key, updated(entry, since)));
-        yield copy;
-      }
-      case null, default -> value;
-    };
   }
 
   EdgeValue edge(EdgeValue edge, int since) {
-    return new EdgeValue(
-        edge.id(),
-        edge.type(),
-        vertex(edge.start(), since),
-        vertex(edge.end(), since),
-        edge.properties());
+    return Vertices.replaced(edge, end -> vertex(end, since));
   }
 
-  private VertexId vertex(VertexId vertex, int since) {
+private VertexId vertex(VertexId vertex, int since) {
     Replacement given = keyed.get(vertex);
     if (given != null) {
       return vertex(given.by, given.number);

@@ -16,6 +16,10 @@ public interface Batches {
   /** Runs the work in a new transaction, commits it, and returns the counters. */
   Map<Counter, Long> commit(Work work);
 
+  /** Has the statement run again from its start, at a new version. Only before the first batch. */
+
+void startAgain();
+
   /** The id of the transaction that {@link #commit} began last. */
   String lastTransactionId();
 

@@ -1,5 +1,9 @@
 package keystone.query.plan;
 
+import keystone.model.catalog.LabelMarks;
+import java.util.ArrayList;
+import keystone.cypher.ast.Expression;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +30,9 @@ final class BatchesPlanner {
   void plan(Clause.CallSubquery call, Clause.Batching batching, List<Clause> rest) {
     Map<String, Binding> variables = new LinkedHashMap<>(builder.scope.variables());
     List<Evaluator> carried = variables.values().stream().map(Binding::value).toList();
-    Constant size = builder.constant(batching.rows());
+    
+
+Constant size = builder.constant(batching.rows());
     InTransactionsStep.Call each =
         new InTransactionsStep.Call(
             eachBatch(call, variables),
@@ -45,7 +51,13 @@ final class BatchesPlanner {
           new PlannedStage(
               context, variables, stage -> new QueryPlanner(stage).plan(new Query.Single(rest)));
     }
-    builder.add(new InTransactionsStep(carried, each, after, slots));
+    InTransactionsStep step = new InTransactionsStep(carried, each, after, slots);
+    builder.add(step);
+    List<String> names = List.copyOf(variables.keySet());
+    if (step.carriedSlots()
+        .anyMatch(slot -> !context.isData(new Expression.Variable(names.get(slot))))) {
+      context.propertyToWrite(LabelMarks.CREATION_STAMP);
+    }
     for (int i = 0; i < slots.length; i++) {
       builder.scope.bind(columns.get(i), new Binding.Value(new Slot(slots[i])));
     }

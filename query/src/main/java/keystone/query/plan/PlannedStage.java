@@ -127,11 +127,10 @@ final class PlannedStage implements Stage {
     Sink entrance =
         rows -> {
           Batch own = new Batch(rows.size(), slotCount);
-          own.setAll(inputs, rows);
           try (Memory.Scope _ = execution.memory().enter()) {
-            CarriedElements.refresh(
-                execution, Arrays.stream(inputs).mapToObj(own::column).toArray(Column[]::new));
-            return steps.accept(own);
+            own.setEach(inputs, CarriedElements.refresh(execution, rows.columns(inputs)));
+
+return steps.accept(own);
           }
         };
     for (Batch rows : input) {

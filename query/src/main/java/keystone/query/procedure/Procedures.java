@@ -173,7 +173,7 @@ final class Procedures {
   private static List<List<?>> names(Tokens tokens) {
     return rows(
         tokens.names().stream()
-            .filter(name -> !name.isEmpty() && !LabelMarks.isMark(name))
+            .filter(name -> !name.isEmpty() && !LabelMarks.isHidden(name))
             .toList(),
         List::of);
   }

@@ -94,7 +94,7 @@ final class SchemaSurvey {
     group.count++;
     for (int i = 0; i < row.size(); i++) {
       String property = execution.catalog().properties().name(row.keyAt(i));
-      if (!LabelMarks.isMark(property)) {
+      if (!LabelMarks.isHidden(property)) {
         Seen seen = group.properties.computeIfAbsent(property, _ -> held(new Seen()));
         seen.count++;
         seen.types.add(typeOf(row.valueAt(i)));

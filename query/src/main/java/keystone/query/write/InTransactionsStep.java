@@ -1,5 +1,9 @@
 package keystone.query.write;
 
+import keystone.model.catalog.LabelMarks;
+import keystone.query.execution.CreationStamps;
+import java.util.function.IntPredicate;
+import keystone.model.catalog.Catalog;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -44,6 +48,7 @@ public final class InTransactionsStep implements Step {
   private final int[] outputs;
   private final int[] held;
   private final int[] passedOn;
+private final int[] returned;
 
   /**
    * What each batch does.
@@ -68,6 +73,10 @@ public final class InTransactionsStep implements Step {
     this.outputs = outputs;
     BitSet needed = after == null ? new BitSet() : after.needs();
     passedOn = needed.stream().toArray();
+    returned =
+        IntStream.range(variables.size(), variables.size() + call.columnCount)
+            .filter(needed::get)
+            .toArray();
     needed.or(call.stage.needs());
     held = needed.get(0, variables.size()).stream().toArray();
   }
@@ -86,12 +95,19 @@ demand.setOrdered(true);
       throw new KeystoneException(
           ErrorCode.ARGUMENT, "The size of a batch must be a positive integer");
     }
-    return new Run(execution, (int) Math.min(rows, Integer.MAX_VALUE), argument.slotCount(), next);
+    
+
+return new Run(execution, (int) Math.min(rows, Integer.MAX_VALUE), argument.slotCount(), next);
   }
 
   @Override
   public Description describe() {
     return new Description("TransactionApply", "", List.of(call.stage.pipeline()));
+  }
+
+  /** The slots of its own whose values go from one transaction to another. */
+  public IntStream carriedSlots() {
+    return IntStream.concat(Arrays.stream(held), Arrays.stream(returned));
   }
 
   /** For EXPLAIN, the steps of the clauses that follow. */
@@ -127,7 +143,8 @@ demand.setOrdered(true);
       Batch rows = new Batch(batch.size(), statusSlot + 1);
       for (int slot : held) {
         rows.set(slot, variables.get(slot).evaluate(batch, execution));
-      }
+ }
+ rows.setEach(held, CreationStamps.pack(execution, rows.columns(held)));
       for (int from = 0, to; from < rows.size(); from = to) {
         to = from + Math.min(rows.size() - from, size - input.size());
         input.add(rows.select(IntStream.range(from, to).toArray(), to - from));
@@ -201,7 +218,8 @@ demand.setOrdered(true);
       Batch joined = rows.select(sources, sources.length);
       for (int i = 0; i < call.columnCount; i++) {
         joined.set(variables.size() + i, result.column(i + 1));
-      }
+ }
+ joined.setEach(returned, CreationStamps.pack(execution, joined.columns(returned)));
       return joined;
     }
 

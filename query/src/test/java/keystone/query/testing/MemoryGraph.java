@@ -114,7 +114,9 @@ public final class MemoryGraph implements Graph, Management {
       }
 
       @Override
-      public String lastTransactionId() {
+public void startAgain() {}
+
+@Override public String lastTransactionId() {
         return "batch";
       }
 

@@ -1,0 +1,137 @@
+package keystone.query.execution;
+
+import keystone.model.catalog.LabelMarks;
+import keystone.query.batch.Batch;
+import keystone.model.column.Column;
+import keystone.model.read.ReadSpec;
+import java.util.List;
+import keystone.model.read.ReadInput;
+import java.util.Arrays;
+import keystone.model.column.VertexColumn;
+import java.util.Map;
+import java.util.LinkedHashSet;
+import org.jspecify.annotations.Nullable;
+import keystone.query.graph.Read;
+import keystone.model.read.Rows;
+import keystone.model.catalog.Catalog;
+import java.util.Set;
+import java.util.HashMap;
+import keystone.model.value.ElementIds;
+import keystone.model.VertexId;
+import static java.util.Objects.requireNonNull;
+import keystone.model.read.Projection;
+/**
+ * Keeps a variable on its vertex from one transaction of a statement to the next. A vertex value is
+ * only a label and a key, and in between anyone may delete the vertex and use its key again. So a
+ * value leaves a transaction with its vertex's {@link LabelMarks#CREATION_STAMP}, and is a deleted
+ * vertex in the next unless that has the same one.
+ *
+ * <p>Vertices get stamps only once the property has a name, which the first statement that needs
+ * them makes. One without a stamp is older than that, and so than any such statement's version.
+ */
+public final class CreationStamps {
+  private static final long NONE = -1;
+  private static final long DELETED = -2;
+
+  /** Starts the text of a value that has a stamp in it. No key has half of a surrogate pair. */
+  private static final String PACKED = String.valueOf(Character.MIN_LOW_SURROGATE);
+
+  private record Stamped(VertexId vertex, long stamp) {
+    VertexId packed() {
+      return stamp == NONE
+          ? vertex
+          : VertexId.of(vertex.label(), PACKED + stamp + " " + ElementIds.of(vertex));
+    }
+
+    static Stamped unpacked(VertexId value) {
+      String text = value.text();
+      if (text == null || !text.startsWith(PACKED)) {
+        return new Stamped(value, NONE);
+      }
+      int space = text.indexOf(' ');
+      return new Stamped(
+          requireNonNull(ElementIds.vertexOf(text.substring(space + 1))),
+          Long.parseLong(text, PACKED.length(), space, 10));
+    }
+  }
+
+  private CreationStamps() {}
+
+  /** The property's token, or {@link Catalog#UNKNOWN} while vertices get no stamps. */
+  public static int token(Catalog catalog) {
+    return catalog.properties().token(LabelMarks.CREATION_STAMP);
+  }
+
+  /** Makes values ready to leave this transaction, in at most one round for a batch of vertices. */
+  public static Column[] pack(Execution execution, Column... columns) {
+    Entities entities = execution.entities();
+    List<VertexId> keyed = keyedIn(execution, columns);
+    Map<VertexId, Long> stamps =
+        stampsOf(execution, keyed.stream().filter(vertex -> !entities.isDeleted(vertex)).toList());
+    Map<VertexId, VertexId> packed = new HashMap<>();
+    for (VertexId vertex : keyed) {
+      VertexId original = entities.replacements.original(vertex);
+      packed.put(vertex, new Stamped(original, stamps.getOrDefault(vertex, DELETED)).packed());
+    }
+    return replaced(columns, packed);
+  }
+
+  /** Gives values that were packed their meaning in this transaction, and loads their rows. */
+  static Column[] unpack(Execution execution, Column... columns) {
+    Entities entities = execution.entities();
+    int token = token(execution.catalog());
+    List<VertexId> keyed = keyedIn(execution, columns);
+    entities.loadOrMarkDeleted(
+        keyed.stream().map(value -> Stamped.unpacked(value).vertex).distinct().toList());
+    Map<VertexId, VertexId> unpacked = new HashMap<>();
+    for (VertexId value : keyed) {
+      Stamped was = Stamped.unpacked(value);
+      VertexId vertex = was.vertex;
+      boolean replaced =
+          !entities.isDeleted(vertex) && stampIn(entities.row(vertex).get(token)) != was.stamp;
+      unpacked.put(value, replaced ? entities.predecessorOf(vertex) : vertex);
+    }
+    return replaced(columns, unpacked);
+  }
+
+  private static List<VertexId> keyedIn(Execution execution, Column[] columns) {
+    Set<VertexId> all = new LinkedHashSet<>();
+    Vertices.forEach(execution, columns, all::add, _ -> {});
+    Catalog catalog = execution.catalog();
+    // A label whose key has been dropped since has none of its old vertices.
+    return all.stream()
+        .filter(vertex -> vertex.text() != null || catalog.key(vertex.label()) != null)
+        .toList();
+  }
+
+  private static Map<VertexId, Long> stampsOf(Execution execution, List<VertexId> vertices) {
+    int[] property = {token(execution.catalog())};
+    ReadSpec spec = new ReadSpec.Fetch(List.of(), new Projection(false, false, property, false, false));
+    Map<VertexId, Long> stamps = new HashMap<>();
+    for (int from = 0; from < vertices.size(); from += Batch.ROWS) {
+      List<VertexId> some = vertices.subList(from, Math.min(vertices.size(), from + Batch.ROWS));
+      try (Read read =
+          execution.open(spec, ReadInput.of(VertexColumn.of(some.toArray(VertexId[]::new))))) {
+        for (Rows rows = read.next(); rows != null; rows = read.next()) {
+          for (int row = 0; row < rows.groupCount(); row++) {
+            stamps.put(some.get(rows.input(row)), stampIn(rows.property(0).get(row)));
+          }
+        }
+      }
+    }
+    return stamps;
+  }
+
+  private static long stampIn(@Nullable Object property) {
+    return property instanceof Long stamp ? stamp : NONE;
+  }
+
+  private static Column[] replaced(Column[] columns, Map<VertexId, VertexId> replacements) {
+    replacements.entrySet().removeIf(entry -> entry.getKey().equals(entry.getValue()));
+    return replacements.isEmpty()
+        ? columns
+        : Arrays.stream(columns)
+            .map(column -> Vertices.replaced(column, old -> replacements.getOrDefault(old, old)))
+            .toArray(Column[]::new);
+  }
+}

@@ -1,0 +1,103 @@
+package keystone.query.execution;
+
+import keystone.query.batch.ColumnBuilder;
+import java.util.Map;
+import keystone.query.graph.Footprint;
+import keystone.model.VertexId;
+import keystone.model.value.EdgeValue;
+import org.jspecify.annotations.Nullable;
+import keystone.model.column.Column;
+import java.util.LinkedHashMap;
+import keystone.query.batch.Columns;
+import java.util.function.Consumer;
+import java.util.List;
+import keystone.model.value.PathValue;
+import java.util.function.UnaryOperator;
+/** Finds and replaces the vertices in values, at any depth. */
+final class Vertices {
+  private Vertices() {}
+
+  /** Visits each edge and each vertex, the ends of edges among them. */
+  static void forEach(
+      Execution execution, Column[] columns, Consumer<VertexId> vertices, Consumer<EdgeValue> edges) {
+    for (Column column : columns) {
+      Object previous = null;
+      for (int row = 0; Columns.longs(column) == null && row < column.size(); row++) {
+        // A join repeats one list over many rows.
+        if (!Footprint.isShared(column.value(row), previous)) {
+          previous = column.value(row);
+          visit(execution, previous, vertices, edges);
+        }
+      }
+    }
+  }
+
+  private static void visit(
+      Execution execution,
+      @Nullable Object value,
+      Consumer<VertexId> vertices,
+      Consumer<EdgeValue> edges) {
+    execution.checkpointIfLarge(value);
+    Consumer<@Nullable Object> part = each -> visit(execution, each, vertices, edges);
+    switch (value) {
+      case VertexId vertex -> vertices.accept(vertex);
+      case EdgeValue edge -> {
+        edges.accept(edge);
+        vertices.accept(edge.start());
+        vertices.accept(edge.end());
+      }
+      case PathValue path -> {
+        path.vertices().forEach(vertices);
+        path.edges().forEach(part);
+      }
+      case List<?> list -> list.forEach(part);
+      case Map<?, ?> map -> map.values().forEach(part);
+      case null, default -> {}
+    }
+  }
+
+  static Column replaced(Column column, UnaryOperator<VertexId> replacement) {
+    if (Columns.longs(column) != null) {
+      return column;
+    }
+    ColumnBuilder result = new ColumnBuilder(column.size());
+    Object previous = null;
+    Object current = null;
+    for (int row = 0; row < column.size(); row++) {
+      Object value = column.value(row);
+      current = Footprint.isShared(value, previous) ? current : replacedIn(value, replacement);
+      previous = value;
+      result.add(current);
+    }
+    return result.build();
+  }
+
+  static EdgeValue replaced(EdgeValue edge, UnaryOperator<VertexId> replacement) {
+    return new EdgeValue(
+        edge.id(),
+        edge.type(),
+        replacement.apply(edge.start()),
+        replacement.apply(edge.end()),
+        edge.properties());
+  }
+
+  private static @Nullable Object replacedIn(
+      @Nullable Object value, UnaryOperator<VertexId> replacement) {
+    return switch (value) {
+      case VertexId vertex -> replacement.apply(vertex);
+      case EdgeValue edge -> replaced(edge, replacement);
+      case PathValue path ->
+          new PathValue(
+              path.vertices().stream().map(replacement).toList(),
+              path.edges().stream().map(edge -> replaced(edge, replacement)).toList());
+      case List<?> list ->
+          list.stream().<@Nullable Object>map(element -> replacedIn(element, replacement)).toList();
+      case Map<?, ?> map -> {
+        Map<Object, @Nullable Object> copy = new LinkedHashMap<>();
+        map.forEach((key, entry) -> copy.put(key, replacedIn(entry, replacement)));
+        yield copy;
+      }
+      case null, default -> value;
+    };
+  }
+}

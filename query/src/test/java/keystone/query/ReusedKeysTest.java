@@ -1,0 +1,53 @@
+package keystone.query;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.BeforeEach;
+import keystone.query.testing.MemoryDatabase;
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+/** A batch tells a vertex that others have changed from a new one with its key. */
+final class ReusedKeysTest {
+  private static final String PURGE =
+      """
+      MATCH (s:Session) WITH s, [{it: s}] AS nested ORDER BY s.id
+      CALL (nested) { DELETE nested[0].it } IN TRANSACTIONS OF 1 ROW
+      """;
+
+  private final MemoryDatabase database = new MemoryDatabase(1);
+
+  @BeforeEach
+  void declareAKey() {
+    database.run("CREATE CONSTRAINT FOR (s:Session) REQUIRE s.id IS UNIQUE");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CREATE (:Session {id: 2})", "CREATE (s:Session) SET s.id = 2", "MERGE (:Session {id: 2})"})
+  void aNewVertexIsLeftAloneEvenIfItsRowIsTheSame(String creation) {
+    // The first round's vertices are older than stamps, and the second's have them.
+    for (int round = 0; round < 2; round++) {
+      purgeBeside("MATCH (s:Session {id: 2}) DELETE s", creation);
+      assertThat(database.run("MATCH (s:Session) DELETE s RETURN count(*)").rows())
+          .containsExactly(List.of(1L));
+    }
+  }
+
+  @Test
+  void oneThatWasOnlyRewrittenIsTheSameVertex() {
+    for (int round = 0; round < 2; round++) {
+      purgeBeside("MATCH (s:Session {id: 2}) SET s = {id: 2, other: true}");
+      assertThat(database.run("MATCH (s:Session) RETURN s").rows()).isEmpty();
+    }
+  }
+
+  private void purgeBeside(String... changes) {
+    database.run("CREATE (:Session {id: 1}), (:Session {id: 2})");
+    database.beforeEachBatch(number -> {
+      if (number == 2) {
+        List.of(changes).forEach(database::run);
+      }
+    });
+    database.run(PURGE);
+  }
+}
