@@ -88,7 +88,7 @@ public final class Evaluation implements Environment {
 
   @Override
   public long idOf(VertexId vertex) {
-    return ElementIds.id(vertex);
+    return ElementIds.id(vertex, 0);
   }
 
   @Override

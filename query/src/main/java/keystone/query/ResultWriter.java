@@ -134,7 +134,7 @@ final class ResultWriter implements Sink {
 
     VertexId named = entities.identified(vertex);
     return new ResultNode(
-        ElementIds.id(named),
+        execution.uncheckedIdOf(named),
         ElementIds.of(named),
         deleted ? List.of() : entities.labels(vertex),
         held(deleted ? Map.of() : entities.properties(vertex)));
@@ -148,9 +148,9 @@ final class ResultWriter implements Sink {
         edge.id(),
         ElementIds.ofEdge(edge.id()),
         execution.typeName(edge.type()),
-        ElementIds.id(start),
+        execution.uncheckedIdOf(start),
         ElementIds.of(start),
-        ElementIds.id(end),
+        execution.uncheckedIdOf(end),
         ElementIds.of(end),
         held(entities.isDeleted(edge) ? Map.of() : entities.properties(edge)));
   }

@@ -1,5 +1,6 @@
 package keystone.query;
 
+import keystone.model.catalog.Catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -53,7 +54,7 @@ final class IdsTest {
 
   @Test
   void whatIsNoVertexsIdFindsNothing() {
-    long one = ElementIds.id(account(1));
+    long one = idOf(1);
     for (Object id : List.of(one + 0.5, one + 1, -1L, 1L << 52, 1L << 60, "1", List.of(one))) {
       assertThat(rows("MATCH (n) WHERE id(n) = $x RETURN n", id)).as("%s", id).isEmpty();
     }
@@ -61,14 +62,30 @@ final class IdsTest {
   }
 
   @Test
-  void aStatementThatMeetsTwoVerticesWithOneIdFails() {
+  void aKeyWithAnothersPlacementHasAnIdOfItsOwn() {
     // An integer key that equals a string's stand-in has the same hash.
-    long twin = VertexHash.ofText("ann");
-    long id = ElementIds.id(account(twin));
-    assertThat(rows("MATCH (n) WHERE id(n) = $x RETURN n.id", id)).containsExactly(List.of("ann"));
+    rows("CREATE (:Account {id: $x})", VertexHash.ofText("ann"));
+    assertThat(rows("MATCH (a:Account) RETURN count(DISTINCT id(a)) = count(*)", 0))
+        .containsExactly(List.of(true));
+  }
+
+  @Test
+  void aHashedIdDependsOnTheSecret() {
+    VertexId vertex = VertexId.of(1, "ann");
+    assertThat(ElementIds.id(vertex, 1)).isNotEqualTo(ElementIds.id(vertex, 3));
+  }
+
+  @Test
+  void aStatementThatMeetsTwoVerticesWithOneIdFails() {
+    // Found by a search, with this database's secret of 0.
+    long first = -1940226117073890L;
+    long twin = -121825137098528L;
+    long id = idOf(twin);
+    rows("CREATE (:Account {id: $x})", first);
+    assertThat(rows("MATCH (n) WHERE id(n) = $x RETURN n.id", id)).containsExactly(List.of(first));
     rows("CREATE (:Account {id: $x})-[:HAS]->(:Note)", twin);
 
-    for (String statement :
+for (String statement :
         List.of(
             "MATCH (n) WHERE id(n) = $x RETURN n LIMIT 1",
             "MATCH (n:Account) WHERE id(n) IN [$x] DETACH DELETE n",
@@ -76,15 +93,16 @@ final class IdsTest {
             "MATCH (:Note) WITH 1 AS one MATCH (a:Account) RETURN count(DISTINCT id(a))")) {
       assertThatThrownBy(() -> rows(statement, id)).as(statement).hasMessageContaining("elementId");
     }
-    long other = ElementIds.id(account(-1));
+    long other = idOf(-1);
     assertThat(rows("MATCH (n) WHERE id(n) = $x RETURN n.id", other)).containsExactly(List.of(-1L));
   }
 
-  private VertexId account(long key) {
-    return VertexId.of(database.begin().catalog().labels().token("Account"), key);
+  private long idOf(long key) {
+    Catalog catalog = database.begin().catalog();
+    return ElementIds.id(VertexId.of(catalog.labels().token("Account"), key), catalog.idSecret());
   }
 
-  private List<List<@Nullable Object>> rows(String statement, Object x) {
+private List<List<@Nullable Object>> rows(String statement, Object x) {
     return database.run(statement, Map.of("x", x)).rows();
   }
 }

@@ -1,5 +1,9 @@
 package keystone.model.value;
 
+import java.nio.ByteBuffer;
+import keystone.model.Digests;
+import java.security.MessageDigest;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import keystone.model.VertexId;
@@ -20,19 +24,21 @@ public final class ElementIds {
   /**
    * A vertex's {@code id()}, which is below 2^53, so that a double holds it exactly. If the label
    * and an integer key fit in 52 bits, it is those, and is unique. Otherwise it is 2^52 plus 52
-   * bits of the vertex's hash, and another vertex may have it too.
+   * bits of a digest, which another vertex may have too, but only by chance.
+   *
+   * @param secret the catalog's, without which nobody can choose a key for its id
    */
-  public static long id(VertexId vertex) {
-    boolean fits =
-        vertex.text() == null
-            && vertex.key() >>> KEY_BITS == 0
-            && vertex.label() >>> LABEL_BITS == 0;
-    return fits
-        ? (long) vertex.label() << KEY_BITS | vertex.key()
-        : FIRST_HASHED | vertex.hash() >>> (Long.SIZE - KEY_BITS - LABEL_BITS);
+  public static long id(VertexId vertex, long secret) {
+    if (vertex.text() == null && vertex.key() >>> KEY_BITS == 0 && vertex.label() >>> LABEL_BITS == 0) {
+      return (long) vertex.label() << KEY_BITS | vertex.key();
+    }
+    MessageDigest digest = Digests.sha256();
+    digest.update(ByteBuffer.allocate(Long.BYTES).putLong(secret).array());
+    long bits = ByteBuffer.wrap(digest.digest(of(vertex).getBytes(UTF_8))).getLong();
+    return FIRST_HASHED | bits >>> (Long.SIZE - KEY_BITS - LABEL_BITS);
   }
 
-  /** Whether a number is among the ids that are made from hashes. */
+/** Whether a number is among the ids that are made from hashes. */
   public static boolean isHashed(long id) {
     return id >= FIRST_HASHED && id < 2 * FIRST_HASHED;
   }

@@ -297,9 +297,13 @@ public final class Execution implements Environment, AutoCloseable {
     return catalog().types().name(token);
   }
 
-  @Override
-  public long idOf(VertexId vertex) {
-    long id = ElementIds.id(vertex);
+  /** Its id, without the memory that it takes to notice another vertex with the same. */
+  public long uncheckedIdOf(VertexId vertex) {
+    return ElementIds.id(vertex, catalog().idSecret());
+  }
+
+  @Override public long idOf(VertexId vertex) {
+    long id = uncheckedIdOf(vertex);
     if (ElementIds.isHashed(id)) {
       if (hashedIds == null) {
         hashedIds = new HashedIds(reserve());

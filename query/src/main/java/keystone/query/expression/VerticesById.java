@@ -78,7 +78,7 @@ public record VerticesById(int label, Evaluator ids) implements Evaluator {
       for (Rows rows = read.next(); rows != null; rows = read.next()) {
         for (int row = 0; row < rows.size(); row++) {
           VertexId vertex = rows.vertices().get(row);
-          if (hashed.containsKey(ElementIds.id(vertex))) {
+          if (hashed.containsKey(execution.uncheckedIdOf(vertex))) {
             hashed.put(execution.idOf(vertex), vertex);
           }
         }
