@@ -1,5 +1,10 @@
 package keystone.cypher.parse;
 
+import keystone.model.Strings;
+import java.util.HexFormat;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.regex.MatchResult;
 import java.util.function.Function;
 import java.util.HashMap;
 import java.util.ArrayList;
@@ -24,6 +29,9 @@ import org.neo4j.cypher.internal.parser.v25.Cypher25Parser;
 
 /** What the converters of one statement share: positions, names, limits and each other. */
 final class Conversion {
+  /** In a quoted name: a backtick, two backslashes, which stay, or a Unicode escape. */
+  private static final Pattern ESCAPE = Pattern.compile("``|\\\\\\\\|\\\\u(\\p{XDigit}{4})");
+
   final Set<String> parameters = new LinkedHashSet<>();
   final Set<Expression> barePatterns = Collections.newSetFromMap(new IdentityHashMap<>());
 
@@ -142,11 +150,23 @@ final class Conversion {
     if (!text.startsWith("`")) {
       return text;
     }
-    String name = text.substring(1, text.length() - 1).replace("``", "`");
+    String name =
+        ESCAPE.matcher(text.substring(1, text.length() - 1)).replaceAll(Conversion::unescaped);
+    if (!Strings.isWellFormed(name)) {
+      throw invalid(context, "Invalid input: half of a surrogate pair in a name");
+    }
     if (name.indexOf('\0') >= 0) {
       throw invalid(context, "A name cannot contain a null character");
     }
     return name;
+  }
+
+  private static String unescaped(MatchResult escape) {
+    String digits = escape.group(1);
+    return Matcher.quoteReplacement(
+        digits == null
+            ? escape.group().replace("``", "`")
+            : Character.toString(HexFormat.fromHexDigits(digits)));
   }
 
   /** The name of a label, an edge type or a stored property, which cannot be empty. */

@@ -14,16 +14,13 @@ import keystone.query.batch.Batch;
  */
 public interface Stage {
 
-  /** A stage within one run of a statement. */
-  interface Run {
-    /** Runs in the current transaction, over all of these rows as one stream. */
-    void over(List<Batch> input, Sink output);
-  }
+  
 
-  /** The slots of its input that it reads. */
+/** The slots of its input that it reads. */
   BitSet needs();
 
-  Run open(Execution execution);
+  /** Runs in the current transaction, over all of these rows as one stream. */
+  void run(Execution execution, List<Batch> input, Sink output);
 
   /** For EXPLAIN, its steps under the catalog that the statement was planned with. */
   Pipeline pipeline();

@@ -1,5 +1,6 @@
 package keystone.query.plan;
 
+import java.util.Objects;
 import keystone.query.path.OrderedPathsStep;
 import keystone.query.read.ScanStep;
 import keystone.query.read.ExpandStep;
@@ -159,6 +160,12 @@ final PlanContext context;
       return source.get(variable);
     }
     Evaluator value = new ExpressionCompiler(this, source).compile(expression);
+    if (context.writes && !(value instanceof Slot) && Failures.mayFail(expression)) {
+      // Its failure undoes the statement's writes, so it is worked out even if nothing reads it.
+      int slot = project(value, name);
+      ((ProjectStep) Objects.requireNonNull(pipeline.lastStep())).keep(slot);
+      return new Binding.Value(value instanceof Constant ? value : new Slot(slot));
+    }
     return new Binding.Value(value instanceof Constant ? value : new Slot(slotOf(value, name)));
   }
 

@@ -8,6 +8,11 @@ import keystone.cypher.ast.Expressions;
 final class Failures {
   private Failures() {}
 
+  /** Whether it computes anything that can fail. */
+  static boolean mayFail(Expression expression) {
+    return Expressions.contains(expression, part -> !isTotal(part));
+  }
+
   /** Whether it computes something that can fail from a variable that passes the test. */
   static boolean mayFailOn(Expression expression, Predicate<String> variables) {
     return isTotal(expression)
@@ -18,7 +23,7 @@ final class Failures {
   /** Whether this node gives a value for all operands of the types that the checker allows. */
   private static boolean isTotal(Expression expression) {
     return switch (expression) {
-      case Expression.Variable _,
+      case Expression.Literal _, Expression.Parameter _, Expression.Variable _,
           Expression.Property(Expression.Variable _, _),
           Expression.ListLiteral _,
           Expression.MapLiteral _,

@@ -59,7 +59,9 @@ final class PlanContext {
   /** Whether a vertex may be deleted, by it or between its batches, once a clause has bound it. */
   final boolean mayMeetDeleted;
 
-  /** Whether it neither writes nor calls a procedure. */
+  final boolean writes;
+
+/** Whether it neither writes nor calls a procedure. */
   final boolean onlyReads;
 
   private final Set<Optimisation> disabled;
@@ -81,6 +83,7 @@ final class PlanContext {
     this.mayMeetDeleted = statement.writes() || statement.batches();
     this.parameters = statement.parameters().stream().sorted().toList();
     this.constantCount = parameters.size();
+this.writes = statement.writes();
 this.onlyReads = !statement.writes() && Mentions.of(source.query).procedures.isEmpty();
     this.deleteIsOnlyWrite =
         source.query instanceof Query.Single(var clauses) && deleteIsOnlyWrite(clauses);

@@ -75,25 +75,14 @@ final class PlannedStage implements Stage {
   }
 
   @Override
-  public Run open(Execution execution) {
-    Constants outer = execution.constants();
-    return new Run() {
-      private @Nullable Plan plan;
-      private Constants constants = outer;
-
-      @Override
-      public void over(List<Batch> input, Sink output) {
-        Plan now = planFor(execution);
-        if (!now.equals(plan)) {
-          plan = now;
-          constants = outer.extended(inheritedConstants, now.constantCount());
-        }
-        execution.withConstants(constants, () -> run(now, execution, input, output));
-      }
-    };
+  public void run(Execution execution, List<Batch> input, Sink output) {
+    Plan plan = planFor(execution);
+    // Each transaction has its own, since one may be the time at which it began.
+    Constants constants = execution.constants().extended(inheritedConstants, plan.constantCount());
+    execution.withConstants(constants, () -> run(plan, execution, input, output));
   }
 
-  /** The statement has been planned once, so a refusal now is no fault of a batch's rows. */
+/** The statement has been planned once, so a refusal now is no fault of a batch's rows. */
   private Plan planFor(Execution execution) {
     try {
       plans.under(execution.catalog());

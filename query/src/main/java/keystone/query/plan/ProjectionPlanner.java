@@ -99,14 +99,14 @@ final class ProjectionPlanner {
 builder.markOrdered();
   }
 
-  /** A SKIP or a LIMIT, which is worked out once for the whole statement. */
-  private Constant count(@Nullable Expression expression, long otherwise) {
+  /** A SKIP or a LIMIT. It is worked out once, unless each run of a subquery may give another. */
+private Evaluator count(@Nullable Expression expression, long otherwise) {
     if (expression == null) {
       return new Constant.Fixed(otherwise);
     }
     if (Mentions.of(expression).subquery) {
       throw builder.context.positions.unsupported(expression, "A subquery in SKIP or LIMIT");
     }
-    return builder.constant(expression);
+    return builder.isNested() && Mentions.of(expression).unrepeatable ? builder.compile(expression) : builder.constant(expression);
   }
 }

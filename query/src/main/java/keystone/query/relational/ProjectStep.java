@@ -22,7 +22,9 @@ public final class ProjectStep extends StreamingStep {
   // Each is one item, or several that can run side by side.
   private final List<List<Item>> groups = new ArrayList<>();
 
-  private record Item(int slot, Evaluator value, String name) {
+  private final BitSet kept = new BitSet();
+
+private record Item(int slot, Evaluator value, String name) {
     void fill(Batch batch, Execution execution) {
       batch.set(slot, value.evaluate(batch, execution));
     }
@@ -33,8 +35,14 @@ public final class ProjectStep extends StreamingStep {
     items.add(new Item(slot, value, name));
   }
 
+  /** Has a slot filled even if nothing reads it. */
+  public void keep(int slot) {
+    kept.set(slot);
+  }
+
   @Override
   public void require(Demand demand) {
+    kept.stream().forEach(demand::use);
     groups.clear();
     // The latest group of subqueries, and the slots that are read from its start to here.
     List<Item> subqueries = new ArrayList<>();

@@ -1,5 +1,9 @@
 package keystone.query.relational;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
+import keystone.query.execution.Evaluator;
+import keystone.model.column.Column;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.query.batch.Batch;
@@ -11,10 +15,11 @@ import keystone.query.expression.Constant;
 
 /** SKIP and LIMIT, for each origin by itself. */
 public final class SliceStep implements Step {
-  private final Constant skip;
-  private final Constant limit;
+  private final Evaluator skip;
+  private final Evaluator limit;
 
-  public SliceStep(Constant skip, Constant limit) {
+  /** Takes expressions without variables. */
+  public SliceStep(Evaluator skip, Evaluator limit) {
     this.skip = skip;
     this.limit = limit;
   }
@@ -22,28 +27,41 @@ public final class SliceStep implements Step {
   @Override
   public void require(Demand demand) {
     demand.consumeAll(Demand.Duplicates.KEPT);
-demand.setOrdered(true);
-    demand.keepOnly(new Demand.FirstRows(this::end, Demand.FirstRows.ANY_ORDER, false));
+    demand.setOrdered(true);
+    if (skip instanceof Constant first && limit instanceof Constant count) {
+      demand.keepOnly(
+          new Demand.FirstRows(
+              execution -> end(first.value(execution), count.value(execution)),
+              Demand.FirstRows.ANY_ORDER,
+              false));
+    }
+    skip.require(demand);
+    limit.require(demand);
   }
 
   @Override
   public Sink open(Execution execution, Batch argument, Sink next) {
-    long start = rowCount(skip, "SKIP", execution);
-    long end = end(execution);
+    Column skips = skip.evaluate(argument, execution);
+    Column limits = limit.evaluate(argument, execution);
+    long[] starts = new long[argument.size()];
+    long[] ends = new long[argument.size()];
+    Arrays.setAll(starts, origin -> rowCount(skips.value(origin), "SKIP"));
+    Arrays.setAll(ends, origin -> end(skips.value(origin), limits.value(origin)));
     long[] seen = new long[argument.size()];
     return new Sink() {
-      private int unfinished = end == 0 ? 0 : seen.length;
+      private long unfinished = Arrays.stream(ends).filter(end -> end > 0).count();
 
-      @Override
+@Override
       public boolean accept(Batch batch) {
         int[] rows = new int[batch.size()];
         int count = 0;
         for (int row = 0; row < batch.size() && unfinished > 0; row++) {
-          long position = seen[batch.origin(row)]++;
-          if (position >= start && position < end) {
+          int origin = batch.origin(row);
+          long position = seen[origin]++;
+          if (position >= starts[origin] && position < ends[origin]) {
             rows[count++] = row;
           }
-          unfinished -= position == end - 1 ? 1 : 0;
+          unfinished -= position == ends[origin] - 1 ? 1 : 0;
         }
         return (count == 0 || next.accept(batch.keep(rows, count))) && unfinished > 0;
       }
@@ -55,14 +73,14 @@ demand.setOrdered(true);
     };
   }
 
-  private long end(Execution execution) {
-    long start = rowCount(skip, "SKIP", execution);
-    return start + Math.min(rowCount(limit, "LIMIT", execution), Long.MAX_VALUE - start);
+  private static long end(@Nullable Object skip, @Nullable Object limit) {
+    long start = rowCount(skip, "SKIP");
+    return start + Math.min(rowCount(limit, "LIMIT"), Long.MAX_VALUE - start);
   }
 
-  private static long rowCount(Constant count, String clause, Execution execution) {
-    Object value = count.value(execution);
-    if (value instanceof Long rows && rows >= 0) {
+  private static long rowCount(@Nullable Object value, String clause) {
+
+if (value instanceof Long rows && rows >= 0) {
       return rows;
     }
     throw new KeystoneException(

@@ -118,7 +118,6 @@ return new Run(execution, (int) Math.min(rows, Integer.MAX_VALUE), argument.slot
   private final class Run implements Sink {
     private final Execution execution;
     private final Batches batches;
-    private final Stage.Run eachBatch;
     private final int size;
     private final int outerSlotCount;
     private final Sink next;
@@ -131,7 +130,6 @@ return new Run(execution, (int) Math.min(rows, Integer.MAX_VALUE), argument.slot
     Run(Execution execution, int size, int outerSlotCount, Sink next) {
       this.execution = execution;
       this.batches = execution.batches();
-      this.eachBatch = call.stage.open(execution);
       this.size = size;
       this.outerSlotCount = outerSlotCount;
       this.next = next;
@@ -163,9 +161,9 @@ return new Run(execution, (int) Math.min(rows, Integer.MAX_VALUE), argument.slot
         memory.resize(output.sizeBytes());
       }
       if (after != null) {
-        Stage.Run rest = after.open(execution);
+        Stage rest = after;
         List<Batch> rows = output.size() == 0 ? List.of() : List.of(output.take());
-        batches.readLatest(graph -> execution.within(graph, () -> rest.over(rows, this::passOn)));
+        batches.readLatest(graph -> execution.within(graph, () -> rest.run(execution, rows, this::passOn)));
       }
       memory.release();
       next.finish();
@@ -208,7 +206,7 @@ return new Run(execution, (int) Math.min(rows, Integer.MAX_VALUE), argument.slot
       numbered.set(
           variables.size(),
           new ValueColumn(LongStream.range(0, rows.size()).toArray(), rows.size()));
-      eachBatch.over(List.of(numbered), result -> after == null || results.add(join(rows, result)));
+      call.stage.run(execution,List.of(numbered), result -> after == null || results.add(join(rows, result)));
     }
 
     private Batch join(Batch rows, Batch result) {

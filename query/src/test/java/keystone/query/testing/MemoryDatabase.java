@@ -1,5 +1,6 @@
 package keystone.query.testing;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,7 +29,8 @@ public final class MemoryDatabase {
   long memoryBytes = 1L << 30;
   long mostCheckpoints = Long.MAX_VALUE;
 
-  IntConsumer beforeBatch = _ -> {};
+  Duration elapsed = Duration.ZERO;
+IntConsumer beforeBatch = _ -> {};
 
   private final QueryEngine engine = new QueryEngine();
   private final Random random;
@@ -46,6 +48,11 @@ public final class MemoryDatabase {
   /** Makes a transaction time out at this checkpoint. */
   public void limitCheckpoints(long most) {
     mostCheckpoints = most;
+  }
+
+  /** Moves the clock of the transactions that begin from now on. */
+  public void pass(Duration time) {
+    elapsed = elapsed.plus(time);
   }
 
   /** Has something happen before each batch of a statement, which is given its number from 1. */

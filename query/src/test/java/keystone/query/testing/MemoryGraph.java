@@ -31,6 +31,7 @@ public final class MemoryGraph implements Graph, Management {
 
   private final MemoryDatabase database;
   private final StoredGraph snapshot;
+private final Instant start;
   private final Random random;
   private final WriteSet writes = new WriteSet();
   private final List<ReadSpec> reads = new ArrayList<>();
@@ -44,6 +45,7 @@ public final class MemoryGraph implements Graph, Management {
   MemoryGraph(MemoryDatabase database, StoredGraph snapshot, Random random) {
     this.database = database;
     this.snapshot = snapshot;
+this.start = NOW.plus(database.elapsed);
     this.random = random;
   }
 
@@ -183,19 +185,13 @@ public void startAgain() {}
   }
 
   @Override
-  public Instant transactionTime() {
-    return NOW;
-  }
+  public Instant transactionTime() { return start; }
 
   @Override
-  public Instant statementTime() {
-    return NOW;
-  }
+  public Instant statementTime() { return start; }
 
   @Override
-  public Instant realTime() {
-    return NOW;
-  }
+  public Instant realTime() { return start; }
 
   @Override
   public RandomGenerator random() {
