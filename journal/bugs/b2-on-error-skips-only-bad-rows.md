@@ -15,6 +15,9 @@ somebody decides otherwise. `LimitExceeded` has both kinds under one code: a str
 converted where a batch's work ends. A dropped constraint no longer fails a batch at all, since it is
 [planned again](a6-plans-follow-the-catalog.md).
 
+A statement's later batches are also work under way. They wait for their team's quota and are not refused, and a proxy that is stopping
+lets them run until 5 s before its end, which leaves time to report the count (`LaterBatchesTest`).
+
 **Cost.** A statement that used to run to its end through an outage now stops, and says how many batches committed.
 
 **Tests.** `FailedBatchesTest`. Nine of its ten codes, and the overflow, failed before the fix.
