@@ -1,11 +1,13 @@
 package keystone.bulk;
 
-import org.junit.jupiter.api.Test;
-import keystone.model.catalog.LabelMarks;
-import java.io.IOException;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.List;
+import keystone.model.catalog.LabelMarks;
+import org.junit.jupiter.api.Test;
+
 /** An imported vertex must be told from an earlier one with its key, as a created one is. */
 class StampedImportTest extends ImportFixture {
   @Test

@@ -32,6 +32,14 @@ public record CheckedStatement(
     Set<Optimisation> more = EnumSet.of(optimisation);
     more.addAll(disabled);
     return new CheckedStatement(
-        mode, more, statement, parameters, nameParameters, writes, batches, expandedSize, positions);
+        mode,
+        more,
+        statement,
+        parameters,
+        nameParameters,
+        writes,
+        batches,
+        expandedSize,
+        positions);
   }
 }

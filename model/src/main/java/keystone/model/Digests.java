@@ -2,6 +2,7 @@ package keystone.model;
 
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+
 /** Digests that stand for values. */
 public final class Digests {
   private Digests() {}

@@ -1,20 +1,18 @@
 package keystone.query;
 
-import keystone.query.execution.CreationStamps;
-import keystone.query.relational.FloatsMerged;
-import keystone.cypher.Optimisation;
-import keystone.query.plan.Plans;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import keystone.cypher.CheckedStatement;
 import keystone.cypher.Mode;
+import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Query;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Editions;
 import keystone.query.batch.Batch;
+import keystone.query.execution.CreationStamps;
 import keystone.query.execution.Execution;
 import keystone.query.execution.Profile;
 import keystone.query.graph.Graph;
@@ -22,6 +20,7 @@ import keystone.query.plan.Explanation;
 import keystone.query.plan.Plan;
 import keystone.query.plan.Plans;
 import keystone.query.plan.Purpose;
+import keystone.query.relational.FloatsMerged;
 import keystone.query.result.RowSink;
 import keystone.query.result.Summary;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +34,7 @@ final class QueryStatement implements PreparedStatement {
   private final Purpose purpose;
   private final int sizeBytes;
   private final Plans plans;
-private final Plans unmerged;
+  private final Plans unmerged;
 
   QueryStatement(
       CheckedStatement statement, Query query, Catalog catalog, Editions editions, int sizeBytes) {
@@ -44,7 +43,7 @@ private final Plans unmerged;
     this.columns = query.columns();
     this.purpose = Purpose.of(statement, query);
     this.plans = Plans.of(statement, query, editions);
-this.unmerged = Plans.of(statement.without(Optimisation.MERGED_ROWS), query, editions);
+    this.unmerged = Plans.of(statement.without(Optimisation.MERGED_ROWS), query, editions);
     try {
       plans.under(catalog);
     } catch (KeystoneException e) {
@@ -83,10 +82,23 @@ this.unmerged = Plans.of(statement.without(Optimisation.MERGED_ROWS), query, edi
   @Override
   public Summary run(
       Graph graph, Map<String, ? extends @Nullable Object> parameters, RowSink sink) {
-    try { try { return run(plans, graph, parameters, sink); } catch (FloatsMerged _) { return run(unmerged, graph, parameters, sink); } } catch (ArithmeticException e) { throw Execution.overflow(e); } catch (StackOverflowError tooDeep) { throw tooComplex(); } }
+    try {
+      try {
+        return run(plans, graph, parameters, sink);
+      } catch (FloatsMerged _) {
+        return run(unmerged, graph, parameters, sink);
+      }
+    } catch (ArithmeticException e) {
+      throw Execution.overflow(e);
+    } catch (StackOverflowError tooDeep) {
+      throw tooComplex();
+    }
+  }
 
-private Summary run(Plans chosen,Graph graph, Map<String, ? extends @Nullable Object> parameters, RowSink sink) {
-Plan plan = chosen.under(graph.catalog()); if (statement.mode() == Mode.EXPLAIN) {
+  private Summary run(
+      Plans chosen, Graph graph, Map<String, ? extends @Nullable Object> parameters, RowSink sink) {
+    Plan plan = chosen.under(graph.catalog());
+    if (statement.mode() == Mode.EXPLAIN) {
       return new Summary(
           Map.of(), Explanation.of(plan, columns, null), null, plan.warnings(graph.catalog()));
     }

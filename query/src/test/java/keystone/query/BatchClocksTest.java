@@ -1,10 +1,12 @@
 package keystone.query;
 
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import java.time.Duration;
-import keystone.query.testing.MemoryDatabase;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import keystone.query.testing.MemoryDatabase;
+import org.junit.jupiter.api.Test;
+
 /** Each batch is a transaction, with a time of its own. */
 final class BatchClocksTest {
   @Test

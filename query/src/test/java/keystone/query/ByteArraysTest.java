@@ -1,11 +1,13 @@
 package keystone.query;
 
-import keystone.query.testing.MemoryDatabase;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Map;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import keystone.query.testing.MemoryDatabase;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Where a list is wanted, a byte array is one of integers, as in Neo4j. */
 final class ByteArraysTest {
   @ParameterizedTest
@@ -18,7 +20,8 @@ final class ByteArraysTest {
         "COLLECT { UNWIND $b AS x RETURN x } = [1, 2, -3]"
       })
   void itIsAList(String test) {
-    assertThat(new MemoryDatabase(1).run("RETURN " + test, Map.of("b", new byte[] {1, 2, -3})).rows())
+    assertThat(
+            new MemoryDatabase(1).run("RETURN " + test, Map.of("b", new byte[] {1, 2, -3})).rows())
         .containsExactly(List.of(true));
   }
 }

@@ -1,6 +1,5 @@
 package keystone.query;
 
-import keystone.model.catalog.Catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import keystone.model.VertexHash;
 import keystone.model.VertexId;
+import keystone.model.catalog.Catalog;
 import keystone.model.value.ElementIds;
 import keystone.query.result.ResultRelationship;
 import keystone.query.testing.MemoryDatabase;
@@ -85,7 +85,7 @@ final class IdsTest {
     assertThat(rows("MATCH (n) WHERE id(n) = $x RETURN n.id", id)).containsExactly(List.of(first));
     rows("CREATE (:Account {id: $x})-[:HAS]->(:Note)", twin);
 
-for (String statement :
+    for (String statement :
         List.of(
             "MATCH (n) WHERE id(n) = $x RETURN n LIMIT 1",
             "MATCH (n:Account) WHERE id(n) IN [$x] DETACH DELETE n",
@@ -102,7 +102,7 @@ for (String statement :
     return ElementIds.id(VertexId.of(catalog.labels().token("Account"), key), catalog.idSecret());
   }
 
-private List<List<@Nullable Object>> rows(String statement, Object x) {
+  private List<List<@Nullable Object>> rows(String statement, Object x) {
     return database.run(statement, Map.of("x", x)).rows();
   }
 }

@@ -1,11 +1,15 @@
 package keystone.query;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import keystone.query.testing.MemoryDatabase;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.BeforeEach;
-import keystone.query.testing.MemoryDatabase;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** Searches end on a grid, whose paths are far too many to list. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class PathSearchesTest {
   private final MemoryDatabase database = new MemoryDatabase(1);
 

@@ -1,12 +1,14 @@
 package keystone.query;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.BeforeEach;
-import keystone.query.testing.MemoryDatabase;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import keystone.query.testing.MemoryDatabase;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** A batch tells a vertex that others have changed from a new one with its key. */
 final class ReusedKeysTest {
   private static final String PURGE =
@@ -23,7 +25,12 @@ final class ReusedKeysTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"CREATE (:Session {id: 2})", "CREATE (s:Session) SET s.id = 2", "MERGE (:Session {id: 2})"})
+  @ValueSource(
+      strings = {
+        "CREATE (:Session {id: 2})",
+        "CREATE (s:Session) SET s.id = 2",
+        "MERGE (:Session {id: 2})"
+      })
   void aNewVertexIsLeftAloneEvenIfItsRowIsTheSame(String creation) {
     // The first round's vertices are older than stamps, and the second's have them.
     for (int round = 0; round < 2; round++) {

@@ -1,13 +1,15 @@
 package keystone.query;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.params.ParameterizedTest;
+import java.util.List;
 import keystone.query.testing.MemoryDatabase;
 import org.jspecify.annotations.Nullable;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Rows keep the order that a clause gave them, even when they are far more than one batch. */
 final class RowOrderTest {
   private static final MemoryDatabase DATABASE = new MemoryDatabase(1);
@@ -34,7 +36,9 @@ final class RowOrderTest {
       })
   void manyResultsComeRowByRow(String clause) {
     List<List<@Nullable Object>> rows =
-        DATABASE.run("UNWIND [8, 1, 7, 2, 6, 3, 5, 4] AS id " + clause + " RETURN id, n.hub").rows();
+        DATABASE
+            .run("UNWIND [8, 1, 7, 2, 6, 3, 5, 4] AS id " + clause + " RETURN id, n.hub")
+            .rows();
     List<@Nullable Object> runs = new ArrayList<>();
     for (int i = 0; i < rows.size(); i++) {
       if (i == 0 || !rows.get(i).equals(rows.get(i - 1))) {

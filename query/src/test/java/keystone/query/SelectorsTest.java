@@ -1,19 +1,31 @@
 package keystone.query;
 
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
-import org.junit.jupiter.params.provider.ValueSource;
-import keystone.query.testing.MemoryDatabase;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Random;
+import keystone.query.testing.MemoryDatabase;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** On small random graphs, a search gives what listing every path does. */
 final class SelectorsTest {
   private static final List<String> SELECTORS =
       List.of("ANY SHORTEST", "SHORTEST 3", "ALL SHORTEST", "SHORTEST 2 GROUPS", "SHORTEST 50");
   private static final List<String> LINKS =
       List.of(
-          "-[:R]-+", "-[:S]->*", "-[:R]->", "--", "-[:S]-+", "-[]-{2,5}", "-[:R|S]->{0,2}",
-          "-[WHERE true]-+", " (()-[:R]-()-[]->())+ ", " ((:A)-[:R]-())+ ", " ((:A)--(:A))+ ", " ((:A)-->())* ");
+          "-[:R]-+",
+          "-[:S]->*",
+          "-[:R]->",
+          "--",
+          "-[:S]-+",
+          "-[]-{2,5}",
+          "-[:R|S]->{0,2}",
+          "-[WHERE true]-+",
+          " (()-[:R]-()-[]->())+ ",
+          " ((:A)-[:R]-())+ ",
+          " ((:A)--(:A))+ ",
+          " ((:A)-->())* ");
   private static final List<String> NODES = List.of("()", "()", "(:A)", "({k: 1})", "(a)");
 
   @ParameterizedTest

@@ -1,10 +1,10 @@
 package keystone.acceptance.differential;
 
-import java.util.List;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import keystone.acceptance.Servers;
 import org.junit.jupiter.api.Test;
 
@@ -21,7 +21,7 @@ class DifferentialTest {
 
   private static final int STORIES_PER_SEED = 30;
 
-private final long first = Long.getLong("differential.firstSeed", 1);
+  private final long first = Long.getLong("differential.firstSeed", 1);
   private final int seeds = Integer.getInteger("differential.seeds", 1);
 
   @Test

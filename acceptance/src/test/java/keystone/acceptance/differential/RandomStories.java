@@ -1,12 +1,14 @@
 package keystone.acceptance.differential;
 
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.StringJoiner;
+
 /**
  * A small graph under names that have never been used, and a few statements on it. They have the
- * shapes that a standing graph and unordered answers hide: first uses, second labels, more rows than
- * one batch, rows whose order matters, scopes that drop a variable, and expressions that can fail.
+ * shapes that a standing graph and unordered answers hide: first uses, second labels, more rows
+ * than one batch, rows whose order matters, scopes that drop a variable, and expressions that can
+ * fail.
  */
 final class RandomStories {
   private static final int VERTICES = 6;
@@ -54,7 +56,10 @@ final class RandomStories {
       parts.add(
           "(v%d)-[:%s {n: %d}]->(v%d)"
               .formatted(
-                  dice.below(VERTICES), dice.of("R§", "R§", "T§"), dice.below(4), dice.below(VERTICES)));
+                  dice.below(VERTICES),
+                  dice.of("R§", "R§", "T§"),
+                  dice.below(4),
+                  dice.below(VERTICES)));
     }
     return parts.toString();
   }
@@ -87,10 +92,10 @@ final class RandomStories {
     return dice.of(
         "MATCH (a) WHERE a.day =~ '[0-9-]+' MATCH (y:Keyed {id: date(a.day).year}) RETURN a.k, y.k",
         "MATCH (a) WHERE a.n + 0 <> 0 MATCH (y:Keyed {id: 4 / a.n}) RETURN a.k, y.k",
-        
         "MATCH (a) WITH a, 1 AS one MATCH (a)-[r:T§]->(b) WHERE r.n < 4 / a.n RETURN a.k, b.k",
         "MATCH (a) RETURN a.k, %s(x IN [%d, %d, a.n] WHERE 4 / x > 2) AS r"
-            .formatted(dice.of("any", "all", "none", "single"), 1 + dice.below(2), 1 + dice.below(2)));
+            .formatted(
+                dice.of("any", "all", "none", "single"), 1 + dice.below(2), 1 + dice.below(2)));
   }
 
   /** Rows that a clause has put in order, and a read from each that binds b. */
@@ -135,7 +140,8 @@ final class RandomStories {
             .formatted(label, dice.of("Third§:Other§", "Third§")),
         "MATCH (a) CALL (a) { SET a:%s } IN TRANSACTIONS OF 2 ROWS WITH count(*) AS c RETURN COUNT { (:%1$s) } AS after"
             .formatted(label),
-        "MATCH (a) SET a%s = a.k, a%s = a.n".formatted(dice.of(".n", "['n']"), dice.of(".m", "['m']")),
+        "MATCH (a) SET a%s = a.k, a%s = a.n"
+            .formatted(dice.of(".n", "['n']"), dice.of(".m", "['m']")),
         "MATCH (old:Keyed) WITH old, old.id AS id CALL (old, id) { DETACH DELETE old CREATE (:Keyed {id: id}) } IN TRANSACTIONS"
             + dice.of(" CALL (old) { SET old.m = 1 } IN TRANSACTIONS", " RETURN count(*)"));
   }

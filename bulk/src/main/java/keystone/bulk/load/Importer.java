@@ -120,7 +120,7 @@ public final class Importer {
     long edgesRead = crew.numbers(buckets.total(buckets.outgoing) + dangling.count()).sum();
     Catalog catalog = target.catalog();
     labels.recheck(catalog);
-names.requireStampsCurrent(catalog);
+    names.requireStampsCurrent(catalog);
     entries.requireCurrent(usedLabels, catalog);
     mapping.requireStoredTypes(target, crew);
     EdgeIds edgeIds = new EdgeIds(target, buckets);

@@ -1,16 +1,16 @@
 package keystone.bulk.load;
 
-import keystone.bulk.BulkException;
-import keystone.model.PropertyMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import keystone.bulk.BulkException;
 import keystone.bulk.ImportTarget;
 import keystone.bulk.crew.Crew;
 import keystone.bulk.mapping.Labels;
 import keystone.bulk.mapping.Layout;
 import keystone.bulk.mapping.Mapping;
+import keystone.model.PropertyMap;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.io.ByteReader;
@@ -22,7 +22,7 @@ final class Names {
   private final Map<String, Integer> labels = new ConcurrentHashMap<>();
   private final Map<String, Integer> marks = new ConcurrentHashMap<>();
   private final Catalog catalog;
-private final PropertyMap stamp;
+  private final PropertyMap stamp;
 
   Names(ImportTarget target, Mapping mapping, Labels usedLabels) {
     this.target = target;

@@ -56,8 +56,10 @@ record VertexSink(
       for (int mark : own.marks) {
         SpilledProperties.writeTrue(out, mark);
       }
-      if (keyed) { SpilledProperties.write(out, names.creationStamp()); }
-rows.end(out, start, row);
+      if (keyed) {
+        SpilledProperties.write(out, names.creationStamp());
+      }
+      rows.end(out, start, row);
       for (Unique unique : own.uniques) {
         spillEntry(worker, unique, vertex, layout, rows, row);
       }

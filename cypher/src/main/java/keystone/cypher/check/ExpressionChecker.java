@@ -1,6 +1,5 @@
 package keystone.cypher.check;
 
-import keystone.model.ErrorCode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,6 +35,7 @@ import keystone.cypher.ast.UnaryOperator;
 import keystone.cypher.function.ScalarFunction;
 import keystone.cypher.function.Signature;
 import keystone.cypher.type.StaticType;
+import keystone.model.ErrorCode;
 import keystone.model.value.ValueType;
 import org.jspecify.annotations.Nullable;
 
@@ -138,7 +138,10 @@ final class ExpressionChecker {
       case Slice(var list, var from, var to) -> {
         Typed whole = expect(list, StaticType.LIST);
         yield new Typed(
-            new Slice(whole.expression(), expect(from, StaticType.INTEGER).expression(), expect(to, StaticType.INTEGER).expression()),
+            new Slice(
+                whole.expression(),
+                expect(from, StaticType.INTEGER).expression(),
+                expect(to, StaticType.INTEGER).expression()),
             whole.type().element().list());
       }
       case HasLabel(var subject, var labels) ->
@@ -176,7 +179,7 @@ final class ExpressionChecker {
     }
     checker.requireNotBarred(scope, variable, variable.name());
 
-throw checker.undefined(variable, variable.name());
+    throw checker.undefined(variable, variable.name());
   }
 
   private Typed unary(Unary unary) {
@@ -286,7 +289,8 @@ throw checker.undefined(variable, variable.name());
         .entrySet()
         .removeIf(entry ->
             Expressions.contains(
-                    entry.getKey(), part -> part instanceof Subquery ? !hidden.isHidden() : part.equals(hidden))
+                    entry.getKey(),
+                    part -> part instanceof Subquery ? !hidden.isHidden() : part.equals(hidden))
                 || entry.getValue().expression().equals(hidden));
     // Shorthand names a value by a comprehension over it, whose body is still evaluated once.
     return new ExpressionChecker(checker, inner, hidden.isHidden() ? rows : null, visible);

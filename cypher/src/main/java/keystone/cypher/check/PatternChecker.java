@@ -99,7 +99,7 @@ final class PatternChecker {
       return;
     }
     checker.requireNotBarred(scope, where, name);
-StaticType known = scope.find(name);
+    StaticType known = scope.find(name);
     if (known == null) {
       scope.put(name, type);
     } else if (!known.overlaps(type) || !known.element().overlaps(type.element())) {

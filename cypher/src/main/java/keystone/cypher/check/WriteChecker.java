@@ -1,15 +1,15 @@
 package keystone.cypher.check;
 
-import java.util.Set;
-import java.util.stream.Stream;
-import keystone.cypher.ast.Expressions;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import keystone.cypher.ast.Assignment;
 import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expression.MapLiteral;
 import keystone.cypher.ast.Expression.Parameter;
+import keystone.cypher.ast.Expressions;
 import keystone.cypher.ast.LabelExpression;
 import keystone.cypher.ast.PathPattern;
 import keystone.cypher.ast.PathPattern.Arrow;
@@ -44,10 +44,12 @@ final class WriteChecker {
     return positions.like(
         clause,
         switch (clause) {
-          case Clause.Create(var patterns) ->
-              new Clause.Create(patterns(patterns, false));
+          case Clause.Create(var patterns) -> new Clause.Create(patterns(patterns, false));
           case Clause.Merge(var pattern, var onCreate, var onMatch) ->
-              new Clause.Merge(patterns(List.of(pattern), true).getFirst(), assignments(onCreate), assignments(onMatch));
+              new Clause.Merge(
+                  patterns(List.of(pattern), true).getFirst(),
+                  assignments(onCreate),
+                  assignments(onMatch));
           case Clause.Update(var assignments) -> new Clause.Update(assignments(assignments));
           case Clause.Delete(var detach, var targets) ->
               new Clause.Delete(

@@ -87,8 +87,7 @@ public final class Arithmetic {
   private static @Nullable Object other(BinaryOperator operator, Object left, Object right) {
     return switch (operator) {
       case CONCATENATE ->
-          (isList(left) && isList(right))
-                  || (left instanceof String && right instanceof String)
+          (isList(left) && isList(right)) || (left instanceof String && right instanceof String)
               ? add(left, right)
               : null;
       case SUBTRACT ->

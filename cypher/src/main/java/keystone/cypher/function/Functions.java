@@ -1,10 +1,10 @@
 package keystone.cypher.function;
 
 import java.util.EnumSet;
-import java.util.Set;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
 import keystone.model.VertexId;
@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
 public final class Functions {
   private static final Set<ScalarFunction> TAKING_POSITIONS =
       EnumSet.of(
-          ScalarFunction.RANGE, ScalarFunction.SUBSTRING, ScalarFunction.LEFT, ScalarFunction.RIGHT);
+          ScalarFunction.RANGE,
+          ScalarFunction.SUBSTRING,
+          ScalarFunction.LEFT,
+          ScalarFunction.RIGHT);
 
   private Functions() {}
 
@@ -48,7 +51,10 @@ public final class Functions {
         return null;
       }
       if (TAKING_POSITIONS.contains(function)) {
-        argument = signature.parameter(i).includes(ValueType.INTEGER) ? Operators.truncated(argument) : argument;
+        argument =
+            signature.parameter(i).includes(ValueType.INTEGER)
+                ? Operators.truncated(argument)
+                : argument;
       } else if (argument instanceof byte[] bytes
           && !signature.parameter(i).includes(ValueType.BYTES)
           && signature.parameter(i).includes(ValueType.LIST)) {

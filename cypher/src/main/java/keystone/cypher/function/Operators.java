@@ -87,7 +87,9 @@ public final class Operators {
 
   /** The rows of an UNWIND: none for null, and one for a value that is not a list. */
   public static List<?> asList(@Nullable Object value) {
-    return listed(value) instanceof List<?> list ? list : value == null ? List.of() : List.of(value);
+    return listed(value) instanceof List<?> list
+        ? list
+        : value == null ? List.of() : List.of(value);
   }
 
   /** Where a list is wanted, a byte array is one of integers. Any other value stays as it is. */

@@ -1,12 +1,12 @@
 package keystone.cypher.parse;
 
-import java.util.function.BiFunction;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.BiFunction;
 import keystone.cypher.aggregate.AggregateFunction;
 import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.ast.Expression;
@@ -120,7 +120,7 @@ final class AtomConverter {
   }
 
   /** Takes what to make of the two values of a repeated key. */
-Expression map(MapContext context, BiFunction<Expression, Expression, Expression> repeated) {
+  Expression map(MapContext context, BiFunction<Expression, Expression, Expression> repeated) {
     Map<String, Expression> entries = new LinkedHashMap<>();
     List<PropertyKeyNameContext> keys = context.propertyKeyName();
     List<ExpressionContext> values = context.expression();

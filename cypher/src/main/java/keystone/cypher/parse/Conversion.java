@@ -1,25 +1,25 @@
 package keystone.cypher.parse;
 
-import keystone.model.Strings;
-import java.util.HexFormat;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.regex.MatchResult;
-import java.util.function.Function;
-import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Positions;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.Strings;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.misc.Interval;
 import org.antlr.v4.runtime.tree.ParseTree;
@@ -128,8 +128,8 @@ final class Conversion {
   }
 
   /**
-   * A variable for expanding shorthand. No text can name it: see {@link #name}. Equal shorthand gets
-   * the same one, so that an ORDER BY or a WHERE that repeats a grouping key is seen to do so.
+   * A variable for expanding shorthand. No text can name it: see {@link #name}. Equal shorthand
+   * gets the same one, so that an ORDER BY or a WHERE that repeats a grouping key is seen to do so.
    */
   String hiddenName(Object meaning) {
     return hiddenNames.computeIfAbsent(meaning, _ -> "\0" + hiddenNames.size());
@@ -144,7 +144,7 @@ final class Conversion {
     return converted;
   }
 
-/** A variable, label or key, without its backticks. */
+  /** A variable, label or key, without its backticks. */
   String name(ParseTree context) {
     String text = context.getText();
     if (!text.startsWith("`")) {

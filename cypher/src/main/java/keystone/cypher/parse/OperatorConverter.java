@@ -159,7 +159,7 @@ final class OperatorConverter {
     return new FunctionCall(ScalarFunction.HEAD, List.of(once));
   }
 
-Expression binary(Expression left, ParseTree token, Expression right) {
+  Expression binary(Expression left, ParseTree token, Expression right) {
     BinaryOperator operator =
         switch (((TerminalNode) token).getSymbol().getType()) {
           case Cypher25Lexer.EQ -> BinaryOperator.EQUAL;

@@ -317,7 +317,10 @@ final class PatternConverter {
   private @Nullable Expression properties(@Nullable PropertiesContext context) {
     if (matching && context != null && context.map() != null) {
       context.map().propertyKeyName().forEach(conversion::step);
-      return conversion.at(context.map(), new AtomConverter(conversion).map(context.map(), (first, second) -> both(context, first, second)));
+      return conversion.at(
+          context.map(),
+          new AtomConverter(conversion)
+              .map(context.map(), (first, second) -> both(context, first, second)));
     }
     return context == null ? null : new AtomConverter(conversion).convert(context.getChild(0));
   }

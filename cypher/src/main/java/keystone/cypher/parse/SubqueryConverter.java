@@ -1,8 +1,7 @@
 package keystone.cypher.parse;
 
-import java.util.stream.Stream;
-import keystone.cypher.ast.UnaryOperator;
 import java.util.List;
+import java.util.stream.Stream;
 import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expression.FunctionCall;
@@ -13,6 +12,7 @@ import keystone.cypher.ast.Expressions;
 import keystone.cypher.ast.PathPattern;
 import keystone.cypher.ast.Projection;
 import keystone.cypher.ast.Query;
+import keystone.cypher.ast.UnaryOperator;
 import keystone.cypher.function.ScalarFunction;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.tree.ParseTree;
@@ -95,7 +95,7 @@ final class SubqueryConverter {
     return nullEnds.isEmpty() ? paths : new Expression.Case(nullEnds, paths);
   }
 
-private static Expression collect(
+  private static Expression collect(
       PathPattern path, @Nullable Expression where, Expression result) {
     Projection projection = Projection.of(false, List.of(new Projection.Item(result, "\0", true)));
     return new Subquery(

@@ -1,11 +1,12 @@
 package keystone.model.value;
 
-import java.nio.ByteBuffer;
-import keystone.model.Digests;
-import java.security.MessageDigest;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import keystone.model.Digests;
 import keystone.model.VertexId;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,9 @@ public final class ElementIds {
    * @param secret the catalog's, without which nobody can choose a key for its id
    */
   public static long id(VertexId vertex, long secret) {
-    if (vertex.text() == null && vertex.key() >>> KEY_BITS == 0 && vertex.label() >>> LABEL_BITS == 0) {
+    if (vertex.text() == null
+        && vertex.key() >>> KEY_BITS == 0
+        && vertex.label() >>> LABEL_BITS == 0) {
       return (long) vertex.label() << KEY_BITS | vertex.key();
     }
     MessageDigest digest = Digests.sha256();
@@ -38,7 +41,7 @@ public final class ElementIds {
     return FIRST_HASHED | bits >>> (Long.SIZE - KEY_BITS - LABEL_BITS);
   }
 
-/** Whether a number is among the ids that are made from hashes. */
+  /** Whether a number is among the ids that are made from hashes. */
   public static boolean isHashed(long id) {
     return id >= FIRST_HASHED && id < 2 * FIRST_HASHED;
   }

@@ -1,12 +1,12 @@
 package keystone.proxy.transaction;
 
-import keystone.proxy.cluster.StaleSnapshot;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.proxy.cluster.StaleSnapshot;
 import keystone.query.PreparedStatement;
 import keystone.query.graph.Batches;
 import keystone.query.graph.Graph;

@@ -1,9 +1,9 @@
 package keystone.query.batch;
 
-import java.util.Arrays;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.function.IntToLongFunction;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 import keystone.model.column.Column;
 import keystone.model.column.VertexColumn;
 import org.jspecify.annotations.Nullable;

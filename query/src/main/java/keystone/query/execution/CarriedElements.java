@@ -14,10 +14,7 @@ import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
 import keystone.model.value.EdgeValue;
-import keystone.model.value.PathValue;
-import keystone.query.graph.Footprint;
 import keystone.query.graph.Read;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Brings vertices and edges that one transaction read up to date in another. Any of them may have
@@ -48,7 +45,7 @@ public final class CarriedElements {
     return columns;
   }
 
-private void readEdges() {
+  private void readEdges() {
     VertexColumn starts = new VertexColumn(edges.size());
     VertexColumn ends = new VertexColumn(edges.size());
     edges.values().stream()

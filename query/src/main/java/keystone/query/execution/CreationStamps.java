@@ -1,25 +1,27 @@
 package keystone.query.execution;
 
-import keystone.model.catalog.LabelMarks;
-import keystone.query.batch.Batch;
-import keystone.model.column.Column;
-import keystone.model.read.ReadSpec;
-import java.util.List;
-import keystone.model.read.ReadInput;
-import java.util.Arrays;
-import keystone.model.column.VertexColumn;
-import java.util.Map;
-import java.util.LinkedHashSet;
-import org.jspecify.annotations.Nullable;
-import keystone.query.graph.Read;
-import keystone.model.read.Rows;
-import keystone.model.catalog.Catalog;
-import java.util.Set;
-import java.util.HashMap;
-import keystone.model.value.ElementIds;
-import keystone.model.VertexId;
 import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import keystone.model.VertexId;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.LabelMarks;
+import keystone.model.column.Column;
+import keystone.model.column.VertexColumn;
 import keystone.model.read.Projection;
+import keystone.model.read.ReadInput;
+import keystone.model.read.ReadSpec;
+import keystone.model.read.Rows;
+import keystone.model.value.ElementIds;
+import keystone.query.batch.Batch;
+import keystone.query.graph.Read;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Keeps a variable on its vertex from one transaction of a statement to the next. A vertex value is
  * only a label and a key, and in between anyone may delete the vertex and use its key again. So a
@@ -106,7 +108,8 @@ public final class CreationStamps {
 
   private static Map<VertexId, Long> stampsOf(Execution execution, List<VertexId> vertices) {
     int[] property = {token(execution.catalog())};
-    ReadSpec spec = new ReadSpec.Fetch(List.of(), new Projection(false, false, property, false, false));
+    ReadSpec spec =
+        new ReadSpec.Fetch(List.of(), new Projection(false, false, property, false, false));
     Map<VertexId, Long> stamps = new HashMap<>();
     for (int from = 0; from < vertices.size(); from += Batch.ROWS) {
       List<VertexId> some = vertices.subList(from, Math.min(vertices.size(), from + Batch.ROWS));

@@ -38,12 +38,13 @@ public final class Demand {
   private Duplicates duplicates;
   private @Nullable FirstRows firstRows;
   private boolean stopsEarly;
-private boolean ordered;
+  private boolean ordered;
   private boolean unrepeatable;
   private int subqueries;
 
-  public Demand(Duplicates duplicates) { this.duplicates = duplicates;
-this.ordered = duplicates == Duplicates.KEPT;
+  public Demand(Duplicates duplicates) {
+    this.duplicates = duplicates;
+    this.ordered = duplicates == Duplicates.KEPT;
   }
 
   public Demand copy() {
@@ -51,7 +52,7 @@ this.ordered = duplicates == Duplicates.KEPT;
     copy.live.or(live);
     copy.firstRows = firstRows;
     copy.stopsEarly = stopsEarly;
-copy.ordered = ordered;
+    copy.ordered = ordered;
     return copy;
   }
 

@@ -55,7 +55,7 @@ public final class Entities {
   private final Set<VertexId> keyless = new HashSet<>();
   private final Set<VertexId> deletedVertices = new HashSet<>();
   private final Map<VertexId, VertexId> predecessors = new HashMap<>();
-private final Map<Long, PropertyMap> changedEdges = new HashMap<>();
+  private final Map<Long, PropertyMap> changedEdges = new HashMap<>();
   private final Set<Long> deletedEdges = new HashSet<>();
 
   Entities(Execution execution) {

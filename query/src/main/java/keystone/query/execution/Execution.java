@@ -302,7 +302,8 @@ public final class Execution implements Environment, AutoCloseable {
     return ElementIds.id(vertex, catalog().idSecret());
   }
 
-  @Override public long idOf(VertexId vertex) {
+  @Override
+  public long idOf(VertexId vertex) {
     long id = uncheckedIdOf(vertex);
     if (ElementIds.isHashed(id)) {
       if (hashedIds == null) {

@@ -3,13 +3,14 @@ package keystone.query.execution;
 import keystone.query.batch.Batch;
 import keystone.query.batch.Columns;
 import keystone.query.batch.RowBuffer;
-import static java.util.Objects.requireNonNull;
+
 /**
  * Runs a step that reads for many rows at once, and whose results come as the nodes answer, so that
  * they come in the order of those rows' ranks.
  *
- * <p>It holds the results and sorts them. If they prove too many, it drops them and takes fewer rows
- * at a time. The results of one rank stream, so memory is bounded, and a LIMIT still ends it early.
+ * <p>It holds the results and sorts them. If they prove too many, it drops them and takes fewer
+ * rows at a time. The results of one rank stream, so memory is bounded, and a LIMIT still ends it
+ * early.
  */
 final class InOrder {
   private static final int MOST_ROWS = 8 * Batch.ROWS;
@@ -117,5 +118,4 @@ final class InOrder {
       next.finish();
     }
   }
-
 }

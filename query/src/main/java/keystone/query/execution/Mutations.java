@@ -1,6 +1,5 @@
 package keystone.query.execution;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -20,6 +19,7 @@ import keystone.model.catalog.LabelMarks;
 import keystone.model.value.EdgeValue;
 import keystone.query.graph.WriteSet;
 import keystone.query.result.Counter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies one statement's writes: to the transaction's write set, to what the statement knows of
@@ -44,7 +44,7 @@ public final class Mutations {
 
   private @Nullable Long stamp;
 
-Mutations(Execution execution) {
+  Mutations(Execution execution) {
     this.execution = execution;
     this.entities = execution.entities();
     this.writes = execution.graph().writes();
@@ -99,7 +99,8 @@ Mutations(Execution execution) {
     entities.keyGiven(standIn, vertex);
     unique.forget(standIn);
     unique.creating(vertex);
-    writes.putVertex(vertex, stamped(row)); for (EdgeValue old : edges) {
+    writes.putVertex(vertex, stamped(row));
+    for (EdgeValue old : edges) {
       EdgeValue edge = replacements.edge(old, replacements.count());
       writes.addEdge(edge.start(), edge.type(), edge.end(), edge.id(), entities.row(edge));
       expired.note(edge, entities.row(edge));
@@ -159,8 +160,10 @@ Mutations(Execution execution) {
 
   /** As for a vertex. */
   public void update(EdgeValue edge, PropertyMap patch, boolean replace) {
-    if (entities.isDeleted(edge)) { return; }
-PropertyMap before = entities.row(edge);
+    if (entities.isDeleted(edge)) {
+      return;
+    }
+    PropertyMap before = entities.row(edge);
     PropertyMap changes = effective(before, patch, _ -> replace);
     if (changes.size() == 0) {
       writes.noteLock();
@@ -276,7 +279,8 @@ PropertyMap before = entities.row(edge);
     return row.with(token, stamp);
   }
 
-  private boolean isHidden(int property) { return LabelMarks.isHidden(execution.catalog().properties().name(property));
+  private boolean isHidden(int property) {
+    return LabelMarks.isHidden(execution.catalog().properties().name(property));
   }
 
   private void count(Counter counter, long amount) {

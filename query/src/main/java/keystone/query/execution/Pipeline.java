@@ -1,11 +1,11 @@
 package keystone.query.execution;
 
-import java.util.function.UnaryOperator;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import keystone.cypher.Optimisation;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -138,7 +138,7 @@ public final class Pipeline {
                   : inOrder.open(execution, argument, next);
       sink = profile == null ? open.apply(sink) : profile.open(step, open, sink);
 
-sink = new ScopedSink(execution.memory(), widths.getOrDefault(step, 0), sink);
+      sink = new ScopedSink(execution.memory(), widths.getOrDefault(step, 0), sink);
     }
     return sink;
   }

@@ -1,8 +1,8 @@
 package keystone.query.execution;
 
-import java.util.function.UnaryOperator;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import keystone.model.read.ReadInput;
 import keystone.model.read.Rows;
 import keystone.query.batch.Batch;

@@ -2,21 +2,13 @@ package keystone.query.execution;
 
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import keystone.model.VertexId;
-import keystone.model.column.Column;
 import keystone.model.value.EdgeValue;
-import keystone.model.value.PathValue;
 import keystone.query.batch.Batch;
-import keystone.query.batch.ColumnBuilder;
-import keystone.query.batch.Columns;
-import keystone.query.graph.Footprint;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a statement's variables on the vertices that they were bound to. A vertex value is only a
@@ -78,7 +70,7 @@ public final class Replacements {
     return Vertices.replaced(edge, end -> vertex(end, since));
   }
 
-private VertexId vertex(VertexId vertex, int since) {
+  private VertexId vertex(VertexId vertex, int since) {
     Replacement given = keyed.get(vertex);
     if (given != null) {
       return vertex(given.by, given.number);

@@ -14,9 +14,7 @@ import keystone.query.batch.Batch;
  */
 public interface Stage {
 
-  
-
-/** The slots of its input that it reads. */
+  /** The slots of its input that it reads. */
   BitSet needs();
 
   /** Runs in the current transaction, over all of these rows as one stream. */

@@ -1,25 +1,29 @@
 package keystone.query.execution;
 
-import keystone.query.batch.ColumnBuilder;
-import java.util.Map;
-import keystone.query.graph.Footprint;
-import keystone.model.VertexId;
-import keystone.model.value.EdgeValue;
-import org.jspecify.annotations.Nullable;
-import keystone.model.column.Column;
 import java.util.LinkedHashMap;
-import keystone.query.batch.Columns;
-import java.util.function.Consumer;
 import java.util.List;
-import keystone.model.value.PathValue;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import keystone.model.VertexId;
+import keystone.model.column.Column;
+import keystone.model.value.EdgeValue;
+import keystone.model.value.PathValue;
+import keystone.query.batch.ColumnBuilder;
+import keystone.query.batch.Columns;
+import keystone.query.graph.Footprint;
+import org.jspecify.annotations.Nullable;
+
 /** Finds and replaces the vertices in values, at any depth. */
 final class Vertices {
   private Vertices() {}
 
   /** Visits each edge and each vertex, the ends of edges among them. */
   static void forEach(
-      Execution execution, Column[] columns, Consumer<VertexId> vertices, Consumer<EdgeValue> edges) {
+      Execution execution,
+      Column[] columns,
+      Consumer<VertexId> vertices,
+      Consumer<EdgeValue> edges) {
     for (Column column : columns) {
       Object previous = null;
       for (int row = 0; Columns.longs(column) == null && row < column.size(); row++) {

@@ -1,18 +1,18 @@
 package keystone.query.expression;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntUnaryOperator;
 import java.util.function.BiConsumer;
-import keystone.model.KeystoneException;
+import java.util.function.IntUnaryOperator;
 import keystone.cypher.ast.Quantifier;
+import keystone.model.KeystoneException;
 import keystone.model.column.Column;
 import keystone.model.column.ValueColumn;
 import keystone.query.batch.Batch;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Execution;
+import org.jspecify.annotations.Nullable;
 
 /** {@code all(x IN list WHERE predicate)} and its kin, on all rows' elements at once. */
 public record Quantification(Quantifier quantifier, Evaluator list, int slot, Evaluator predicate)
@@ -60,7 +60,7 @@ public record Quantification(Quantifier quantifier, Evaluator list, int slot, Ev
           return true;
         });
 
-ValueColumn results = new ValueColumn(batch.size());
+    ValueColumn results = new ValueColumn(batch.size());
     for (int row = 0; row < batch.size(); row++) {
       results.add(
           lists.isNull(row) ? null : quantifier.decide(trues[row], falses[row], nulls[row]));

@@ -17,8 +17,7 @@ public interface Batches {
   Map<Counter, Long> commit(Work work);
 
   /** Has the statement run again from its start, at a new version. Only before the first batch. */
-
-void startAgain();
+  void startAgain();
 
   /** The id of the transaction that {@link #commit} began last. */
   String lastTransactionId();

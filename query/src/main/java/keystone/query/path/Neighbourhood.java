@@ -185,5 +185,4 @@ final class Neighbourhood {
     states.add(new State(states.size(), vertex, recalled));
     return states.getLast();
   }
-
 }

@@ -1,11 +1,11 @@
 package keystone.query.path;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
@@ -168,7 +168,7 @@ final class PathsOfLength {
     return -1;
   }
 
-private static boolean crosses(LongSet crossed, Neighbourhood.Arc arc) {
+  private static boolean crosses(LongSet crossed, Neighbourhood.Arc arc) {
     for (long id : arc.edgeIds()) {
       if (crossed.contains(id)) {
         return true;

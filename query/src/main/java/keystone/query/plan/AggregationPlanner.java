@@ -97,7 +97,9 @@ final class AggregationPlanner {
           });
     }
     int slot = builder.newSlot();
-    aggregations.add(new Aggregation(call.function(), call.distinct(), arguments(call), slot, builder.mayRestart()));
+    aggregations.add(
+        new Aggregation(
+            call.function(), call.distinct(), arguments(call), slot, builder.mayRestart()));
     return result(call, slot);
   }
 

@@ -1,15 +1,13 @@
 package keystone.query.plan;
 
-import keystone.model.catalog.LabelMarks;
-import java.util.ArrayList;
-import keystone.cypher.ast.Expression;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import keystone.cypher.ast.Clause;
+import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Query;
+import keystone.model.catalog.LabelMarks;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Stage;
 import keystone.query.expression.Constant;
@@ -30,9 +28,8 @@ final class BatchesPlanner {
   void plan(Clause.CallSubquery call, Clause.Batching batching, List<Clause> rest) {
     Map<String, Binding> variables = new LinkedHashMap<>(builder.scope.variables());
     List<Evaluator> carried = variables.values().stream().map(Binding::value).toList();
-    
 
-Constant size = builder.constant(batching.rows());
+    Constant size = builder.constant(batching.rows());
     InTransactionsStep.Call each =
         new InTransactionsStep.Call(
             eachBatch(call, variables),

@@ -1,38 +1,38 @@
 package keystone.query.plan;
 
-import java.util.Objects;
-import keystone.query.path.OrderedPathsStep;
-import keystone.query.read.ScanStep;
-import keystone.query.read.ExpandStep;
-import keystone.query.relational.RankStep;
-import keystone.query.execution.StreamingStep;
-import keystone.query.relational.ApplyStep;
-import keystone.query.path.RepeatStep;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expressions;
 import keystone.model.read.ReadSpec;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Pipeline;
 import keystone.query.execution.Step;
+import keystone.query.execution.StreamingStep;
 import keystone.query.expression.Constant;
 import keystone.query.expression.Slot;
+import keystone.query.path.OrderedPathsStep;
+import keystone.query.path.RepeatStep;
+import keystone.query.read.ExpandStep;
 import keystone.query.read.FetchStep;
+import keystone.query.read.ScanStep;
 import keystone.query.read.VertexRead;
+import keystone.query.relational.ApplyStep;
 import keystone.query.relational.FilterStep;
 import keystone.query.relational.ProjectStep;
+import keystone.query.relational.RankStep;
 import keystone.query.relational.UnwindStep;
 import org.jspecify.annotations.Nullable;
 
 /** A pipeline under construction, with the variables that are in scope at its end. */
 final class Builder {
   private static final int UNORDERED = -1;
-private static final int UNRANKED = -2;
+  private static final int UNRANKED = -2;
 
-final PlanContext context;
+  final PlanContext context;
   final Pipeline pipeline;
   Scope scope;
 
@@ -311,7 +311,7 @@ final PlanContext context;
   /** For a step that passes on none of this pipeline's earlier slots. */
   void forgetReads() {
     reads.clear();
-rankSlot = rankSlot == UNORDERED ? UNORDERED : UNRANKED;
+    rankSlot = rankSlot == UNORDERED ? UNORDERED : UNRANKED;
   }
 
   void markWritten() {

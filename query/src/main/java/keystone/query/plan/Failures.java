@@ -2,8 +2,9 @@ package keystone.query.plan;
 
 import java.util.function.Predicate;
 import keystone.cypher.ast.Expression;
-import keystone.cypher.function.ScalarFunction;
 import keystone.cypher.ast.Expressions;
+import keystone.cypher.function.ScalarFunction;
+
 /** Tells which expressions some rows may make fail, so that none is computed before its guard. */
 final class Failures {
   private Failures() {}
@@ -23,7 +24,9 @@ final class Failures {
   /** Whether this node gives a value for all operands of the types that the checker allows. */
   private static boolean isTotal(Expression expression) {
     return switch (expression) {
-      case Expression.Literal _, Expression.Parameter _, Expression.Variable _,
+      case Expression.Literal _,
+          Expression.Parameter _,
+          Expression.Variable _,
           Expression.Property(Expression.Variable _, _),
           Expression.ListLiteral _,
           Expression.MapLiteral _,

@@ -1,6 +1,5 @@
 package keystone.query.plan;
 
-import java.util.function.IntPredicate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.BinaryOperator;
@@ -41,7 +41,7 @@ final class MatchPattern {
 
   private final Builder builder;
   private final IntPredicate selected;
-private int clause;
+  private int clause;
 
   /** A path variable, its first node and its links. */
   record NamedPath(String name, String start, List<String> links) {}
@@ -68,22 +68,24 @@ private int clause;
     return expressionsOf(later)
             .noneMatch(e -> Failures.mayFailOn(e, name -> before.contains(name) || scope.has(name)))
         && Stream.concat(earlier.stream(), Stream.of(later))
-        .allMatch(match -> {
-          Mentions mentions = Mentions.of(new Query.Single(List.of(match)));
-          return !match.optional()
-              && !mentions.subquery
-              && !mentions.unrepeatable
-              && match.patterns().stream()
-                  .allMatch(path ->
-                      path.selector().keepsAll()
-                          && path.links().stream()
-                              .allMatch(link ->
-                                  link instanceof PathPattern.Relationship edge
-                                      && edge.repeat() == null
-                                      // An edge that is named twice is found faster from its first
-                                      // binding.
-                                      && (edge.variable() == null || edges.add(edge.variable()))));
-        });
+            .allMatch(match -> {
+              Mentions mentions = Mentions.of(new Query.Single(List.of(match)));
+              return !match.optional()
+                  && !mentions.subquery
+                  && !mentions.unrepeatable
+                  && match.patterns().stream()
+                      .allMatch(path ->
+                          path.selector().keepsAll()
+                              && path.links().stream()
+                                  .allMatch(link ->
+                                      link instanceof PathPattern.Relationship edge
+                                          && edge.repeat() == null
+                                          // An edge that is named twice is found faster from its
+                                          // first
+                                          // binding.
+                                          && (edge.variable() == null
+                                              || edges.add(edge.variable()))));
+            });
   }
 
   private static Stream<Expression> expressionsOf(Clause.Match match) {
@@ -123,7 +125,8 @@ private int clause;
   private String addLink(PathPattern pattern, int index) {
     PathPattern.Link syntax = pattern.links().get(index);
     String left = Patterns.nodeName(pattern, index);
-PathPattern.Selector selector = selected.test(index) ? pattern.selector() : PathPattern.Selector.ALL;
+    PathPattern.Selector selector =
+        selected.test(index) ? pattern.selector() : PathPattern.Selector.ALL;
     String name =
         switch (syntax) {
           case PathPattern.Relationship edge -> addRelationship(edge, left, selector);

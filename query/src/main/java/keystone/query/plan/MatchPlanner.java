@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import keystone.cypher.Optimisation;
-import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.PathPattern;
@@ -15,8 +14,6 @@ import keystone.model.read.Comparison;
 import keystone.query.batch.Columns;
 import keystone.query.execution.Evaluator;
 import keystone.query.expression.Call;
-import keystone.query.expression.Constant;
-import keystone.query.expression.Infix;
 import keystone.query.expression.Slot;
 import keystone.query.relational.FilterStep;
 import org.jspecify.annotations.Nullable;
@@ -182,7 +179,7 @@ final class MatchPlanner {
       }
       Evaluator length = repeats.lengthOf(path);
 
-int whole = builder.project(Patterns.path(builder, path.start(), path.links()), path.name());
+      int whole = builder.project(Patterns.path(builder, path.start(), path.links()), path.name());
       int lengthSlot = builder.project(length, "length(" + path.name() + ")");
       builder.scope.bind(path.name(), new Binding.Path(new Slot(whole), new Slot(lengthSlot)));
     }

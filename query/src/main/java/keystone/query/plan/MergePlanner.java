@@ -2,16 +2,13 @@ package keystone.query.plan;
 
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Assignment;
 import keystone.cypher.ast.Clause;
-import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.LabelExpression;
 import keystone.cypher.ast.PathPattern;
 import keystone.model.catalog.Catalog;
@@ -22,7 +19,6 @@ import keystone.query.write.Assignments;
 import keystone.query.write.MergePlan;
 import keystone.query.write.MergeStep;
 import keystone.query.write.NewElement;
-import org.jspecify.annotations.Nullable;
 
 /** Plans a MERGE: a match of its pattern, and a creation of it that fills the same slots. */
 final class MergePlanner {
@@ -54,7 +50,9 @@ final class MergePlanner {
     // The pattern's values are worked out once, before anything is merged, for both to use.
     PathPattern pattern =
         Patterns.rewritten(
-            Patterns.named(merge.pattern(), context), Objects::requireNonNull, map -> Patterns.evaluated(builder, map));
+            Patterns.named(merge.pattern(), context),
+            Objects::requireNonNull,
+            map -> Patterns.evaluated(builder, map));
     List<String> bound = new ArrayList<>();
     for (int i = 0; i < pattern.nodes().size(); i++) {
       if (builder.scope.has(Patterns.nodeName(pattern, i))) {
@@ -118,9 +116,7 @@ final class MergePlanner {
     }
   }
 
-  
-
-/** The properties that the pattern matches on, besides keys, which nothing can change. */
+  /** The properties that the pattern matches on, besides keys, which nothing can change. */
   private Set<String> storedProperties(PathPattern pattern) {
     Set<String> names = new HashSet<>();
     for (PathPattern.Node node : pattern.nodes()) {

@@ -61,7 +61,7 @@ final class PlanContext {
 
   final boolean writes;
 
-/** Whether it neither writes nor calls a procedure. */
+  /** Whether it neither writes nor calls a procedure. */
   final boolean onlyReads;
 
   private final Set<Optimisation> disabled;
@@ -83,8 +83,8 @@ final class PlanContext {
     this.mayMeetDeleted = statement.writes() || statement.batches();
     this.parameters = statement.parameters().stream().sorted().toList();
     this.constantCount = parameters.size();
-this.writes = statement.writes();
-this.onlyReads = !statement.writes() && Mentions.of(source.query).procedures.isEmpty();
+    this.writes = statement.writes();
+    this.onlyReads = !statement.writes() && Mentions.of(source.query).procedures.isEmpty();
     this.deleteIsOnlyWrite =
         source.query instanceof Query.Single(var clauses) && deleteIsOnlyWrite(clauses);
   }

@@ -1,6 +1,5 @@
 package keystone.query.plan;
 
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -8,7 +7,6 @@ import java.util.Map;
 import java.util.function.Function;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
-import keystone.model.column.Column;
 import keystone.query.batch.Batch;
 import keystone.query.execution.CarriedElements;
 import keystone.query.execution.Constants;
@@ -20,7 +18,6 @@ import keystone.query.execution.Sink;
 import keystone.query.execution.Stage;
 import keystone.query.expression.Constant;
 import keystone.query.expression.Slot;
-import org.jspecify.annotations.Nullable;
 
 /** A stage, with its plans. */
 final class PlannedStage implements Stage {
@@ -82,7 +79,7 @@ final class PlannedStage implements Stage {
     execution.withConstants(constants, () -> run(plan, execution, input, output));
   }
 
-/** The statement has been planned once, so a refusal now is no fault of a batch's rows. */
+  /** The statement has been planned once, so a refusal now is no fault of a batch's rows. */
   private Plan planFor(Execution execution) {
     try {
       plans.under(execution.catalog());
@@ -119,7 +116,7 @@ final class PlannedStage implements Stage {
           try (Memory.Scope _ = execution.memory().enter()) {
             own.setEach(inputs, CarriedElements.refresh(execution, rows.columns(inputs)));
 
-return steps.accept(own);
+            return steps.accept(own);
           }
         };
     for (Batch rows : input) {

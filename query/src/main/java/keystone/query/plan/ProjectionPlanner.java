@@ -77,10 +77,7 @@ final class ProjectionPlanner {
     for (String name : projection.names()) {
       keys.add(Objects.requireNonNull(items.get(name)).identity());
     }
-    builder.add(
-        new DistinctStep(
-            keys,
-            Text.name(String.join(", ", projection.names()))));
+    builder.add(new DistinctStep(keys, Text.name(String.join(", ", projection.names()))));
   }
 
   private void sort() {
@@ -96,17 +93,19 @@ final class ProjectionPlanner {
       keys.add(new SortStep.Key(slot, projection.orderBy().get(i).descending()));
     }
     builder.add(new SortStep(keys, Text.of(expressions)));
-builder.markOrdered();
+    builder.markOrdered();
   }
 
   /** A SKIP or a LIMIT. It is worked out once, unless each run of a subquery may give another. */
-private Evaluator count(@Nullable Expression expression, long otherwise) {
+  private Evaluator count(@Nullable Expression expression, long otherwise) {
     if (expression == null) {
       return new Constant.Fixed(otherwise);
     }
     if (Mentions.of(expression).subquery) {
       throw builder.context.positions.unsupported(expression, "A subquery in SKIP or LIMIT");
     }
-    return builder.isNested() && Mentions.of(expression).unrepeatable ? builder.compile(expression) : builder.constant(expression);
+    return builder.isNested() && Mentions.of(expression).unrepeatable
+        ? builder.compile(expression)
+        : builder.constant(expression);
   }
 }

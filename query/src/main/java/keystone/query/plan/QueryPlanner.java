@@ -51,7 +51,7 @@ final class QueryPlanner {
     while (!rest.isEmpty()) {
       noteLabelChanges(rest.element());
       Clause clause = rest.remove();
-switch (clause) {
+      switch (clause) {
         case Clause.Match match -> match(match, rest);
         case Clause.Unwind(var list, String name) -> builder.unwind(builder.compile(list), name);
         case Clause.With with ->

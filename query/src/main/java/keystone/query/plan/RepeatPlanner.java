@@ -1,9 +1,8 @@
 package keystone.query.plan;
 
-import org.jspecify.annotations.Nullable;
-import java.util.HashSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,6 +32,7 @@ import keystone.query.read.EdgeSlots;
 import keystone.query.relational.ApplyStep;
 import keystone.query.relational.DistinctStep;
 import keystone.query.relational.FilterStep;
+import org.jspecify.annotations.Nullable;
 
 /** Plans links that repeat, and shortest paths. */
 final class RepeatPlanner {
@@ -48,7 +48,7 @@ final class RepeatPlanner {
   }
 
   /** The number of edges in a link that has been planned. */
-private Evaluator lengthOf(String link) {
+  private Evaluator lengthOf(String link) {
     return lengths.getOrDefault(link, new Constant.Fixed(1L));
   }
 
@@ -72,8 +72,7 @@ private Evaluator lengthOf(String link) {
     Stride first = strides.comparesEdges() ? strides.plan(builder, reversed, true) : null;
     Stride stride = strides.plan(builder, reversed, false);
     Repetition repetition = bind(link, reversed, strides.listNames());
-    builder.add(
-        new RepeatStep(repetition, first, stride, isPrunable(link)));
+    builder.add(new RepeatStep(repetition, first, stride, isPrunable(link)));
     uniqueness.addTrail(repetition.trailSlot(), stride.edges());
   }
 
@@ -156,7 +155,8 @@ private Evaluator lengthOf(String link) {
   }
 
   /** The pipeline that tests a path of the link which has just been bound. */
-  private Pipeline conditions(Link link, MatchPattern.@Nullable NamedPath completed, List<Predicates.Term> terms) {
+  private Pipeline conditions(
+      Link link, MatchPattern.@Nullable NamedPath completed, List<Predicates.Term> terms) {
     Builder inner = builder.nested(builder.scope.copy());
     unwrapSingleEdge(inner, link);
     if (completed != null) {
@@ -164,7 +164,7 @@ private Evaluator lengthOf(String link) {
       inner.scope.bind(completed.name(), new Binding.Path(path, lengthOf(completed)));
     }
 
-terms.forEach(term -> inner.filter(term.expression));
+    terms.forEach(term -> inner.filter(term.expression));
     return inner.pipeline;
   }
 

@@ -1,24 +1,26 @@
 package keystone.query.plan;
 
-import java.util.List;
-import java.util.Comparator;
-import java.util.stream.IntStream;
-import keystone.cypher.ast.PathPattern;
-import java.util.Set;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expressions;
-import java.util.Collections;
 import keystone.cypher.ast.LabelExpression;
+import keystone.cypher.ast.PathPattern;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Chooses the links of a selector's pattern that are searched by length, so that their paths are
  * never all listed.
  *
- * <p>Once the rest of the pattern is matched, a path that is not among a link's first cannot be part
- * of a whole path that is. That holds for several links too, if no choice in one limits another.
+ * <p>Once the rest of the pattern is matched, a path that is not among a link's first cannot be
+ * part of a whole path that is. That holds for several links too, if no choice in one limits
+ * another.
  */
 final class SearchedLinks {
   /** Up to this many repetitions, listing costs less than a search for each pair of ends. */

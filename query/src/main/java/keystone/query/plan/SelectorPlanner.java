@@ -1,7 +1,7 @@
 package keystone.query.plan;
 
-import java.util.BitSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import keystone.cypher.Optimisation;
@@ -64,7 +64,7 @@ final class SelectorPlanner {
     BitSet searched = SearchedLinks.of(builder, named, where);
     new MatchPlanner(inner, new MatchPattern(inner, List.of(match), searched::get)).plan();
 
-int length = inner.slotOf(((Binding.Path) inner.scope.get(path)).length(), path);
+    int length = inner.slotOf(((Binding.Path) inner.scope.get(path)).length(), path);
     inner.add(new SortStep(List.of(new SortStep.Key(length, false)), "length"));
     inner.add(
         new KeepShortestStep(

@@ -1,9 +1,9 @@
 package keystone.query.plan;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.function.ScalarFunction;

@@ -1,11 +1,9 @@
 package keystone.query.plan;
 
-import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +22,7 @@ import keystone.query.expression.Call;
 import keystone.query.expression.Slot;
 import keystone.query.path.Stride;
 import keystone.query.read.EdgeSlots;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans one repetition of a link, as an ordinary MATCH from one of its ends.
@@ -40,7 +39,7 @@ final class StridePlanner {
   private final List<Expression> onVertices = new ArrayList<>();
   private final String reached;
   private final List<Succession> successions = new ArrayList<>();
-private @Nullable Uniqueness avoided;
+  private @Nullable Uniqueness avoided;
 
   StridePlanner(PlanContext context, Link link, Predicates predicates) {
     this.link = link;
@@ -79,7 +78,7 @@ private @Nullable Uniqueness avoided;
     avoided = pattern;
   }
 
-/** Whether each repetition but the first has to look at the edge before it. */
+  /** Whether each repetition but the first has to look at the edge before it. */
   boolean comparesEdges() {
     return !successions.isEmpty();
   }

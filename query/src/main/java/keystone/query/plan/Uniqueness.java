@@ -11,7 +11,6 @@ import java.util.Set;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.ast.Expression;
-import keystone.query.execution.Evaluator;
 import keystone.query.expression.Call;
 import keystone.query.expression.Infix;
 import keystone.query.expression.Slot;
@@ -72,8 +71,7 @@ final class Uniqueness {
   void addScannedEdge(Link link, EdgeSlots edge) {
     for (EdgeSlots rival : rivalsOf(link, edge)) {
       builder.add(different(rival, edge));
-
-}
+    }
     addEdge(link, edge);
   }
 
@@ -130,7 +128,7 @@ final class Uniqueness {
         new Infix(BinaryOperator.NOT_EQUAL, new Slot(one.id()), new Slot(other.id())), DETAILS);
   }
 
-/** Whether some property of one variable is less than the same property of the other. */
+  /** Whether some property of one variable is less than the same property of the other. */
   private boolean precedes(String one, String other) {
     for (Expression start : greater.keySet()) {
       if (start instanceof Expression.Property(Expression.Variable(var name), var key)

@@ -28,8 +28,8 @@ final class Accumulator {
   private final Memory.Reservation memory;
   private final @Nullable Grouper seen;
   private boolean metFloats;
-private boolean metWeights;
-private long[] totals = new long[1];
+  private boolean metWeights;
+  private long[] totals = new long[1];
   private @Nullable Aggregator[] aggregators = new Aggregator[0];
 
   /**
@@ -81,7 +81,7 @@ private long[] totals = new long[1];
     }
     ColumnBuilder results = new ColumnBuilder(groupCount);
     for (int group = 0; group < groupCount; group++) {
-      
+
       results.add(aggregator(group).result());
     }
     return results.build();

@@ -12,7 +12,11 @@ import keystone.query.execution.Evaluator;
  * @param mayRestart whether it may throw {@link FloatsMerged}
  */
 public record Aggregation(
-    AggregateFunction function, boolean distinct, List<Evaluator> arguments, int slot, boolean mayRestart) {
+    AggregateFunction function,
+    boolean distinct,
+    List<Evaluator> arguments,
+    int slot,
+    boolean mayRestart) {
 
   /** The most that may be done to equal rows without changing the result. */
   Demand.Duplicates tolerates() {

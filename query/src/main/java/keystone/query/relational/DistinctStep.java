@@ -1,6 +1,5 @@
 package keystone.query.relational;
 
-import keystone.query.expression.Constant;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import keystone.query.batch.Batch;
@@ -11,6 +10,7 @@ import keystone.query.execution.Execution;
 import keystone.query.execution.Memory;
 import keystone.query.execution.Sink;
 import keystone.query.execution.Step;
+import keystone.query.expression.Constant;
 
 /** Keeps the first row of each origin that has some values. It streams. */
 public final class DistinctStep implements Step {

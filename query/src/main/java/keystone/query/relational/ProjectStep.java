@@ -24,7 +24,7 @@ public final class ProjectStep extends StreamingStep {
 
   private final BitSet kept = new BitSet();
 
-private record Item(int slot, Evaluator value, String name) {
+  private record Item(int slot, Evaluator value, String name) {
     void fill(Batch batch, Execution execution) {
       batch.set(slot, value.evaluate(batch, execution));
     }

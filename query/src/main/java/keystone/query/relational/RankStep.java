@@ -1,13 +1,14 @@
 package keystone.query.relational;
 
-import keystone.query.execution.Demand;
 import java.util.stream.LongStream;
+import keystone.model.column.ValueColumn;
 import keystone.query.batch.Batch;
+import keystone.query.execution.Demand;
+import keystone.query.execution.Execution;
 import keystone.query.execution.Sink;
 import keystone.query.execution.Step;
-import keystone.query.execution.Execution;
 import org.jspecify.annotations.Nullable;
-import keystone.model.column.ValueColumn;
+
 /** Numbers rows whose order means something, so that later reads can keep to it. */
 public final class RankStep implements Step {
   private final int slot;

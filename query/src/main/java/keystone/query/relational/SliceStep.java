@@ -1,17 +1,17 @@
 package keystone.query.relational;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
-import keystone.query.execution.Evaluator;
-import keystone.model.column.Column;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.column.Column;
 import keystone.query.batch.Batch;
 import keystone.query.execution.Demand;
+import keystone.query.execution.Evaluator;
 import keystone.query.execution.Execution;
 import keystone.query.execution.Sink;
 import keystone.query.execution.Step;
 import keystone.query.expression.Constant;
+import org.jspecify.annotations.Nullable;
 
 /** SKIP and LIMIT, for each origin by itself. */
 public final class SliceStep implements Step {
@@ -51,7 +51,7 @@ public final class SliceStep implements Step {
     return new Sink() {
       private long unfinished = Arrays.stream(ends).filter(end -> end > 0).count();
 
-@Override
+      @Override
       public boolean accept(Batch batch) {
         int[] rows = new int[batch.size()];
         int count = 0;
@@ -80,7 +80,7 @@ public final class SliceStep implements Step {
 
   private static long rowCount(@Nullable Object value, String clause) {
 
-if (value instanceof Long rows && rows >= 0) {
+    if (value instanceof Long rows && rows >= 0) {
       return rows;
     }
     throw new KeystoneException(

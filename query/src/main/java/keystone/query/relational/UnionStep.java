@@ -1,14 +1,14 @@
 package keystone.query.relational;
 
-import keystone.query.execution.Memory;
-import keystone.query.execution.Replacements;
-import keystone.query.batch.RowBuffer;
 import java.util.Arrays;
 import java.util.List;
 import keystone.query.batch.Batch;
+import keystone.query.batch.RowBuffer;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Execution;
+import keystone.query.execution.Memory;
 import keystone.query.execution.Pipeline;
+import keystone.query.execution.Replacements;
 import keystone.query.execution.Sink;
 import keystone.query.execution.StreamingStep;
 
@@ -16,25 +16,26 @@ import keystone.query.execution.StreamingStep;
 public final class UnionStep extends StreamingStep {
   private final List<Pipeline> parts;
   private final int[] outputs;
-private final boolean holds;
-private int[] passedOn = {};
+  private final boolean holds;
+  private int[] passedOn = {};
 
   /**
    * Must be the first step of its pipeline, so that its parts' origins are that pipeline's.
    *
-   * @param holds whether its rows wait for the last part, which may use a deleted vertex's key again
+   * @param holds whether its rows wait for the last part, which may use a deleted vertex's key
+   *     again
    */
   public UnionStep(List<Pipeline> parts, int[] outputs, boolean holds) {
     this.holds = holds;
 
-this.parts = parts;
+    this.parts = parts;
     this.outputs = outputs;
   }
 
   @Override
   public void require(Demand demand) {
     passedOn = demand.liveSlots();
-Demand onOutput = demand.copy();
+    Demand onOutput = demand.copy();
     Arrays.stream(outputs).forEach(demand::define);
     parts.forEach(part -> demand.includeSubquery(part, onOutput.copy()));
   }
@@ -72,7 +73,7 @@ Demand onOutput = demand.copy();
     return more;
   }
 
-@Override
+  @Override
   public Description describe() {
     return new Description("Union", "", parts);
   }

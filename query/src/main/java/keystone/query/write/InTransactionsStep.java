@@ -1,9 +1,5 @@
 package keystone.query.write;
 
-import keystone.model.catalog.LabelMarks;
-import keystone.query.execution.CreationStamps;
-import java.util.function.IntPredicate;
-import keystone.model.catalog.Catalog;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -22,6 +18,7 @@ import keystone.model.column.ValueColumn;
 import keystone.query.batch.Batch;
 import keystone.query.batch.Columns;
 import keystone.query.batch.RowBuffer;
+import keystone.query.execution.CreationStamps;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Execution;
@@ -48,7 +45,7 @@ public final class InTransactionsStep implements Step {
   private final int[] outputs;
   private final int[] held;
   private final int[] passedOn;
-private final int[] returned;
+  private final int[] returned;
 
   /**
    * What each batch does.
@@ -84,7 +81,7 @@ private final int[] returned;
   @Override
   public void require(Demand demand) {
     demand.consumeAll(Demand.Duplicates.KEPT);
-demand.setOrdered(true);
+    demand.setOrdered(true);
     Arrays.stream(outputs).forEach(demand::define);
     Arrays.stream(held).forEach(slot -> variables.get(slot).require(demand));
   }
@@ -95,9 +92,8 @@ demand.setOrdered(true);
       throw new KeystoneException(
           ErrorCode.ARGUMENT, "The size of a batch must be a positive integer");
     }
-    
 
-return new Run(execution, (int) Math.min(rows, Integer.MAX_VALUE), argument.slotCount(), next);
+    return new Run(execution, (int) Math.min(rows, Integer.MAX_VALUE), argument.slotCount(), next);
   }
 
   @Override
@@ -141,8 +137,8 @@ return new Run(execution, (int) Math.min(rows, Integer.MAX_VALUE), argument.slot
       Batch rows = new Batch(batch.size(), statusSlot + 1);
       for (int slot : held) {
         rows.set(slot, variables.get(slot).evaluate(batch, execution));
- }
- rows.setEach(held, CreationStamps.pack(execution, rows.columns(held)));
+      }
+      rows.setEach(held, CreationStamps.pack(execution, rows.columns(held)));
       for (int from = 0, to; from < rows.size(); from = to) {
         to = from + Math.min(rows.size() - from, size - input.size());
         input.add(rows.select(IntStream.range(from, to).toArray(), to - from));
@@ -163,7 +159,8 @@ return new Run(execution, (int) Math.min(rows, Integer.MAX_VALUE), argument.slot
       if (after != null) {
         Stage rest = after;
         List<Batch> rows = output.size() == 0 ? List.of() : List.of(output.take());
-        batches.readLatest(graph -> execution.within(graph, () -> rest.run(execution, rows, this::passOn)));
+        batches.readLatest(
+            graph -> execution.within(graph, () -> rest.run(execution, rows, this::passOn)));
       }
       memory.release();
       next.finish();
@@ -206,7 +203,8 @@ return new Run(execution, (int) Math.min(rows, Integer.MAX_VALUE), argument.slot
       numbered.set(
           variables.size(),
           new ValueColumn(LongStream.range(0, rows.size()).toArray(), rows.size()));
-      call.stage.run(execution,List.of(numbered), result -> after == null || results.add(join(rows, result)));
+      call.stage.run(
+          execution, List.of(numbered), result -> after == null || results.add(join(rows, result)));
     }
 
     private Batch join(Batch rows, Batch result) {
@@ -216,8 +214,8 @@ return new Run(execution, (int) Math.min(rows, Integer.MAX_VALUE), argument.slot
       Batch joined = rows.select(sources, sources.length);
       for (int i = 0; i < call.columnCount; i++) {
         joined.set(variables.size() + i, result.column(i + 1));
- }
- joined.setEach(returned, CreationStamps.pack(execution, joined.columns(returned)));
+      }
+      joined.setEach(returned, CreationStamps.pack(execution, joined.columns(returned)));
       return joined;
     }
 

@@ -43,7 +43,7 @@ public abstract class WritingStep implements Step {
   @Override
   public final void require(Demand demand) {
     demand.consumeAll(Demand.Duplicates.KEPT);
-demand.setOrdered(true);
+    demand.setOrdered(true);
     passedOn = demand.liveSlots();
     requireInput(demand);
     held = demand.liveSlots();

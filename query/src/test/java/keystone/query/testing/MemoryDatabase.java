@@ -30,7 +30,7 @@ public final class MemoryDatabase {
   long mostCheckpoints = Long.MAX_VALUE;
 
   Duration elapsed = Duration.ZERO;
-IntConsumer beforeBatch = _ -> {};
+  IntConsumer beforeBatch = _ -> {};
 
   private final QueryEngine engine = new QueryEngine();
   private final Random random;

@@ -31,7 +31,7 @@ public final class MemoryGraph implements Graph, Management {
 
   private final MemoryDatabase database;
   private final StoredGraph snapshot;
-private final Instant start;
+  private final Instant start;
   private final Random random;
   private final WriteSet writes = new WriteSet();
   private final List<ReadSpec> reads = new ArrayList<>();
@@ -45,7 +45,7 @@ private final Instant start;
   MemoryGraph(MemoryDatabase database, StoredGraph snapshot, Random random) {
     this.database = database;
     this.snapshot = snapshot;
-this.start = NOW.plus(database.elapsed);
+    this.start = NOW.plus(database.elapsed);
     this.random = random;
   }
 
@@ -116,9 +116,10 @@ this.start = NOW.plus(database.elapsed);
       }
 
       @Override
-public void startAgain() {}
+      public void startAgain() {}
 
-@Override public String lastTransactionId() {
+      @Override
+      public String lastTransactionId() {
         return "batch";
       }
 
@@ -185,13 +186,19 @@ public void startAgain() {}
   }
 
   @Override
-  public Instant transactionTime() { return start; }
+  public Instant transactionTime() {
+    return start;
+  }
 
   @Override
-  public Instant statementTime() { return start; }
+  public Instant statementTime() {
+    return start;
+  }
 
   @Override
-  public Instant realTime() { return start; }
+  public Instant realTime() {
+    return start;
+  }
 
   @Override
   public RandomGenerator random() {
