@@ -21,3 +21,7 @@ If most members *and* most nodes are ahead alike, nothing in the cluster can tel
 **Tests.** `RetentionTest.membersThatAllRestartAheadAreNotBelievedWithoutMostNodes`, with the broken rules E2c and E2d, and `RestoreClockTest`.
 Two older cases of `RetentionTest` now shift the nodes' clocks along with the members', since the members alone no longer provoke what they
 check.
+
+**A regression, since fixed.** Independent testing of the fix (a model) took a backup under a clock a day ahead, which could then not be
+restored for a day. A backup now takes the directory's time if its own is that far ahead. For older backups nothing can tell whose clock was
+wrong, so the refusal stays the default and names a flag that overrides it.

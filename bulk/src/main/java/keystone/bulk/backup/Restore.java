@@ -73,10 +73,11 @@ public final class Restore {
     return backup.summary(file, 0);
   }
 
-  public BackupSummary into(ClusterSession session, BlobStore blobs, Instant now) {
+  public BackupSummary into(
+      ClusterSession session, BlobStore blobs, Instant now, boolean ignoreBackupTime) {
     requireFit(session);
-    Instant ofCluster = Instant.ofEpochSecond(session.call(Administration::time).membersSeconds());
-    Instant vouched = RestoreClock.vouch(now, ofCluster, backup.taken());
+    Instant vouched =
+        RestoreClock.vouch(now, RestoreClock.of(session), ignoreBackupTime ? now : backup.taken());
     BucketProof.require(session, blobs);
     // The session's end sweeps its objects away. The fence ends with it, and so stops the attach.
     Catalog.Fence uploading =

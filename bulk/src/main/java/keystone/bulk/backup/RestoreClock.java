@@ -5,12 +5,27 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import keystone.bulk.BulkException;
+import keystone.bulk.cluster.ClusterSession;
+import keystone.proxy.transaction.Administration;
 
 /** The time that ids resume from. One that is early would give out those of lost writes again. */
-final class RestoreClock {
+public final class RestoreClock {
   private static final Duration TOLERANCE = Duration.ofMinutes(10);
 
   private RestoreClock() {}
+
+  /** The time to give a backup. One from a fast clock would stand in the way of its restore. */
+  public static Instant forBackup(Instant own, ClusterSession session) {
+    return forBackup(own, of(session));
+  }
+
+  static Instant forBackup(Instant own, Instant ofCluster) {
+    return own.isAfter(ofCluster.plus(TOLERANCE)) ? ofCluster : own;
+  }
+
+  static Instant of(ClusterSession session) {
+    return Instant.ofEpochSecond(session.call(Administration::time).membersSeconds());
+  }
 
   /** Returns the latest of the three, unless they show that a clock is wrong. */
   static Instant vouch(Instant own, Instant ofCluster, Instant backupTaken) {
@@ -21,7 +36,7 @@ final class RestoreClock {
     }
     if (own.plus(TOLERANCE).isBefore(backupTaken)) {
       throw new BulkException(
-          "the clocks say %s, but the backup was taken later, at %s. Ids resume from the time, so put the clocks right first."
+          "the clocks say %s, but the backup was taken later, at %s. Ids resume from the time, so put the clocks right first. If it was the backup's that was wrong, add --ignore-backup-time."
               .formatted(own, backupTaken));
     }
     return Collections.max(List.of(own, ofCluster, backupTaken));

@@ -27,6 +27,12 @@ final class RestoreClockTest {
   }
 
   @Test
+  void aBackupUnderAFastClockCanBeRestoredAtOnce() {
+    Instant taken = RestoreClock.forBackup(NOW.plus(Duration.ofDays(1)), NOW);
+    assertThat(RestoreClock.vouch(NOW, NOW, taken)).isEqualTo(NOW);
+  }
+
+  @Test
   void ofClocksThatNearlyAgreeTheLatestCounts() {
     assertThat(RestoreClock.vouch(NOW.minusSeconds(60), NOW, TAKEN)).isEqualTo(NOW);
   }

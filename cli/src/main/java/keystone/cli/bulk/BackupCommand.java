@@ -11,6 +11,7 @@ import keystone.blob.schedule.BlobScheduler;
 import keystone.bulk.BulkException;
 import keystone.bulk.backup.Backup;
 import keystone.bulk.backup.BackupSummary;
+import keystone.bulk.backup.RestoreClock;
 import keystone.bulk.cluster.ClusterSession;
 import keystone.cli.BadFlags;
 import keystone.cli.CommandFailure;
@@ -63,8 +64,8 @@ public final class BackupCommand implements Callable<Integer> {
         NettyLoop loop = new NettyLoop("blobs");
         BlobStore s3 = S3BlobStore.open(blob.settings(cluster.blobEndpoints()), loop);
         ClusterSession session = new ClusterSession(cluster.directory())) {
-      taken =
-          Backup.run(session, new BlobScheduler(s3, loop), folder, keep, Instant.now(), progress);
+      Instant now = RestoreClock.forBackup(Instant.now(), session);
+      taken = Backup.run(session, new BlobScheduler(s3, loop), folder, keep, now, progress);
     } catch (BulkException e) {
       throw new CommandFailure(e.getMessage() + "\nNo backup was made.", e);
     }

@@ -45,6 +45,12 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "Only read the backup through, and describe it. Needs no cluster.")
   private boolean checkOnly;
 
+  @Option(
+      names = "--ignore-backup-time",
+      description =
+          "Go on although the backup is dated later than now, if today's clocks are right.")
+  private boolean ignoreBackupTime;
+
   @Mixin private BlobOptions blob;
 
   @Override
@@ -76,7 +82,7 @@ public final class RestoreCommand implements Callable<Integer> {
   private BackupSummary load(Restore restore) {
     try (BlobStore blobs = S3BlobStore.open(blob.settings(cluster.blobEndpoints()));
         ClusterSession session = new ClusterSession(cluster.directory())) {
-      return restore.into(session, blobs, Instant.now());
+      return restore.into(session, blobs, Instant.now(), ignoreBackupTime);
     }
   }
 }
