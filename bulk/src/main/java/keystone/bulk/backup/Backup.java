@@ -1,5 +1,7 @@
 package keystone.bulk.backup;
 
+import keystone.wire.directory.Mark;
+import java.util.function.BiFunction;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -44,29 +46,31 @@ public final class Backup {
       throws IOException {
     BucketProof.require(session, blobs);
     Source source = new Source(session.call(Administration::clusterId), session.claim().tenure());
-    return run(
-        source,
-        work -> PinnedGraph.read(session, progress, work),
-        blobs,
-        path,
-        keep,
-        now,
-        progress);
+    Cluster cluster =
+        new Cluster() {
+          @Override
+          public BackupFile pinned(BiFunction<PinnedGraph, Mark, BackupFile> work) {
+            return PinnedGraph.read(session, progress, graph -> work.apply(graph, session.mark()));
+          }
+
+          @Override
+          public boolean includes(Mark mark) {
+            return session.includes(mark);
+          }
+        };
+    return run(source, cluster, blobs, path, keep, now, progress);
   }
 
-  /** Runs some work while a graph's objects stay in the bucket. */
-  interface Pinning {
-    BackupFile during(Function<PinnedGraph, BackupFile> work);
+  /** What a backup asks of its cluster. */
+  interface Cluster {
+    /** Runs some work while a graph's objects stay in the bucket. */
+    BackupFile pinned(BiFunction<PinnedGraph, Mark, BackupFile> work);
+
+    boolean includes(Mark mark);
   }
 
   static BackupSummary run(
-      Source source,
-      Pinning pinning,
-      BlobStore blobs,
-      Path path,
-      int keep,
-      Instant now,
-      Progress progress)
+      Source source, Cluster cluster, BlobStore blobs, Path path, int keep, Instant now, Progress progress)
       throws IOException {
     Backup backup = new Backup(BackupFolder.forWriting(path), blobs, progress);
     try (var _ = new FolderLock(path)) {
@@ -74,9 +78,10 @@ public final class Backup {
       earlier.unreadable().forEach(why -> progress.note("Passing over an earlier backup: " + why));
       earlier.requireOpenTo(source);
       BackupFile taken =
-          pinning.during(graph -> {
+          cluster.pinned((graph, mark) -> {
             earlier.requireBefore(source, graph.version());
-            return new BackupFile(now, source, graph, backup.copy(graph, earlier), true);
+            earlier.requireAncestorsOf(source, cluster::includes);
+            return new BackupFile(now, source, graph, backup.copy(graph, earlier), mark);
           });
       Path file = backup.folder.add(taken);
       backup.prune(source, keep);

@@ -1,5 +1,7 @@
 package keystone.bulk.backup;
 
+import keystone.wire.directory.Mark;
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -19,16 +21,15 @@ import keystone.runtime.Disk;
  * <pre>
  * byte format, int64 when it was taken in epoch milliseconds,
  * int64 cluster id, varint tenure of its bucket (these two from format 2),
+ * int64 office, varint version: a mark of the directory's history (from format 3),
  * varint version, varint next id, catalog, list of manifests,
  * list of (string object name, varint size, int32 CRC32C)
  * </pre>
  *
- * @param vetted from format 3, whose bytes are as before: each copy passed its pages' checksums,
- *     and came from the bucket of this very history. An earlier backup may have taken a corrupt
- *     object, or another history's copy of the same name
+ * @param mark at or after the graph's version. Two copies of a cluster may have one tenure
  */
 record BackupFile(
-    Instant taken, Source source, PinnedGraph graph, List<Copy> copies, boolean vetted) {
+    Instant taken, Source source, PinnedGraph graph, List<Copy> copies, @Nullable Mark mark) {
   private static final int FORMAT_VERSION = 3;
 
   /** The cluster that a backup is of. Copies of one cluster differ in their tenure (B5). */
@@ -57,11 +58,12 @@ record BackupFile(
       int format = in.readFormat("the backup", FORMAT_VERSION);
       Instant taken = Instant.ofEpochMilli(in.readLong());
       Source stated = format == 1 ? null : new Source(in.readLong(), in.readVarInt());
+      Mark mark = format < 3 ? null : Mark.read(in);
       PinnedGraph graph = PinnedGraph.decode(in);
       List<Copy> copies =
           in.readList(from -> new Copy(from.readString(), from.readVarLong(), from.readInt()));
       Source source = stated == null ? Source.namedBy(copies) : stated;
-      return new BackupFile(taken, source, graph, copies, format >= 3);
+      return new BackupFile(taken, source, graph, copies, mark);
     } catch (FormatException e) {
       throw new BulkException("cannot read " + file + ": " + e.getMessage(), e);
     }
@@ -69,10 +71,13 @@ record BackupFile(
 
   void write(Disk folder, String name) throws IOException {
     ByteWriter out = new ByteWriter();
-    out.writeByte(vetted ? FORMAT_VERSION : 2);
+    out.writeByte(mark == null ? 2 : FORMAT_VERSION);
     out.writeLong(taken.toEpochMilli());
     out.writeLong(source.clusterId);
     out.writeVarInt(source.tenure);
+    if (mark != null) {
+      mark.write(out);
+    }
     graph.encode(out);
     out.writeList(
         copies,
@@ -82,6 +87,14 @@ record BackupFile(
           to.writeInt(copy.checksum);
         });
     Checked.writeFile(folder, name, out.toArray());
+  }
+
+  /**
+   * Whether each copy passed its pages' checksums, and came from the bucket of this very history.
+   * Before format 3, a backup may have taken a corrupt object, or another history's of that name.
+   */
+  boolean vetted() {
+    return mark != null;
   }
 
   BackupSummary summary(Path file, long copiedBytes) {

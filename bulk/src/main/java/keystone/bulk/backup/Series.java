@@ -1,5 +1,8 @@
 package keystone.bulk.backup;
 
+import keystone.wire.directory.Mark;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,7 +35,7 @@ record Series(
       Comparator.comparingInt((Entry entry) -> entry.source.tenure())
           .thenComparingLong(Entry::version);
 
-  record Entry(Path file, Source source, long version) {}
+  record Entry(Path file, Source source, long version, @Nullable Mark mark) {}
 
   static Series read(BackupFolder folder) throws IOException {
     Series series =
@@ -40,7 +43,7 @@ record Series(
     for (Path file : folder.backups()) {
       try {
         BackupFile backup = BackupFile.read(file);
-        series.entries.add(new Entry(file, backup.source(), backup.graph().version()));
+        series.entries.add(new Entry(file, backup.source(), backup.graph().version(), backup.mark()));
         backup.copies().forEach(copy -> series.copies.put(copy.name(), copy));
         if (backup.vetted()) {
           backup.copies().forEach(copy -> series.vetted.put(copy.name(), copy));
@@ -75,6 +78,10 @@ record Series(
       throw new BulkException(
           "%s may hold backups of several clusters. Name the one to use. The latest of each are %s."
               .formatted(path, latest.values()));
+    }
+    if (series.hasRivals()) {
+      throw new BulkException(
+          path + " holds backups of several copies of one cluster. Name the one to use.");
     }
     return series.latest(backups.getLast());
   }
@@ -115,6 +122,33 @@ record Series(
                 .formatted(version, entry.file));
       }
     }
+  }
+
+  /**
+   * Throws if the backups of this tenure are a sibling's, or are of a history that was abandoned.
+   * Each was held to the one before, so the latest stands for all.
+   */
+  void requireAncestorsOf(Source source, Predicate<Mark> isInHistory) {
+    Entry latest =
+        entries.stream()
+            .filter(entry -> entry.source.equals(source) && entry.mark != null)
+            .max(AGE)
+            .orElse(null);
+    if (latest != null && latest.mark != null && !isInHistory.test(latest.mark)) {
+      throw new BulkException(
+          "%s is the backup of a copy of this cluster that has gone another way. Give this cluster a folder of its own."
+              .formatted(latest.file));
+    }
+  }
+
+  /** Whether a copy that was handed the bucket, and the one that it left, have both written. */
+  private boolean hasRivals() {
+    List<Integer> tenures =
+        entries.stream()
+            .filter(entry -> BackupFolder.isNumbered(entry.file))
+            .map(entry -> entry.source.tenure())
+            .toList();
+    return !tenures.equals(tenures.stream().sorted().toList());
   }
 
   /** The numbered backups of this cluster, but for the latest few. */

@@ -1,5 +1,12 @@
 package keystone.bulk.cluster;
 
+import java.time.Duration;
+import keystone.directory.client.AdminClient;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import keystone.wire.directory.AdminCommand;
+import keystone.wire.directory.ClusterStatus;
+import keystone.wire.directory.Mark;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -22,11 +29,14 @@ import keystone.wire.netty.NettyNetwork;
  * session has a loop to itself, so that heavy reads cannot make it miss its ticks.
  */
 public final class ClusterSession implements AutoCloseable {
+  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(30);
+
   private final NettyLoop home = new NettyLoop("session");
   private final NettyLoop loop = new NettyLoop("cluster");
   private final Network network = new NettyNetwork(loop);
   private final ProxyCore core;
   private final Lane lane;
+  private final AdminClient admin;
 
   public ClusterSession(List<Address> directory) {
     core =
@@ -36,6 +46,25 @@ public final class ClusterSession implements AutoCloseable {
                 new ProxyCore(
                     home, new NettyNetwork(home), directory, null, TransactionLimits.DEFAULT));
     lane = on(loop, () -> core.newLane(loop, network));
+    admin = on(loop, () -> new AdminClient(loop, network, directory));
+  }
+
+  /** The point that the directory's history has reached. */
+  public Mark mark() {
+    return ask(new AdminCommand.Status()).mark();
+  }
+
+  /** Whether the history passed through a point, as that of a copy or a rewind need not have. */
+  public boolean includes(Mark mark) {
+    try {
+      ask(new AdminCommand.RequireHistory(mark));
+      return true;
+    } catch (KeystoneException e) {
+      if (e.code() != ErrorCode.ARGUMENT) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   /** Runs the work on a fiber, and throws what it throws. Any number of threads may call. */
@@ -82,6 +111,10 @@ public final class ClusterSession implements AutoCloseable {
           return true;
         });
     home.close();
+  }
+
+  private ClusterStatus ask(AdminCommand command) {
+    return on(loop, () -> Fiber.await(admin.call(command, REPLY_TIMEOUT)));
   }
 
   private static <T> T on(NettyLoop where, Supplier<T> work) {

@@ -1,5 +1,7 @@
 package keystone.bulk.backup;
 
+import keystone.wire.directory.Mark;
+import java.util.function.BiFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -32,6 +34,8 @@ final class BackupSeriesTest {
   @TempDir private Path folder;
   private final MemoryBlobStore bucket = new MemoryBlobStore(Runnable::run);
   private long version;
+  private long office = 1;
+  private Source source = CLUSTER;
 
   private record Stored(SegmentRef ref, byte[] bytes) {
     Stored corrupt() {
@@ -97,6 +101,26 @@ final class BackupSeriesTest {
     assertThat(check(folder)).isEqualTo(kept);
   }
 
+  @Test
+  void aSiblingOfTheSameTenureIsRefusedAndRemovesNothing() throws IOException {
+    Path first = backUp(segment("a", "first")).file();
+    office = 2;
+
+    assertThatThrownBy(() -> backUp(segment("b", "second"))).hasMessageContaining("another way");
+    assertThat(check(folder)).isEqualTo(first);
+  }
+
+  @Test
+  void aFolderThatACopyAndItsOriginalShareHasNoLatest() throws IOException {
+    backUp(segment("a", "first"));
+    source = new Source(CLUSTER.clusterId(), 1);
+    assertThat(backUp(segment("b", "second")).file()).isEqualTo(check(folder));
+    source = CLUSTER;
+    backUp(segment("c", "third"));
+
+    assertThatThrownBy(() -> check(folder)).hasMessageContaining("Name the one to use");
+  }
+
   private static Stored segment(String name, String value) {
     MemorySink sink = new MemorySink();
     SegmentWriter writer = new SegmentWriter(sink, Catalog.EMPTY);
@@ -114,14 +138,19 @@ final class BackupSeriesTest {
 
   private BackupSummary backUp(Stored object) throws IOException {
     bucket.put(object.ref.name(), ByteBuffer.wrap(object.bytes), Priority.DURABILITY).join();
-    return Backup.run(
-        CLUSTER,
-        work -> work.apply(graphOf(object)),
-        bucket,
-        folder,
-        1,
-        Instant.EPOCH,
-        Progress.SILENT);
+    Backup.Cluster cluster =
+        new Backup.Cluster() {
+          @Override
+          public BackupFile pinned(BiFunction<PinnedGraph, Mark, BackupFile> work) {
+            return work.apply(graphOf(object), new Mark(office, version));
+          }
+
+          @Override
+          public boolean includes(Mark mark) {
+            return mark.office() == office;
+          }
+        };
+    return Backup.run(source, cluster, bucket, folder, 1, Instant.EPOCH, Progress.SILENT);
   }
 
   /** As format 2 did: it recorded the checksum of whatever arrived. */
@@ -132,7 +161,7 @@ final class BackupSeriesTest {
     checksum.update(object.bytes);
     Copy copy = new Copy(object.ref.name(), object.bytes.length, (int) checksum.getValue());
     return series.add(
-        new BackupFile(Instant.EPOCH, CLUSTER, graphOf(object), List.of(copy), false));
+        new BackupFile(Instant.EPOCH, CLUSTER, graphOf(object), List.of(copy), null));
   }
 
   private static Path check(Path path) throws IOException {

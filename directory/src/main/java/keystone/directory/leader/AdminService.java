@@ -1,5 +1,6 @@
 package keystone.directory.leader;
 
+import keystone.wire.directory.Mark;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,7 +56,9 @@ final class AdminService {
   }
 
   void receive(Peer from, AdminRequest request) {
-    boolean changes = !(request.command() instanceof AdminCommand.Status);
+    boolean changes =
+        !(request.command() instanceof AdminCommand.Status
+            || request.command() instanceof AdminCommand.RequireHistory);
     if (changes && request.office() != office) {
       from.send(new AdminReply(request.id(), office, "", status()));
       return;
@@ -87,7 +90,7 @@ final class AdminService {
         position,
         rounds.absentMembers(),
         slowMembers.verdicts(),
-        state.version(),
+        state.mark(),
         state.partitions(),
         state.image(),
         detector.allHeard(),
@@ -104,6 +107,9 @@ final class AdminService {
       switch (command) {
         case AdminCommand.Status() -> {
           return "";
+        }
+        case AdminCommand.RequireHistory(Mark mark) -> {
+          return state.includes(mark) ? "" : "the cluster's history has gone another way";
         }
         case AdminCommand.Move move -> move(move);
         case AdminCommand.Drain(String name, boolean draining) -> drain(named(name), draining);

@@ -16,6 +16,15 @@ public sealed interface AdminCommand {
     }
   }
 
+  /** Changes nothing, and is refused unless the directory's history passed through the mark. */
+  record RequireHistory(Mark mark) implements AdminCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(40);
+      mark.write(out);
+    }
+  }
+
   /** Moves a partition's copy between named nodes. If {@code from} is empty, any copy may go. */
   record Move(int partition, String from, String to) implements AdminCommand {
     @Override
@@ -84,6 +93,7 @@ public sealed interface AdminCommand {
       case 4 -> new Churn(in.readDouble());
       case 5 -> new Pin(in.readVarInt(), in.readBoolean());
       case 30 -> new TakeBucket(in.readVarInt(), in.readLong());
+      case 40 -> new RequireHistory(Mark.read(in));
       default -> throw new FormatException("unknown admin command: " + kind);
     };
   }

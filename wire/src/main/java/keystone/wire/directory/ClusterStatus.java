@@ -24,7 +24,7 @@ public record ClusterStatus(
     int leader,
     int absentMembers,
     List<Slowness> memberSlowness,
-    long version,
+    Mark mark,
     int partitions,
     ClusterImage image,
     boolean nodesHeard,
@@ -36,6 +36,10 @@ public record ClusterStatus(
 
   /** A member of the directory that is slow, and why, in words for operators. */
   public record SlowMember(String address, String reason) {}
+
+  public long version() {
+    return mark.version();
+  }
 
   public List<SlowMember> slowMembers() {
     List<Address> members = image.claim().members();
@@ -84,7 +88,7 @@ public record ClusterStatus(
         in.readVarInt(),
         in.readVarInt(),
         in.readList(each -> each.readEnum(Slowness.values())),
-        in.readVarLong(),
+        Mark.read(in),
         in.readVarInt(),
         ClusterImage.EMPTY.with(ImageDelta.read(in)),
         in.readBoolean(),
@@ -99,7 +103,7 @@ public record ClusterStatus(
     out.writeVarInt(leader);
     out.writeVarInt(absentMembers);
     out.writeList(memberSlowness, (slowness, to) -> to.writeEnum(slowness));
-    out.writeVarLong(version);
+    mark.write(out);
     out.writeVarInt(partitions);
     image.since(0).write(out);
     out.writeBoolean(nodesHeard);
