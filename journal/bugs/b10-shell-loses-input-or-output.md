@@ -14,7 +14,7 @@ swallow errors.
 **Fix.** The launcher sets `LC_ALL=C.UTF-8` if the locale in force has only ASCII. It asks `locale`, since a variable may name one that is not
 installed. An argument or password that still holds U+FFFD is refused. Commands refuse anything but a comment after them. Standard output goes
 straight to its descriptor, and a failed write ends any command with 1. The shell first lets the statement finish, and says so if it
-committed. Ctrl-C likewise no longer implies that a write was not made.
+committed.
 
 **What was wrongly guessed.** Setting only `LC_CTYPE` is not enough: if `LANG` names a missing locale, the JVM's one call of `setlocale` fails
 for all categories.

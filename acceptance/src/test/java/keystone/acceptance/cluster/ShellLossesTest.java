@@ -45,6 +45,16 @@ final class ShellLossesTest {
   }
 
   @Test
+  void aParameterIsNotCutAtAComma() {
+    assertThat(CLUSTER.run("query", "-P", "amount=1,500", "CREATE (:Cut {amount: $amount})").err())
+        .contains("amount must be a Cypher expression");
+    assertThat(CLUSTER.query("MATCH (n:Cut) RETURN n")).isEmpty();
+    assertThat(
+            CLUSTER.run("query", "--format=json", "-P", "a=[1,500] // two", "RETURN $a[1] AS b").out())
+        .contains("500");
+  }
+
+  @Test
   void rowsThatCannotBeWrittenEndTheScriptAndSayWhatWasCommitted() {
     Keystone.Outcome outcome =
         shell("$query 'CREATE (n:Kept) RETURN n; CREATE (:Later)' > /dev/full");

@@ -127,7 +127,8 @@ final class Connection implements AutoCloseable {
 
   /** Leaves a usable session, and words the failure. An interrupt is the user's Ctrl-C. */
   private CommandFailure recover(Neo4jException failure) {
-    boolean cancelled = Thread.interrupted();
+    boolean interrupted = Thread.interrupted();
+    boolean rolledBack = transaction != null;
     transaction = null;
     try {
       session.close();
@@ -137,9 +138,12 @@ final class Connection implements AutoCloseable {
       }
     }
     session = driver.session();
-    if (cancelled) {
+    if (interrupted) {
       return new CommandFailure(
-          "cancelled. If it was already committing, its changes may have been made", failure);
+          rolledBack
+              ? "cancelled, and the transaction is rolled back"
+              : "interrupted: a read is cancelled, but a write may have been applied, so look before repeating it",
+          failure);
     }
     String code = failure.code().startsWith("Neo.") ? " (" + failure.code() + ")" : "";
     // The code goes on the first line, since a syntax error goes on to point at the place.

@@ -1,5 +1,8 @@
 package keystone.cli.shell;
 
+import org.neo4j.driver.Record;
+import java.util.Set;
+import keystone.cli.StandardOutput;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -102,13 +105,17 @@ final class Interpreter implements AutoCloseable {
 
   void setParameter(String name, String expression) {
     try {
-      Value value = connection.run("RETURN " + expression, parameters, row -> row.single().get(0));
-      parameters.put(name, value);
+      // Without the brackets, a comma would start another column. The line may end in a comment.
+      Record row = connection.run("RETURN (" + expression + "\n)", parameters, Result::single);
+      if (row.size() != 1) {
+        throw new CommandFailure("it gives " + row.size() + " values");
+      }
+      parameters.put(name, row.get(0));
     } catch (CommandFailure e) {
       throw new CommandFailure(
           "the parameter "
               + name
-              + " must be a Cypher expression, with text in quotes: "
+              + " must be a Cypher expression, with text in quotes and a list in brackets: "
               + e.getMessage(),
           e);
     }
