@@ -9,15 +9,17 @@ once without one.
 **Cause.** A round was bounded to 8 MiB, which is 2,000 reads, while a loop's queue for the disk holds as few as 512. Under a limit, a scan
 expected each candidate that it was fetching to pass, so `LIMIT 1` fetched one a round, however many had failed.
 
-**Fix.** A round sends its requests through a window of 256 (`RequestWindow`), and gives up the rest once one is refused or times out. Each round
+**Fix.** A round of over 128 requests sends them through a window (`RequestWindow`): 16 places of its own, and 256 that the node's wide rounds
+share. It gives up the rest once one is refused or times out. Each round
 that falls short of a limit makes a scan fetch four times as many candidates, for vertices and edges and while it looks for an ordered limit's
 cutoff. An import's many workers can still crowd a disk together, so its check falls back to a pinned read, which waits overload out.
 
-**What was tried.** Ending a round at a count of reads would have missed the steps that want thousands of pages at once, such as those of an
+**What was tried.** The first fix gave each round a window of 256. Its test passed, but the real hop was still refused 7 times in 10, presumably because
+one hop is several requests at once, hedges included, and those meet on one loop. Ending a round at a count of reads would have missed the steps that want thousands of pages at once, such as those of an
 index or a long list, and would have added rounds. Pinning every one of the import's checks would have cost a command in the directory's log for
 each.
 
-**Cost.** A round of over 256 requests to a distant store takes several round trips. A limit may fetch up to four times what it needs. Not
+**Cost.** A wide round of requests to a distant store takes several round trips. A limit may fetch up to four times what it needs. Not
 measured.
 
 **Tests.** `ColdRoundsTest`.

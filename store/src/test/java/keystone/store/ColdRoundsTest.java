@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import keystone.blob.BlobException;
 import keystone.blob.ForwardingBlobStore;
 import keystone.blob.Urgency;
@@ -18,6 +19,8 @@ import keystone.model.read.Limit;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
+import keystone.store.read.PartitionReader;
+import keystone.store.read.ReadTask;
 import keystone.store.segment.VertexKey;
 import keystone.store.testing.Reads;
 import keystone.store.testing.TestStore;
@@ -58,7 +61,7 @@ final class ColdRoundsTest {
   }
 
   @Test
-  void aWideHopFitsInTheShortestQueue() {
+  void aWideHopAndItsHedgesFitInTheShortestQueue() {
     test.restart(
         new ForwardingBlobStore(test.blobs) {
           private int waiting;
@@ -76,11 +79,13 @@ final class ColdRoundsTest {
         _ -> {});
     test.settle();
 
-    assertThat(
-            count(
-                test.read(
-                    Reads.expand(Reads.IDS, Limit.NONE), Reads.of(all.toArray(VertexId[]::new)))))
-        .isEqualTo(VERTICES);
+    ReadSpec hop = Reads.expand(Reads.IDS, Limit.NONE);
+    ReadInput everyBlock = Reads.of(all.toArray(VertexId[]::new));
+    PartitionReader reader = test.store.newReader();
+    List<ReadTask> others = Stream.generate(() -> test.newTask(hop, everyBlock)).limit(5).toList();
+    others.forEach(task -> assertThat(reader.read(task)).isNull());
+
+    assertThat(count(test.read(hop, everyBlock))).isEqualTo(VERTICES);
   }
 
   @ParameterizedTest

@@ -50,7 +50,9 @@ final class ShellLossesTest {
         .contains("amount must be a Cypher expression");
     assertThat(CLUSTER.query("MATCH (n:Cut) RETURN n")).isEmpty();
     assertThat(
-            CLUSTER.run("query", "--format=json", "-P", "a=[1,500] // two", "RETURN $a[1] AS b").out())
+            CLUSTER
+                .run("query", "--format=json", "-P", "a=[1,500] // two", "RETURN $a[1] AS b")
+                .out())
         .contains("500");
   }
 

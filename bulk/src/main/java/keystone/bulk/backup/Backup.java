@@ -1,14 +1,12 @@
 package keystone.bulk.backup;
 
-import keystone.wire.directory.Mark;
-import java.util.function.BiFunction;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import keystone.blob.BlobStore;
 import keystone.bulk.Progress;
 import keystone.bulk.Workers;
@@ -18,6 +16,7 @@ import keystone.bulk.cluster.BucketProof;
 import keystone.bulk.cluster.ClusterSession;
 import keystone.proxy.transaction.Administration;
 import keystone.runtime.FolderLock;
+import keystone.wire.directory.Mark;
 
 /**
  * Adds a backup to a folder, while the cluster serves. It fetches only the objects of which the
@@ -70,7 +69,13 @@ public final class Backup {
   }
 
   static BackupSummary run(
-      Source source, Cluster cluster, BlobStore blobs, Path path, int keep, Instant now, Progress progress)
+      Source source,
+      Cluster cluster,
+      BlobStore blobs,
+      Path path,
+      int keep,
+      Instant now,
+      Progress progress)
       throws IOException {
     Backup backup = new Backup(BackupFolder.forWriting(path), blobs, progress);
     try (var _ = new FolderLock(path)) {

@@ -1,7 +1,5 @@
 package keystone.bulk.backup;
 
-import keystone.wire.directory.Mark;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -13,6 +11,8 @@ import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
 import keystone.runtime.Checked;
 import keystone.runtime.Disk;
+import keystone.wire.directory.Mark;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One backup: a graph, and the copies that it needs. The file is one {@link Checked} frame, written

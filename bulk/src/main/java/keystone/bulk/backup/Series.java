@@ -1,8 +1,5 @@
 package keystone.bulk.backup;
 
-import keystone.wire.directory.Mark;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,9 +9,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import keystone.bulk.BulkException;
 import keystone.bulk.backup.BackupFile.Copy;
 import keystone.bulk.backup.BackupFile.Source;
+import keystone.wire.directory.Mark;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a folder's backups are, and whose. A backup may replace only earlier ones of its own
@@ -43,7 +43,8 @@ record Series(
     for (Path file : folder.backups()) {
       try {
         BackupFile backup = BackupFile.read(file);
-        series.entries.add(new Entry(file, backup.source(), backup.graph().version(), backup.mark()));
+        series.entries.add(
+            new Entry(file, backup.source(), backup.graph().version(), backup.mark()));
         backup.copies().forEach(copy -> series.copies.put(copy.name(), copy));
         if (backup.vetted()) {
           backup.copies().forEach(copy -> series.vetted.put(copy.name(), copy));

@@ -1,17 +1,14 @@
 package keystone.bulk.cluster;
 
 import java.time.Duration;
-import keystone.directory.client.AdminClient;
-import keystone.model.ErrorCode;
-import keystone.model.KeystoneException;
-import keystone.wire.directory.AdminCommand;
-import keystone.wire.directory.ClusterStatus;
-import keystone.wire.directory.Mark;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import keystone.directory.client.AdminClient;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
 import keystone.proxy.transaction.Administration;
 import keystone.proxy.transaction.Lane;
 import keystone.proxy.transaction.ProxyCore;
@@ -20,7 +17,10 @@ import keystone.runtime.Fiber;
 import keystone.store.manifest.BucketLayout;
 import keystone.wire.Address;
 import keystone.wire.Network;
+import keystone.wire.directory.AdminCommand;
 import keystone.wire.directory.BucketClaim;
+import keystone.wire.directory.ClusterStatus;
+import keystone.wire.directory.Mark;
 import keystone.wire.netty.NettyLoop;
 import keystone.wire.netty.NettyNetwork;
 

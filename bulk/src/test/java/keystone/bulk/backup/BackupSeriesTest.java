@@ -1,7 +1,5 @@
 package keystone.bulk.backup;
 
-import keystone.wire.directory.Mark;
-import java.util.function.BiFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.zip.CRC32C;
 import keystone.blob.MemoryBlobStore;
 import keystone.blob.Priority;
@@ -22,6 +21,7 @@ import keystone.store.manifest.Manifest;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.page.MemorySink;
 import keystone.store.segment.SegmentWriter;
+import keystone.wire.directory.Mark;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -160,8 +160,7 @@ final class BackupSeriesTest {
     CRC32C checksum = new CRC32C();
     checksum.update(object.bytes);
     Copy copy = new Copy(object.ref.name(), object.bytes.length, (int) checksum.getValue());
-    return series.add(
-        new BackupFile(Instant.EPOCH, CLUSTER, graphOf(object), List.of(copy), null));
+    return series.add(new BackupFile(Instant.EPOCH, CLUSTER, graphOf(object), List.of(copy), null));
   }
 
   private static Path check(Path path) throws IOException {

@@ -1,8 +1,5 @@
 package keystone.cli.shell;
 
-import org.neo4j.driver.Record;
-import java.util.Set;
-import keystone.cli.StandardOutput;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,8 +11,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import keystone.cli.CommandFailure;
 import keystone.cli.StandardOutput;
+import org.neo4j.driver.Record;
 import org.neo4j.driver.Result;
-import org.neo4j.driver.Value;
 import org.neo4j.driver.Values;
 import org.neo4j.driver.summary.GqlNotification;
 import org.neo4j.driver.summary.Plan;

@@ -1,6 +1,5 @@
 package keystone.directory.leader;
 
-import keystone.wire.directory.Mark;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +16,7 @@ import keystone.wire.directory.AdminCommand;
 import keystone.wire.directory.AdminReply;
 import keystone.wire.directory.AdminRequest;
 import keystone.wire.directory.ClusterStatus;
+import keystone.wire.directory.Mark;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.directory.Placement;
 import org.slf4j.Logger;

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import keystone.blob.BlobException;
 import keystone.blob.BlobStore;
 import keystone.blob.Urgency;
@@ -15,8 +16,17 @@ import org.jspecify.annotations.Nullable;
  * not fit, and a read that filled one by itself could never succeed. Thread-safe.
  */
 final class RequestWindow {
-  /** Half of the shortest queue, which is that of a read loop for the disk cache. */
-  static final int MAX_IN_FLIGHT = 256;
+  /**
+   * What the wide rounds of a node share: half of the shortest queue, which is that of a read loop
+   * for the disk cache. One hop may be several rounds at once, with its hedges.
+   */
+  static final int SHARED_PLACES = 256;
+
+  /** What a wide round has for itself, so that it never waits for another. */
+  private static final int OWN_PLACES = 16;
+
+  /** A round of up to so many requests is sent whole. */
+  private static final int NARROW = 128;
 
   private record Waiting(String name, long offset, int length, CompletableFuture<byte[]> bytes) {}
 
@@ -24,24 +34,32 @@ final class RequestWindow {
   private final Urgency urgency;
   private final List<CompletableFuture<?>> sent = new ArrayList<>();
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>(0);
+  private final Semaphore shared;
+  private int ownPlaces;
   private int inFlight;
   private boolean draining;
 
   /** Why the rest is not worth sending. */
   private @Nullable Throwable stopped;
 
-  RequestWindow(BlobStore blobs, Urgency urgency) {
+  RequestWindow(BlobStore blobs, Urgency urgency, Semaphore shared) {
+    this.shared = shared;
     this.blobs = blobs;
     this.urgency = urgency;
   }
 
-  CompletableFuture<byte[]> get(String name, long offset, int length) {
-    Waiting request = new Waiting(name, offset, length, new CompletableFuture<>());
+  /** The bytes, some time after {@link #start}. */
+  synchronized CompletableFuture<byte[]> get(String name, long offset, int length) {
+    waiting.add(new Waiting(name, offset, length, new CompletableFuture<>()));
+    return waiting.getLast().bytes;
+  }
+
+  /** Call it once, after the last {@link #get}. */
+  void start() {
     synchronized (this) {
-      waiting.add(request);
+      ownPlaces = waiting.size() <= NARROW ? NARROW : OWN_PLACES;
     }
     drain();
-    return request.bytes;
   }
 
   /** Has something else that the round waits for cancelled with it. */
@@ -72,7 +90,8 @@ final class RequestWindow {
       Throwable refusal;
       synchronized (this) {
         refusal = stopped;
-        if (waiting.isEmpty() || (refusal == null && inFlight == MAX_IN_FLIGHT)) {
+        if (waiting.isEmpty()
+            || (refusal == null && inFlight >= ownPlaces && !shared.tryAcquire())) {
           draining = false;
           return;
         }
@@ -102,7 +121,9 @@ final class RequestWindow {
   }
 
   private synchronized void ended(@Nullable Throwable failure) {
-    inFlight--;
+    if (--inFlight >= ownPlaces) {
+      shared.release();
+    }
     if (failure != null
         && BlobException.unwrap(failure) instanceof BlobException blob
         && (blob.kind() == BlobException.Kind.THROTTLED

@@ -22,7 +22,7 @@ final class Round {
   Round(Tiers tiers, Urgency urgency) {
     this.tiers = tiers;
     this.urgency = urgency;
-    this.requests = new RequestWindow(tiers.blobs(), urgency);
+    this.requests = new RequestWindow(tiers.blobs(), urgency, tiers.sharedPlaces());
   }
 
   boolean includes(Piece piece) {
@@ -63,6 +63,7 @@ final class Round {
   /** Ends the adding. The future never fails: a piece's failure is its result. */
   CompletableFuture<Void> send() {
     scanned.send(requests);
+    requests.start();
     countDown();
     return done;
   }

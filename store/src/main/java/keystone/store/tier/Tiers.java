@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
@@ -59,6 +60,7 @@ public final class Tiers {
   private final ObjectLoader loader;
   private final PieceCache cache;
   private final FetchBudget fetchBudget;
+  private final Semaphore sharedPlaces = new Semaphore(RequestWindow.SHARED_PLACES);
   private final LongAdder coldReads = new LongAdder();
   private final LongAdder coldReadBytes = new LongAdder();
   private final Map<String, StoredObject> objects = new LinkedHashMap<>();
@@ -297,6 +299,10 @@ public final class Tiers {
 
   FetchBudget fetchBudget() {
     return fetchBudget;
+  }
+
+  Semaphore sharedPlaces() {
+    return sharedPlaces;
   }
 
   PieceCache cache() {
