@@ -22,4 +22,17 @@ final class BatchClocksTest {
     assertThat(database.run(text).rows())
         .containsExactly(List.of(1000L), List.of(2000L), List.of(3000L));
   }
+
+  @Test
+  void aTimeIsTheSameInEveryLaterStage() {
+    MemoryDatabase database = new MemoryDatabase(1);
+    database.beforeEachBatch(_ -> database.pass(Duration.ofSeconds(1)));
+    String text =
+        """
+        WITH timestamp() AS run UNWIND [1, 2, 3] AS i
+        CALL (run) { CREATE ({seen: run}) } IN TRANSACTIONS OF 1 ROW
+        WITH run, count(*) AS made MATCH (n) WHERE n.seen = run RETURN count(n)
+        """;
+    assertThat(database.run(text).rows()).containsExactly(List.of(3L));
+  }
 }

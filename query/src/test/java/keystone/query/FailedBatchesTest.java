@@ -2,11 +2,18 @@ package keystone.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.NameLimits;
+import keystone.model.catalog.Team;
 import keystone.query.testing.MemoryDatabase;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -63,5 +70,26 @@ final class FailedBatchesTest {
             .formatted(values, clauses);
     assertThat(database.run(text).rows())
         .containsExactly(List.of(true), List.of(false), List.of(true));
+  }
+
+  @Test
+  void aFailureOfAnEarlierClauseIsNoBatchs() {
+    String text =
+        "WITH 1 / $zero AS x CALL (x) { CREATE ({x: x}) } IN TRANSACTIONS ON ERROR CONTINUE";
+    assertThatThrownBy(() -> database.run(text, Map.of("zero", 0L))).hasMessageContaining("zero");
+  }
+
+  @Test
+  void aNameThatIsTooLongIsItsRowsFaultButAQuotaIsNot() {
+    List<String> tooLong = List.of("x".repeat(NameLimits.MAX_CHARS + 1));
+    assertThat(refusalOf(tooLong).isFaultOfData()).isTrue();
+    List<String> tooMany = IntStream.range(0, NameLimits.MAX_NAMES).mapToObj(i -> "p" + i).toList();
+    assertThat(refusalOf(tooMany).isFaultOfData()).isFalse();
+  }
+
+  private static KeystoneException refusalOf(List<String> keys) {
+    return catchThrowableOfType(
+        KeystoneException.class,
+        () -> NameLimits.admit(Catalog.EMPTY, Team.NOBODY, List.of(), List.of(), keys, true));
   }
 }

@@ -145,7 +145,8 @@ public enum Procedure {
       "type",
       "entityType",
       "labelsOrTypes",
-      "properties");
+      "properties",
+      "isKey");
 
   private final String cypherName;
   private final int minArguments;

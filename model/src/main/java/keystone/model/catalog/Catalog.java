@@ -208,8 +208,16 @@ public record Catalog(
     }
   }
 
-  /** The constraint that makes a property the key of a label's vertices. */
-  public record Key(String name, int label, int property) {}
+  /**
+   * The constraint that makes a property the key of a label's vertices.
+   *
+   * @param saysKey whether it was declared with IS KEY. That changes only how it is shown
+   */
+  public record Key(String name, int label, int property, boolean saysKey) {
+    public Key(String name, int label, int property) {
+      this(name, label, property, false);
+    }
+  }
 
   /**
    * The property by which an edge type's lists are ordered and aged.
@@ -478,7 +486,12 @@ public record Catalog(
         Tokens.read(in),
         Tokens.read(in),
         Tokens.read(in),
-        in.readList(from -> new Key(from.readString(), from.readVarInt(), from.readVarInt())),
+        in.readList(from ->
+            new Key(
+                from.readString(),
+                from.readVarInt(),
+                from.readVarInt(),
+                format >= 3 && from.readBoolean())),
         in.readList(TimeProperty::read),
         in.readList(
             from -> new Fence(from.readVarLong(), from.readIntArray(), from.readIntArray())),
@@ -505,6 +518,7 @@ public record Catalog(
           to.writeString(key.name);
           to.writeVarInt(key.label);
           to.writeVarInt(key.property);
+          to.writeBoolean(key.saysKey);
         });
     out.writeList(timeProperties, TimeProperty::write);
     out.writeList(

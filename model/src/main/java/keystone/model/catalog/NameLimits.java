@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.List;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.value.ValueTooLarge;
 
 /**
  * How many labels, relationship types and property names may be made. A name is kept for ever, and
@@ -59,8 +60,7 @@ public final class NameLimits {
 
   private static void checkLength(String name) {
     if (name.length() > MAX_CHARS) {
-      throw new KeystoneException(
-          ErrorCode.LIMIT_EXCEEDED, "A name may have at most " + MAX_CHARS + " characters");
+      throw new ValueTooLarge("A name may have at most " + MAX_CHARS + " characters");
     }
   }
 

@@ -3,11 +3,11 @@ package keystone.model.catalog;
 import static java.util.Objects.requireNonNull;
 
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
+import keystone.model.Digests;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.io.ByteWriter;
@@ -43,7 +43,7 @@ public final class UniqueEntries {
    * have the same one. Null if any of them can equal no stored value, as null and NaN cannot.
    */
   public static @Nullable VertexId of(Unique unique, List<? extends @Nullable Object> values) {
-    MessageDigest digest = sha256();
+    MessageDigest digest = Digests.sha256();
     ByteWriter scratch = new ByteWriter();
     for (Object value : values) {
       List<?> parts = Collections.singletonList(value);
@@ -81,13 +81,5 @@ public final class UniqueEntries {
       case NULL, LIST, MAP, NODE, RELATIONSHIP, PATH -> false;
       default -> !(value instanceof Double real && real.isNaN());
     };
-  }
-
-  private static MessageDigest sha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("every JVM has SHA-256", e);
-    }
   }
 }

@@ -54,7 +54,8 @@ final class SchemaChanges {
             create.name(), create.label() + "_" + String.join("_", create.properties()));
     if (!existsAlready(create, name, properties, catalog)
         && properties.size() == 1
-        && declareKey(new Catalog.Key(name, label, properties.getFirst()), catalog)) {
+        && declareKey(
+            new Catalog.Key(name, label, properties.getFirst(), create.required()), catalog)) {
       return true;
     }
     Catalog latest = administration.catalog();

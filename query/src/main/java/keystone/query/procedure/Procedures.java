@@ -146,10 +146,11 @@ final class Procedures {
           List.of(
               (long) key.label(),
               key.name(),
-              "NODE_KEY",
+              key.saysKey() ? "NODE_KEY" : "UNIQUENESS",
               "NODE",
               List.of(catalog.labels().name(key.label())),
-              List.of(catalog.properties().name(key.property()))));
+              List.of(catalog.properties().name(key.property())),
+              true));
     }
     for (Unique unique : catalog.uniques()) {
       if (unique.isReady()) {
@@ -161,7 +162,8 @@ final class Procedures {
                 "UNIQUENESS",
                 "NODE",
                 List.of(catalog.labels().name(unique.label())),
-                unique.properties().stream().map(catalog.properties()::name).toList()));
+                unique.properties().stream().map(catalog.properties()::name).toList(),
+                false));
       }
     }
     return all;

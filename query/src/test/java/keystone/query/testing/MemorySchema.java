@@ -65,7 +65,7 @@ final class MemorySchema {
       return true;
     }
     String name = Objects.requireNonNullElse(key.name(), key.label() + "_key");
-    keys.add(new Catalog.Key(name, label, catalog.properties().token(key.properties().getFirst())));
+    keys.add(new Catalog.Key(name, label, properties.getFirst(), key.required()));
     publish();
     return true;
   }

@@ -145,7 +145,7 @@ public sealed interface SessionCommand {
   record DeclareKey(long fenceSession, Catalog.Key key) implements SessionCommand {
     @Override
     public void write(ByteWriter out) {
-      out.writeByte(4);
+      out.writeByte(key.saysKey() ? 85 : 4);
       out.writeVarLong(fenceSession);
       out.writeString(key.name());
       out.writeVarInt(key.label());
@@ -431,9 +431,10 @@ public sealed interface SessionCommand {
       case 1 -> new LeaseIds(in.readVarLong());
       case 2 -> new CloseFence(in.readIntArray(), in.readIntArray());
       case 3 -> new OpenFence(in.readVarLong(), in.readIntArray(), in.readIntArray());
-      case 4 ->
+      case 4, 85 ->
           new DeclareKey(
-              in.readVarLong(), new Catalog.Key(in.readString(), in.readVarInt(), in.readVarInt()));
+              in.readVarLong(),
+              new Catalog.Key(in.readString(), in.readVarInt(), in.readVarInt(), kind == 85));
       case 5 -> new DropKey(in.readVarLong(), in.readVarInt());
       case 6 -> new SetTimeProperty(in.readVarInt(), in.readVarInt(), in.readVarLong());
       case 7 -> CreateIndex.read(in);
