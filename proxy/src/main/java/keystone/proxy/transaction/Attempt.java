@@ -21,6 +21,7 @@ import keystone.model.change.Premise;
 import keystone.model.column.VertexColumn;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
+import keystone.model.value.ValueTooLarge;
 import keystone.proxy.access.Clearance;
 import keystone.proxy.access.Identity;
 import keystone.proxy.admission.MemoryBudget;
@@ -312,8 +313,7 @@ final class Attempt implements Graph {
   public void deleteInStages(VertexId vertex) {
     rights.checkRead(StagedDelete.SOME_EDGES, ReadInput.of(VertexColumn.of(vertex)), catalog);
     if (staging == null) {
-      throw new KeystoneException(
-          ErrorCode.LIMIT_EXCEEDED,
+      throw new ValueTooLarge(
           "A vertex has too many edges to delete in one transaction. Run its DETACH DELETE as an auto-commit statement of its own");
     }
     staging.add(vertex, this);
