@@ -14,6 +14,7 @@ import keystone.blob.BlobStore;
 import keystone.blob.Priority;
 import keystone.model.TransactionId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Expiry;
 import keystone.model.change.Change;
 import keystone.model.value.RowLimit;
 import keystone.runtime.Fiber;
@@ -196,7 +197,7 @@ public final class Store {
     MergePlan plan = planFor(partition, catalog);
     List<Layer> layers = plan != null ? plan.inputs() : partition.view().layers();
     partition.claimForMerge(layers);
-    ExpiredRows expired = expiredIn(partition, catalog);
+    ExpiredRows expired = purges.expiredIn(partition, catalog);
     if (plan != null && plan.includesOldest()) {
       partition.forgetHiddenRows();
     }
@@ -221,7 +222,12 @@ public final class Store {
 
   /** Makes a merge due wherever segments hide data that was deleted at or before a version. */
   public void hurryPurges(long version) {
-    purges.hurry(version);
+    hurryPurges(version, List.of());
+  }
+
+  /** The same, with the cutoffs that held at the version, which the catalog may have forgotten. */
+  public void hurryPurges(long version, List<Expiry> cutoffs) {
+    purges.hurry(version, cutoffs);
   }
 
   /** Completes once the disk cache has no byte of any object that is out of use by now. */
@@ -286,11 +292,6 @@ public final class Store {
     return tiers.status();
   }
 
-  /** No reader of a manifest is older than it. */
-  private static ExpiredRows expiredIn(Partition partition, Catalog catalog) {
-    return new ExpiredRows(catalog, partition.manifest().version());
-  }
-
   private @Nullable MergePlan planFor(Partition partition, Catalog catalog) {
     List<Layer> layers = partition.mergeableLayers();
     boolean purge =
@@ -298,7 +299,7 @@ public final class Store {
             || purges.isDue(partition, catalog, worker.epochMillis());
     MergePlan plan =
         MergePlan.choose(
-            layers, catalog, settings.mergePolicy(), expiredIn(partition, catalog), purge);
+            layers, catalog, settings.mergePolicy(), purges.expiredIn(partition, catalog), purge);
     return plan == null || mergeMemory.affords(plan) ? plan : plan.joiningSlices();
   }
 
@@ -324,7 +325,7 @@ public final class Store {
   }
 
   private CompletableFuture<ManifestEdit> run(JobContext context, Supplier<ManifestEdit> job) {
-    return Fiber.submit(worker, job)
+    return Fiber.submit(worker, () -> job.get().writtenAt(worker.epochMillis()))
         .whenComplete((_, failure) -> {
           if (failure != null) {
             context.abort();

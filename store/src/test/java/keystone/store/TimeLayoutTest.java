@@ -2,6 +2,7 @@ package keystone.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.HashSet;
@@ -255,6 +256,52 @@ class TimeLayoutTest {
 
     assertThat(isPurged()).isTrue();
     assertThat(storedIds()).hasSize(100_000).doesNotContain(1L).contains(2L, ids);
+  }
+
+  @Test
+  void aHurriedPurgeDropsAnEdgeWhoseTimeIsTheLeastInteger() {
+    loadHub();
+    test.commit(List.of(edge(HUB, Long.MIN_VALUE)));
+    test.flush();
+    test.mergeWhileDue();
+    expireBefore(0, false);
+    test.flush();
+    assertThat(isPurged()).isFalse();
+
+    test.store.hurryPurges(test.version);
+    test.mergeWhileDue();
+
+    assertThat(storedIds()).hasSize(100_000).doesNotContain(ids);
+  }
+
+  @Test
+  void aHurriedPurgeGoesByCutoffsThatTheCatalogLacksOnceItIsFlushedPastThem() {
+    loadHub();
+    test.store.hurryPurges(test.version + 1, List.of(new Expiry(0, TIME, START + 1, Expiry.NEVER)));
+    test.mergeWhileDue();
+    assertThat(storedIds()).contains(1L);
+
+    test.commit(List.of(edge(HUB, START + ids)));
+    test.flush();
+    test.mergeWhileDue();
+
+    assertThat(storedIds()).doesNotContain(1L).contains(2L);
+  }
+
+  @Test
+  void oneExpiredEdgeMakesAPurgeDueOnceItsSegmentIsOld() {
+    loadHub();
+    expireBefore(START + 1, false);
+    test.flush();
+    long written = test.partition.manifest().segments().getFirst().contents().writtenMillis();
+    PurgeSchedule schedule = new PurgeSchedule(Duration.ofDays(7));
+
+    assertThat(
+            schedule.isDue(test.partition, test.catalog, written + Duration.ofDays(3).toMillis()))
+        .isFalse();
+    assertThat(
+            schedule.isDue(test.partition, test.catalog, written + Duration.ofDays(5).toMillis()))
+        .isTrue();
   }
 
   private boolean isPurged() {

@@ -3,6 +3,7 @@ package keystone.store.job;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Comparator;
+import java.util.List;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Expiry;
 import keystone.store.column.RowBuffer;
@@ -22,18 +23,26 @@ public final class ExpiredRows {
   private final int layout;
 
   public ExpiredRows(Catalog catalog, long version) {
+    this(catalog, version, List.of());
+  }
+
+  /** The catalog keeps only a sample of past cutoffs, so a caller may know of later ones. */
+  public ExpiredRows(Catalog catalog, long version, List<Expiry> known) {
+    known.forEach(expiry -> byType.put(expiry.type(), expiry));
     layout = SegmentWriter.layoutOf(catalog);
     for (Catalog.TimeProperty time : catalog.timeProperties()) {
       Expiry expiry = catalog.expiry(time.type(), version);
       if (expiry != null) {
-        byType.put(time.type(), expiry);
+        byType.merge(time.type(), expiry, Expiry::orLater);
       }
     }
   }
 
   /** False only if the segment certainly has none. */
   public boolean mayBeIn(SegmentRef segment) {
-    return areUnknownIn(segment) || countIn(segment) > 0;
+    boolean mayLackTimes =
+        segment.contents().writtenMillis() == SegmentRef.Contents.EARLIER_RELEASE;
+    return areUnknownIn(segment) || countIn(segment) > 0 || (mayLackTimes && !byType.isEmpty());
   }
 
   /** Whether the segment's times were noted under other declarations, and so say nothing. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import keystone.model.VertexHash;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Expiry;
 import keystone.store.manifest.Hiding;
 import keystone.store.manifest.Manifest;
 import keystone.store.manifest.SegmentRef;
@@ -26,14 +27,29 @@ public final class PurgeSchedule {
 
   private final long withinMillis;
   private long hurriedVersion;
+  private List<Expiry> hurriedCutoffs = List.of();
 
   public PurgeSchedule(Duration eraseWithin) {
     withinMillis = eraseWithin.toMillis();
   }
 
-  /** Has whatever was hidden through a version purged as soon as it is flushed. */
-  public void hurry(long version) {
-    hurriedVersion = Math.max(hurriedVersion, version);
+  /**
+   * Has whatever was hidden through a version purged as soon as it is flushed.
+   *
+   * @param cutoffs those that held at the version
+   */
+  public void hurry(long version, List<Expiry> cutoffs) {
+    if (version >= hurriedVersion) {
+      hurriedVersion = version;
+      hurriedCutoffs = cutoffs;
+    }
+  }
+
+  /** What a merge may drop. No reader of a manifest is older than it. */
+  public ExpiredRows expiredIn(Partition partition, Catalog catalog) {
+    long flushed = partition.manifest().version();
+    return new ExpiredRows(
+        catalog, flushed, flushed >= hurriedVersion ? hurriedCutoffs : List.of());
   }
 
   /** Whether a merge of all the segments that may be merged now is due, and would be enough. */
@@ -41,10 +57,12 @@ public final class PurgeSchedule {
     List<Layer> all = partition.view().layers();
     List<Layer> claimed = all.subList(partition.mergeableLayers().size(), all.size());
     boolean hurried = hurriedVersion > 0 && partition.manifest().version() >= hurriedVersion;
-    ExpiredRows expired = hurried ? new ExpiredRows(catalog, hurriedVersion) : ExpiredRows.NONE;
+    ExpiredRows expired =
+        hurried ? new ExpiredRows(catalog, hurriedVersion, hurriedCutoffs) : ExpiredRows.NONE;
+    ExpiredRows droppable = expiredIn(partition, catalog);
     Predicate<Layer> due =
         layer ->
-            hasWaited(partition.id(), layer.ref().contents().hiding(), epochMillis)
+            isScheduled(partition.id(), layer.ref(), droppable, epochMillis)
                 || (hurried && !isPurged(layer.ref(), hurriedVersion, expired));
     return all.stream().anyMatch(due) && claimed.stream().noneMatch(due);
   }
@@ -63,11 +81,19 @@ public final class PurgeSchedule {
         && (importedLater || !expired.mayBeIn(segment));
   }
 
-  private boolean hasWaited(int partition, Hiding hiding, long epochMillis) {
+  /** A delete does not see its vertex's expired edges, whose far halves hold the vertex's key. */
+  private boolean isScheduled(
+      int partition, SegmentRef segment, ExpiredRows expired, long epochMillis) {
+    Hiding hiding = segment.contents().hiding();
+    return (hiding.isAnything() && hasWaited(partition, hiding.epochMillis(), epochMillis))
+        || (hasWaited(partition, segment.contents().writtenMillis(), epochMillis)
+            && expired.mayBeIn(segment));
+  }
+
+  private boolean hasWaited(int partition, long sinceMillis, long epochMillis) {
     double place = (double) (VertexHash.mix(partition) >>> 11) / (1L << 53);
     double waitMillis = (double) withinMillis * (SOONEST + (LATEST - SOONEST) * place);
     // A stamp from a clock that was ahead must not put the purge off for as long.
-    return hiding.isAnything()
-        && Math.abs((double) epochMillis - (double) hiding.epochMillis()) >= waitMillis;
+    return Math.abs((double) epochMillis - (double) sinceMillis) >= waitMillis;
   }
 }

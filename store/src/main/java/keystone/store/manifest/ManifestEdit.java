@@ -16,6 +16,15 @@ public sealed interface ManifestEdit {
   /** The objects that the job uploaded, which are garbage if the edit is never applied. */
   List<String> objectNames();
 
+  /** The same edit, with the time in the segments that its job wrote. */
+  ManifestEdit writtenAt(long epochMillis);
+
+  private static List<SegmentRef> stamp(List<SegmentRef> added, List<String> own, long millis) {
+    return added.stream()
+        .map(ref -> own.contains(ref.name()) ? ref.writtenAt(millis) : ref)
+        .toList();
+  }
+
   /**
    * Moves the snapshot to a later version by adding segments on top.
    *
@@ -30,6 +39,17 @@ public sealed interface ManifestEdit {
       List<Cut> cuts,
       List<String> objectNames)
       implements ManifestEdit {
+    /** A flush drops no expired edge, so what it absorbs keeps its age. */
+    @Override
+    public ManifestEdit writtenAt(long epochMillis) {
+      long oldest =
+          absorbed.stream()
+              .mapToLong(ref -> ref.contents().writtenMillis())
+              .reduce(epochMillis, Math::min);
+      return new Append(
+          fromVersion, toVersion, absorbed, stamp(added, objectNames, oldest), cuts, objectNames);
+    }
+
     @Override
     public @Nullable Manifest applyTo(Manifest current) {
       int kept = current.segments().size() - absorbed.size();
@@ -54,6 +74,11 @@ public sealed interface ManifestEdit {
   /** Replaces a run of adjacent segments with others that mean the same. */
   record Replace(List<SegmentRef> removed, List<SegmentRef> added, List<String> objectNames)
       implements ManifestEdit {
+    @Override
+    public ManifestEdit writtenAt(long epochMillis) {
+      return new Replace(removed, stamp(added, objectNames, epochMillis), objectNames);
+    }
+
     @Override
     public @Nullable Manifest applyTo(Manifest current) {
       int first = Collections.indexOfSubList(current.segments(), removed);

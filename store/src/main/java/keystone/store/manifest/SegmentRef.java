@@ -55,6 +55,8 @@ public record SegmentRef(
    * @param tombstones each hides a row of an older segment
    * @param largestRowBytes of any vertex
    * @param times of each edge type that has a time property
+   * @param writtenMillis when a flush or merge wrote its oldest rows. It is 0 for an import, and
+   *     {@link #EARLIER_RELEASE} before version 3 of the encoding. It decides no answer
    */
   public record Contents(
       long rows,
@@ -62,26 +64,33 @@ public record SegmentRef(
       int largestPageBytes,
       int largestRowBytes,
       List<TimeSpread> times,
-      Hiding hiding) {
+      Hiding hiding,
+      long writtenMillis) {
+    /** Such a segment's times leave out the least integer. */
+    public static final long EARLIER_RELEASE = -1;
+
     /** Those of a segment that release 0.1.0 wrote. */
-    public static final Contents UNKNOWN = new Contents(0, 0, 0, 0, List.of(), Hiding.EVER);
+    public static final Contents UNKNOWN =
+        new Contents(0, 0, 0, 0, List.of(), Hiding.EVER, EARLIER_RELEASE);
 
     public boolean isKnown() {
       return largestPageBytes > 0;
     }
 
-    Contents with(Hiding other) {
-      return new Contents(rows, tombstones, largestPageBytes, largestRowBytes, times, other);
+    Contents with(Hiding other, long millis) {
+      return new Contents(
+          rows, tombstones, largestPageBytes, largestRowBytes, times, other, millis);
     }
 
-    static Contents read(ByteReader in) {
+    static Contents read(ByteReader in, int format) {
       return new Contents(
           in.readVarLong(),
           in.readVarLong(),
           in.readVarInt(),
           in.readVarInt(),
           in.readList(TimeSpread::read),
-          Hiding.read(in));
+          Hiding.read(in),
+          format < 3 ? EARLIER_RELEASE : in.readSignedVarLong());
     }
 
     void write(ByteWriter out) {
@@ -91,6 +100,7 @@ public record SegmentRef(
       out.writeVarInt(largestRowBytes);
       out.writeList(times, TimeSpread::write);
       hiding.write(out);
+      out.writeSignedVarLong(writtenMillis);
     }
   }
 
@@ -211,7 +221,7 @@ public record SegmentRef(
         in.readVarLong(),
         in.readEnum(AGES),
         in.readInt(),
-        format == 1 ? Contents.UNKNOWN : Contents.read(in),
+        format == 1 ? Contents.UNKNOWN : Contents.read(in, format),
         in.readList(IndexFile::read),
         format < 3 ? null : in.readOptional(Subjects::read));
   }
@@ -262,7 +272,20 @@ public record SegmentRef(
         newVersion,
         age,
         layout,
-        contents.with(hiding.atTheLatest(newVersion)),
+        contents.with(hiding.atTheLatest(newVersion), contents.writtenMillis),
+        indexFiles,
+        subjects);
+  }
+
+  SegmentRef writtenAt(long epochMillis) {
+    return new SegmentRef(
+        name,
+        sizeBytes,
+        footerBytes,
+        version,
+        age,
+        layout,
+        contents.with(contents.hiding, epochMillis),
         indexFiles,
         subjects);
   }

@@ -189,7 +189,8 @@ public final class SegmentWriter {
             pages.largestPageBytes(),
             largestRowBytes,
             times.values().stream().map(TimeSample::spread).toList(),
-            Hiding.NOTHING),
+            Hiding.NOTHING,
+            0),
         List.of());
   }
 
@@ -221,7 +222,7 @@ public final class SegmentWriter {
 
   private void noteTime(int row) {
     long time = rows.time(row, timeToken);
-    if (time != RowBuffer.NO_TIME) {
+    if (time != RowBuffer.NO_TIME || rows.isInteger(row, timeToken)) {
       int type = ListTag.type(tag);
       boolean datetime = !rows.isInteger(row, timeToken);
       int key = type << 1 | (datetime ? 1 : 0);
