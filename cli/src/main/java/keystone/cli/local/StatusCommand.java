@@ -92,6 +92,9 @@ public final class StatusCommand implements Callable<Integer> {
   private static void print(StatusReport report, PrintWriter out) {
     StatusReport.Cluster cluster = report.cluster();
     out.println(verdict(report));
+    if (cluster != null && report.proxies() == 0) {
+      out.println("No proxy takes clients.");
+    }
     StatusReport.troubles(cluster).forEach(out::println);
     if (cluster != null && cluster.absentMembers() > 0) {
       out.println(

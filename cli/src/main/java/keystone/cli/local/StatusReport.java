@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What {@code status} prints. The names here are the JSON's.
  *
+ * @param proxies how many take clients, as far as the directory knows
  * @param processes a local cluster's, or none
  * @param pages the status pages of a local cluster's proxies
  * @param standstill why the directory has no leader, if a member knows
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 record StatusReport(
     boolean serving,
+    int proxies,
     List<LocalProcess> processes,
     List<String> pages,
     @Nullable String standstill,
@@ -78,8 +80,10 @@ record StatusReport(
             || processes.stream()
                 .anyMatch(process -> process.role == Role.PROXY && process.running);
     Cluster cluster = status == null ? null : cluster(status);
+    int proxies = status != null && reachable ? status.image().proxyCount() : 0;
     return new StatusReport(
-        status != null && status.isServing() && reachable && troubles(cluster).isEmpty(),
+        status != null && status.isServing() && proxies > 0 && troubles(cluster).isEmpty(),
+        proxies,
         processes,
         folder == null ? List.of() : folder.pages(),
         standstill,

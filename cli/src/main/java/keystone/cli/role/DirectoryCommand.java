@@ -9,6 +9,7 @@ import keystone.cli.Units;
 import keystone.directory.ClusterShape;
 import keystone.directory.DirectoryServer;
 import keystone.directory.DirectorySettings;
+import keystone.directory.balance.Planner;
 import keystone.wire.Address;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -53,7 +54,8 @@ public final class DirectoryCommand implements Callable<Integer> {
       names = "--expect-nodes",
       paramLabel = "N",
       defaultValue = "3",
-      description = "The storage nodes that a new cluster waits for. Default: ${DEFAULT-VALUE}.")
+      description =
+          "The storage nodes that a new cluster waits for, at least 3. Default: ${DEFAULT-VALUE}.")
   private int expectedNodes;
 
   @Option(
@@ -66,6 +68,10 @@ public final class DirectoryCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
+    if (expectedNodes < Planner.COPIES) {
+      throw new BadFlags(
+          "--expect-nodes must be at least 3, since each partition has three copies. An existing cluster ignores it");
+    }
     DirectorySettings settings =
         BadFlags.checking(() ->
             new DirectorySettings(

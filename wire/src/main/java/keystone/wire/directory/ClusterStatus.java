@@ -62,7 +62,7 @@ public record ClusterStatus(
 
   /** Partitions with fewer live copies than they should have. */
   public int underReplicated() {
-    return count(placement -> image.liveCopies(placement) < placement.targets().size());
+    return count(placement -> image.liveCopies(placement) < Placement.COPIES);
   }
 
   /** Partitions with a live copy on a node that is to give it up. */

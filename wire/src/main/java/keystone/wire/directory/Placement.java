@@ -26,6 +26,9 @@ public record Placement(
     List<Integer> targets,
     boolean pinned) {
 
+  /** How many copies a partition should have. */
+  public static final int COPIES = 3;
+
   /** A placement that is not pinned. */
   public Placement(
       int partition,

@@ -1,0 +1,32 @@
+package keystone.cli.local;
+
+import keystone.wire.directory.Mark;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import keystone.model.catalog.Catalog;
+import keystone.wire.Address;
+import keystone.wire.directory.BucketClaim;
+import keystone.wire.directory.ClusterImage;
+import keystone.wire.directory.ClusterStatus;
+import keystone.wire.directory.KnownProxy;
+import org.junit.jupiter.api.Test;
+
+final class NoProxyTest {
+  @Test
+  void aClusterServesOnlyWhileItsDirectoryListsAProxyThatTakesClients() throws IOException {
+    assertThat(isServingWith(KnownProxy.Standing.SERVING)).isTrue();
+    assertThat(isServingWith(KnownProxy.Standing.GONE)).isFalse();
+  }
+
+  private static boolean isServingWith(KnownProxy.Standing standing) throws IOException {
+    List<KnownProxy> proxies = List.of(new KnownProxy(Address.loopback(7687), standing));
+    ClusterImage image =
+        new ClusterImage(
+            1, 1, List.of(), List.of(), Catalog.EMPTY, proxies, List.of(), BucketClaim.NONE);
+    ClusterStatus status =
+        new ClusterStatus(0, 0, List.of(), Mark.NONE, 0, image, true, true, 0, 0, 0, List.of());
+    return StatusReport.of(status, null, null).serving();
+  }
+}
