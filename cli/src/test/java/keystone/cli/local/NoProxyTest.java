@@ -1,6 +1,5 @@
 package keystone.cli.local;
 
-import keystone.wire.directory.Mark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -11,6 +10,7 @@ import keystone.wire.directory.BucketClaim;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.ClusterStatus;
 import keystone.wire.directory.KnownProxy;
+import keystone.wire.directory.Mark;
 import org.junit.jupiter.api.Test;
 
 final class NoProxyTest {
