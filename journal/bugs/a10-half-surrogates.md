@@ -18,6 +18,9 @@ spelling, and the plan went on with the token -1, which nothing refused.
 - As a last defence, a primary refuses a change that has a negative token or belongs to another partition (`Misfits`), and a flush that
   meets an edge without a type fails and is reported, in place of looping.
 
+The first fix missed the errors of `date()` and `duration()`, which independent testing of it (a model) found. So a message is now also
+made well formed where `REPORT STATUS` turns it into a value, whoever wrote it.
+
 Throwing from `ByteWriter` would have caught every case in one place, but it runs on servers' loops, where an exception halts the process.
 
 **Cost.** One pass over each new text and string key, and a hash of each change at its primary. Not measured.

@@ -3,6 +3,7 @@ package keystone.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import java.util.List;
 import java.util.Map;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -43,6 +44,26 @@ final class HalfCharactersTest {
   void itBecomesNeitherAKeyNorAName(String text) {
     assertThatExceptionOfType(KeystoneException.class)
         .isThrownBy(() -> database.run(text, Map.of("text", "x" + HALF)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"date", "datetime", "duration"})
+  void anErrorOfAParserCutsNoCharacter(String function) {
+    Map<String, String> parameters = Map.of("text", "x".repeat(99) + EMOJI);
+    assertThatExceptionOfType(KeystoneException.class)
+        .isThrownBy(() -> database.run("RETURN " + function + "($text)", parameters))
+        .withMessageContaining("xxx")
+        .withMessageNotContaining(HALF);
+  }
+
+  @Test
+  void aStatusIsWellFormedWhateverItsMessageWas() {
+    database.beforeEachBatch(_ -> {
+      throw new KeystoneException(ErrorCode.ARGUMENT, "x" + HALF);
+    });
+    String text =
+        "CALL () { CREATE () } IN TRANSACTIONS ON ERROR CONTINUE REPORT STATUS AS s RETURN s.errorMessage";
+    assertThat(database.run(text).rows()).containsExactly(List.of("x?"));
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.Strings;
 import keystone.model.value.CypherDuration;
 
 /** Reads a duration in ISO 8601's forms: {@code P1Y2M3DT4H} or {@code P0001-02-03T04:00:00}. */
@@ -32,7 +33,8 @@ public final class DurationText {
     }
     if (!matcher.matches()) {
       throw new KeystoneException(
-          ErrorCode.SYNTAX, "Text cannot be parsed to a Duration: \"%.100s\"".formatted(text));
+          ErrorCode.SYNTAX,
+          "Text cannot be parsed to a Duration: \"%s\"".formatted(Strings.cut(text, 100)));
     }
     Map<String, BigDecimal> amounts = new HashMap<>();
     for (String unit : matcher.namedGroups().keySet()) {

@@ -17,6 +17,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.Strings;
 import keystone.model.value.ValueType;
 import org.jspecify.annotations.Nullable;
 
@@ -62,8 +63,8 @@ public final class InstantText {
         || (!type.hasZone && (time.group("offset") != null || time.group("zone") != null))) {
       throw new KeystoneException(
           ErrorCode.SYNTAX,
-          "Text cannot be parsed to a %s: \"%.100s\""
-              .formatted(ValueType.valueOf(type.name()).displayName(), text));
+          "Text cannot be parsed to a %s: \"%s\""
+              .formatted(ValueType.valueOf(type.name()).displayName(), Strings.cut(text, 100)));
     }
     LocalDate day = type.hasDate ? date(date, now) : LocalDate.EPOCH;
     ZoneOffset offset =

@@ -1,5 +1,6 @@
 package keystone.query.write;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -191,7 +192,8 @@ public final class InTransactionsStep implements Step {
         }
         execution.checkpoint();
         broken = call.onError == Clause.OnError.BREAK;
-        keepWithNulls(rows, status(true, e.getMessage()));
+        // The message becomes a value, and a library may have cut a character in it.
+        keepWithNulls(rows, status(true, new String(e.getMessage().getBytes(UTF_8), UTF_8)));
         return;
       }
       results.forEach(result -> keep(result, status(true, null)));
