@@ -48,6 +48,13 @@ public enum ErrorCode {
     return status;
   }
 
+  /**
+   * Whether drivers call it retryable, so that it must not follow anything that has taken effect.
+   */
+  public boolean isRetried() {
+    return isTransient() || this == SIGN_IN_EXPIRED;
+  }
+
   /** Whether the code promises that nothing was applied, and invites a retry. */
   public boolean isTransient() {
     return status.startsWith("Neo.TransientError.");

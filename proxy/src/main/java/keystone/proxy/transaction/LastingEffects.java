@@ -29,7 +29,7 @@ final class LastingEffects {
       case SCHEMA_COMMAND ->
           after(
               "Its schema commands have taken effect, and stay. The transaction then failed",
-              isRetried(failure.code()) ? ErrorCode.PARTLY_APPLIED : failure.code(),
+              failure.code().isRetried() ? ErrorCode.PARTLY_APPLIED : failure.code(),
               failure);
       case ADMINISTRATIVE_CALL ->
           after(
@@ -42,10 +42,6 @@ final class LastingEffects {
               ErrorCode.OUTCOME_UNKNOWN,
               failure);
     };
-  }
-
-  private static boolean isRetried(ErrorCode code) {
-    return code.isTransient() || code == ErrorCode.SIGN_IN_EXPIRED;
   }
 
   private static KeystoneException after(String what, ErrorCode code, KeystoneException failure) {

@@ -108,7 +108,7 @@ final class ProxyBatches implements Batches {
           failure);
     }
     return new KeystoneException(
-        failure.code().isTransient() ? ErrorCode.PARTLY_APPLIED : failure.code(),
+        failure.code().isRetried() ? ErrorCode.PARTLY_APPLIED : failure.code(),
         "Transactions committed: "
             + committed
             + ". They stay. The statement then failed: "

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import keystone.proxy.access.Identity;
 import keystone.proxy.transaction.Transaction;
 import keystone.runtime.Fiber;
+import keystone.wire.storage.Prepare;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +101,17 @@ final class ChangedRightsTest {
     dropped.complete(true);
     assertThat(cluster.await(outcome)).startsWith("OUTCOME_UNKNOWN: The statement was committed");
     assertThat(rows[0]).isOne();
+  }
+
+  @Test
+  void batchesThatLoseTheirSignInHalfwayAreNotRetryable() {
+    String text = "UNWIND range(1, 5000) AS i CALL (i) { CREATE (:Note) } IN TRANSACTIONS OF 1 ROW";
+    CompletableFuture<String> outcome =
+        begin().start(transaction -> CalmCluster.autoCommit(transaction, text, Map.of()));
+    cluster.runUntil(
+        () -> cluster.messages.stream().filter(Prepare.class::isInstance).count() > 20);
+    change("setUser('ana', {team: 'other'})");
+    assertThat(cluster.await(outcome)).startsWith("PARTLY_APPLIED: Transactions committed");
   }
 
   private static String pull(Transaction transaction) {
