@@ -2,6 +2,7 @@ package keystone.directory.client;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
 import java.util.List;
@@ -42,6 +43,9 @@ public final class ProxySession {
   private static final long UPKEEP_NANOS = MILLISECONDS.toNanos(30);
   private static final long KEEP_ALIVE_NANOS = MILLISECONDS.toNanos(200);
 
+  /** Several keep-alives, and less than the silence after which a session expires. */
+  private static final long IN_TOUCH_NANOS = SECONDS.toNanos(1);
+
   /** At 10,000 versions a second in all, the gap is 0.4 ms. */
   private static final TickLane.Pace VERSIONS =
       new TickLane.Pace(
@@ -63,6 +67,7 @@ public final class ProxySession {
   private final ArrayDeque<Reader> readers = new ArrayDeque<>();
   private volatile ReadVersion latest = new ReadVersion(0, 0, ClusterImage.EMPTY, Decisions.NONE);
   private volatile ClusterTime time = ClusterTime.UNKNOWN;
+  private volatile long answeredAtNanos;
   private Outbox outbox = new Outbox();
   private Mark mark = Mark.NONE;
   private @Nullable OutlierListener outliers;
@@ -110,6 +115,11 @@ public final class ProxySession {
   /** As the latest reply gave it. Any thread may call. */
   public ClusterTime time() {
     return time;
+  }
+
+  /** Whether a tick was answered so lately that the session should be live. Any thread may call. */
+  public boolean isInTouch() {
+    return loop.nowNanos() - answeredAtNanos < IN_TOUCH_NANOS;
   }
 
   /** Gets a version that holds every write acknowledged, by any proxy, before this call. */
@@ -284,6 +294,7 @@ public final class ProxySession {
   private void advance(TickReply reply, long number, Decisions decisions) {
     session = reply.session();
     time = reply.time();
+    answeredAtNanos = loop.nowNanos();
     mark = mark.orLater(reply.mark());
     if (reply.version() >= latest.version()) {
       passOn(reply.outliers());

@@ -105,12 +105,16 @@ public final class DirectoryHub {
     session.nextVersion(queries, version -> done.accept(register(version)));
   }
 
-  /** Any thread may call. */
+  /**
+   * None while ticks go unanswered: a short write would be prepared, and keep other proxies
+   * waiting, with no hope of committing. Any thread may call.
+   */
   @Nullable Snapshot newestKnown() {
     ReadVersion latest = session.latest();
     Numbering current = numbering;
     boolean usable =
         latest.session() == current.session()
+            && session.isInTouch()
             && latest.image().partitionCount() > 0
             && latest.image().version() <= routing.image().version();
     return usable ? snapshotAt(latest, current) : null;

@@ -1,5 +1,7 @@
 package keystone.proxy.commit;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -22,15 +24,30 @@ public final class Contention {
   /** No element to queue at. */
   public static final long NONE = 0;
 
+  /**
+   * A replay may compute for seconds, and writes that conflict with nothing must not wait for it.
+   */
+  private static final long SHARED_WAIT_NANOS = MILLISECONDS.toNanos(500);
+
   private static final Comparator<Turn> OLDEST_FIRST =
       Comparator.<Turn>comparingLong(turn -> turn.lifeline.startNanos())
           .thenComparingLong(turn -> turn.arrival);
 
   /** An element is a key while someone has the turn at it. */
-  private final Map<Long, TreeSet<Turn>> lines = new HashMap<>();
+  private final Map<Long, Line> lines = new HashMap<>();
 
   private volatile boolean quiet = true;
   private long arrivals;
+
+  private static final class Line {
+    final TreeSet<Turn> waiting = new TreeSet<>(OLDEST_FIRST);
+    long grantedAtNanos;
+
+    void grant(Turn turn) {
+      grantedAtNanos = turn.loop.nowNanos();
+      turn.granted = true;
+    }
+  }
 
   /** A place in a line, and then the turn itself, until it is closed. */
   public final class Turn implements AutoCloseable {
@@ -74,7 +91,7 @@ public final class Contention {
 
   /**
    * Keeps a newcomer from overtaking a line. A shared hold only waits for those before it, since
-   * their commits don't harm it.
+   * their commits don't harm it, and not for long.
    *
    * @throws Conflict if it holds a contended element exclusively, and so would lose anyway
    */
@@ -88,10 +105,37 @@ public final class Contention {
         if (isExclusive(change)) {
           throw new Conflict(element);
         }
-        awaitTurn(element, loop, lifeline).close();
+        waitBriefly(new Turn(element, loop, lifeline));
         return;
       }
     }
+  }
+
+  private void waitBriefly(Turn turn) {
+    long leftNanos = SHARED_WAIT_NANOS - heldNanos(turn);
+    if (leftNanos <= 0) {
+      return;
+    }
+    boolean[] due = {false};
+    Loop.Timer timer =
+        turn.loop.schedule(
+            leftNanos,
+            () -> {
+              due[0] = true;
+              turn.lifeline.wake();
+            });
+    join(turn);
+    try (turn) {
+      turn.lifeline.await(() -> turn.granted || due[0]);
+    } finally {
+      timer.cancel();
+    }
+  }
+
+  /** For how long the element's present turn has lasted. */
+  private synchronized long heldNanos(Turn asker) {
+    Line line = lines.get(asker.element);
+    return line == null ? 0 : asker.loop.nowNanos() - line.grantedAtNanos;
   }
 
   /** The likeliest cause of a conflict among one partition's changes. */
@@ -130,28 +174,27 @@ public final class Contention {
 
   private synchronized void join(Turn turn) {
     turn.arrival = arrivals++;
-    TreeSet<Turn> line = lines.get(turn.element);
+    Line line = lines.get(turn.element);
     if (line == null) {
-      lines.put(turn.element, new TreeSet<>(OLDEST_FIRST));
-      turn.granted = true;
+      lines.computeIfAbsent(turn.element, _ -> new Line()).grant(turn);
       quiet = false;
     } else {
-      line.add(turn);
+      line.waiting.add(turn);
     }
   }
 
   /** Returns who has the turn now, if that has changed. */
   private synchronized @Nullable Turn leave(Turn turn) {
-    TreeSet<Turn> line = lines.get(turn.element);
-    if (line == null || line.remove(turn)) {
+    Line line = lines.get(turn.element);
+    if (line == null || line.waiting.remove(turn)) {
       return null;
     }
-    Turn next = line.pollFirst();
+    Turn next = line.waiting.pollFirst();
     if (next == null) {
       lines.remove(turn.element);
       quiet = lines.isEmpty();
     } else {
-      next.granted = true;
+      line.grant(next);
     }
     return next;
   }

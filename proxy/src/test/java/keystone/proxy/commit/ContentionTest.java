@@ -57,6 +57,21 @@ class ContentionTest {
     assertThat(writer.isDone()).isTrue();
   }
 
+  @Test
+  void aBlindWriteDoesNotWaitOutASlowReplay() {
+    var _ = contention.awaitTurn(ELEMENT, loop, begin(0));
+    assertThat(setsBlindlyWithin(Duration.ofMillis(600))).isTrue();
+    assertThat(setsBlindlyWithin(Duration.ofMillis(1))).isTrue();
+  }
+
+  private boolean setsBlindlyWithin(Duration limit) {
+    List<Change> blind = List.of(new Change.PatchVertex(BUSY, PropertyMap.EMPTY, true));
+    Lifeline lifeline = begin(0);
+    Fiber writer = Fiber.start(loop, () -> contention.giveWay(blind, loop, lifeline));
+    simulation.runFor(limit);
+    return writer.isDone();
+  }
+
   private Lifeline begin(long timeoutMillis) {
     simulation.runFor(Duration.ofMillis(1));
     return watchdog.watch(timeoutMillis, () -> {});

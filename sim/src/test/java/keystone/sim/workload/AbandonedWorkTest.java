@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import keystone.node.replica.NodeSettings;
 import keystone.wire.directory.ForwardedReply;
 import keystone.wire.directory.ForwardedTick;
 import keystone.wire.directory.SessionCommand;
@@ -20,7 +21,8 @@ final class AbandonedWorkTest {
   private static final String PAY = "MATCH (a:A {id: 1}) SET a.paid = a.paid + 1 CREATE (:B)";
   private static final String PAID = "MATCH (a:A {id: 1}) RETURN a.paid, COUNT { (:B) }";
 
-  private final CalmCluster cluster = new CalmCluster(4);
+  /** With the usual settings, the primaries wait for longer than the client does. */
+  private final CalmCluster cluster = new CalmCluster(4, NodeSettings.withMemory(16 << 20));
 
   @BeforeEach
   void load() {

@@ -1,0 +1,14 @@
+# Writers starved behind holds, turns and fences
+
+**Found by** independent testing of the core and of histories (models). In each case a write failed after 20 s, on every try.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A proxy that was cut off from the directory blocked a vertex for all others | It kept preparing short writes at the last version that it knew, and each stayed pending for half a second | No statement starts early once ticks have gone unanswered for a second |
+| A `SET` by key waited behind another statement's slow replays | The loser of a conflict kept its proxy's turn at the vertex however long it computed | Shared holds wait for a turn only until it is half a second old |
+| A vertex could not be deleted while another proxy added edges to it | A delete loses to any edge added since its snapshot, and only writers on its own proxy gave way | After three conflicts and a second, the delete [closes the vertex](a5-staged-delete-closes-its-vertex.md) |
+
+**Cost.** A slow update can now lose to blind writes through its own proxy, as it already could to those through any other. Each closure
+replays the writes in flight once. Not measured.
+
+**Tests.** `CutOffProxyTest`, `ContentionTest.aBlindWriteDoesNotWaitOutASlowReplay`, and `BusyVertexTest` with the broken rule I3d.
