@@ -61,6 +61,7 @@ public final class DirectoryCore implements Receiver {
   private final QuorumClock clock;
   private final HeldTicks heldTicks = new HeldTicks();
   private final TickForwarder forwarder;
+  private final UnheardNodes unheardNodes;
   private final HeardNodes heardNodes = new HeardNodes();
 
   /** The storage nodes' connections, on which a new leader announces itself. */
@@ -87,7 +88,8 @@ public final class DirectoryCore implements Receiver {
     this.position = position;
     this.shape = shape;
     forwarder = new TickForwarder(network);
-    electionTimeout = new ElectionTimeout(loop, log::setElectionTimeout);
+    unheardNodes = new UnheardNodes(loop);
+    electionTimeout = new ElectionTimeout(loop, log::term, log::setElectionTimeout);
     admission =
         new Admission(
             loop, network, members, position, new AdmissionHost(log, new Machine(), this));
@@ -96,7 +98,14 @@ public final class DirectoryCore implements Receiver {
     departure = new Departure(loop, rollCall, log);
     clock = new QuorumClock(loop, rollCall);
     slowMembers = new SlowMembers(loop, rollCall, log);
-    succession = new Succession(loop, rollCall, log, electionTimeout, slowMembers);
+    succession =
+        new Succession(
+            loop,
+            rollCall,
+            log,
+            electionTimeout,
+            slowMembers,
+            () -> unheardNodes.areMost(state.image()));
   }
 
   /**
@@ -118,6 +127,7 @@ public final class DirectoryCore implements Receiver {
   void begin() {
     admission.start(log.found());
     slowMembers.start();
+    electionTimeout.watchElections();
     // Linking the encoder's switch takes some milliseconds, which a new leader cannot spare.
     var _ = EntryFormat.encode(List.of(new Command.TakeOffice(1)));
   }
@@ -205,6 +215,7 @@ public final class DirectoryCore implements Receiver {
     if (tag == Heartbeat.TAG) {
       Heartbeat heartbeat = Heartbeat.read(body);
       heardNodes.hear(heartbeat);
+      unheardNodes.hear(heartbeat, state.image());
       if (admission.phase() != Admission.Phase.RUNNING) {
         admission.hear(heartbeat.witness());
       }
@@ -307,6 +318,7 @@ public final class DirectoryCore implements Receiver {
         electionTimeout.leaderLost();
       }
       leaderPosition = next;
+      unheardNodes.forget();
       succession.leaderChanged(next);
       if (next == position) {
         takeOffice();

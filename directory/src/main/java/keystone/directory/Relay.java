@@ -25,7 +25,7 @@ final class Relay implements Receiver {
   private final Receiver receiver;
   private final Crossing inward;
   private final Crossing outward;
-  private final Map<Peer, Peer> relayed = new HashMap<>();
+  private final Map<Peer, RelayedPeer> relayed = new HashMap<>();
 
   Relay(Loop sockets, Loop core, Receiver receiver) {
 
@@ -36,7 +36,8 @@ final class Relay implements Receiver {
 
   @Override
   public void receive(Peer from, int tag, ByteReader body) {
-    Peer peer = relayed.computeIfAbsent(from, RelayedPeer::new);
+    RelayedPeer peer = relayed.computeIfAbsent(from, RelayedPeer::new);
+    peer.backlogBytes = from.backlogBytes();
     ByteReader copy = new ByteReader(body.readRaw(body.remaining()));
     inward.add(() -> {
       try {
@@ -58,6 +59,9 @@ final class Relay implements Receiver {
   private final class RelayedPeer implements Peer {
     private final Peer real;
 
+    /** As of the latest message from it, which is what a reply follows. */
+    private volatile long backlogBytes;
+
     RelayedPeer(Peer real) {
       this.real = real;
     }
@@ -70,7 +74,7 @@ final class Relay implements Receiver {
 
     @Override
     public long backlogBytes() {
-      return 0;
+      return backlogBytes;
     }
 
     @Override

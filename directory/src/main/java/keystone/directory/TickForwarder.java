@@ -15,7 +15,7 @@ import keystone.wire.directory.TickReply;
  * connection of its own, so the leader sees a proxy like any other. Anything may be dropped.
  */
 final class TickForwarder {
-  private static final long MAX_BACKLOG_BYTES = 4 << 20;
+  private static final long MAX_BACKLOG_BYTES = 256 << 10;
 
   private final Network network;
   private final Map<Peer, Network.Link> byProxy = new HashMap<>();
@@ -44,7 +44,7 @@ final class TickForwarder {
   }
 
   private static void passBack(Peer proxy, int tag, ByteReader body) {
-    if (tag == TickReply.TAG) {
+    if (tag == TickReply.TAG && proxy.backlogBytes() < MAX_BACKLOG_BYTES) {
       proxy.send(new ForwardedReply(TickReply.read(body)));
     }
   }

@@ -161,6 +161,24 @@ final class DirectoryServerTest {
     leaseFreshIds();
   }
 
+  @Test
+  void aFollowerThatIsNeverFedEndsTheTerm() throws Exception {
+    int laggard = (admin.status(LIMIT).join().leader() + 1) % 3;
+    SnapshotGate gate = restartBehindAGate(laggard);
+    while (admin.status(LIMIT).join().leader() == laggard) {
+      stop(laggard);
+      startBehind(gate, laggard);
+      awaitAdmission();
+    }
+
+    gate.starving = true;
+    while (gate.starving && admin.status(LIMIT).join().leader() != laggard) {
+      leaseFreshIds();
+    }
+    stop((laggard + 1) % 3);
+    leaseFreshIds();
+  }
+
   /** No member takes a snapshot here, so only the appends themselves can feed it. */
   @Test
   void aReadmittedMemberIsFedByALeaderWhoseLogStartsBelowItsSnapshot() throws Exception {

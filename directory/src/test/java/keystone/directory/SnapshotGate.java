@@ -14,7 +14,7 @@ import keystone.wire.Receiver;
 
 /**
  * Stands in front of a member. Once shut, it drops every message until a leader offers a snapshot.
- * Once starving, it drops entries and snapshots, but not heartbeats.
+ * Once starving, it drops a term's entries and snapshots, but not its heartbeats.
  */
 final class SnapshotGate implements Receiver {
   private static final int RAFT_REQUEST = 170;
@@ -30,6 +30,7 @@ final class SnapshotGate implements Receiver {
 
   volatile boolean shut;
   volatile boolean starving;
+  private long starvedTerm;
 
   private final Network network;
   final Address member;
@@ -40,10 +41,12 @@ final class SnapshotGate implements Receiver {
     this.member = member;
   }
 
-  private static boolean withholds(byte[] request) {
+  private boolean withholds(byte[] request) {
     try {
       var append = RpcRequests.AppendEntriesRequest.parseFrom(request);
-      return append.getEntriesCount() > 0 || append.hasData();
+      starvedTerm = starvedTerm == 0 ? append.getTerm() : starvedTerm;
+      starving = append.getTerm() == starvedTerm;
+      return starving && (append.getEntriesCount() > 0 || append.hasData());
     } catch (InvalidProtocolBufferException e) {
       throw new AssertionError(e);
     }

@@ -1,15 +1,17 @@
 package keystone.directory.consensus;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import keystone.runtime.Loop;
 
 /**
  * How long followers wait for a silent leader, and in proportion for a late one ({@link
  * Succession}). It is short, since every query waits out an election, but doubles when leaders keep
- * falling, as on a starved machine, and halves again in quiet times. It also starts long: a new
- * process runs uncompiled, and after a power loss its first work is its heaviest.
+ * falling, as on a starved machine, or elections keep failing, as with slow disks, and halves again
+ * in quiet times. It also starts long: a new process runs uncompiled, and after a power loss its
+ * first work is its heaviest.
  */
 public final class ElectionTimeout {
   public static final int SHORTEST_MILLIS = 150;
@@ -19,14 +21,32 @@ public final class ElectionTimeout {
   private static final long FLAPPING_NANOS = SECONDS.toNanos(10);
   private static final long QUIET_NANOS = SECONDS.toNanos(15);
 
+  private static final long WATCH_NANOS = MILLISECONDS.toNanos(200);
+
+  /** One may only have split the vote. */
+  private static final int FAILED_ELECTIONS = 3;
+
+  /** As {@link ReplicatedLog#setElectionTimeout}. */
+  public interface Setter {
+    void set(int millis, int extraVoteMillis);
+  }
+
   private final Loop loop;
-  private final IntConsumer apply;
+  private final LongSupplier term;
+  private final Setter apply;
   private int millis = SHORTEST_MILLIS;
   private long lastLossNanos;
   private boolean everLed;
+  private boolean led;
+  private int extraVoteMillis;
+
+  /** The term when there last was a leader, or the timeout was last doubled for want of one. */
+  private long judgedTerm;
+
   private Loop.Timer calming = () -> {};
 
-  public ElectionTimeout(Loop loop, IntConsumer apply) {
+  public ElectionTimeout(Loop loop, LongSupplier term, Setter apply) {
+    this.term = term;
     this.loop = loop;
     this.apply = apply;
     lastLossNanos = loop.nowNanos() - FLAPPING_NANOS;
@@ -36,8 +56,24 @@ public final class ElectionTimeout {
     return millis;
   }
 
+  /** Call it once, on the loop. A term rises only if a quorum is there to vote. */
+  public void watchElections() {
+    long now = term.getAsLong();
+    if (led || judgedTerm == 0 || now < judgedTerm) {
+      judgedTerm = now;
+    } else if (now - judgedTerm >= FAILED_ELECTIONS) {
+      judgedTerm = now;
+      set(Math.min(LONGEST_MILLIS, 2 * millis));
+      extraVoteMillis = 2 * millis;
+      apply.set(millis, extraVoteMillis);
+    }
+    loop.schedule(WATCH_NANOS, this::watchElections);
+  }
+
   public void leaderFound() {
-    apply.accept(millis);
+    led = true;
+    extraVoteMillis = 0;
+    apply.set(millis, extraVoteMillis);
     if (!everLed) {
       everLed = true;
       set(STARTING_MILLIS);
@@ -47,6 +83,7 @@ public final class ElectionTimeout {
   }
 
   public void leaderLost() {
+    led = false;
     boolean flapping = loop.nowNanos() - lastLossNanos < FLAPPING_NANOS;
     lastLossNanos = loop.nowNanos();
     set(flapping ? Math.min(LONGEST_MILLIS, 2 * millis) : millis);
@@ -55,7 +92,7 @@ public final class ElectionTimeout {
   private void set(int newMillis) {
     if (newMillis != millis) {
       millis = newMillis;
-      apply.accept(millis);
+      apply.set(millis, extraVoteMillis);
     }
     calming.cancel();
     if (millis > SHORTEST_MILLIS) {

@@ -224,7 +224,7 @@ public final class MemoryLogGroup {
     }
 
     @Override
-    public void setElectionTimeout(int millis) {}
+    public void setElectionTimeout(int millis, int extraVoteMillis) {}
 
     @Override
     public void standForElection() {

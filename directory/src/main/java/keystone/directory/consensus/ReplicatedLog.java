@@ -10,6 +10,9 @@ public interface ReplicatedLog {
   /** No member, where a position is expected. */
   int NOBODY = -1;
 
+  /** A sync that takes this long is no hiccup. */
+  long STALLED_SYNC_NANOS = 1_000_000_000;
+
   /** What the folder held when the process began. Call it once. */
   StoredLog found();
 
@@ -56,7 +59,10 @@ public interface ReplicatedLog {
   /** On the leader, how many members are down, cut off, not yet admitted or not being fed. */
   int absentMembers();
 
-  /** How long this member's disk has lately taken to sync entries, or 0 if it has had none. */
+  /**
+   * How long this member's disk has lately taken to sync entries, or 0 if it has had none. One that
+   * has stalled counts before it ends.
+   */
   long syncNanos();
 
   /**
@@ -64,8 +70,11 @@ public interface ReplicatedLog {
    */
   double lossShare();
 
-  /** Sets how long to wait for a silent leader. It lasts until the member leaves the group. */
-  void setElectionTimeout(int millis);
+  /**
+   * Sets how long to wait for a silent leader, and up to how much longer than usual for votes. They
+   * last until the member leaves the group.
+   */
+  void setElectionTimeout(int millis, int extraVoteMillis);
 
   /** Skips the election timeout, unless this member has voted in an election that is under way. */
   void standForElection();

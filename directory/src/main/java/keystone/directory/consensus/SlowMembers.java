@@ -21,6 +21,9 @@ public final class SlowMembers implements RollCall.Listener {
   private static final long MARGIN_NANOS = MILLISECONDS.toNanos(25);
   private static final int REMEMBERED_ROUNDS = 32;
 
+  /** How much slower than the followers' a leader's disk must be for it to yield. */
+  private static final int STALL_RATIO = 4;
+
   /** So many late rounds are overlooked, since a collection or two is no starvation. */
   private static final int HICCUPS = 2;
 
@@ -67,9 +70,20 @@ public final class SlowMembers implements RollCall.Listener {
     return ownLoss.isLossy();
   }
 
-  /** Whether this member leads, and would rather not because of the packets that it loses. */
+  /** Whether this member leads, and would rather not because of its packets or its disk. */
   public boolean yields() {
-    return ownLoss.shouldYield();
+    return ownLoss.shouldYield() || hasOwnDiskStalled();
+  }
+
+  /** The followers commit without it only until its queue for the disk is full. */
+  private boolean hasOwnDiskStalled() {
+    long ownNanos = log.syncNanos();
+    return log.leadingTerm() != 0
+        && ownNanos > ReplicatedLog.STALLED_SYNC_NANOS
+        && rollCall.others().stream()
+                .filter(other -> other.answer.syncNanos() < ownNanos / STALL_RATIO)
+                .count()
+            >= rollCall.quorum();
   }
 
   /** Each member's, by position. One that cannot be reached is absent, and not slow. */

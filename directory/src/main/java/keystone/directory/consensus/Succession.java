@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import keystone.runtime.Loop;
 import keystone.wire.health.HealthMonitor;
 import keystone.wire.health.PeerHealth;
@@ -18,10 +19,11 @@ import org.slf4j.LoggerFactory;
  * Replaces a leader that is late, lossy or dead, without waiting out the election timeout (T5).
  *
  * <p>It costs nothing until a proxy says that a tick is late. A follower then probes all the other
- * members, and <em>accuses</em> the leader if that is late beside them, or if it yields because of
- * {@link OwnLoss}. Once a quorum accuses, the first of them after the leader stands, so that the
- * vote is not split. An election is always safe, so a wrong guess costs only its few milliseconds,
- * and lengthens the {@link ElectionTimeout}.
+ * members, and <em>accuses</em> the leader if that is late beside them, if it yields because of
+ * {@link OwnLoss} or its disk, or if it is cut off from the storage nodes. Once a quorum accuses,
+ * the first of them after the leader stands, so that the vote is not split. An election is always
+ * safe, so a wrong guess costs only its few milliseconds, and lengthens the {@link
+ * ElectionTimeout}.
  */
 public final class Succession implements RollCall.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
@@ -45,6 +47,7 @@ public final class Succession implements RollCall.Listener {
   private final ReplicatedLog log;
   private final ElectionTimeout timeout;
   private final SlowMembers slowMembers;
+  private final BooleanSupplier isCutOffFromNodes;
   private int leader = ReplicatedLog.NOBODY;
   private @Nullable Watch watch;
   private long leaderSinceNanos;
@@ -77,7 +80,9 @@ public final class Succession implements RollCall.Listener {
       RollCall rollCall,
       ReplicatedLog log,
       ElectionTimeout timeout,
-      SlowMembers slowMembers) {
+      SlowMembers slowMembers,
+      BooleanSupplier isCutOffFromNodes) {
+    this.isCutOffFromNodes = isCutOffFromNodes;
     this.slowMembers = slowMembers;
     this.loop = loop;
     this.rollCall = rollCall;
@@ -163,6 +168,8 @@ public final class Succession implements RollCall.Listener {
     if (member.position == leader && report.yields() && report.term() == log.term()) {
       yieldedTerm = report.term();
       doubtLeader();
+    } else if (member.position == leader && isCutOffFromNodes.getAsBoolean()) {
+      doubtLeader();
     }
     if (watch != null) {
       watch.accusers.set(member.position, report.accuses() && report.term() == watch.term);
@@ -191,7 +198,8 @@ public final class Succession implements RollCall.Listener {
     int self = rollCall.self();
     PeerHealth health = watch.of(leader);
     boolean yields = yieldedTerm == watch.term;
-    boolean accused = health.isLate() || yields;
+    boolean cutOff = isCutOffFromNodes.getAsBoolean();
+    boolean accused = health.isLate() || yields || cutOff;
     boolean news = accused && !watch.accusers.get(self);
     watch.accusers.set(self, accused);
     if (news) {
@@ -211,8 +219,10 @@ public final class Succession implements RollCall.Listener {
           health.isBroken()
               ? "cannot be reached"
               : yields
-                  ? "loses packets"
-                  : "takes over " + NANOSECONDS.toMillis(health.delayNanos()) + " ms to answer",
+                  ? "loses packets, or its disk has stalled"
+                  : cutOff
+                      ? "does not hear most storage nodes"
+                      : "takes over " + NANOSECONDS.toMillis(health.delayNanos()) + " ms to answer",
           NANOSECONDS.toMillis(watch.marginNanos));
     }
   }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import keystone.model.io.ByteWriter;
 import keystone.runtime.Loop;
+import keystone.wire.Peer;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.ImageDelta;
 import keystone.wire.directory.Placement;
@@ -27,6 +28,7 @@ final class Deltas {
   static final byte[] NONE = new byte[0];
   private static final int REMEMBERED = 8_192;
   private static final int FEW_CHANGES = 128;
+  private static final int MAX_BACKLOG_BYTES = 256 << 10;
   private static final long NANOS_PER_BYTE = 10;
   private static final long BURST_NANOS = MILLISECONDS.toNanos(10);
 
@@ -72,6 +74,14 @@ final class Deltas {
     while (recent.size() > REMEMBERED) {
       recentSince = recent.remove().changedAt();
     }
+  }
+
+  /**
+   * Whether an earlier delta is still on its way. The client does not know, and asks for it again
+   * and again, until the copies would break the connection.
+   */
+  static boolean isStillSending(Peer client) {
+    return client.backlogBytes() > MAX_BACKLOG_BYTES;
   }
 
   /** Whether a client that needs the whole image has to ask again later. */

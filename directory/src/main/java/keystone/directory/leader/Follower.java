@@ -71,7 +71,7 @@ final class Follower {
 
   /** Sends the node, if it is connected, what it lacks. */
   void send(Deltas deltas, long nowNanos, Function<byte[], NodeUpdate> update) {
-    if (peer == null) {
+    if (peer == null || Deltas.isStillSending(peer)) {
       return;
     }
     byte[] delta =

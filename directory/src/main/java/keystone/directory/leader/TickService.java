@@ -149,7 +149,7 @@ final class TickService {
       heard(to, tick, session);
     }
     boolean live = session.isLive();
-    if (live && deltas.mustWait(tick.imageVersion())) {
+    if (live && (deltas.mustWait(tick.imageVersion()) || Deltas.isStillSending(to))) {
       return;
     }
     if (live && decisionsVersion != state.version()) {

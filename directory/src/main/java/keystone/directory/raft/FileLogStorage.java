@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.ConcurrentSkipListMap;
 import keystone.directory.admission.StoredLog;
+import keystone.directory.consensus.ReplicatedLog;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,10 @@ final class FileLogStorage implements LogStorage {
 
   private final LogFiles files;
   private final ConcurrentSkipListMap<Long, byte[]> entries = new ConcurrentSkipListMap<>();
+
+  /** When the write that is under way began, if one is. */
+  private volatile @Nullable Long writingSinceNanos;
+
   private volatile Syncs syncs = new Syncs(0, 0, 0);
 
   /** Takes files that hold just the given log's entries. */
@@ -48,6 +53,11 @@ final class FileLogStorage implements LogStorage {
 
   /** The shorter of the last two appends, so that one hiccup is not reported. 0 when idle. */
   long syncNanos() {
+    Long since = writingSinceNanos;
+    long stalledNanos = since == null ? 0 : System.nanoTime() - since;
+    if (stalledNanos > ReplicatedLog.STALLED_SYNC_NANOS) {
+      return stalledNanos;
+    }
     Syncs latest = syncs;
     return System.nanoTime() - latest.endedAtNanos > SYNC_MEMORY_NANOS
         ? 0
@@ -139,12 +149,15 @@ final class FileLogStorage implements LogStorage {
   }
 
   private synchronized boolean attempt(Write write) {
+    writingSinceNanos = System.nanoTime();
     try {
       write.run();
       return true;
     } catch (IOException e) {
       LOG.error("Cannot write the directory's log", e);
       return false;
+    } finally {
+      writingSinceNanos = null;
     }
   }
 }

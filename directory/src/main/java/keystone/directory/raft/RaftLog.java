@@ -147,9 +147,9 @@ public final class RaftLog implements ReplicatedLog, Receiver {
   }
 
   @Override
-  public void setElectionTimeout(int millis) {
+  public void setElectionTimeout(int millis, int extraVoteMillis) {
     if (run != null) {
-      run.setElectionTimeout(millis);
+      run.setElectionTimeout(millis, extraVoteMillis);
     }
   }
 

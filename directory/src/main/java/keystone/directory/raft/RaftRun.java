@@ -33,6 +33,8 @@ import keystone.directory.admission.StoredLog;
 import keystone.directory.consensus.ElectionTimeout;
 import keystone.directory.consensus.ReplicatedLog;
 import keystone.runtime.Loop;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One JRaft node, from an admission until it stops. JRaft calls the {@code on} methods on its own
@@ -40,6 +42,7 @@ import keystone.runtime.Loop;
  */
 final class RaftRun extends StateMachineAdapter {
 
+  private static final Logger LOG = LoggerFactory.getLogger(RaftRun.class);
   private static final int HEARTBEAT_MILLIS = 50;
   private static final int ELECTION_JITTER_MILLIS = 60;
   private static final int APPEND_TIMEOUT_MILLIS = 2_000;
@@ -52,6 +55,7 @@ final class RaftRun extends StateMachineAdapter {
   private final NodeImpl node;
   private final RaftOptions raftOptions = new RaftOptions();
   private final Feeding feeding = new Feeding();
+  private final StallWatch stalls = new StallWatch();
   private volatile LogEnd snapshotEnd;
   private int electionMillis = ElectionTimeout.SHORTEST_MILLIS;
   private LogEnd applied = LogEnd.NONE;
@@ -137,6 +141,7 @@ final class RaftRun extends StateMachineAdapter {
   void serve(Message request, Consumer<Message> reply) {
     NodeImpl server = started ? node : null;
     if (request instanceof RpcRequests.AppendEntriesRequest whole) {
+      watchForStall(whole);
       RpcRequests.AppendEntriesRequest append = CoveredAppends.trim(whole, snapshotEnd);
       RaftResponder.serve(
           loop,
@@ -162,6 +167,20 @@ final class RaftRun extends StateMachineAdapter {
               machine.refusedCandidate();
             }
           });
+    }
+  }
+
+  /** A new term would not help a member whose own disk is what holds it up. */
+  private void watchForStall(RpcRequests.AppendEntriesRequest append) {
+    if (started
+        && following
+        && append.getTerm() == term()
+        && append.getEntriesCount() == 0
+        && !append.hasData()
+        && files.log().syncNanos() < ReplicatedLog.STALLED_SYNC_NANOS
+        && stalls.isStalled(append.getCommittedIndex(), node.getLastAppliedLogIndex())) {
+      LOG.warn("The leader has stopped sending entries; forcing an election");
+      standForElection();
     }
   }
 
@@ -204,7 +223,9 @@ final class RaftRun extends StateMachineAdapter {
   }
 
   /** The pace of heartbeats stays, so that members may disagree about the timeout. */
-  void setElectionTimeout(int millis) {
+  void setElectionTimeout(int millis, int extraVoteMillis) {
+    // JRaft fixes a candidate's wait when it starts, but for the random part.
+    raftOptions.setMaxElectionDelayMs(ELECTION_JITTER_MILLIS + extraVoteMillis);
     if (!stopped && millis != electionMillis) {
       electionMillis = millis;
       raftOptions.setElectionHeartbeatFactor(millis / HEARTBEAT_MILLIS);

@@ -1,0 +1,49 @@
+package keystone.directory.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import keystone.simkit.Simulation;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class ElectionTimeoutTest {
+  private final Simulation simulation = new Simulation(1);
+  private long term = 1;
+  private int extraVoteMillis;
+  private final ElectionTimeout timeout =
+      new ElectionTimeout(
+          simulation.newProcess("member"), () -> term, (_, extra) -> extraVoteMillis = extra);
+
+  @BeforeEach
+  void loseALeader() {
+    timeout.watchElections();
+    timeout.leaderFound();
+    simulation.runFor(Duration.ofMinutes(1));
+    timeout.leaderLost();
+  }
+
+  @Test
+  void electionsThatKeepFailingGetLongerUntilOneSucceeds() {
+    failElections(9);
+    assertThat(timeout.millis()).isGreaterThan(1_000);
+    assertThat(extraVoteMillis).isGreaterThan(1_000);
+
+    timeout.leaderFound();
+    assertThat(extraVoteMillis).isZero();
+  }
+
+  @Test
+  void aSplitVoteOrALostQuorumChangesNothing() {
+    failElections(2);
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(timeout.millis()).isEqualTo(ElectionTimeout.SHORTEST_MILLIS);
+  }
+
+  private void failElections(int count) {
+    for (int i = 0; i < count; i++) {
+      term++;
+      simulation.runFor(Duration.ofMillis(400));
+    }
+  }
+}
