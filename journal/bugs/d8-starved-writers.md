@@ -8,7 +8,14 @@
 | A `SET` by key waited behind another statement's slow replays | The loser of a conflict kept its proxy's turn at the vertex however long it computed | Shared holds wait for a turn only until it is half a second old |
 | A vertex could not be deleted while another proxy added edges to it | A delete loses to any edge added since its snapshot, and only writers on its own proxy gave way | After three conflicts and a second, the delete [closes the vertex](a5-staged-delete-closes-its-vertex.md) |
 
+A fourth case: a write that took a few seconds never committed while a migration created a constraint each second, on other labels. One
+fence version covers the whole catalog, and the directory declines every commit that was planned under an older one. The catalog now
+remembers which labels and types its last 128 rises were about. A declined commit is still prepared, so if it writes none of those, the
+proxy only sends its id again. Comparing the two catalogs would have been simpler, but misses an import that began and ended between them.
+Dropped keys, new marks under a constraint and common values still abort everything, and imports' own commits are never sent again.
+
 **Cost.** A slow update can now lose to blind writes through its own proxy, as it already could to those through any other. Each closure
 replays the writes in flight once. Not measured.
 
-**Tests.** `CutOffProxyTest`, `ContentionTest.aBlindWriteDoesNotWaitOutASlowReplay`, and `BusyVertexTest` with the broken rule I3d.
+**Tests.** `CutOffProxyTest`, `ContentionTest.aBlindWriteDoesNotWaitOutASlowReplay`, `BusyVertexTest` with the broken rule I3d, and
+`UnrelatedFenceTest` with C5.

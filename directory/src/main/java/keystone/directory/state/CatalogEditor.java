@@ -9,6 +9,7 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CommonValue;
+import keystone.model.catalog.FenceHistory;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.Team;
 import keystone.model.catalog.Tokens;
@@ -70,11 +71,16 @@ final class CatalogEditor {
             || closures.outdatesWriters()
             || !keys.equals(old.keys())
             || !fences.equals(old.fences());
-    Catalog edited = stamped(old.version(), old.fenceVersion());
-    return edited.equals(old) ? old : stamped(version, fenced ? version : old.fenceVersion());
+    Catalog edited = stamped(old.version(), old.fenceVersion(), old.fenceHistory());
+    if (edited.equals(old)) {
+      return old;
+    }
+    return fenced
+        ? stamped(version, version, FenceScope.after(old, edited))
+        : stamped(version, old.fenceVersion(), old.fenceHistory());
   }
 
-  private Catalog stamped(long changedAt, long fenceVersion) {
+  private Catalog stamped(long changedAt, long fenceVersion, FenceHistory history) {
     return new Catalog(
         changedAt,
         fenceVersion,
@@ -89,7 +95,8 @@ final class CatalogEditor {
         List.copyOf(users),
         List.copyOf(teams),
         idSecret,
-        closures.result());
+        closures.result(),
+        history);
   }
 
   void makeTokens(SessionCommand.MakeTokens names) {

@@ -36,7 +36,8 @@ public record Catalog(
     List<User> users,
     List<Team> teams,
     long idSecret,
-    List<Closure> closures) {
+    List<Closure> closures,
+    FenceHistory fenceHistory) {
   /** The token of a name that nothing has. */
   public static final int UNKNOWN = -1;
 
@@ -90,7 +91,8 @@ public record Catalog(
         users,
         teams,
         0,
-        List.of());
+        List.of(),
+        FenceHistory.NONE);
   }
 
   /** A catalog with no user, and no constraint but keys. */
@@ -314,7 +316,8 @@ public record Catalog(
         users,
         teams,
         idSecret,
-        closures);
+        closures,
+        fenceHistory);
   }
 
   /** Whether any label, type or property has been named. */
@@ -465,7 +468,8 @@ public record Catalog(
         other.users,
         other.teams,
         idSecret,
-        closures);
+        closures,
+        fenceHistory);
   }
 
   /**
@@ -500,7 +504,8 @@ public record Catalog(
         in.readList(User::read),
         in.readList(Team::read),
         format < 3 ? 0 : in.readLong(),
-        format < 3 ? List.of() : in.readList(Closure::read));
+        format < 3 ? List.of() : in.readList(Closure::read),
+        format < 3 ? FenceHistory.NONE : FenceHistory.read(in));
   }
 
   public void write(ByteWriter out) {
@@ -534,5 +539,6 @@ public record Catalog(
     out.writeList(teams, Team::write);
     out.writeLong(idSecret);
     out.writeList(closures, Closure::write);
+    fenceHistory.write(out);
   }
 }

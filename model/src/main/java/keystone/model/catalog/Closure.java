@@ -3,6 +3,7 @@ package keystone.model.catalog;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import keystone.model.VertexId;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
@@ -43,7 +44,11 @@ public record Closure(long ticket, long worker, List<Long> digests) {
 
   /** Whether the fence closes the label of any of its vertices. */
   public boolean meets(Catalog.Fence fence) {
-    return digests.stream().anyMatch(digest -> fence.closes((int) (digest >>> Integer.SIZE)));
+    return labels().anyMatch(fence::closes);
+  }
+
+  public IntStream labels() {
+    return digests.stream().mapToInt(digest -> (int) (digest >>> Integer.SIZE)).distinct();
   }
 
   public Closure withWorker(long session) {

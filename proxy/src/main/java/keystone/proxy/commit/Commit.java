@@ -1,10 +1,17 @@
 package keystone.proxy.commit;
 
+import static java.util.Collections.disjoint;
+
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
 import keystone.directory.client.CommitOutcome;
 import keystone.model.KeystoneException;
 import keystone.model.TransactionId;
+import keystone.model.catalog.FenceHistory;
+import keystone.model.change.Change;
 import keystone.proxy.cluster.Snapshot;
 import keystone.proxy.waiting.Lifeline;
 import keystone.wire.directory.Outliers;
@@ -22,11 +29,16 @@ public final class Commit {
 
   final TransactionId id;
   final long snapshot;
-  final long fenceVersion;
+  long fenceVersion;
   final List<Outliers> outliers;
   final Lifeline lifeline;
   final Participant[] participants;
+  private final Collection<List<Change>> shares;
   Phase phase = Phase.PREPARING;
+
+  /** Whether it may be sent again after a change of the schema that does not concern it (C5). */
+  boolean mayPassFences = true;
+
   int unanswered;
   boolean metFullNode;
 
@@ -38,7 +50,12 @@ public final class Commit {
   @Nullable CommitOutcome outcome;
 
   /** Takes a new id. The partitions must be in order. */
-  Commit(Snapshot planned, List<Outliers> outliers, Set<Integer> partitions, Lifeline lifeline) {
+  Commit(
+      Snapshot planned,
+      List<Outliers> outliers,
+      SortedMap<Integer, List<Change>> partitions,
+      Lifeline lifeline) {
+    this.shares = partitions.values();
     this.id = planned.newTransactionId();
     this.snapshot = planned.version();
     this.fenceVersion = planned.catalog().fenceVersion();
@@ -46,7 +63,7 @@ public final class Commit {
     this.lifeline = lifeline;
     this.participants = new Participant[partitions.size()];
     int position = 0;
-    for (int partition : partitions) {
+    for (int partition : partitions.keySet()) {
       participants[position++] = new Participant(partition);
     }
   }
@@ -57,6 +74,22 @@ public final class Commit {
 
   public long fenceVersion() {
     return fenceVersion;
+  }
+
+  /** Whether it writes nothing that the rises of the fence version since its own were about. */
+  boolean passes(FenceHistory history) {
+    Set<Integer> labels = new HashSet<>();
+    Set<Integer> types = new HashSet<>();
+    for (List<Change> share : shares) {
+      for (Change change : share) {
+        labels.add(change.vertex().label());
+        if (change instanceof Change.EdgeChange edge) {
+          types.add(edge.type());
+        }
+      }
+    }
+    return history.hasNoneSince(
+        fenceVersion, rise -> !disjoint(labels, rise.labels()) || !disjoint(types, rise.types()));
   }
 
   boolean roundHasEnded() {

@@ -13,6 +13,7 @@ import keystone.directory.client.CommitOutcome;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.TransactionId;
+import keystone.model.catalog.Catalog;
 import keystone.model.change.Change;
 import keystone.model.change.Misfits;
 import keystone.model.change.Premise;
@@ -95,7 +96,10 @@ public final class Committer {
    */
   public long commit(
       Snapshot snapshot, SortedMap<Integer, List<Change>> shares, Lifeline lifeline) {
-    return publish(prepare(snapshot, shares, List.of(), lifeline));
+    Commit commit = prepare(snapshot, shares, List.of(), lifeline);
+    // An import relies on being aborted when any fence goes (C3).
+    commit.mayPassFences = false;
+    return publish(commit);
   }
 
   /**
@@ -119,7 +123,7 @@ public final class Committer {
     List<Outliers> outliers = Outliers.madeBy(shares.values(), snapshot.catalog());
     long sinceNanos = loop.nowNanos();
     while (true) {
-      Commit commit = new Commit(snapshot, outliers, shares.keySet(), lifeline);
+      Commit commit = new Commit(snapshot, outliers, shares, lifeline);
       open.put(commit.id, commit);
       sweeper.ensureRunning();
       boolean prepared = false;
@@ -215,6 +219,7 @@ public final class Committer {
       commit.lifeline.tryAwaitCluster(() -> commit.outcome != null);
     } finally {
       if (commit.outcome == null) {
+        commit.mayPassFences = false;
         directory.abandon(commit.id);
       }
     }
@@ -233,6 +238,15 @@ public final class Committer {
   }
 
   private void decided(Commit commit, CommitOutcome outcome) {
+    Catalog latest = directory.routing().image().catalog();
+    if (outcome == CommitOutcome.Aborted.FENCE_CHANGED
+        && commit.mayPassFences
+        && commit.passes(latest.fenceHistory())) {
+      // The directory has only declined it, so it is still prepared.
+      commit.fenceVersion = latest.fenceVersion();
+      directory.commit(commit.id, commit.fenceVersion, next -> decided(commit, next));
+      return;
+    }
     commit.outcome = outcome;
     switch (outcome) {
       case CommitOutcome.Committed committed -> announce(commit, committed.version());
