@@ -21,3 +21,8 @@ halted the retention. It is restarted only if that makes a cutoff rise.
 **Cost.** Ten bytes in each reply. Keys are kept ten minutes longer. Not measured.
 
 **Tests.** `ProxyClockTest`, and `RetentionTest.aRetentionThatWasStampedInTheFutureBecomesDue` and `clocksThatWereFarBehindForAMomentHaltNothing`.
+
+**A regression, since fixed.** Independent testing of the fix (a model) set a retention while the cluster's clocks were two days behind. It
+was now stamped by those, so putting them right looked like a jump, and halted it. Refusing the call would have let one proxy's wrong clock
+decide again. A retention now also keeps its proxy's time, and a jump to within a day of that is believed
+(`RetentionTest.oneThatWasDeclaredUnderSlowClocksRunsOnceTheyAreRight`).

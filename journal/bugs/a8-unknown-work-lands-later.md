@@ -27,3 +27,7 @@ idempotency key.
 **Cost.** After an unknown outcome, that proxy's reads wait until the directory can log again. Not measured.
 
 **Tests.** `AbandonedWorkTest`, `SettingTest` and `BatchInDoubtTest`, with the broken rules W4a, W4b and C4.
+
+**A hole in the first fix.** Independent testing of the fix (a model) cut the proxy off at the call's *first* step, which only makes names.
+The version was then taken after the cut had healed, and so included the correction. It is now taken when the call begins, and a statement
+that has ended meanwhile sends nothing. A fresh setting in the same entry also used to let a stale one through.

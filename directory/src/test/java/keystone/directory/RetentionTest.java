@@ -117,6 +117,15 @@ final class RetentionTest {
   }
 
   @Test
+  void oneThatWasDeclaredUnderSlowClocksRunsOnceTheyAreRight() {
+    Retention slow =
+        Retention.declared(
+            KEPT_SECONDS, Retention.Unit.MILLISECONDS, trueSeconds() - DAYS.toSeconds(2));
+    submit(new SessionCommand.SetRetention(0, 0, slow.vouchedFor(trueSeconds()))).orThrow();
+    assertOnTime();
+  }
+
+  @Test
   void whatHasExpiredStaysSo() {
     assertOnTime();
     submit(new SessionCommand.SetRetention(0, 0, null));

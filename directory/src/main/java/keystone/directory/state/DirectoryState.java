@@ -60,6 +60,9 @@ public final class DirectoryState {
   private double churnPercent;
   private long lastSettingVersion;
 
+  /** The same, as it was before the entry that is being applied. */
+  private long earlierSettingVersion;
+
   public DirectoryState() {
     this(ClusterImage.EMPTY);
   }
@@ -147,6 +150,7 @@ public final class DirectoryState {
 
   public void apply(long entryVersion, byte[] entry) {
     version = entryVersion;
+    earlierSettingVersion = lastSettingVersion;
     placements.beginEntry();
     for (Command command : EntryFormat.decode(entry)) {
       apply(command);
@@ -276,7 +280,7 @@ public final class DirectoryState {
         case SessionCommand.Skip() -> {}
         case SessionCommand.AbortIfUndecided(TransactionId id) -> sessions.abort(id);
         case SessionCommand.Setting(long seenVersion, SessionCommand setting) -> {
-          if (lastSettingVersion > seenVersion && lastSettingVersion < version) {
+          if (earlierSettingVersion > seenVersion) {
             throw new KeystoneException(
                 ErrorCode.CONFLICT,
                 "Someone else has changed a setting meanwhile. Nothing was applied; retry");

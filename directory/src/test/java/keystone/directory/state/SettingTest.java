@@ -18,16 +18,17 @@ final class SettingTest {
   void oneThatWasHeldUpDoesNotUndoALaterOne() {
     apply(new Command.OpenSession(7, null));
     apply(new Command.OpenSession(8, null));
+    apply(new Command.OpenSession(9, null));
     long seen = state.version();
 
     apply(setWindow(2, seen, 365));
     state = DirectoryState.restore(state.snapshot());
-    apply(setWindow(1, seen, 3));
+    apply(setWindow(3, state.version(), 365), setWindow(1, seen, 3));
 
     assertThat(state.sessions().current())
         .flatMap(Session::results)
         .map(CommandResult::error)
-        .containsExactly(ErrorCode.CONFLICT, null);
+        .containsExactly(ErrorCode.CONFLICT, null, null);
     assertThat(state.image().catalog().timeProperties())
         .containsExactly(new Catalog.TimeProperty(0, 0, 365));
   }
@@ -39,7 +40,7 @@ final class SettingTest {
         session, new SessionWork(List.of(), SequenceSet.EMPTY, 0, List.of(setting)));
   }
 
-  private void apply(Command command) {
-    state.apply(state.version() + 1, EntryFormat.encode(List.of(command)));
+  private void apply(Command... commands) {
+    state.apply(state.version() + 1, EntryFormat.encode(List.of(commands)));
   }
 }

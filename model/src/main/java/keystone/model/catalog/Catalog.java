@@ -230,7 +230,7 @@ public record Catalog(
    */
   public record TimeProperty(
       int type, int property, long recentWindow, @Nullable Retention retention, Cutoffs cutoffs) {
-    private static final int FORMAT = 2;
+    private static final int FORMAT = 3;
 
     public TimeProperty(int type, int property) {
       this(type, property, 0);
@@ -263,12 +263,12 @@ public record Catalog(
       if (first != UNKNOWN) {
         return new TimeProperty(first, in.readVarInt(), in.readVarLong());
       }
-      in.readFormat("a time property", FORMAT);
+      int format = in.readFormat("a time property", FORMAT);
       return new TimeProperty(
           in.readVarInt(),
           in.readVarInt(),
           in.readVarLong(),
-          in.readOptional(Retention::read),
+          in.readOptional(from -> Retention.read(from, format)),
           Cutoffs.read(in));
     }
 

@@ -11,8 +11,10 @@ import keystone.model.io.ByteWriter;
  *
  * @param unit that in which an integer time counts from 1970
  * @param clockSeconds the time, since 1970, as of which the cutoff was last moved
+ * @param vouchedSeconds the time by the clock of the proxy that declared it, or 0. The cluster's
+ *     may have been far behind then, and is believed when it comes near this
  */
-public record Retention(long seconds, Unit unit, long clockSeconds) {
+public record Retention(long seconds, Unit unit, long clockSeconds, long vouchedSeconds) {
   /** A longer gap since the last move is taken for a clock that has jumped. */
   public static final long MAX_GAP_SECONDS = DAYS.toSeconds(1);
 
@@ -38,11 +40,15 @@ public record Retention(long seconds, Unit unit, long clockSeconds) {
 
   /** One whose first move is due at once, even by a clock that is a moment behind this one. */
   public static Retention declared(long seconds, Unit unit, long nowSeconds) {
-    return new Retention(seconds, unit, nowSeconds - 2 * stepSeconds(seconds));
+    return new Retention(seconds, unit, nowSeconds - 2 * stepSeconds(seconds), 0);
+  }
+
+  public Retention vouchedFor(long proxySeconds) {
+    return new Retention(seconds, unit, clockSeconds, proxySeconds);
   }
 
   public Retention dueAt(long nowSeconds) {
-    return declared(seconds, unit, nowSeconds);
+    return declared(seconds, unit, nowSeconds).vouchedFor(vouchedSeconds);
   }
 
   public boolean isDue(long nowSeconds) {
@@ -50,11 +56,12 @@ public record Retention(long seconds, Unit unit, long clockSeconds) {
   }
 
   public boolean disbelieves(long nowSeconds) {
-    return nowSeconds - clockSeconds > MAX_GAP_SECONDS;
+    return nowSeconds - clockSeconds > MAX_GAP_SECONDS
+        && Math.abs(nowSeconds - vouchedSeconds) > MAX_GAP_SECONDS;
   }
 
   public Retention movedAt(long nowSeconds) {
-    return new Retention(seconds, unit, nowSeconds);
+    return new Retention(seconds, unit, nowSeconds, vouchedSeconds);
   }
 
   /** What has expired as of {@link #clockSeconds}. */
@@ -69,13 +76,18 @@ public record Retention(long seconds, Unit unit, long clockSeconds) {
     return Math.clamp(seconds / STEPS, 1, MAX_STEP_SECONDS);
   }
 
-  public static Retention read(ByteReader in) {
-    return new Retention(in.readVarLong(), in.readEnum(Unit.values()), in.readSignedVarLong());
+  public static Retention read(ByteReader in, int format) {
+    return new Retention(
+        in.readVarLong(),
+        in.readEnum(Unit.values()),
+        in.readSignedVarLong(),
+        format < 3 ? 0 : in.readSignedVarLong());
   }
 
   public void write(ByteWriter out) {
     out.writeVarLong(seconds);
     out.writeEnum(unit);
     out.writeSignedVarLong(clockSeconds);
+    out.writeSignedVarLong(vouchedSeconds);
   }
 }

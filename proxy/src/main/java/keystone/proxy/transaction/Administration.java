@@ -40,6 +40,9 @@ public final class Administration implements Transactor, AutoCloseable {
   private final Lane lane;
   private final Lifeline lifeline;
 
+  /** The newest version that the process had heard of when this work began. */
+  private final long firstVersion;
+
   /** Opens reads, all at one version. */
   public interface Reader {
     /** Starts a read, which the caller closes. */
@@ -74,6 +77,7 @@ public final class Administration implements Transactor, AutoCloseable {
 
   Administration(Lane lane) {
     this.lane = lane;
+    this.firstVersion = lane.directory.latestVersion();
     this.lifeline = lane.watchdog.watch(TransactionOptions.NO_TIMEOUT, () -> {});
   }
 
@@ -278,17 +282,21 @@ public final class Administration implements Transactor, AutoCloseable {
     return result.orThrow();
   }
 
-  /** As {@link #change}, for a setting that must never land after a later one. */
+  /**
+   * As {@link #change}, for a setting that must never land after a later one. Any of the steps
+   * before it may have stood still for so long that the client has given up, and set something
+   * else.
+   */
   void set(SessionCommand setting) {
-    long startNanos = lane.loop.nowNanos();
+    long seenVersion = firstVersion;
     while (true) {
       try {
-        change(new SessionCommand.Setting(lane.directory.latestVersion(), setting));
+        change(new SessionCommand.Setting(seenVersion, setting));
         return;
       } catch (KeystoneException e) {
-        // The process may have stood still for so long that its client has given up.
+        seenVersion = lane.directory.latestVersion();
         if (e.code() != ErrorCode.CONFLICT
-            || lane.loop.nowNanos() - startNanos > RESEND_SETTING_NANOS) {
+            || lane.loop.nowNanos() - lifeline.startNanos() > RESEND_SETTING_NANOS) {
           throw e;
         }
       }

@@ -44,8 +44,7 @@ record ExpiryChanges(Administration administration, Loop loop, Lifeline lifeline
         Retention declared = retain(retain, type, property);
         return () -> awaitFirstCutoff(type, declared);
       }
-      case ExpiryChange.Stop _ ->
-          administration.set(new SessionCommand.SetRetention(type, property, null));
+      case ExpiryChange.Stop _ -> set(new SessionCommand.SetRetention(type, property, null));
       case ExpiryChange.BeforeInteger before ->
           expire(new Expiry(type, property, before.time(), Expiry.NEVER));
       case ExpiryChange.BeforeDateTime before ->
@@ -54,8 +53,14 @@ record ExpiryChanges(Administration administration, Loop loop, Lifeline lifeline
     return () -> {};
   }
 
+  /** The earlier steps do not end with the statement. */
+  private void set(SessionCommand setting) {
+    lifeline.check();
+    administration.set(setting);
+  }
+
   private void expire(Expiry expiry) {
-    administration.set(new SessionCommand.Expire(expiry));
+    set(new SessionCommand.Expire(expiry));
   }
 
   /** The cluster's time lags a little, so a cutoff of this very moment waits for it. */
@@ -78,7 +83,9 @@ record ExpiryChanges(Administration administration, Loop loop, Lifeline lifeline
 
   private Retention retain(ExpiryChange.Retain retain, int type, int property) {
     ClusterTime now = administration.time();
-    Retention retention = Retention.declared(retain.seconds(), retain.unit(), now.agreedSeconds());
+    Retention retention =
+        Retention.declared(retain.seconds(), retain.unit(), now.agreedSeconds())
+            .vouchedFor(MILLISECONDS.toSeconds(loop.epochMillis()));
     Expiry atMost = retention.movedAt(now.membersSeconds()).expiry(type, property);
     if (hasEdge(type, List.of()) && !hasEdge(type, List.of(atMost))) {
       throw new KeystoneException(
@@ -86,7 +93,7 @@ record ExpiryChanges(Administration administration, Loop loop, Lifeline lifeline
           "That would expire every edge of '%s' at once. Check the unit, or call keystone.expireBefore first if that is meant"
               .formatted(retain.type()));
     }
-    administration.set(new SessionCommand.SetRetention(type, property, retention));
+    set(new SessionCommand.SetRetention(type, property, retention));
     return retention;
   }
 

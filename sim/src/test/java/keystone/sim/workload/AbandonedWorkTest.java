@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -77,6 +79,28 @@ final class AbandonedWorkTest {
     assertUnknown("DROP INDEX paid");
     heal();
     assertThat(cluster.catalog().indexes()).hasSize(1);
+  }
+
+  @Test
+  void aSettingThatWasHeldUpAtAnEarlierStepDoesNotUndoItsCorrection() {
+    String retain = "CALL keystone.setRetention('T', 'ts', duration({days: %d}))";
+    List<Long> held = new ArrayList<>();
+    loseTicks(tick -> {
+      if (held.isEmpty() && !tick.work().commands().isEmpty()) {
+        held.add(tick.session());
+      }
+      return held.contains(tick.session());
+    });
+    CompletableFuture<String> mistake =
+        cluster.start(
+            1, transaction -> CalmCluster.autoCommit(transaction, retain.formatted(3), Map.of()));
+    cluster.simulation.runFor(Duration.ofSeconds(4));
+    cluster.run(0, retain.formatted(365));
+
+    heal();
+    assertThatThrownBy(() -> cluster.await(mistake)).hasMessageContaining("changed a setting");
+    assertThat(cluster.run(0, "CALL keystone.retentions() YIELD retention RETURN retention.days"))
+        .isEqualTo("[365]");
   }
 
   /** Reads keep the session alive, whose expiry would decide the matter. */

@@ -183,7 +183,7 @@ public sealed interface SessionCommand {
       implements SessionCommand {
     @Override
     public void write(ByteWriter out) {
-      out.writeByte(60);
+      out.writeByte(62);
       out.writeVarInt(type);
       out.writeVarInt(property);
       out.writeOptional(retention, Retention::write);
@@ -461,8 +461,11 @@ public sealed interface SessionCommand {
       case 30 -> new AdoptCatalog(Catalog.read(in), in.readVarLong());
       case 50 -> new SetCommonValue(in.readVarInt(), in.readOptional(CommonValue::read));
       case 51 -> new ListOutliers(Outliers.read(in));
-      case 60 ->
-          new SetRetention(in.readVarInt(), in.readVarInt(), in.readOptional(Retention::read));
+      case 60, 62 ->
+          new SetRetention(
+              in.readVarInt(),
+              in.readVarInt(),
+              in.readOptional(from -> Retention.read(from, kind == 60 ? 2 : 3)));
       case 61 -> new Expire(Expiry.read(in));
       default -> throw new FormatException("unknown session command: " + kind);
     };
