@@ -69,8 +69,8 @@ public final class Administration implements Transactor, AutoCloseable {
       return readerAt(view.snapshot());
     }
 
-    /** For scans of vertices in a range of the partitions. */
-    Reader ofPartitions(int from, int to) {
+    /** For scans of a range of the partitions. */
+    public Reader ofPartitions(int from, int to) {
       return (scan, _) -> lane.reads.scan(view, scan, from, to);
     }
   }
