@@ -13,6 +13,9 @@ of the other types, and a property is or is not the key. That is sound only for 
 | `CREATE (a:Mule:Person), (b:Mule)` failed with `UnknownError`, as did a race on a label's first use | Names were made once, but a new label changes which one identifies a vertex, and so which marks are needed | Names are made until the plan lacks none |
 | A quiet proxy refused a statement for a key that had been dropped | Preparing planned with a catalog that was seconds old | Only the catalog of a run can refuse it |
 
+Independent testing of the fix (a model) pointed out that a guard on `db.labels()` is of the same kind, so a call of any procedure now
+counts as such a test too.
+
 **What was rejected.** The first idea was to record a plan's assumptions, and stop a batched statement when one broke. That list would
 have to follow every shortcut in the planner, and a long job would die whenever somebody used a new name. Planning again needs no list, and
 also carries a job past a dropped constraint, so the check for that case is gone.

@@ -42,6 +42,16 @@ final class CatalogChangesTest {
   }
 
   @Test
+  void norIsOneThatIsGuardedByAProcedure() {
+    String text =
+        """
+        CALL db.labels() YIELD label WITH collect(label) AS labels WHERE NOT 'Frozen' IN labels
+        MATCH (a:Account {id: 1}) SET a.credit = 5
+        """;
+    assertThat(isBlind(text)).isFalse();
+  }
+
+  @Test
   void aWriteByKeyAloneStaysBlind() {
     assertThat(isBlind("MATCH (a:Account {id: 1}) SET a.credit = 5")).isTrue();
   }

@@ -94,10 +94,10 @@ public final class WriteSet {
   }
 
   /**
-   * Records a test of labels that a vertex can gain or lose. While no vertex has ever done so, the
-   * catalog gives the answer with no read, but a rival can change it all the same.
+   * Records that it learns from the catalog, with no read, something that a rival can change: that
+   * no vertex has ever had a label, for one.
    */
-  public void noteLabelTest() {
+  public void noteCatalogRead() {
     reads.addOther();
   }
 

@@ -21,7 +21,7 @@ import keystone.query.result.UnknownName;
  *
  * @param parameters their names, in the order of the run's first constants
  * @param inputs for a stage, the slots of its input that it reads
- * @param testsChangeableLabels whether it asks for a label that a vertex can gain or lose
+ * @param asksCatalog whether it may learn from the catalog alone what a rival can change
  * @param matchedLabels the identifying labels that the labelled nodes of its patterns may bind
  * @param subqueries for EXPLAIN, the pipelines within each step's expressions
  */
@@ -31,7 +31,7 @@ public record Plan(
     List<String> parameters,
     int constantCount,
     BitSet inputs,
-    boolean testsChangeableLabels,
+    boolean asksCatalog,
     BitSet matchedLabels,
     NewNames newNames,
     List<UnknownName> unknownNames,
@@ -59,7 +59,7 @@ public record Plan(
         context.parameters,
         context.constantCount(),
         inputs,
-        context.testsChangeableLabels(),
+        context.asksCatalog(),
         context.matchedLabels,
         context.newNames,
         context.unknownNames(),

@@ -71,7 +71,7 @@ final class PlanContext {
   private int constantCount;
   private int hiddenNames;
   private int firstFreshSlot;
-  private boolean testsChangeableLabels;
+  private boolean asksCatalog;
 
   PlanContext(Catalog catalog, Source source) {
     CheckedStatement statement = source.statement;
@@ -171,18 +171,22 @@ final class PlanContext {
   /** Notes a test of a vertex's labels, which the catalog alone may answer. */
   void noteLabelTest(LabelExpression test) {
     switch (test) {
-      case LabelExpression.Name(String name) ->
-          testsChangeableLabels |= !LabelMarks.hasKey(name, catalog);
+      case LabelExpression.Name(String name) -> asksCatalog |= !LabelMarks.hasKey(name, catalog);
       case LabelExpression.AllOf(var parts) -> parts.forEach(this::noteLabelTest);
       case LabelExpression.AnyOf(var parts) -> parts.forEach(this::noteLabelTest);
       case LabelExpression.Not(var operand) -> noteLabelTest(operand);
-      case LabelExpression.Wildcard() -> testsChangeableLabels = true;
+      case LabelExpression.Wildcard() -> asksCatalog = true;
       case LabelExpression.IdentifiedBy _ -> {}
     }
   }
 
-  boolean testsChangeableLabels() {
-    return testsChangeableLabels;
+  /** Notes a call of a procedure, which may tell which names are in use. */
+  void noteProcedure() {
+    asksCatalog = true;
+  }
+
+  boolean asksCatalog() {
+    return asksCatalog;
   }
 
   /** The first of those that the catalog lacks, and that the statement will not make. */

@@ -59,8 +59,8 @@ public final class Plans {
         throw Misfits.refusal();
       }
     }
-    if (plan.testsChangeableLabels()) {
-      graph.writes().noteLabelTest();
+    if (plan.asksCatalog()) {
+      graph.writes().noteCatalogRead();
     }
     return withoutMarks(graph.idleMarks(plan.matchedLabels()), plan, graph.catalog());
   }

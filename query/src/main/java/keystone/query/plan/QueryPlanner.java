@@ -231,6 +231,7 @@ final class QueryPlanner {
   }
 
   private void call(Clause.CallProcedure call) {
+    builder.context.noteProcedure();
     if (call.procedure().administers()) {
       builder.markWritten();
     }
