@@ -253,6 +253,17 @@ public record Catalog(
               .equals(cutoffs);
     }
 
+    /** Whether whole floats count as integers, as its cutoff has it now or soon will. */
+    public boolean countsFloats() {
+      Expiry current = cutoffs.current();
+      return (retention != null && retention.floats()) || (current != null && current.floats());
+    }
+
+    /** Whether it has a retention, or anything has expired. */
+    public boolean expires() {
+      return retention != null || cutoffs.current() != null;
+    }
+
     public TimeProperty with(@Nullable Retention newRetention, Cutoffs newCutoffs) {
       return new TimeProperty(type, property, recentWindow, newRetention, newCutoffs);
     }
@@ -269,7 +280,7 @@ public record Catalog(
           in.readVarInt(),
           in.readVarLong(),
           in.readOptional(from -> Retention.read(from, format)),
-          Cutoffs.read(in));
+          Cutoffs.read(in, format));
     }
 
     void write(ByteWriter out) {

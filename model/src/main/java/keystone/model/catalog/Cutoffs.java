@@ -52,11 +52,11 @@ public record Cutoffs(List<Step> steps) {
     return current == null ? NONE : NONE.raisedTo(current, version);
   }
 
-  static Cutoffs read(ByteReader in) {
+  static Cutoffs read(ByteReader in, int format) {
     return new Cutoffs(
         List.copyOf(
-            in.readList(
-                from -> new Step(from.readVarLong(), from.readVarLong(), Expiry.read(from)))));
+            in.readList(from ->
+                new Step(from.readVarLong(), from.readVarLong(), Expiry.read(from, format)))));
   }
 
   void write(ByteWriter out) {

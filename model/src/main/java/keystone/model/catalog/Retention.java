@@ -13,8 +13,10 @@ import keystone.model.io.ByteWriter;
  * @param clockSeconds the time, since 1970, as of which the cutoff was last moved
  * @param vouchedSeconds the time by the clock of the proxy that declared it, or 0. The cluster's
  *     may have been far behind then, and is believed when it comes near this
+ * @param floats as in {@link Expiry}
  */
-public record Retention(long seconds, Unit unit, long clockSeconds, long vouchedSeconds) {
+public record Retention(
+    long seconds, Unit unit, long clockSeconds, long vouchedSeconds, boolean floats) {
   /** A longer gap since the last move is taken for a clock that has jumped. */
   public static final long MAX_GAP_SECONDS = DAYS.toSeconds(1);
 
@@ -40,15 +42,19 @@ public record Retention(long seconds, Unit unit, long clockSeconds, long vouched
 
   /** One whose first move is due at once, even by a clock that is a moment behind this one. */
   public static Retention declared(long seconds, Unit unit, long nowSeconds) {
-    return new Retention(seconds, unit, nowSeconds - 2 * stepSeconds(seconds), 0);
+    return new Retention(seconds, unit, nowSeconds - 2 * stepSeconds(seconds), 0, false);
   }
 
   public Retention vouchedFor(long proxySeconds) {
-    return new Retention(seconds, unit, clockSeconds, proxySeconds);
+    return new Retention(seconds, unit, clockSeconds, proxySeconds, floats);
+  }
+
+  public Retention withFloats(boolean count) {
+    return new Retention(seconds, unit, clockSeconds, vouchedSeconds, count);
   }
 
   public Retention dueAt(long nowSeconds) {
-    return declared(seconds, unit, nowSeconds).vouchedFor(vouchedSeconds);
+    return movedAt(declared(seconds, unit, nowSeconds).clockSeconds);
   }
 
   public boolean isDue(long nowSeconds) {
@@ -61,14 +67,15 @@ public record Retention(long seconds, Unit unit, long clockSeconds, long vouched
   }
 
   public Retention movedAt(long nowSeconds) {
-    return new Retention(seconds, unit, nowSeconds, vouchedSeconds);
+    return new Retention(seconds, unit, nowSeconds, vouchedSeconds, floats);
   }
 
   /** What has expired as of {@link #clockSeconds}. */
   public Expiry expiry(int type, int property) {
     long before = clockSeconds - seconds;
     long limit = Long.MAX_VALUE / unit.perSecond;
-    return new Expiry(type, property, Math.clamp(before, -limit, limit) * unit.perSecond, before);
+    return new Expiry(
+        type, property, Math.clamp(before, -limit, limit) * unit.perSecond, before, floats);
   }
 
   /** Each move sends the catalog to every process, so there are few. */
@@ -81,7 +88,8 @@ public record Retention(long seconds, Unit unit, long clockSeconds, long vouched
         in.readVarLong(),
         in.readEnum(Unit.values()),
         in.readSignedVarLong(),
-        format < 3 ? 0 : in.readSignedVarLong());
+        format < 3 ? 0 : in.readSignedVarLong(),
+        format >= 3 && in.readBoolean());
   }
 
   public void write(ByteWriter out) {
@@ -89,5 +97,6 @@ public record Retention(long seconds, Unit unit, long clockSeconds, long vouched
     out.writeEnum(unit);
     out.writeSignedVarLong(clockSeconds);
     out.writeSignedVarLong(vouchedSeconds);
+    out.writeBoolean(floats);
   }
 }

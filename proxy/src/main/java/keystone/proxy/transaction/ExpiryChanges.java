@@ -39,16 +39,20 @@ record ExpiryChanges(Administration administration, Loop loop, Lifeline lifeline
         administration.createTokens(List.of(), List.of(change.type()), List.of(change.property()));
     int type = catalog.types().token(change.type());
     int property = catalog.properties().token(change.property());
+    Catalog.TimeProperty time = catalog.time(type);
+    // A type that already expires may rely on its floats being kept.
+    boolean floats = time == null || !time.expires() || time.countsFloats();
     switch (change) {
       case ExpiryChange.Retain retain -> {
-        Retention declared = retain(retain, type, property);
+        Retention declared = retain(retain, type, property, floats);
         return () -> awaitFirstCutoff(type, declared);
       }
       case ExpiryChange.Stop _ -> set(new SessionCommand.SetRetention(type, property, null));
       case ExpiryChange.BeforeInteger before ->
-          expire(new Expiry(type, property, before.time(), Expiry.NEVER));
+          expire(
+              new Expiry(type, property, before.time(), Expiry.NEVER, floats || before.asFloat()));
       case ExpiryChange.BeforeDateTime before ->
-          expire(new Expiry(type, property, Expiry.NEVER, pastSeconds(before.time())));
+          expire(new Expiry(type, property, Expiry.NEVER, pastSeconds(before.time()), floats));
     }
     return () -> {};
   }
@@ -81,10 +85,11 @@ record ExpiryChanges(Administration administration, Loop loop, Lifeline lifeline
     }
   }
 
-  private Retention retain(ExpiryChange.Retain retain, int type, int property) {
+  private Retention retain(ExpiryChange.Retain retain, int type, int property, boolean floats) {
     ClusterTime now = administration.time();
     Retention retention =
         Retention.declared(retain.seconds(), retain.unit(), now.agreedSeconds())
+            .withFloats(floats)
             .vouchedFor(MILLISECONDS.toSeconds(loop.epochMillis()));
     Expiry atMost = retention.movedAt(now.membersSeconds()).expiry(type, property);
     if (hasEdge(type, List.of()) && !hasEdge(type, List.of(atMost))) {

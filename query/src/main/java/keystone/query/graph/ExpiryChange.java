@@ -17,7 +17,9 @@ public sealed interface ExpiryChange {
   /** Ends the retention, and leaves the cutoffs where they are. */
   record Stop(String type, String property) implements ExpiryChange {}
 
-  record BeforeInteger(String type, String property, long time) implements ExpiryChange {}
+  /** With {@code asFloat} the time was given as one, which asks for whole floats to expire too. */
+  record BeforeInteger(String type, String property, long time, boolean asFloat)
+      implements ExpiryChange {}
 
   record BeforeDateTime(String type, String property, ZonedDateTime time) implements ExpiryChange {}
 }

@@ -35,14 +35,16 @@ final class ExpiryProcedures {
     String type = Procedures.name(arguments.get(0));
     String property = Procedures.name(arguments.get(1));
     return switch (arguments.get(2)) {
-      case Long time -> new ExpiryChange.BeforeInteger(type, property, time);
+      case Long time -> new ExpiryChange.BeforeInteger(type, property, time, false);
+      case Double time when Expiry.isWhole(time) ->
+          new ExpiryChange.BeforeInteger(type, property, time.longValue(), true);
       case ZonedDateTime time -> new ExpiryChange.BeforeDateTime(type, property, time);
       case null, default -> throw Columns.mismatch("an integer or a datetime", arguments.get(2));
     };
   }
 
   static boolean expires(Catalog.TimeProperty time) {
-    return time.retention() != null || time.cutoffs().current() != null;
+    return time.expires();
   }
 
   static List<?> describe(Catalog.TimeProperty time, Catalog catalog) {

@@ -22,6 +22,9 @@ public final class ExpiredRows {
   private final Int2ObjectMap<Expiry> byType = new Int2ObjectOpenHashMap<>(0);
   private final int layout;
 
+  /** Whether segments count floats among times that, at this version, do not yet expire. */
+  private boolean countsLiveFloats;
+
   public ExpiredRows(Catalog catalog, long version) {
     this(catalog, version, List.of());
   }
@@ -35,6 +38,8 @@ public final class ExpiredRows {
       if (expiry != null) {
         byType.merge(time.type(), expiry, Expiry::orLater);
       }
+      Expiry held = byType.get(time.type());
+      countsLiveFloats |= held != null && !held.floats() && time.countsFloats();
     }
   }
 
@@ -42,7 +47,7 @@ public final class ExpiredRows {
   public boolean mayBeIn(SegmentRef segment) {
     boolean mayLackTimes =
         segment.contents().writtenMillis() == SegmentRef.Contents.EARLIER_RELEASE;
-    return areUnknownIn(segment) || countIn(segment) > 0 || (mayLackTimes && !byType.isEmpty());
+    return areUnknownIn(segment) || notedIn(segment) > 0 || (mayLackTimes && !byType.isEmpty());
   }
 
   /** Whether the segment's times were noted under other declarations, and so say nothing. */
@@ -52,11 +57,13 @@ public final class ExpiredRows {
 
   /** An estimate, which is all of the segment's rows only if that is exactly so. */
   long countIn(SegmentRef segment) {
-    return areUnknownIn(segment)
-        ? 0
-        : segment.contents().times().stream()
-            .mapToLong(times -> times.rowsBefore(cutoff(times)))
-            .sum();
+    return areUnknownIn(segment) || countsLiveFloats ? 0 : notedIn(segment);
+  }
+
+  private long notedIn(SegmentRef segment) {
+    return segment.contents().times().stream()
+        .mapToLong(times -> times.rowsBefore(cutoff(times)))
+        .sum();
   }
 
   /** Whether the segment has nothing else, so that it can be dropped unread. */
@@ -71,9 +78,12 @@ public final class ExpiredRows {
       return false;
     }
     long time = rows.time(row, expiry.property());
+    if (time == RowBuffer.NO_TIME) {
+      return expiry.hasExpired(rows.value(row, expiry.property()));
+    }
     return rows.isInteger(row, expiry.property())
         ? time < expiry.integersBefore()
-        : time != RowBuffer.NO_TIME && time < expiry.secondsBefore();
+        : time < expiry.secondsBefore();
   }
 
   /**

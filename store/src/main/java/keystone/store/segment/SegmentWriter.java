@@ -1,5 +1,7 @@
 package keystone.store.segment;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -8,6 +10,7 @@ import keystone.model.Direction;
 import keystone.model.PropertyMap;
 import keystone.model.VertexHash;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Expiry;
 import keystone.model.io.ByteWriter;
 import keystone.model.value.RowLimit;
 import keystone.store.column.ChunkCuts;
@@ -80,6 +83,8 @@ public final class SegmentWriter {
     int digest = 0;
     for (Catalog.TimeProperty time : catalog.timeProperties()) {
       long declaration = VertexHash.of(time.type(), time.property()) + time.recentWindow();
+      // Only then do its segments note the times that are floats.
+      declaration = time.countsFloats() ? ~declaration : declaration;
       digest += (int) VertexHash.mix(declaration);
     }
     return digest;
@@ -222,15 +227,22 @@ public final class SegmentWriter {
 
   private void noteTime(int row) {
     long time = rows.time(row, timeToken);
+    int type = ListTag.type(tag);
     if (time != RowBuffer.NO_TIME || rows.isInteger(row, timeToken)) {
-      int type = ListTag.type(tag);
-      boolean datetime = !rows.isInteger(row, timeToken);
-      int key = type << 1 | (datetime ? 1 : 0);
-      if (!times.containsKey(key)) {
-        times.put(key, new TimeSample(type, datetime));
-      }
-      times.get(key).add(time);
+      noteTime(type, !rows.isInteger(row, timeToken), time);
+    } else if (rows.value(row, timeToken) instanceof Double number
+        && Expiry.isWhole(number)
+        && requireNonNull(catalog.time(type)).countsFloats()) {
+      noteTime(type, false, number.longValue());
     }
+  }
+
+  private void noteTime(int type, boolean datetime, long time) {
+    int key = type << 1 | (datetime ? 1 : 0);
+    if (!times.containsKey(key)) {
+      times.put(key, new TimeSample(type, datetime));
+    }
+    times.get(key).add(time);
   }
 
   private void endVertex() {

@@ -194,7 +194,7 @@ public sealed interface SessionCommand {
   record Expire(Expiry expiry) implements SessionCommand {
     @Override
     public void write(ByteWriter out) {
-      out.writeByte(61);
+      out.writeByte(63);
       expiry.write(out);
     }
   }
@@ -466,7 +466,7 @@ public sealed interface SessionCommand {
               in.readVarInt(),
               in.readVarInt(),
               in.readOptional(from -> Retention.read(from, kind == 60 ? 2 : 3)));
-      case 61 -> new Expire(Expiry.read(in));
+      case 61, 63 -> new Expire(Expiry.read(in, kind == 61 ? 2 : 3));
       default -> throw new FormatException("unknown session command: " + kind);
     };
   }
