@@ -26,3 +26,7 @@ halted the retention. It is restarted only if that makes a cutoff rise.
 was now stamped by those, so putting them right looked like a jump, and halted it. Refusing the call would have let one proxy's wrong clock
 decide again. A retention now also keeps its proxy's time, and a jump to within a day of that is believed
 (`RetentionTest.oneThatWasDeclaredUnderSlowClocksRunsOnceTheyAreRight`).
+
+**Another, found by reading** (a model). Members ignore a step of their clocks until they restart, so after a machine had slept, a recent
+`expireBefore` and every restore were refused with all clocks right. Both now also accept the nodes' time where their own clock agrees with
+it (`RetentionTest.aStepThatTheMembersIgnoreIsStillBorneOutByTheNodes`).

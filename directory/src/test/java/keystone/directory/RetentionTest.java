@@ -52,6 +52,15 @@ final class RetentionTest {
   }
 
   @Test
+  void aStepThatTheMembersIgnoreIsStillBorneOutByTheNodes() {
+    setNodesClocks(HOURS.toMillis(1));
+    assertOnTime();
+    long stepped = trueSeconds() + HOURS.toSeconds(1);
+    assertThat(proxy.time().nearestTo(stepped)).isBetween(stepped - 2, stepped);
+    assertThat(proxy.time().nearestTo(trueSeconds())).isBetween(trueSeconds() - 2, trueSeconds());
+  }
+
+  @Test
   void aMemberThatStartsWithAWrongClockIsOutvotedEvenAsLeader() {
     for (int position = 0; position < 3; position++) {
       restart(position, HOURS.toMillis(position == 1 ? -1 : 1));

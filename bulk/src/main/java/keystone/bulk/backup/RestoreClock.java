@@ -24,7 +24,7 @@ public final class RestoreClock {
   }
 
   static Instant of(ClusterSession session) {
-    return Instant.ofEpochSecond(session.call(Administration::time).membersSeconds());
+    return Instant.ofEpochSecond(session.call(Administration::secondsNearestOwn));
   }
 
   /** Returns the latest of the three, unless they show that a clock is wrong. */

@@ -42,7 +42,7 @@ final class ClusterClock {
     this.state = state;
     this.members = members;
     long membersSeconds = members.seconds();
-    time = new ClusterTime(membersSeconds, 0);
+    time = new ClusterTime(membersSeconds, 0, 0);
     // Earlier leaders have agreed on these, unless a proxy's clock once put one in the future.
     reach(
         state.image().catalog().timeProperties().stream()
@@ -76,14 +76,16 @@ final class ClusterClock {
     int most = holders.size() / 2 + 1;
     long membersSeconds = members.seconds();
     if (heard.length < most) {
-      time = new ClusterTime(membersSeconds, 0);
+      time = new ClusterTime(membersSeconds, 0, 0);
       return;
     }
     long nodesSeconds = Math.min(heard[heard.length - most], membersSeconds);
     if (nodesSeconds > countedSeconds()) {
       reach(nodesSeconds);
     }
-    time = new ClusterTime(membersSeconds, Math.min(membersSeconds, countedSeconds()));
+    time =
+        new ClusterTime(
+            membersSeconds, Math.min(membersSeconds, countedSeconds()), heard[heard.length - most]);
   }
 
   private void reach(long seconds) {

@@ -106,6 +106,11 @@ public final class Administration implements Transactor, AutoCloseable {
     });
   }
 
+  /** What the cluster has to say for this process's clock. See {@link ClusterTime#nearestTo}. */
+  public long secondsNearestOwn() {
+    return time().nearestTo(MILLISECONDS.toSeconds(lane.loop.epochMillis()));
+  }
+
   @Override
   public long earliestMillis() {
     return lane.directory.earliestMillis();

@@ -70,7 +70,10 @@ record ExpiryChanges(Administration administration, Loop loop, Lifeline lifeline
   /** The cluster's time lags a little, so a cutoff of this very moment waits for it. */
   private long pastSeconds(ZonedDateTime time) {
     for (int i = 0; ; i++) {
-      long nowSeconds = administration.time().agreedSeconds();
+      ClusterTime now = administration.time();
+      // The members ignore a step ahead until they restart, so two other witnesses will do.
+      long ownSeconds = MILLISECONDS.toSeconds(loop.epochMillis());
+      long nowSeconds = Math.max(now.agreedSeconds(), Math.min(now.nodesSeconds(), ownSeconds));
       long aheadSeconds = time.toEpochSecond() - nowSeconds;
       if (aheadSeconds <= 0) {
         return time.toEpochSecond();

@@ -9,16 +9,26 @@ import keystone.model.io.ByteWriter;
  * @param membersSeconds by the clocks of most members
  * @param agreedSeconds as much of that as most storage nodes bear out, or 0 until they have been
  *     heard. Whatever cannot be undone goes by this
+ * @param nodesSeconds by the clocks of most storage nodes, or 0. Unlike the members', these follow
+ *     a step ahead, as when a machine wakes from sleep
  */
-public record ClusterTime(long membersSeconds, long agreedSeconds) {
-  public static final ClusterTime UNKNOWN = new ClusterTime(0, 0);
+public record ClusterTime(long membersSeconds, long agreedSeconds, long nodesSeconds) {
+  public static final ClusterTime UNKNOWN = new ClusterTime(0, 0, 0);
+
+  /** The members' time or the nodes', whichever bears another clock out better. */
+  public long nearestTo(long seconds) {
+    return Math.abs(nodesSeconds - seconds) < Math.abs(membersSeconds - seconds)
+        ? nodesSeconds
+        : membersSeconds;
+  }
 
   public static ClusterTime read(ByteReader in) {
-    return new ClusterTime(in.readSignedVarLong(), in.readSignedVarLong());
+    return new ClusterTime(in.readSignedVarLong(), in.readSignedVarLong(), in.readSignedVarLong());
   }
 
   public void write(ByteWriter out) {
     out.writeSignedVarLong(membersSeconds);
     out.writeSignedVarLong(agreedSeconds);
+    out.writeSignedVarLong(nodesSeconds);
   }
 }
