@@ -21,9 +21,7 @@ outdated marker for a paused steward's late write.
   Without one it is an old copy, and nobody mends it.
 - A copy under 20 s old has a good marker, so each reading also looks for the node's newest upload, while that is so young (`EndpointCheck`).
 
-**What is left.** A node that has uploaded nothing since a copy under 20 s old was made cannot tell it from the bucket. A steward's own
-write of the marker, if it is in flight at the moment of the swap, can be retried into the wrong bucket. The check of the newest upload then
-catches it only on a node that has lately flushed.
+**What is left.** A node that has uploaded nothing since a copy under 20 s old was made cannot tell it from the bucket. 
 
 **Cost.** Each job ends two round trips later, and costs a 1-byte read for each object and a share of a marker's read. A renewal costs one
 more write and a delete. A primary that is cut off from the directory logs no manifest. A node whose newest upload is lost within 30 s stops

@@ -13,6 +13,7 @@ import keystone.blob.BlobStore;
 import keystone.blob.Endpoint;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
+import keystone.blob.WriteGuard;
 import keystone.wire.directory.BucketClaim;
 
 /** Reads and writes one cluster's markers and votes, on every endpoint. Any thread may call. */
@@ -30,7 +31,7 @@ public final class Markers {
 
   /** Each endpoint's marker, unless it is missing or damaged. */
   public CompletableFuture<List<Optional<Marker>>> read() {
-    return onEach(this::read);
+    return onEach(position -> read(position));
   }
 
   /**
@@ -47,6 +48,7 @@ public final class Markers {
       int position, Supplier<BucketClaim> claim, Executor executor) {
     BucketClaim before = claim.get();
     return read(position)
+        .thenCombine(read(position, deedName(position, before.tenure() + 1)), Markers::laterOf)
         .thenComposeAsync(
             marker -> {
               Standing found =
@@ -68,17 +70,37 @@ public final class Markers {
   /**
    * A paused steward's write may land on top of later ones, and the bucket then looks like an old
    * copy. So a <em>stamp</em> goes first: an object named by the serial, which no late write
-   * undoes.
+   * undoes. After a hand-over, so does the <em>deed</em>: a marker named by the tenure, which the
+   * copy that had the bucket before looks for.
    */
   public CompletableFuture<?> write(BucketClaim claim) {
     return onEach(position -> {
       Marker marker = new Marker(endpoints.get(position).bucket(), endpoints.size(), claim);
       BlobStore store = store(position);
-      return store
-          .put(stampName(position, claim, 0), ByteBuffer.allocate(1), Priority.DURABILITY)
+      CompletableFuture<?> deed =
+          claim.tenure() == 0
+              ? CompletableFuture.completedFuture(true)
+              : store.put(deedName(position, claim.tenure()), marker.encode(), Priority.DURABILITY);
+      return deed.thenCompose(_ ->
+              store.put(stampName(position, claim, 0), ByteBuffer.allocate(1), Priority.DURABILITY))
           .thenCompose(_ -> store.put(markerName(position), marker.encode(), Priority.DURABILITY))
           .thenCompose(_ -> store.delete(stampName(position, claim, 2)).handle((_, _) -> true));
     });
+  }
+
+  /** Sets who is asked before one of these writes is tried again. */
+  public void guardWrites(WriteGuard guard) {
+    IntStream.range(0, endpoints.size())
+        .forEach(at -> store(at).guardWrites(_ -> guard.confirm(at)));
+  }
+
+  private static Optional<Marker> laterOf(Optional<Marker> marker, Optional<Marker> deed) {
+    int tenure = marker.map(found -> found.claim().tenure()).orElse(0);
+    return deed.filter(found -> found.claim().tenure() > tenure).or(() -> marker);
+  }
+
+  private String deedName(int position, int tenure) {
+    return markerName(position) + "-tenure-" + tenure;
   }
 
   private CompletableFuture<Boolean> hasStamp(int position, BucketClaim claim) {
@@ -110,14 +132,17 @@ public final class Markers {
     return onEach(position -> store(position).delete(voteName(process, position)));
   }
 
-  /** Whether a name is a marker's, a stamp's or a vote's, and so not that of any data. */
+  /** Whether a name is a marker's, a stamp's, a deed's or a vote's, and so not that of any data. */
   public static boolean isMarkerOrVote(String name) {
     return name.matches("[0-9a-f]{16}/(claim|vote)-[^/]*");
   }
 
   private CompletableFuture<Optional<Marker>> read(int position) {
-    return get(position, markerName(position), Marker.SIZE_BYTES)
-        .thenApply(object -> object.map(Marker::decode));
+    return read(position, markerName(position));
+  }
+
+  private CompletableFuture<Optional<Marker>> read(int position, String name) {
+    return get(position, name, Marker.SIZE_BYTES).thenApply(object -> object.map(Marker::decode));
   }
 
   private String markerName(int position) {

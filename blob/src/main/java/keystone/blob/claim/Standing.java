@@ -110,6 +110,9 @@ public record Standing(Kind kind, String reason) {
           "%s is in use by a cluster whose directory is at %s, and this one's is at %s"
               .formatted(at, after.holder(), after.members()));
     }
+    if (found.tenure() < after.tenure()) {
+      return outdated(at + " has the marker of a cluster that had it before this one");
+    }
     boolean forked = found.serial() == after.serial() && found.token() != after.token();
     if (found.tenure() != after.tenure() || found.serial() > after.serial() || forked) {
       return inUse(
