@@ -41,6 +41,9 @@ final class SlowNodes {
   /** One node's word is taken once it has complained for this long without a break. */
   private static final long LASTING_NANOS = MILLISECONDS.toNanos(300);
 
+  /** The same while {@link Lapses} are widespread, however many complain. */
+  private static final long PERSISTING_NANOS = SECONDS.toNanos(2);
+
   /** A node that stays slow is probed and complained of at every heartbeat, if not sooner. */
   private static final long BREAK_NANOS = 3 * NodeAgent.HEARTBEAT_NANOS / 2;
 
@@ -139,6 +142,7 @@ final class SlowNodes {
   private final Rounds rounds;
   private final Predicate<NodeInfo> isWarming;
   private final Map<Integer, Case> cases = new HashMap<>();
+  private final Lapses lapses = new Lapses();
 
   /** The links that were blamed since the last check. */
   private final Set<List<Integer>> blamedLinks = new HashSet<>();
@@ -183,7 +187,8 @@ final class SlowNodes {
     if (!own
         && !known.isBenched()
         && standsOut(known)
-        && now - known.firstNanos >= SECONDING_NANOS) {
+        && now - known.firstNanos >= SECONDING_NANOS
+        && !isLikeTheRest(node)) {
       blameLink(witness, node);
     }
   }
@@ -215,13 +220,26 @@ final class SlowNodes {
   private void judge(NodeInfo node, boolean proven) {
     long now = loop.nowNanos();
     Case known = caseOf(node);
+    if (proven && !known.isBenched() && !isInFailingZone(node)) {
+      lapses.add(node.id(), known.firstNanos);
+    }
     if (standsOut(known)
         && (known.isBenched()
-            || (proven && hasRoomFor(node) && (known.hasLasted() || !hasColdSuccessor(node))))) {
+            || (proven
+                && !isLikeTheRest(node)
+                && hasRoomFor(node)
+                && (known.hasLasted() || !hasColdSuccessor(node))))) {
       known.hold.extend(now);
       known.noise = known.accusedAtNanos - known.firstNanos < RECENT_NANOS ? known.noise : 0;
       propose(node, known, known.cause(now));
     }
+  }
+
+  private boolean isLikeTheRest(NodeInfo node) {
+    Case known = caseOf(node);
+    return known.accusedAtNanos - known.firstNanos < PERSISTING_NANOS
+        && !isInFailingZone(node)
+        && lapses.areWidespread(loop.nowNanos());
   }
 
   /** Reads follow the primary, and a cold one would cost more than a single stall does. */
