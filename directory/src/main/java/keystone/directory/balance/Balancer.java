@@ -1,5 +1,6 @@
 package keystone.directory.balance;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -40,6 +41,9 @@ public final class Balancer {
    */
   private static final long REPAIR_RELUCTANTLY_AFTER_NANOS = SECONDS.toNanos(300);
 
+  /** A node that starts so often in a row is failing, though it is never down for long. */
+  private static final int FAILING_STARTS = 4;
+
   private static final long DISTRUST_NANOS = SECONDS.toNanos(30);
   private static final long IDLE_PLAN_NANOS = SECONDS.toNanos(1);
 
@@ -63,6 +67,9 @@ public final class Balancer {
    */
   private record Spell(int incarnation, boolean alive, boolean reluctant, long sinceNanos) {}
 
+  /** A node's restarts since it last ran for as long as a repair waits. */
+  private record Restarts(int incarnation, int count, long firstNanos, long lastNanos) {}
+
   /** What a plan found, as of the image and the orders that it began with. */
   private record Draft(
       ClusterImage image,
@@ -76,6 +83,11 @@ public final class Balancer {
   private final DirectoryState state;
   private final PartitionWeights weights = new PartitionWeights();
   private final Map<Integer, Spell> spells = new HashMap<>();
+  private final Map<Integer, Restarts> restarts = new HashMap<>();
+
+  /** The nodes that this leader has seen without a copy, and never since with one. */
+  private final BitSet newcomers = new BitSet();
+
   private final Moves moves = new Moves();
   private final HandOvers handOvers = new HandOvers();
   private long plannedImageVersion = -1;
@@ -208,13 +220,18 @@ public final class Balancer {
     return whole && weights.isBusy(image.nodes().size()) ? BUSY_SWEEP_NANOS : SWEEP_NANOS;
   }
 
-  /** The zones of several nodes in which none is alive. */
+  /** The zones in which none is alive, of several nodes that ought to hold something. */
   private static Set<String> zonesDown(ClusterImage image) {
+    BitSet used = new BitSet();
+    if (image.nodes().stream()
+        .anyMatch(node -> !node.alive() && !node.profile().zone().isEmpty())) {
+      image.placements().forEach(placement -> placement.targets().forEach(used::set));
+    }
     Set<String> withDead = new HashSet<>();
     Set<String> down = new HashSet<>();
     for (NodeInfo node : image.nodes()) {
       String zone = node.profile().zone();
-      if (!node.alive() && !zone.isEmpty() && !withDead.add(zone)) {
+      if (!node.alive() && used.get(node.id()) && !zone.isEmpty() && !withDead.add(zone)) {
         down.add(zone);
       }
     }
@@ -224,8 +241,35 @@ public final class Balancer {
     return down;
   }
 
+  /** One that is benched before it has ever joined has nothing that is worth waiting for. */
+  private boolean hasHeldCopies(NodeInfo node) {
+    boolean firstLook = !spells.containsKey(node.id()) && !node.isBenched();
+    if (firstLook || newcomers.get(node.id())) {
+      newcomers.set(node.id(), node.alive() && !state.image().isInSync(node));
+    }
+    return !newcomers.get(node.id());
+  }
+
+  private boolean keepsRestarting(NodeInfo node, long now) {
+    Restarts known = restarts.get(node.id());
+    if (known == null || known.incarnation != node.incarnation()) {
+      boolean inARow = known != null && known.count > 0;
+      known =
+          new Restarts(
+              node.incarnation(),
+              inARow ? requireNonNull(known).count + 1 : 1,
+              inARow ? requireNonNull(known).firstNanos : now,
+              now);
+    } else if (node.alive() && now - known.lastNanos >= REPAIR_AFTER_NANOS) {
+      known = new Restarts(node.incarnation(), 0, now, now);
+    }
+    restarts.put(node.id(), known);
+    return known.count >= FAILING_STARTS && now - known.firstNanos >= REPAIR_AFTER_NANOS;
+  }
+
   private Planner.Standing standing(NodeInfo node, Set<String> zonesDown, long now) {
-    boolean reluctant = node.isBenched() || zonesDown.contains(node.profile().zone());
+    boolean reluctant =
+        (hasHeldCopies(node) && node.isBenched()) || zonesDown.contains(node.profile().zone());
     Spell spell = spells.get(node.id());
     if (spell == null
         || spell.incarnation != node.incarnation()
@@ -237,7 +281,9 @@ public final class Balancer {
     long ageNanos = now - spell.sinceNanos;
 
     boolean overdue = ageNanos >= (reluctant ? REPAIR_RELUCTANTLY_AFTER_NANOS : REPAIR_AFTER_NANOS);
-    if (node.draining() || (overdue && (!node.alive() || node.isBenched()))) {
+    if (keepsRestarting(node, now)
+        || node.draining()
+        || (overdue && (!node.alive() || node.isBenched()))) {
       return Planner.Standing.LEAVING;
     }
     if (!node.alive()) {

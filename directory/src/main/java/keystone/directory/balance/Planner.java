@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Planner {
   /** How many copies a partition has, if there are that many nodes. */
-  public static final int COPIES = 3;
+  public static final int COPIES = Placement.COPIES;
 
   private static final int NONE = -1;
 
@@ -48,7 +48,7 @@ public final class Planner {
     SLOW,
     /** Down only lately: it keeps its targets, unless a partition cannot do without them. */
     DOWN,
-    /** Draining, or down or benched for too long. */
+    /** Draining, down or benched for too long, or restarting again and again. */
     LEAVING
   }
 
@@ -90,7 +90,9 @@ public final class Planner {
                 new NodeLoads.Tally(
                     node.id(),
                     node.profile().zone(),
-                    node.alive() && !node.draining() && !node.isBenched()))
+                    node.alive()
+                        && !node.isBenched()
+                        && standings.get(node.id()) != Standing.LEAVING))
             .toList();
     image.placements().forEach(placement -> count(placement, tallies));
     loads = new NodeLoads(tallies, random);
