@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class Joiners {
   private static final long WARMTH_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  private static final long PROGRESS_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   /** About a millisecond of work. */
   private static final int REPLAY_STEP_BYTES = 64 << 10;
 
@@ -42,7 +44,9 @@ public final class Joiners {
     final JoinReply reply;
     @Nullable ByteWriter image;
     int receivedBytes;
+    boolean answerable;
     boolean replaying;
+    long reportedAtNanos;
     boolean warmingStarted;
     boolean warm;
 
@@ -73,9 +77,21 @@ public final class Joiners {
     if (latest == null
         || offer.epoch() > latest.offer.epoch()
         || offer.attempt() > latest.offer.attempt()) {
-      latest = begin(replica, offer);
+      Attempt next = begin(replica, offer);
+      next.answerable = latest == null;
+      if (latest != null) {
+        // Each attempt may add an image to the log's buffer, so a stalled disk must allow only one.
+        node.wal()
+            .whenDurable(() -> {
+              next.answerable = true;
+              from.send(next.reply);
+            });
+        node.wal().syncSoon();
+        return;
+      }
+      latest = next;
     }
-    if (latest.offer.equals(offer)) {
+    if (latest.offer.equals(offer) && latest.answerable) {
       from.send(latest.reply);
     }
   }
@@ -102,6 +118,7 @@ public final class Joiners {
     attempt.replaying = image.size() >= chunk.totalBytes();
     attempt.image = attempt.replaying ? null : image;
     if (attempt.replaying) {
+      attempt.reportedAtNanos = node.loop().nowNanos();
       PartitionLog log = PartitionLog.readImage(new ByteReader(image.array(), 0, image.size()));
       replay(from, attempt, replica, replica.newCopy(log));
     } else {
@@ -199,6 +216,10 @@ public final class Joiners {
       attempt.replaying = false;
       acknowledge(primary, attempt);
     } else {
+      if (node.loop().nowNanos() - attempt.reportedAtNanos >= PROGRESS_GAP_NANOS) {
+        attempt.reportedAtNanos = node.loop().nowNanos();
+        acknowledge(primary, attempt);
+      }
       node.loop().schedule(0, () -> replay(primary, attempt, replica, next));
     }
   }
@@ -206,6 +227,11 @@ public final class Joiners {
   private static void acknowledge(Peer primary, Attempt attempt) {
     JoinOffer offer = attempt.offer;
     primary.send(
-        new ImageReply(offer.partition(), offer.epoch(), offer.attempt(), attempt.receivedBytes));
+        new ImageReply(
+            offer.partition(),
+            offer.epoch(),
+            offer.attempt(),
+            attempt.receivedBytes,
+            attempt.replaying));
   }
 }

@@ -7,6 +7,7 @@ import keystone.model.io.ByteWriter;
 import keystone.node.log.PartitionLog;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.PartitionRequest;
+import keystone.wire.directory.Placement;
 import keystone.wire.storage.AppendReply;
 import keystone.wire.storage.ImageChunk;
 import keystone.wire.storage.ImageReply;
@@ -29,6 +30,9 @@ final class Join {
   private static final int RESEND_TICKS = 3;
   private static final int SILENT_TICKS = 30;
   private static final int STALLED_TICKS = 6;
+
+  /** A move outlasts a short benching of a member, which would otherwise keep restarting it. */
+  private static final int SHORT_TICKS = 30;
 
   /** What it has not synced stays in its memory, so a benched node is sent no more than this. */
   private static final long MOST_BENCHED_LAG_NANOS = SECONDS.toNanos(1);
@@ -55,6 +59,7 @@ final class Join {
   // What the joiner must have before the phase ends.
   private long goalIndex;
   private int silentTicks;
+  private int shortTicks;
   private boolean released;
 
   Join(Primaries node, Primary primary, int joinerNode, int attempt, boolean warm) {
@@ -86,6 +91,17 @@ final class Join {
     return phase != Phase.ASKED
         && node.image().node(joinerNode).isBenched()
         && !node.joins().isBlocked(primary);
+  }
+
+  int joinerNode() {
+    return joinerNode;
+  }
+
+  /** Whether it is a move that has not asked, in a partition that now needs a repair more (P14). */
+  boolean givesWay() {
+    return offer.warm()
+        && !isAwaited()
+        && (shortTicks > SHORT_TICKS || node.joins().isBlocked(primary));
   }
 
   boolean takesMore() {
@@ -138,9 +154,14 @@ final class Join {
   }
 
   void heard(ImageReply reply) {
-    if (phase != Phase.SENDING_IMAGE
-        || !answers(reply.epoch(), reply.attempt())
-        || reply.receivedBytes() <= imageOffset) {
+    if (phase != Phase.SENDING_IMAGE || !answers(reply.epoch(), reply.attempt())) {
+      return;
+    }
+    if (reply.replaying()) {
+      silentTicks = 0;
+      return;
+    }
+    if (reply.receivedBytes() <= imageOffset) {
       return;
     }
     imageOffset = reply.receivedBytes();
@@ -182,6 +203,9 @@ final class Join {
   }
 
   void tick() {
+    Placement placement = primary.placement();
+    shortTicks =
+        node.image().liveCopies(placement) < placement.targets().size() ? shortTicks + 1 : 0;
     if (isBenched()) {
       peer.probe();
       silentTicks = follower == null ? silentTicks : 0;
@@ -195,6 +219,8 @@ final class Join {
     if (phase != Phase.ASKED && isHopeless()) {
       primary.endJoin();
     } else if (resend && phase == Phase.OFFERED) {
+      // Offers are not timed, so only a probe can show that the node cannot be reached.
+      peer.probe();
       peer.send(offer);
     } else if (resend && phase == Phase.SENDING_IMAGE && !peer.isCongested()) {
       sendChunk();

@@ -64,7 +64,10 @@ final class Joins {
         Placement placement = primary.placement();
         // A repair serves before it is warm. A move has no such hurry.
         primary.endJoin();
-        primary.startJoin(joiner, node.image().liveCopies(placement) >= placement.targets().size());
+        primary.startJoin(
+            joiner,
+            node.image().liveCopies(placement) >= placement.targets().size()
+                && !isBlocked(primary));
         running++;
         startsLeft--;
         runningBytes += primary.log().sizeBytes();
@@ -87,14 +90,23 @@ final class Joins {
    */
   private int joiner(Primary primary) {
     Join join = primary.join();
-    if (!primary.mayAct() || (join != null && !join.isBenched())) {
+    if (!primary.mayAct()) {
       return -1;
     }
-    int sound = candidate(primary, false);
-    return sound >= 0 || join != null ? sound : candidate(primary, true);
+    if (join != null && !join.isBenched()) {
+      return join.givesWay() ? repairBefore(primary, join.joinerNode()) : -1;
+    }
+    int sound = candidate(primary, false, -1);
+    return sound >= 0 || join != null ? sound : candidate(primary, true, -1);
   }
 
-  private int candidate(Primary primary, boolean benched) {
+  /** If writes wait and no other node can come, the move's own joins at once, cold. */
+  private int repairBefore(Primary primary, int moving) {
+    int other = candidate(primary, false, moving);
+    return other < 0 && isBlocked(primary) ? moving : other;
+  }
+
+  private int candidate(Primary primary, boolean benched, int except) {
     ClusterImage image = node.image();
     Placement placement = primary.placement();
     int chosen = -1;
@@ -103,6 +115,7 @@ final class Joins {
       int target = placement.targets().get(i);
       CopyId held = placement.copyOn(target);
       if (target != placement.primary().node()
+          && target != except
           && image.node(target).alive()
           && (held == null || !image.isAlive(held))
           && image.node(target).isBenched() == benched) {

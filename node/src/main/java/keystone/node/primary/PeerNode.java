@@ -23,6 +23,9 @@ final class PeerNode {
   private static final int MAX_BATCH_BYTES = 4 << 20;
   private static final long MAX_BACKLOG_BYTES = 16 << 20;
 
+  /** A process that leaves its first batches unanswered for this many polls is timed even so. */
+  private static final int FIRST_ANSWER_POLLS = 20;
+
   private final Loop loop;
   private final Network.Link link;
   private final PeerHealth health;
@@ -39,6 +42,7 @@ final class PeerNode {
   private boolean urgent;
   private long lastNumber;
   private boolean inTouch;
+  private int pollsSinceFirstBatch = -1;
   private boolean probeWanted;
   private boolean timedSincePoll;
   private int flushAboveBytes = AppendReply.NO_PRESSURE;
@@ -76,9 +80,10 @@ final class PeerNode {
     return health;
   }
 
-  /** It is not timed until it next answers. */
+  /** It is not timed until it next answers, or has had long enough to. */
   void presumeDead() {
     inTouch = false;
+    pollsSinceFirstBatch = -1;
     health.broke();
   }
 
@@ -143,6 +148,10 @@ final class PeerNode {
 
   /** Asks for an answer if one is owed or wanted, or if the last may be keeping writes out. */
   void poll() {
+    if (!inTouch && pollsSinceFirstBatch >= 0) {
+      inTouch = ++pollsSinceFirstBatch > FIRST_ANSWER_POLLS;
+      probeWanted = true;
+    }
     boolean timed = probeWanted && !timedSincePoll;
     boolean pressed = flushAboveBytes != AppendReply.NO_PRESSURE || roomWanted;
     urgent |= timed;
@@ -189,6 +198,9 @@ final class PeerNode {
       health.sent(lastNumber, loop.nowNanos());
       credit.sent(lastNumber, loop.nowNanos());
       timedSincePoll = true;
+    }
+    if (urgent && !inTouch) {
+      pollsSinceFirstBatch = Math.max(0, pollsSinceFirstBatch);
     }
     batch.clear();
     roomWanted = false;

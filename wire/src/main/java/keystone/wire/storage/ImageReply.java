@@ -4,11 +4,17 @@ import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.wire.Message;
 
-/** Says how much of an image a joiner has. It promises no durability: an append's reply does. */
-public record ImageReply(int partition, long epoch, int attempt, int receivedBytes)
+/**
+ * Says how much of an image a joiner has. It promises no durability: an append's reply does.
+ *
+ * @param replaying it has all of it, and is still at work
+ */
+public record ImageReply(
+    int partition, long epoch, int attempt, int receivedBytes, boolean replaying)
     implements Message {
   public static ImageReply read(ByteReader in) {
-    return new ImageReply(in.readVarInt(), in.readVarLong(), in.readVarInt(), in.readVarInt());
+    return new ImageReply(
+        in.readVarInt(), in.readVarLong(), in.readVarInt(), in.readVarInt(), in.readBoolean());
   }
 
   @Override
@@ -22,5 +28,6 @@ public record ImageReply(int partition, long epoch, int attempt, int receivedByt
     out.writeVarLong(epoch);
     out.writeVarInt(attempt);
     out.writeVarInt(receivedBytes);
+    out.writeBoolean(replaying);
   }
 }
