@@ -72,7 +72,7 @@ record StatusReader(
             setAside.isEmpty() ? "" : setAside.getFirst()),
         new NodeStatus.Bucket(
             bucket.permitsWrites(),
-            bucket.fault().orElse(""),
+            bucket.trouble().orElse(""),
             missing.size(),
             missing.isEmpty() ? "" : missing.getFirst()));
   }

@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import keystone.blob.BlobStore;
+import keystone.blob.WriteGuard;
 import keystone.directory.client.NodeAgent;
 import keystone.model.io.ByteReader;
 import keystone.model.io.FormatException;
@@ -55,6 +56,7 @@ import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.LogRun;
 import keystone.wire.directory.NodeProfile;
+import keystone.wire.directory.SessionCensus;
 import keystone.wire.directory.Verdict;
 import keystone.wire.storage.Append;
 import keystone.wire.storage.ErasureReport;
@@ -150,14 +152,14 @@ public final class StorageNode {
     garbage =
         new Garbage(
             host.loop, host.blobs, bucket::permitsWrites, settings.deletionGrace().toNanos());
-    host.blobs.origin().guardWrites(bucket::confirm);
+    host.blobs.origin().guardWrites(new BucketGuard(bucket, garbage));
     importSweeps = new ImportSweeps(garbage);
     stragglers = new Stragglers(primaries, agent, settings, importSweeps::request);
     pins = new Pins(parts, primaries, agent);
     jobs = new Jobs(parts, agent, primaries, garbage, bucket, flushHorizon, pins);
     installer = new Installer(parts, primaries, garbage);
     walCutter = new WalCutter(parts);
-    erasure = new Erasure(parts, agent, primaries, jobs, walCutter);
+    erasure = new Erasure(parts, agent, primaries, jobs, walCutter, garbage);
     loadReports = new LoadReports(parts.replicas(), primaries, agent);
     indexReports = new IndexReports(host.store, primaries, agent);
     warmUp = new WarmUp(parts);
@@ -344,6 +346,18 @@ public final class StorageNode {
     }
   }
 
+  private record BucketGuard(BucketWatch bucket, Garbage garbage) implements WriteGuard {
+    @Override
+    public CompletableFuture<?> confirm(int endpoint) {
+      return bucket.confirm(endpoint);
+    }
+
+    @Override
+    public void unanswered(String name) {
+      garbage.unanswered(name);
+    }
+  }
+
   private final class DirectoryNews implements NodeAgent.Listener {
     @Override
     public void imageChanged(ClusterImage previous, ClusterImage image, int[] changedPartitions) {
@@ -370,6 +384,16 @@ public final class StorageNode {
     @Override
     public long newDiskId(RandomGenerator random) {
       return parts.wal().index().diskId();
+    }
+
+    @Override
+    public Heartbeat.Bucket bucket() {
+      return bucket.usability();
+    }
+
+    @Override
+    public void census(SessionCensus census) {
+      erasure.heard(census);
     }
 
     @Override

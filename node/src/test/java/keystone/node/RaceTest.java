@@ -256,6 +256,8 @@ final class RaceTest {
             Heartbeat.Phase.READY,
             image.version(),
             0,
+            Heartbeat.Bucket.USABLE,
+            false,
             List.of(),
             List.of(resign, resign),
             List.of()));

@@ -54,12 +54,22 @@ final class EraseCommand implements Callable<Integer> {
     reportedNanos = startNanos;
     try (ClusterSession session = new ClusterSession(target.directory())) {
       long version = session.call(cluster -> cluster.readPinned(pinned -> pinned.version()));
-      session.run(cluster -> {
-        // An entry after the version, which an idle cluster needs to pass it.
-        cluster.leaseIds(0);
-        skipped.forEach(name -> requireDown(name, cluster.image().nodeNamed(name)));
-        new ErasurePoll(session.network(), cluster::image, version, skipped).run(this::waiting);
-      });
+      int mayReturn =
+          session.call(cluster -> {
+            // An entry after the version, which an idle cluster needs to pass it.
+            cluster.leaseIds(0);
+            skipped.forEach(name -> requireDown(name, cluster.image().nodeNamed(name)));
+            ErasurePoll poll = new ErasurePoll(session.network(), cluster::image, version, skipped);
+            poll.run(this::waiting);
+            return poll.mayReturn();
+          });
+      if (mayReturn > 0) {
+        spec.commandLine()
+            .getOut()
+            .printf(
+                "%d uploads of objects that are now deleted were never answered, and may still arrive. The nodes go on deleting them for 15 minutes.%n",
+                mayReturn);
+      }
       spec.commandLine()
           .getOut()
           .printf(

@@ -31,10 +31,13 @@ import keystone.wire.directory.PartitionRequest;
 import keystone.wire.directory.Placement;
 import keystone.wire.directory.Refusal;
 import keystone.wire.directory.Registration;
+import keystone.wire.directory.SessionCensus;
 import keystone.wire.directory.Slowness;
 import keystone.wire.directory.Verdict;
 import keystone.wire.directory.Witness;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A storage node's link to the directory: it registers, sends heartbeats, follows the image and
@@ -49,6 +52,10 @@ public final class NodeAgent {
 
   /** Followers hear one heartbeat in this many, so that one that wins can say so at once (T6). */
   private static final int BEATS_PER_BROADCAST = 20;
+
+  private static final int BEATS_BEFORE_GIVING_UP = 7;
+
+  private static final Logger LOG = LoggerFactory.getLogger(NodeAgent.class);
 
   /** How long a running snapshot can hold back flushes. */
   public static final long SNAPSHOT_AGE_LIMIT_NANOS = SECONDS.toNanos(60);
@@ -94,6 +101,13 @@ public final class NodeAgent {
       return random.nextLong();
     }
 
+    default Heartbeat.Bucket bucket() {
+      return Heartbeat.Bucket.UNSURE;
+    }
+
+    /** Answers {@link NodeAgent#askForCensus}. */
+    default void census(SessionCensus census) {}
+
     /** For {@link Heartbeat#runs}. */
     default List<LogRun> logRuns() {
       return List.of();
@@ -127,6 +141,8 @@ public final class NodeAgent {
   private Heartbeat.Phase phase = Heartbeat.Phase.READY;
   private long heardAtNanos;
   private long beats;
+  private boolean censusWanted;
+  private boolean refusalLogged;
   private boolean answered;
   private boolean closed;
 
@@ -200,6 +216,11 @@ public final class NodeAgent {
     beatSoon();
   }
 
+  /** Asks until it is answered. */
+  public void askForCensus() {
+    censusWanted = true;
+  }
+
   /** Reports a slow process, with the next heartbeat. */
   public void complain(NodeInfo about, Slowness slowness) {
     complaints.add(new Complaint(about.id(), about.incarnation(), slowness));
@@ -250,6 +271,8 @@ public final class NodeAgent {
               phase,
               image.version(),
               MILLISECONDS.toSeconds(loop.epochMillis()),
+              listener.bucket(),
+              censusWanted,
               listener.logRuns(),
               requests,
               complaints));
@@ -288,10 +311,15 @@ public final class NodeAgent {
     if (closed) {
       return;
     }
+    if (tag == Refusal.TAG) {
+      refused(Refusal.read(body));
+      return;
+    }
     answered = true;
     heardAtNanos = loop.nowNanos();
-    if (tag == Refusal.TAG) {
-      fail(Refusal.read(body).reason());
+    if (tag == SessionCensus.TAG) {
+      censusWanted = false;
+      listener.census(SessionCensus.read(body));
     } else if (tag == NewLeader.TAG) {
       beatSoon();
     } else if (tag == NodeUpdate.TAG) {
@@ -305,8 +333,22 @@ public final class NodeAgent {
     }
   }
 
+  /**
+   * Another cluster's directory may have taken one of the addresses. So a refusal counts only if no
+   * member of this node's own has ever answered, though they have had the time.
+   */
+  private void refused(Refusal refusal) {
+    link.doubtLeader();
+    if (image.clusterId() == 0 && beats > BEATS_BEFORE_GIVING_UP) {
+      fail(refusal.reason());
+    } else if (incarnation != 0 && !refusalLogged) {
+      refusalLogged = true;
+      LOG.warn("A directory of another cluster answers at one of the addresses in --directory");
+    }
+  }
+
   private void follow(@Nullable ImageDelta delta) {
-    if (delta == null) {
+    if (delta == null || (image.clusterId() != 0 && delta.clusterId() != image.clusterId())) {
       return;
     }
     ClusterImage previous = image;

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import keystone.directory.balance.Balancer;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
+import keystone.directory.state.Session;
 import keystone.runtime.Loop;
 import keystone.wire.Peer;
 import keystone.wire.directory.ClusterImage;
@@ -20,6 +21,7 @@ import keystone.wire.directory.NodeUpdate;
 import keystone.wire.directory.PartitionRequest;
 import keystone.wire.directory.Placement;
 import keystone.wire.directory.Registration;
+import keystone.wire.directory.SessionCensus;
 import keystone.wire.directory.Verdict;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +43,7 @@ final class NodeService {
   private final SlowNodes slowNodes;
   private final CopyReports reports;
   private final LogNotes logNotes;
+  private final BucketReach bucketReach;
   private final ExpiredSessions expired;
   private final IndexBuilds indexBuilds;
   private final Set<Long> registering = new HashSet<>();
@@ -67,6 +70,7 @@ final class NodeService {
     reports = new CopyReports(loop, state, rounds);
 
     logNotes = new LogNotes(loop, state, rounds);
+    bucketReach = new BucketReach(state, rounds);
     expired = new ExpiredSessions(state, rounds);
     indexBuilds = new IndexBuilds(loop, state, rounds);
     state.image().nodes().forEach(node -> follower(node.id()));
@@ -100,6 +104,7 @@ final class NodeService {
     }
     detector.heard(node, heartbeat.phase());
     logNotes.heard(heartbeat);
+    bucketReach.heard(node, heartbeat.bucket());
     heartbeat.complaints().forEach(complaint -> slowNodes.heard(node, complaint));
     Follower follower = follower(node.id());
     follower.heard(from, heartbeat, loop.nowNanos());
@@ -112,6 +117,14 @@ final class NodeService {
       }
     }
     send(follower, verdicts);
+    if (heartbeat.wantsCensus()) {
+      from.send(
+          new SessionCensus(
+              state.image().version(),
+              state.image().claim().tenure(),
+              state.sessions().lastId(),
+              state.sessions().current().stream().map(Session::id).toList()));
+    }
   }
 
   private void take(NodeInfo node, Heartbeat heartbeat, PartitionRequest request) {
@@ -120,7 +133,11 @@ final class NodeService {
       case PartitionRequest.ConfirmClean confirmation -> expired.confirm(confirmation);
       case PartitionRequest.IndexBuilt built -> indexBuilds.add(built);
       case PartitionRequest.ReportLoad load -> balancer.reportLoad(load);
-      case PartitionRequest.OfferToLead _ -> balancer.offerToLead(node.id(), request.partition());
+      case PartitionRequest.OfferToLead _ -> {
+        if (!bucketReach.isCutOff(node)) {
+          balancer.offerToLead(node.id(), request.partition());
+        }
+      }
       case PartitionRequest.Resign _ -> {
         balancer.distrust(node.id());
         rounds.propose(new Command.Change(request));
@@ -222,6 +239,7 @@ final class NodeService {
   void check() {
     slowNodes.check();
     logNotes.check();
+    bucketReach.check();
     reports.check();
     expired.check();
     indexBuilds.check();

@@ -48,6 +48,11 @@ public final class SessionTable {
         .orElse(null);
   }
 
+  /** No session has a higher id yet. */
+  public long lastId() {
+    return lastId;
+  }
+
   /** The live and the expired sessions, in order. */
   public Collection<Session> current() {
     return Collections.unmodifiableCollection(current.values());

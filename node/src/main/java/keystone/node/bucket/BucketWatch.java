@@ -1,5 +1,7 @@
 package keystone.node.bucket;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +17,7 @@ import keystone.directory.client.NodeAgent;
 import keystone.node.replica.NodeParts;
 import keystone.runtime.Loop;
 import keystone.wire.directory.BucketClaim;
+import keystone.wire.directory.Heartbeat;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +35,12 @@ public final class BucketWatch {
 
   /** By then a directory that answers has brought any renewal that the marker shows. */
   private static final long DISPUTE_NANOS = 2 * SILENCE_NANOS;
+
+  /** Longer than a proof lasts, so that in an outage every node has lost its own by then. */
+  private static final long UNUSABLE_AFTER_NANOS = SECONDS.toNanos(15);
+
+  /** Longer than a reading may wait, so that after an outage every node has a proof by then. */
+  private static final long USABLE_AFTER_NANOS = SECONDS.toNanos(5);
 
   private static final Standing DISPUTED =
       new Standing(Kind.UNKNOWN, "the directory has yet to confirm the bucket's marker");
@@ -55,6 +64,9 @@ public final class BucketWatch {
   private boolean everProven;
   private long nextCheckNanos;
   private long leaseEndNanos;
+  private long provenAtNanos;
+  private long usableSinceNanos;
+  private long allAnsweredAtNanos;
 
   /**
    * Makes a watch that permits nothing yet.
@@ -77,8 +89,38 @@ public final class BucketWatch {
     return leaseEndNanos - loop.nowNanos() > 0;
   }
 
+  /**
+   * In an outage of the store, all nodes lose their proofs and regain them within a few seconds of
+   * each other, so none is called usable while another is called unusable.
+   */
+  public Heartbeat.Bucket usability() {
+    long now = loop.nowNanos();
+    if (isUnusable(now)) {
+      return Heartbeat.Bucket.UNUSABLE;
+    }
+    return permitsWrites() && now - usableSinceNanos >= USABLE_AFTER_NANOS
+        ? Heartbeat.Bucket.USABLE
+        : Heartbeat.Bucket.UNSURE;
+  }
+
+  private boolean isUnusable(long nowNanos) {
+    return steward != null && nowNanos - provenAtNanos > UNUSABLE_AFTER_NANOS;
+  }
+
+  /** What operators are told: a fault, or an outage of any endpoint that has lasted. */
+  public Optional<String> trouble() {
+    boolean outage = steward != null && loop.nowNanos() - allAnsweredAtNanos > leaseNanos;
+    String reason =
+        standing.kind() == Kind.UNKNOWN || standing.kind() == Kind.MOSTLY_OURS
+            ? ": " + standing.reason()
+            : "";
+    return fault()
+        .or(() ->
+            outage ? Optional.of("the blob store does not answer" + reason) : Optional.empty());
+  }
+
   /** What an operator must put right. An outage of the store is not such a thing. */
-  public Optional<String> fault() {
+  private Optional<String> fault() {
     if (standing.kind() == Kind.VACANT && steward != null) {
       return steward.objection();
     }
@@ -95,7 +137,11 @@ public final class BucketWatch {
   /** Call it once the node is registered, and the partitions are placed. */
   public void tick() {
     if (steward == null) {
+      provenAtNanos = loop.nowNanos();
+      allAnsweredAtNanos = provenAtNanos;
+      usableSinceNanos = provenAtNanos;
       Markers markers = new Markers(blobs, agent.image().clusterId());
+      markers.guardWrites(at -> confirm(at, true));
       List<Endpoint> all = blobs.endpoints();
       endpoints =
           IntStream.range(0, all.size())
@@ -117,11 +163,17 @@ public final class BucketWatch {
 
   /** For {@link WriteGuard#confirm}. Any thread may call, once there has been a proof. */
   public CompletableFuture<?> confirm(int endpoint) {
+    return confirm(endpoint, false);
+  }
+
+  /** A steward may also write to a bucket that the cluster has yet to choose. */
+  private CompletableFuture<?> confirm(int endpoint, boolean forMarker) {
     return CompletableFuture.supplyAsync(() -> endpoints.get(endpoint).shared(), loop)
         .thenCompose(reading -> reading)
         .thenAcceptAsync(
             found -> {
-              if (!found.permitsWrites()) {
+              boolean choosing = found.kind() == Kind.VACANT || found.kind() == Kind.CHOSEN;
+              if (!found.permitsWrites() && !(forMarker && choosing)) {
                 // The reading of all endpoints decides what follows, and may renew the proof.
                 leaseEndNanos = found.isProvisional() ? leaseEndNanos : loop.nowNanos();
                 nextCheckNanos = loop.nowNanos();
@@ -154,6 +206,9 @@ public final class BucketWatch {
     CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new))
         .thenCompose(_ -> {
           Standing found = Standing.worstOf(each.stream().map(CompletableFuture::join).toList());
+          if (found.kind() != Kind.UNKNOWN && found.kind() != Kind.MOSTLY_OURS) {
+            allAnsweredAtNanos = loop.nowNanos();
+          }
           take(weigh(found), startNanos);
           return steward.act(found);
         })
@@ -181,6 +236,8 @@ public final class BucketWatch {
     // A hand-over rewrites every marker, so any one shows it. Only all show that the list is right.
     if (found.permitsWrites() || (everProven && found.kind() == Kind.MOSTLY_OURS)) {
       everProven = true;
+      usableSinceNanos = isUnusable(loop.nowNanos()) ? loop.nowNanos() : usableSinceNanos;
+      provenAtNanos = startNanos;
       leaseEndNanos = startNanos + leaseNanos;
     } else if (!found.equals(DISPUTED)) {
       // A store that has not answered may come back with other contents.

@@ -2,12 +2,15 @@ package keystone.node.upkeep;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.directory.client.NodeAgent;
 import keystone.model.VertexHash;
+import keystone.model.catalog.Expiry;
 import keystone.node.primary.Primaries;
 import keystone.node.primary.Primary;
 import keystone.node.replica.NodeParts;
@@ -15,6 +18,7 @@ import keystone.store.job.ExpiredRows;
 import keystone.store.job.PurgeSchedule;
 import keystone.store.manifest.Manifest;
 import keystone.wire.directory.ClusterImage;
+import keystone.wire.directory.SessionCensus;
 import keystone.wire.storage.ErasureReport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,13 +43,16 @@ public final class Erasure {
   private final Primaries primaries;
   private final Jobs jobs;
   private final WalCutter walCutter;
+  private final Garbage garbage;
+  private final OrphanedImports imports;
   private long round = NONE;
   private long heardVersion;
-  private Progress progress = new Progress(0);
+  private Progress progress = new Progress(0, List.of());
 
   /** What has been done for the highest version that a poll has asked for. */
   private static final class Progress {
     final long version;
+    final List<Expiry> cutoffs;
     final BitSet sweeping = new BitSet();
     final BitSet swept = new BitSet();
     // Jobs before this one may have read what had yet to be purged.
@@ -54,13 +61,21 @@ public final class Erasure {
     boolean scrubbing;
     boolean scrubbed;
 
-    Progress(long version) {
+    Progress(long version, List<Expiry> cutoffs) {
+      this.cutoffs = cutoffs;
       this.version = version;
     }
   }
 
   public Erasure(
-      NodeParts node, NodeAgent agent, Primaries primaries, Jobs jobs, WalCutter walCutter) {
+      NodeParts node,
+      NodeAgent agent,
+      Primaries primaries,
+      Jobs jobs,
+      WalCutter walCutter,
+      Garbage garbage) {
+    this.garbage = garbage;
+    this.imports = new OrphanedImports(agent, garbage);
     this.node = node;
     this.agent = agent;
     this.primaries = primaries;
@@ -73,6 +88,7 @@ public final class Erasure {
    */
   public void tick(long version) {
     heardVersion = version;
+    imports.tick();
     long roundMillis = Math.max(1, node.store().eraseWithin().toMillis() / ROUNDS);
     long offsetMillis = Math.floorMod(VertexHash.mix(agent.node() + 1L), roundMillis);
     long now = Math.floorDiv(node.loop().epochMillis() + offsetMillis, roundMillis);
@@ -82,18 +98,25 @@ public final class Erasure {
       }
       jobs.flushThrough(version);
       primaries.forEach(jobs.sweeps()::later);
+      primaries.forEach(primary -> imports.request(primary, _ -> {}));
       scrub();
     }
     round = now;
   }
 
+  public void heard(SessionCensus census) {
+    imports.heard(census);
+  }
+
   public ErasureReport answer(ErasureReport.Request request) {
     if (request.clusterId() != agent.image().clusterId() || agent.incarnation() == 0) {
-      return new ErasureReport(request.version(), -1, "is starting", false, new int[0]);
+      return new ErasureReport(request.version(), -1, "is starting", false, new int[0], 0);
     }
-    if (request.version() > progress.version) {
-      progress = new Progress(request.version());
-      node.store().hurryPurges(request.version());
+    List<Expiry> cutoffs = laterOf(progress.cutoffs, request.cutoffs());
+    if (request.version() > progress.version
+        || (request.version() == progress.version && !cutoffs.equals(progress.cutoffs))) {
+      progress = new Progress(request.version(), cutoffs);
+      node.store().hurryPurges(request.version(), cutoffs);
       jobs.flushThrough(request.version());
     }
     Progress asked = progress;
@@ -107,14 +130,27 @@ public final class Erasure {
           .forEach(partition -> startSweep(asked, partition));
     }
     return new ErasureReport(
-        asked.version, agent.node(), obstacle, asked.scrubbed, asked.swept.stream().toArray());
+        asked.version,
+        agent.node(),
+        obstacle,
+        asked.scrubbed,
+        asked.swept.stream().toArray(),
+        garbage.mayReturn());
+  }
+
+  /** A poll that has taken over a later one's version still sends its own cutoffs. */
+  private static List<Expiry> laterOf(List<Expiry> some, List<Expiry> others) {
+    Map<Integer, Expiry> byType = new TreeMap<>();
+    Stream.concat(some.stream(), others.stream())
+        .forEach(each -> byType.merge(each.type(), each, Expiry::orLater));
+    return List.copyOf(byType.values());
   }
 
   private String obstacle(Progress asked) {
     if (heardVersion < asked.version) {
       return "has not heard from the directory";
     }
-    ExpiredRows expired = new ExpiredRows(agent.image().catalog(), asked.version);
+    ExpiredRows expired = new ExpiredRows(agent.image().catalog(), asked.version, asked.cutoffs);
     Predicate<Manifest> isUnpurged = each -> !PurgeSchedule.isPurged(each, asked.version, expired);
     List<Manifest> manifests =
         node.replicas().all().stream()
@@ -176,13 +212,15 @@ public final class Erasure {
     Primary primary = primaries.get(partition);
     if (primary != null) {
       asked.sweeping.set(partition);
-      jobs.sweeps()
-          .now(
-              primary,
-              done -> {
-                asked.sweeping.set(partition, done);
-                asked.swept.set(partition, done);
-              });
+      CompletableFuture<Boolean> own = new CompletableFuture<>();
+      CompletableFuture<Boolean> imported = new CompletableFuture<>();
+      own.thenCombine(imported, Boolean::logicalAnd)
+          .thenAccept(done -> {
+            asked.sweeping.set(partition, done);
+            asked.swept.set(partition, done);
+          });
+      jobs.sweeps().now(primary, own::complete);
+      imports.request(primary, imported::complete);
     }
   }
 }

@@ -12,6 +12,9 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Expiry;
 import keystone.model.io.ByteReader;
 import keystone.runtime.Fiber;
 import keystone.wire.Address;
@@ -35,6 +38,7 @@ public final class ErasurePoll {
   private final Map<Integer, ErasureReport> reports = new HashMap<>();
   private final BitSet scrubbed = new BitSet();
   private final BitSet swept = new BitSet();
+  private final List<Expiry> cutoffs;
   private long version;
   private boolean allPurged;
 
@@ -47,7 +51,12 @@ public final class ErasurePoll {
       Network network, Supplier<ClusterImage> images, long version, Set<String> skipped) {
     this.network = network;
     this.images = images;
-    this.version = version;
+    Catalog catalog = images.get().catalog();
+    this.version = Math.max(version, catalog.version());
+    this.cutoffs =
+        catalog.timeProperties().stream()
+            .flatMap(time -> Stream.ofNullable(catalog.expiry(time.type(), Long.MAX_VALUE)))
+            .toList();
     this.skipped = skipped;
   }
 
@@ -73,6 +82,11 @@ public final class ErasurePoll {
     } finally {
       links.values().forEach(Network.Link::close);
     }
+  }
+
+  /** How many deleted objects an upload that was never answered may yet bring back for a moment. */
+  public int mayReturn() {
+    return reports.values().stream().mapToInt(ErasureReport::mayReturn).sum();
   }
 
   private Optional<String> remaining(ClusterImage image, List<NodeInfo> nodes) {
@@ -108,7 +122,9 @@ public final class ErasurePoll {
           toSweep.getOrDefault(node.id(), List.of()).stream().mapToInt(Integer::intValue).toArray();
       links
           .computeIfAbsent(node.coreAddress(), at -> network.connect(at, this::receive))
-          .send(new ErasureReport.Request(image.clusterId(), version, allPurged, partitions));
+          .send(
+              new ErasureReport.Request(
+                  image.clusterId(), version, cutoffs, allPurged, partitions));
     }
   }
 

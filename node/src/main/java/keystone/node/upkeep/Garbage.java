@@ -30,6 +30,8 @@ public final class Garbage {
   private final BooleanSupplier permitted;
   private final long graceNanos;
   private final ArrayDeque<Doomed> queue = new ArrayDeque<>();
+  private final LateUploads lateUploads = new LateUploads();
+  private long lateRoundAtNanos;
   private int deleting;
 
   private record Doomed(String name, long dueNanos, Runnable onDeleted) {}
@@ -44,6 +46,7 @@ public final class Garbage {
     this.loop = loop;
     this.blobs = blobs;
     this.graceNanos = graceNanos;
+    lateRoundAtNanos = loop.nowNanos();
   }
 
   /** How many objects wait to be deleted. */
@@ -51,7 +54,21 @@ public final class Garbage {
     return queue.size() + deleting;
   }
 
+  /** For {@link WriteGuard#unanswered}. Any thread may call. */
+  public void unanswered(String name) {
+    loop.execute(() -> lateUploads.unanswered(name));
+  }
+
+  /** How many deleted objects may yet be brought back by an upload that was given up. */
+  int mayReturn() {
+    return lateUploads.doomedCount();
+  }
+
   public void tick() {
+    if (loop.nowNanos() - lateRoundAtNanos >= graceNanos && permitted.getAsBoolean()) {
+      lateRoundAtNanos = loop.nowNanos();
+      lateUploads.nextRound().forEach(blobs::delete);
+    }
     deleteDue();
   }
 
@@ -68,6 +85,7 @@ public final class Garbage {
               (_, failure) -> {
                 deleting--;
                 if (failure == null) {
+                  lateUploads.doom(doomed.name);
                   doomed.onDeleted.run();
                   deleteDue();
                 } else {
@@ -106,6 +124,7 @@ public final class Garbage {
 
   /** Clears up after a job that failed, and so logged nothing. */
   void addAllUnder(String prefix) {
+    lateUploads.doom(prefix);
     list(prefix, this::add);
   }
 

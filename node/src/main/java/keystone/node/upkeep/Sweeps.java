@@ -22,6 +22,9 @@ final class Sweeps {
   private final RunningJobs jobs;
   private final ArrayDeque<Due> unhurried = new ArrayDeque<>();
 
+  private int tenure;
+  private long firstJobOfTenure;
+
   private record Due(Primary primary, long atNanos) {}
 
   Sweeps(NodeParts node, NodeAgent agent, Garbage garbage, RunningJobs jobs) {
@@ -32,7 +35,11 @@ final class Sweeps {
   }
 
   BucketLayout layout() {
-    return new BucketLayout(agent.image().clusterId(), agent.image().claim().tenure());
+    if (tenure != agent.image().claim().tenure()) {
+      tenure = agent.image().claim().tenure();
+      firstJobOfTenure = jobs.next();
+    }
+    return new BucketLayout(agent.image().clusterId(), tenure);
   }
 
   /**
@@ -60,8 +67,13 @@ final class Sweeps {
    */
   void now(Primary primary, Consumer<Boolean> ended) {
     long oldestJob = jobs.oldest();
+    BucketLayout layout = layout();
+    if (oldestJob < firstJobOfTenure) {
+      ended.accept(false);
+      return;
+    }
     garbage.list(
-        layout().partitionFolders(primary.partition()),
+        layout.partitionFolders(primary.partition()),
         found -> {
           if (!primary.isInOffice() || !primary.isEstablished()) {
             ended.accept(false);
@@ -70,7 +82,8 @@ final class Sweeps {
           Set<String> needed = Garbage.namedBy(primary.copy());
           List<String> doomed =
               Stream.concat(
-                      found.stream().filter(name -> isFinished(name, primary.term(), oldestJob)),
+                      found.stream()
+                          .filter(name -> isFinished(name, layout, primary.term(), oldestJob)),
                       primary.copy().data().manifest().retired().stream())
                   .filter(name -> !needed.contains(name))
                   .toList();
@@ -84,7 +97,12 @@ final class Sweeps {
         () -> ended.accept(false));
   }
 
-  private static boolean isFinished(String name, long term, long oldestJob) {
+  /** The copy of this cluster that had the bucket before may have gone on to later terms. */
+  private static boolean isFinished(String name, BucketLayout layout, long term, long oldestJob) {
+    long itsTenure = BucketLayout.tenureOf(name);
+    if (itsTenure >= 0 && itsTenure != layout.tenure()) {
+      return itsTenure < layout.tenure();
+    }
     long madeIn = BucketLayout.leadingNumber(name);
     return madeIn >= 0
         && (madeIn < term || (madeIn == term && BucketLayout.jobOf(name) < oldestJob));

@@ -11,6 +11,7 @@ import keystone.wire.Message;
  *
  * @param incarnation 0 from a process that is not registered yet, and only wants the image
  * @param clockSeconds its time of day, since 1970, which vouches for the members' (E2)
+ * @param wantsCensus whether it asks for a {@link SessionCensus}
  * @param runs its own, as far as that is durable, and those before it that a set may still name
  */
 public record Heartbeat(
@@ -20,6 +21,8 @@ public record Heartbeat(
     Phase phase,
     long imageVersion,
     long clockSeconds,
+    Bucket bucket,
+    boolean wantsCensus,
     List<LogRun> runs,
     List<PartitionRequest> requests,
     List<Complaint> complaints)
@@ -35,6 +38,13 @@ public record Heartbeat(
     LEAVING
   }
 
+  /** Whether a process can flush. Between the two lasting states, nothing is done about it. */
+  public enum Bucket {
+    USABLE,
+    UNSURE,
+    UNUSABLE
+  }
+
   @Override
   public int tag() {
     return TAG;
@@ -48,6 +58,8 @@ public record Heartbeat(
         in.readEnum(Phase.values()),
         in.readVarLong(),
         in.readSignedVarLong(),
+        in.readEnum(Bucket.values()),
+        in.readBoolean(),
         in.readList(LogRun::read),
         in.readList(PartitionRequest::read),
         in.readList(Complaint::read));
@@ -61,6 +73,8 @@ public record Heartbeat(
     out.writeEnum(phase);
     out.writeVarLong(imageVersion);
     out.writeSignedVarLong(clockSeconds);
+    out.writeEnum(bucket);
+    out.writeBoolean(wantsCensus);
     out.writeList(runs, LogRun::write);
     out.writeList(requests, PartitionRequest::write);
     out.writeList(complaints, Complaint::write);

@@ -1,5 +1,7 @@
 package keystone.wire.storage;
 
+import java.util.List;
+import keystone.model.catalog.Expiry;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.wire.Message;
@@ -12,19 +14,28 @@ import keystone.wire.Message;
  * @param obstacle what keeps its copies from counting as purged, or empty
  * @param scrubbed whether its log and disk cache hold nothing from before that
  * @param swept the partitions whose folders it has swept since, whether or not it still leads them
+ * @param mayReturn how many objects that it has deleted had an upload that was never answered
  */
-public record ErasureReport(long version, int node, String obstacle, boolean scrubbed, int[] swept)
+public record ErasureReport(
+    long version, int node, String obstacle, boolean scrubbed, int[] swept, int mayReturn)
     implements Message {
   /**
    * Asks a node, at its core address, to hurry and to report. It is repeated until all is done.
    *
+   * @param cutoffs those that held at the version, which the catalog soon forgets
    * @param allPurged whether every node has reported no obstacle, so that it may scrub and sweep
    * @param toSweep partitions that the node leads
    */
-  public record Request(long clusterId, long version, boolean allPurged, int[] toSweep)
+  public record Request(
+      long clusterId, long version, List<Expiry> cutoffs, boolean allPurged, int[] toSweep)
       implements Message {
     public static Request read(ByteReader in) {
-      return new Request(in.readLong(), in.readVarLong(), in.readBoolean(), in.readIntArray());
+      return new Request(
+          in.readLong(),
+          in.readVarLong(),
+          in.readList(Expiry::read),
+          in.readBoolean(),
+          in.readIntArray());
     }
 
     @Override
@@ -36,6 +47,7 @@ public record ErasureReport(long version, int node, String obstacle, boolean scr
     public void write(ByteWriter out) {
       out.writeLong(clusterId);
       out.writeVarLong(version);
+      out.writeList(cutoffs, Expiry::write);
       out.writeBoolean(allPurged);
       out.writeIntArray(toSweep);
     }
@@ -43,7 +55,12 @@ public record ErasureReport(long version, int node, String obstacle, boolean scr
 
   public static ErasureReport read(ByteReader in) {
     return new ErasureReport(
-        in.readVarLong(), in.readVarInt(), in.readString(), in.readBoolean(), in.readIntArray());
+        in.readVarLong(),
+        in.readVarInt(),
+        in.readString(),
+        in.readBoolean(),
+        in.readIntArray(),
+        in.readVarInt());
   }
 
   @Override
@@ -58,5 +75,6 @@ public record ErasureReport(long version, int node, String obstacle, boolean scr
     out.writeString(obstacle);
     out.writeBoolean(scrubbed);
     out.writeIntArray(swept);
+    out.writeVarInt(mayReturn);
   }
 }

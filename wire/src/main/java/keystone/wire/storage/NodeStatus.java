@@ -73,7 +73,7 @@ public record NodeStatus(
    * How the node finds its bucket.
    *
    * @param proven whether it has lately found the bucket to be this cluster's, and so writes there
-   * @param fault why it is not, unless the store is only out of reach. Otherwise empty
+   * @param fault why it is not, or that an endpoint has not answered for a while. Otherwise empty
    * @param firstMissing the name of one of the objects that the bucket lacks, or empty
    */
   public record Bucket(boolean proven, String fault, long missingObjects, String firstMissing) {

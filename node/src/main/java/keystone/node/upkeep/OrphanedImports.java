@@ -1,0 +1,113 @@
+package keystone.node.upkeep;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import keystone.directory.client.NodeAgent;
+import keystone.node.primary.Primary;
+import keystone.store.manifest.BucketLayout;
+import keystone.wire.directory.SessionCensus;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deletes the imported objects that {@link ImportSweeps} could not know of: those that arrived
+ * after their session was swept, that an earlier release forgot, or that the copy of this cluster
+ * which had the bucket before uploaded (C4). Call it on the node's loop only.
+ */
+final class OrphanedImports {
+  private record Request(Primary primary, Consumer<Boolean> ended) {}
+
+  private final NodeAgent agent;
+  private final Garbage garbage;
+  private List<Request> waiting = new ArrayList<>();
+  private @Nullable SessionCensus census;
+  private boolean listing;
+
+  OrphanedImports(NodeAgent agent, Garbage garbage) {
+    this.agent = agent;
+    this.garbage = garbage;
+  }
+
+  /**
+   * Sweeps a partition. One listing serves all that are asked for together.
+   *
+   * @param ended is told whether everything was found and has been deleted
+   */
+  void request(Primary primary, Consumer<Boolean> ended) {
+    if (waiting.isEmpty()) {
+      census = null;
+    }
+    waiting.add(new Request(primary, ended));
+  }
+
+  void heard(SessionCensus latest) {
+    census = latest;
+  }
+
+  /** A primary that is in office by an image as late as the census has every import before it. */
+  void tick() {
+    SessionCensus known = census;
+    if (waiting.isEmpty() || listing) {
+      return;
+    }
+    if (known == null) {
+      agent.askForCensus();
+    } else if (agent.image().version() >= known.imageVersion()) {
+      list(known);
+    }
+  }
+
+  private void list(SessionCensus known) {
+    List<Request> requests = waiting;
+    waiting = new ArrayList<>();
+    listing = true;
+    BucketLayout layout = new BucketLayout(agent.image().clusterId(), known.tenure());
+    Set<Long> unretired = Set.copyOf(known.unretired());
+    garbage.list(
+        requests.stream()
+            .flatMap(request -> layout.importRoots(request.primary.partition()).stream())
+            .distinct()
+            .toList(),
+        found -> {
+          listing = false;
+          Map<Long, List<String>> byPartition =
+              found.stream()
+                  .filter(name -> !unretired.contains(BucketLayout.sessionOf(name)))
+                  .filter(name -> isFromThePast(name, known))
+                  .collect(Collectors.groupingBy(BucketLayout::leadingNumber));
+          requests.forEach(request ->
+              delete(
+                  request,
+                  byPartition.getOrDefault((long) request.primary.partition(), List.of())));
+        },
+        () -> {
+          listing = false;
+          requests.forEach(request -> request.ended.accept(false));
+        });
+  }
+
+  /** A session that begins after the census uploads under the census's tenure, or a later one. */
+  private static boolean isFromThePast(String name, SessionCensus census) {
+    long session = BucketLayout.sessionOf(name);
+    long madeIn = BucketLayout.tenureOf(name);
+    return session >= 0
+        && madeIn >= 0
+        && madeIn <= census.tenure()
+        && (session <= census.lastId() || madeIn < census.tenure());
+  }
+
+  private void delete(Request request, List<String> candidates) {
+    Primary primary = request.primary;
+    if (!primary.isInOffice() || !primary.isEstablished() || primary.copy().hasUnsettledImport()) {
+      request.ended.accept(false);
+      return;
+    }
+    Set<String> needed = Garbage.namedBy(primary.copy());
+    garbage.add(
+        candidates.stream().filter(name -> !needed.contains(name)).toList(),
+        () -> request.ended.accept(true));
+  }
+}
