@@ -30,9 +30,11 @@ final class SwappedBucketTest {
       Map<String, byte[]> real = swapTo(Map.of());
       cluster.runFor(millis);
       swapTo(real);
+      assertEveryManifestIsWhole();
       cluster.runFor(500);
     }
     ledger.stopWriting();
+    ledger.checkAll();
 
     assertEveryManifestIsWhole();
   }
@@ -64,6 +66,7 @@ final class SwappedBucketTest {
     assertThat(troubleOf(cluster.primaryOf(0))).contains("may be an old copy");
     swapTo(real);
     ledger.stopWriting();
+    ledger.checkAll();
 
     assertEveryManifestIsWhole();
   }
@@ -73,13 +76,11 @@ final class SwappedBucketTest {
   }
 
   private void assertEveryManifestIsWhole() {
-    cluster.settle();
     for (int partition = 0; partition < 4; partition++) {
       Manifest manifest =
           cluster.primaryOf(partition).node.replicas().get(partition).heldCopy().latestManifest();
       assertThat(cluster.objects()).containsAll(manifest.objectNames()).isNotEmpty();
     }
-    ledger.checkAll();
   }
 
   private Map<String, byte[]> contents() {
