@@ -26,10 +26,13 @@ word that those processes were alive. Proxies and primaries also went on sending
 original's process in the set as a dead placeholder, and would have sent it appends of a higher epoch, which that process would have obeyed.
 Hence the rule for primaries, and the wait for registrations.
 
+The polls of erasure and of backups named only the cluster, and asked nodes that were down. That became dangerous once an erasure's request
+carried cutoffs, by which the original would have dropped live edges. They now ask only live nodes, and an erasure names the process.
+
 **Cost.** Eight bytes a message. A start of the whole cluster waits up to 750 ms longer, until the old processes are suspected. A node that
 is cut off from the directory alone no longer keeps a two-member partition writable. Not measured.
 
-**Tests.** `ReceiverTest`, `DownPrimaryTest` and `CopiedDirectoryTest`, with the broken variants W15a to W15e. The check in Raft's requests
+**Tests.** `ReceiverTest`, `DownPrimaryTest` and `CopiedDirectoryTest`, with the broken variants W15a to W15f. The check in Raft's requests
 has no test of its own.
 
 **On the way.** The cluster's id first went at the start of `RaftCall`. `DirectoryServerTest` then hung, because its `SnapshotGate` reads

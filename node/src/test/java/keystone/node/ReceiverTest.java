@@ -2,12 +2,17 @@ package keystone.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import keystone.directory.client.ReadVersion;
 import keystone.node.replica.Copy;
+import keystone.node.upkeep.ErasurePoll;
+import keystone.runtime.Fiber;
 import keystone.wire.Address;
 import keystone.wire.Message;
+import keystone.wire.storage.ErasureReport;
 import keystone.wire.storage.Outcome;
 import keystone.wire.storage.Prepare;
 import keystone.wire.storage.PrepareReply;
@@ -55,6 +60,36 @@ final class ReceiverTest {
 
     cluster.simulation.network().healCuts();
     assertThat(client.await(answer)).isEqualTo(PrepareReply.Status.PREPARED);
+  }
+
+  @Test
+  void anErasureAsksNoNodeThatIsDown() {
+    cluster.runFor(5_000);
+    SimCluster.Machine suspect = cluster.backupOf(0, 0);
+    cluster.simulation.network().cut(suspect.name, "directory");
+    cluster.runFor(2_000);
+    Set<String> asked = new HashSet<>();
+    cluster
+        .simulation
+        .network()
+        .setTap((_, to, sent) -> {
+          if (sent instanceof ErasureReport.Request) {
+            asked.add(to);
+          }
+          return true;
+        });
+
+    ErasurePoll poll = new ErasurePoll(client.process, cluster::image, 1, Set.of());
+    var _ =
+        Fiber.submit(
+            client.process,
+            () -> {
+              poll.run(_ -> {});
+              return true;
+            });
+    cluster.runFor(1_000);
+
+    assertThat(asked).hasSize(2).doesNotContain(suspect.name);
   }
 
   private Prepare prepare(ReadVersion at) {

@@ -73,6 +73,7 @@ final class ManifestPoll {
     IntStream.range(0, image.partitionCount())
         .boxed()
         .filter(partition -> !found.containsKey(partition))
+        .filter(partition -> image.isAlive(image.placement(partition).primary()))
         .collect(Collectors.groupingBy(partition -> image.placement(partition).primary().node()))
         .forEach((node, partitions) ->
             links

@@ -109,7 +109,7 @@ public final class Erasure {
   }
 
   public ErasureReport answer(ErasureReport.Request request) {
-    if (request.clusterId() != agent.image().clusterId() || agent.incarnation() == 0) {
+    if (agent.incarnation() == 0 || request.process() != node.replicas().process()) {
       return new ErasureReport(request.version(), -1, "is starting", false, new int[0], 0);
     }
     List<Expiry> cutoffs = laterOf(progress.cutoffs, request.cutoffs());

@@ -117,14 +117,13 @@ public final class ErasurePoll {
             .filter(partition -> !swept.get(partition))
             .boxed()
             .collect(Collectors.groupingBy(each -> image.placement(each).primary().node()));
-    for (NodeInfo node : nodes) {
+    // One that is down may be running for the cluster of which this is a copy (W15).
+    for (NodeInfo node : nodes.stream().filter(NodeInfo::alive).toList()) {
       int[] partitions =
           toSweep.getOrDefault(node.id(), List.of()).stream().mapToInt(Integer::intValue).toArray();
       links
           .computeIfAbsent(node.coreAddress(), at -> network.connect(at, this::receive))
-          .send(
-              new ErasureReport.Request(
-                  image.clusterId(), version, cutoffs, allPurged, partitions));
+          .send(new ErasureReport.Request(node.process(), version, cutoffs, allPurged, partitions));
     }
   }
 

@@ -22,12 +22,13 @@ public record ErasureReport(
   /**
    * Asks a node, at its core address, to hurry and to report. It is repeated until all is done.
    *
+   * @param process the one that is meant. Another cluster's cutoffs would have it drop live edges
    * @param cutoffs those that held at the version, which the catalog soon forgets
    * @param allPurged whether every node has reported no obstacle, so that it may scrub and sweep
    * @param toSweep partitions that the node leads
    */
   public record Request(
-      long clusterId, long version, List<Expiry> cutoffs, boolean allPurged, int[] toSweep)
+      long process, long version, List<Expiry> cutoffs, boolean allPurged, int[] toSweep)
       implements Message {
     public static Request read(ByteReader in) {
       return new Request(
@@ -45,7 +46,7 @@ public record ErasureReport(
 
     @Override
     public void write(ByteWriter out) {
-      out.writeLong(clusterId);
+      out.writeLong(process);
       out.writeVarLong(version);
       out.writeList(cutoffs, Expiry::write);
       out.writeBoolean(allPurged);
