@@ -1,5 +1,8 @@
 package keystone.proxy.transaction;
 
+import keystone.proxy.access.SecondLabels;
+import keystone.model.catalog.LabelMarks;
+import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -246,6 +249,18 @@ final class Attempt implements Graph {
   }
 
   @Override
+  public List<LabelMarks.Mark> idleMarks(BitSet labels) {
+    List<LabelMarks.Mark> obstacles = rights.obstacles(labels, catalog);
+    return obstacles.isEmpty() ? obstacles : obstacles.stream().filter(this::isIdle).toList();
+  }
+
+  private boolean isIdle(LabelMarks.Mark mark) {
+    requireUpToDate();
+    hasRead = true;
+    return SecondLabels.isIdle(mark, scan -> lane.reads.open(view, scan, ReadInput.NONE, List.of()));
+  }
+
+  @Override
   public void requireWritesAllowed() {
     rights.checkWrites(writes.changes(), catalog);
   }
@@ -272,6 +287,7 @@ final class Attempt implements Graph {
 
   private void makeTokens(SessionCommand.MakeTokens names) {
     requireUpToDate();
+    rights.checkNames(names);
     CatalogLimits.check(names, lane.latestCatalog());
     lane.directory.call(names, lifeline).orThrow();
     catalog = lane.directory.routing().image().catalog();

@@ -1,0 +1,92 @@
+package keystone.sim.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import keystone.model.catalog.Catalog;
+import keystone.proxy.access.Identity;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What others do with the label Device does not shut out a user who may read only devices. */
+final class SecondLabelRightsTest {
+  private static final String MARK = "MATCH (a:Account {id: 1}) SET a:Device";
+  private static final List<String> FINDING_ONE =
+      List.of(
+          "MATCH (d:Device {id: 1}) RETURN count(d)",
+          "MATCH (:Device)-[:NEAR]->(d:Device) RETURN count(d)",
+          "MATCH (:Device)-[e:NEAR {m: 3}]->(:Device) RETURN count(e)",
+          "MATCH (d:Device {id: 1}) RETURN COUNT { (d)-[:NEAR]-(:Device) }",
+          "MERGE (d:Device {id: 1}) RETURN count(d)",
+          "CALL () { MATCH (d:Device {id: 1}) SET d.seen = 1 RETURN d } IN TRANSACTIONS RETURN count(d)");
+
+  private final CalmCluster cluster = new CalmCluster(4);
+  private Identity root = Identity.ANONYMOUS;
+
+  @BeforeEach
+  void load() {
+    run("CREATE CONSTRAINT FOR (a:Account) REQUIRE a.id IS UNIQUE");
+    run("CREATE (:Account {id: 1})<-[:NEAR {m: 3}]-(:Device {id: 1})-[:NEAR {m: 3}]->(:Device)");
+    run("CALL keystone.setUser('root', {password: 'root-secret', role: 'admin'})");
+    root = cluster.identityOf("root");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        MARK,
+        "CREATE (:Account:Device {id: 2})",
+        "CREATE (:Phone)",
+        "MATCH (a:Account) CREATE (a)-[:OWNS]->(a)"
+      })
+  void aRefusedWriteMakesNoName(String write) {
+    Identity ana = writer("ana", "Account");
+    Catalog before = cluster.catalog();
+    assertThatThrownBy(() -> cluster.run(0, ana, write)).hasMessageContaining("may not");
+    assertThat(cluster.catalog().version()).isEqualTo(before.version());
+  }
+
+  @Test
+  void aNewPairThatWouldShutAUserOutIsRefused() {
+    Identity bob = writer("bob", "Device");
+    assertThatThrownBy(() -> run(MARK)).hasMessageContaining("both labels, or neither");
+    assertFindsDevices(bob);
+    run("CALL keystone.setUser('bob', {labels: ['Device', 'Account']})");
+    run(MARK);
+    assertThat(cluster.run(1, bob, "MATCH (d:Device) RETURN count(d)")).isEqualTo("[3]");
+  }
+
+  @Test
+  void anOlderPairShutsAUserOutOnlyWhileAVertexHasIt() {
+    run(MARK);
+    Identity bob = writer("bob", "Device");
+    for (String query : FINDING_ONE) {
+      assertThatThrownBy(() -> cluster.run(1, bob, query)).as(query).hasMessageContaining("may not");
+    }
+    run("MATCH (a:Account) REMOVE a:Device");
+    assertFindsDevices(bob);
+    assertThatThrownBy(() -> cluster.run(1, bob, "MATCH (n:Device|Account) RETURN n"))
+        .hasMessageContaining("may not");
+    run(MARK);
+    assertThatThrownBy(() -> cluster.run(1, bob, FINDING_ONE.getFirst()))
+        .hasMessageContaining("may not");
+  }
+
+  private void assertFindsDevices(Identity user) {
+    FINDING_ONE.forEach(query -> assertThat(cluster.run(1, user, query)).as(query).isEqualTo("[1]"));
+  }
+
+  private Identity writer(String name, String label) {
+    run(
+        "CALL keystone.setUser('%s', {password: 'a password', role: 'write', labels: ['%s'], types: ['NEAR']})"
+            .formatted(name, label));
+    return cluster.identityOf(name);
+  }
+
+  private String run(String statement) {
+    return cluster.run(0, root, statement);
+  }
+}
