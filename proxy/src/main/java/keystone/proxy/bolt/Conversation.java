@@ -46,13 +46,22 @@ final class Conversation {
 
   /** Waits for the next request in the middle of a statement, and does not take it. */
   Request peek(Transaction transaction) {
-    if (!requests.hasNext()) {
-      responses.flushSoon();
-      transaction.awaitClient(hasRequest);
+    try {
+      if (!requests.hasNext()) {
+        responses.flushSoon();
+        transaction.awaitClient(hasRequest);
+      }
+      failIfInterrupted();
+    } catch (KeystoneException e) {
+      // A PULL is answered even before a RESET, since its statement may have committed.
+      if (!isInterrupted() || !requests.isDemandNext()) {
+        throw e;
+      }
     }
-    failIfInterrupted();
     Request next = requests.peek();
-    failIfInterrupted();
+    if (!requests.isDemandNext()) {
+      failIfInterrupted();
+    }
     return next;
   }
 

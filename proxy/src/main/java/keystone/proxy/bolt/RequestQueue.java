@@ -53,6 +53,10 @@ final class RequestQueue {
     return closed || !entries.isEmpty();
   }
 
+  boolean isDemandNext() {
+    return !entries.isEmpty() && entries.getFirst().request() instanceof Request.Demand;
+  }
+
   /** For the session's fiber, which may wait here while a long message is decoded. */
   Request peek() {
     if (!closed && entries.getFirst().request() instanceof Request.Encoded encoded) {

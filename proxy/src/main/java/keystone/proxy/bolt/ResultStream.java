@@ -47,6 +47,7 @@ final class ResultStream implements RowSink {
   private final MemoryBudget.Account memory;
   private @Nullable ArrayDeque<@Nullable Object[]> setAside;
   private Summary summary = Summary.EMPTY;
+  private boolean answeredRun;
   private long wantedRows;
   private boolean discarding;
 
@@ -72,22 +73,13 @@ final class ResultStream implements RowSink {
     return transaction;
   }
 
-  /** Answers RUN, and runs the statement. Returns whether the client has had all of the result. */
+  /** Runs the statement. Returns whether the client has had all of the result. */
   boolean run(Map<String, @Nullable Object> parameters) {
-    PackStreamWriter out = client.startSuccess(3);
-    out.writeEntry("fields", statement.columns());
-    out.writeEntry("t_first", 0L);
-    if (mode == Mode.AUTO_COMMIT) {
-      out.writeEntry("db", database);
-    } else {
-      out.writeEntry("qid", queryId);
-    }
-    client.endSuccess();
-    awaitDemand();
     summary =
         mode == Mode.EXPLICIT
             ? transaction.run(statement, parameters, this)
             : transaction.runAndCommit(statement, parameters, this);
+    answerRun();
     if (setAside == null) {
       sendSummary();
     }
@@ -96,6 +88,7 @@ final class ResultStream implements RowSink {
 
   @Override
   public void row(@Nullable Object[] values) {
+    answerRun();
     if (wantedRows == 0 && setAside == null) {
       client.success(Map.of("has_more", true));
       awaitDemand();
@@ -122,6 +115,27 @@ final class ResultStream implements RowSink {
     }
     sendSummary();
     return true;
+  }
+
+  /**
+   * RUN is answered only at the first row, or at the end. Python's driver waits for nothing else, and
+   * drops a later failure if the result is never read.
+   */
+  private void answerRun() {
+    if (answeredRun) {
+      return;
+    }
+    answeredRun = true;
+    PackStreamWriter out = client.startSuccess(3);
+    out.writeEntry("fields", statement.columns());
+    out.writeEntry("t_first", 0L);
+    if (mode == Mode.AUTO_COMMIT) {
+      out.writeEntry("db", database);
+    } else {
+      out.writeEntry("qid", queryId);
+    }
+    client.endSuccess();
+    awaitDemand();
   }
 
   private void awaitDemand() {

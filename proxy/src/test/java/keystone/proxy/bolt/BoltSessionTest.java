@@ -97,6 +97,17 @@ class BoltSessionTest {
   }
 
   @Test
+  void runIsAnsweredWithTheOutcomeOfAStatementThatHasNoRow() {
+    assertThat(client.run("fail", 0L).briefly()).containsExactly("ArithmeticError");
+    client.add(RESET).exchange();
+    assertThat(client.run("write", 0L).briefly()).containsExactly("ok");
+    assertThat(client.database.commits).isOne();
+    // The RESET must not make a committed statement pass for ignored.
+    assertThat(client.pull(-1).add(RESET).briefly()).containsExactly("ok", "ok");
+    assertThat(client.database.open).isZero();
+  }
+
+  @Test
   void aFailureInRowsSetAsideStopsTheCommit() {
     assertThat(client.add(BEGIN, Map.of()).run("fail", 5L).pull(1).add(COMMIT).briefly())
         .containsExactly("ok", "ok", "[0]", "more", "ArithmeticError");
@@ -115,7 +126,7 @@ class BoltSessionTest {
   void resetInterruptsARunningStatement() {
     assertThat(client.run("hang", 0L).pull(-1).run("count", 1L).pull(-1).briefly()).isEmpty();
     assertThat(client.add(RESET).briefly())
-        .containsExactly("ok", "Terminated", "ignored", "ignored", "ok");
+        .containsExactly("Terminated", "ignored", "ignored", "ignored", "ok");
     assertThat(client.database.open).isZero();
   }
 
@@ -190,7 +201,7 @@ class BoltSessionTest {
 
   @Test
   void anErrorInAStatementFailsOnlyThatStatement() {
-    assertThat(client.run("break", 1L).pull(-1).briefly()).containsExactly("ok", "UnknownError");
+    assertThat(client.run("break", 1L).pull(-1).briefly()).containsExactly("UnknownError", "ignored");
     assertThat(client.add(RESET).run("echo", 1L).pull(-1).briefly()).contains("[1]");
   }
 

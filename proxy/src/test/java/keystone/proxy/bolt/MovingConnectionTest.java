@@ -82,7 +82,7 @@ class MovingConnectionTest {
     for (int trip = 0; trip < 3; trip++) {
       moveToActiveLoop();
       encoder.add(RUN, "hang", Map.of(), Map.of("tx_timeout", 60L)).pull(-1);
-      assertThat(exchange(2).getLast()).startsWith("TransactionTimedOut");
+      assertThat(exchange(2).getFirst()).startsWith("TransactionTimedOut");
       encoder.add(RESET);
       exchange(1);
       long rows = rowsProducedOn(1);
@@ -99,7 +99,7 @@ class MovingConnectionTest {
     exchange(0);
     assertThat(in.readUnsignedShort()).isZero();
     encoder.add(RESET);
-    assertThat(exchange(3)).containsExactly("ok", "Terminated", "ok");
+    assertThat(exchange(3)).containsExactly("Terminated", "ignored", "ok");
   }
 
   @Test
