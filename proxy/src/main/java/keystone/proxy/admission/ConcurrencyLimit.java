@@ -1,5 +1,6 @@
 package keystone.proxy.admission;
 
+import java.util.Arrays;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
@@ -9,6 +10,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * nodes, and is found by feedback. It rises while statements queue and those that run are quick. In
  * an overload it falls while they are slow. A stall alone never lowers it, since the queue that a
  * stall leaves must be worked off.
+ *
+ * <p>Statements may also be slow by nature, as with many hops over a long network. Cuts that do not
+ * shorten the waits show that. They are undone, and such waits no longer count as slow.
  */
 final class ConcurrencyLimit {
   private static final int FIRST = 64;
@@ -25,6 +29,12 @@ final class ConcurrencyLimit {
    */
   private static final int SLOW_STEPS_ALLOWED = STEPS_PER_REVIEW / 10;
 
+  /** How far above their natural length waits may be, before they count as slow. */
+  private static final double NATURAL_MARGIN = 1.5;
+
+  /** Halving the limit has helped if the waits fell to this part. */
+  private static final double HELPED = 0.75;
+
   private static final double CUT = 0.9;
   private static final double RISE = 1.25;
   private static final double OVERLOADED_RISE = 1.02;
@@ -32,7 +42,13 @@ final class ConcurrencyLimit {
   private final int most;
   private double limit;
   private int steps;
-  private int slowSteps;
+  private final long[] waitsNanos = new long[STEPS_PER_REVIEW];
+  private long naturalNanos;
+
+  // Where the cuts that have yet to be judged began. The limit is 0 if there are none.
+  private double limitBeforeCuts;
+  private long waitBeforeCutsNanos;
+
   private boolean queued;
   private boolean refused;
 
@@ -55,20 +71,46 @@ final class ConcurrencyLimit {
 
   /** Takes how long a statement, with its commit, waited for others once it was running. */
   void noteStep(long waitedNanos) {
-    slowSteps += waitedNanos > SLOW_NANOS ? 1 : 0;
-    if (++steps == STEPS_PER_REVIEW) {
-      limit = Math.clamp(limit * factor(), Math.min(LEAST, most), most);
+    waitsNanos[steps++] = waitedNanos;
+    if (steps == STEPS_PER_REVIEW) {
+      Arrays.sort(waitsNanos);
+      review(Math.max(0, waitsNanos[STEPS_PER_REVIEW - 1 - SLOW_STEPS_ALLOWED]));
       steps = 0;
-      slowSteps = 0;
       queued = false;
       refused = false;
     }
   }
 
-  private double factor() {
-    if (slowSteps > SLOW_STEPS_ALLOWED) {
-      return refused ? CUT : 1;
+  private void review(long waitNanos) {
+    naturalNanos = Math.min(naturalNanos, waitNanos);
+    if (waitNanos <= Math.max(SLOW_NANOS, (long) (NATURAL_MARGIN * (double) naturalNanos))) {
+      limitBeforeCuts = 0;
+      scale(refused ? OVERLOADED_RISE : queued ? RISE : 1);
+    } else if (refused) {
+      cutOrUndo(waitNanos);
     }
-    return refused ? OVERLOADED_RISE : queued ? RISE : 1;
+  }
+
+  private void cutOrUndo(long waitNanos) {
+    boolean halved = limit <= limitBeforeCuts / 2;
+    if (halved && (double) waitNanos > HELPED * (double) waitBeforeCutsNanos) {
+      naturalNanos = waitNanos;
+      limit = limitBeforeCuts;
+      limitBeforeCuts = 0;
+    } else if (limit <= LEAST) {
+      // No cut is left to try. If the waits then grow with the limit, it soon stops rising.
+      naturalNanos = waitNanos;
+      limitBeforeCuts = 0;
+    } else {
+      if (halved || limitBeforeCuts == 0) {
+        limitBeforeCuts = limit;
+        waitBeforeCutsNanos = waitNanos;
+      }
+      scale(CUT);
+    }
+  }
+
+  private void scale(double factor) {
+    limit = Math.clamp(limit * factor, Math.min(LEAST, most), most);
   }
 }

@@ -21,8 +21,33 @@ class ConcurrencyLimitTest {
   @Test
   void anOverloadThatIsServedSlowlyLowersItHoweverHighItWas() {
     serve(20, limit::noteQueued);
-    serve(60, limit::noteRefusal);
-    assertThat(limit.limit()).isEqualTo(8);
+    saturate();
+    // Slow even at the least limit, 8, so it tries up to half as many more.
+    assertThat(limit.limit()).isBetween(8, 12);
+  }
+
+  @Test
+  void cutsThatDoNotShortenTheWaitsAreUndone() {
+    for (int step = 0; step < 20_000; step++) {
+      limit.noteRefusal();
+      limit.noteStep(MILLISECONDS.toNanos(100 + step % 10));
+      assertThat(limit.limit()).isGreaterThan(24);
+    }
+    assertThat(limit.limit()).isGreaterThanOrEqualTo(64);
+  }
+
+  @Test
+  void itRisesFromTheLeastThoughStatementsAreSlowByNature() {
+    saturate();
+    serve(42, limit::noteRefusal);
+    assertThat(limit.limit()).isGreaterThan(32);
+  }
+
+  @Test
+  void itForgetsThatStatementsWereSlowByNature() {
+    serve(100, limit::noteRefusal);
+    serve(5, () -> {});
+    inAnOverloadItSettlesWhereStatementsAreJustOnTime();
   }
 
   @Test
@@ -37,13 +62,21 @@ class ConcurrencyLimitTest {
 
   @Test
   void itRecoversFromAStallThoughAFewStatementsAreAlwaysSlow() {
-    serve(60, limit::noteRefusal);
+    saturate();
     for (int step = 0; step < 40_000; step++) {
       limit.noteRefusal();
       limit.noteStep(MILLISECONDS.toNanos(step % 20 == 0 ? 60 : 15));
     }
 
     assertThat(limit.limit()).isGreaterThan(64);
+  }
+
+  /** An overload in which each running statement adds 5 ms to the wait of all. */
+  private void saturate() {
+    for (int step = 0; step < 40_000; step++) {
+      limit.noteRefusal();
+      limit.noteStep(MILLISECONDS.toNanos(5L * limit.limit()));
+    }
   }
 
   private void serve(long millisEach, Runnable beforeEach) {
