@@ -59,8 +59,10 @@ public final class ProxyServer implements Server, Monitored {
   private final List<NettyLoop> loops = new ArrayList<>();
   private final List<Lane> lanes = new ArrayList<>();
   private final List<BoltConnection.Service> services = new ArrayList<>();
-  private final ExecutorService workers =
-      Executors.newFixedThreadPool(2, new DefaultThreadFactory("worker", true));
+  private final ExecutorService planners =
+      Executors.newFixedThreadPool(2, new DefaultThreadFactory("planner", true));
+  private final ExecutorService hashers =
+      Executors.newFixedThreadPool(2, new DefaultThreadFactory("hasher", true));
   private final AtomicInteger connections = new AtomicInteger();
   private final @Nullable SslContext clientTls;
   private final ProxyCore core;
@@ -79,8 +81,9 @@ public final class ProxyServer implements Server, Monitored {
             settings.directory(),
             settings.advertised(),
             settings.limits(),
-            new Workers(workers),
-            settings.certificate() != null && !settings.listen().isLoopback());
+            new Workers(planners),
+ new Workers(hashers),
+            !settings.listen().isLoopback());
     core.relays().setMode(settings.relays());
     for (int i = 0; i < Math.ceilDiv(loops.size(), LOOPS_PER_IO_THREAD); i++) {
       ioLoops.add(new NettyLoop("io-" + i));
@@ -132,9 +135,10 @@ public final class ProxyServer implements Server, Monitored {
       throw e;
     }
     server.lanes.getLast().startJanitor();
+    server.lanes.getLast().startRouteUpkeep();
     server.lanes.getLast().startUniqueUpkeep();
     server.lanes.getLast().startOutlierUpkeep();
-    server.workers.execute(() -> new QueryEngine().prepare(WARM_UP, Catalog.EMPTY));
+    server.planners.execute(() -> new QueryEngine().prepare(WARM_UP, Catalog.EMPTY));
     LOG.info("Serving Bolt on {} with {} threads", settings.listen(), settings.threads());
     return server;
   }
@@ -186,7 +190,8 @@ public final class ProxyServer implements Server, Monitored {
     CompletableFuture.runAsync(core::close, loops.getFirst()).join();
     loops.forEach(NettyLoop::close);
     ioLoops.forEach(NettyLoop::close);
-    workers.shutdownNow();
+    planners.shutdownNow();
+    hashers.shutdownNow();
     LOG.info(
         "Stopped, after {}", ReadCounts.describe(lanes.stream().map(Lane::readCounts).toList()));
   }

@@ -46,7 +46,7 @@ public final class StatusPage implements Site {
   public static void open(Address address, ProxyServer proxy, ProxySettings settings) {
     SslContext tls = proxy.clientTls();
     Visitors visitors =
-        new Visitors(tls == null ? "http" : "https", tls != null && !address.isLoopback());
+        new Visitors(tls == null ? "http" : "https", !address.isLoopback());
     Predicate<String> hosts =
         tls == null ? new KnownHosts(List.of(address, settings.advertised())) : _ -> true;
     StatusPage page = new StatusPage(proxy, settings, visitors);
@@ -90,7 +90,7 @@ public final class StatusPage implements Site {
             lane.loop(),
             () -> {
               visitors.requireOwnPage(request.headers());
-              return onFiber.apply(lane, visitors.signIn(request.headers(), lane::signIn));
+              return onFiber.apply(lane, visitors.signIn(request.headers(), given -> lane.signIn(given, request.abandoned()::isDone)));
             })
         .thenApplyAsync(Json::reply, loop)
         .exceptionallyAsync(StatusPage::refusal, loop);

@@ -1,5 +1,7 @@
 package keystone.proxy.access;
 
+import java.util.function.Predicate;
+import java.util.function.BooleanSupplier;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -8,22 +10,22 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.User;
-import keystone.proxy.waiting.Workers;
 import org.jspecify.annotations.Nullable;
 
 /** Signs clients in. Thread-safe; its methods block the calling fiber. */
 public final class Doorkeeper {
   private static final int MAX_REMEMBERED = 100_000;
 
-  private final Workers workers;
   private final boolean exposed;
 
   /** A driver's pool opens many connections, and only the first pays for the slow hash. */
   private final Set<String> matched = ConcurrentHashMap.newKeySet();
 
+  /** Likewise for a service that keeps trying an old password. */
+  private final Set<String> refused = ConcurrentHashMap.newKeySet();
+
   /** An exposed proxy lets nobody in unnamed, even before the first user is created. */
-  public Doorkeeper(Workers workers, boolean exposed) {
-    this.workers = workers;
+  public Doorkeeper(boolean exposed) {
     this.exposed = exposed;
   }
 
@@ -33,9 +35,10 @@ public final class Doorkeeper {
    * @param known the latest catalog seen, which is enough to let a client in, since each statement
    *     is checked again at its own version
    * @param current fetches a catalog that has every change acknowledged so far
+   * @param slowly runs a test that takes long on another thread
    */
   public Identity signIn(
-      Map<String, @Nullable Object> credentials, Catalog known, Supplier<Catalog> current) {
+      Map<String, @Nullable Object> credentials, Catalog known, Supplier<Catalog> current, Predicate<BooleanSupplier> slowly) {
     if (!"basic".equals(credentials.get("scheme"))
         || !(credentials.get("principal") instanceof String name)
         || !(credentials.get("credentials") instanceof String password)) {
@@ -46,7 +49,7 @@ public final class Doorkeeper {
       return Identity.of(user);
     }
     Catalog catalog = current.get();
-    return catalog.users().isEmpty() ? anonymous(catalog) : verify(catalog.user(name), password);
+    return catalog.users().isEmpty() ? anonymous(catalog) : verify(name, catalog.user(name), password, slowly);
   }
 
   private Identity anonymous(Catalog catalog) {
@@ -57,26 +60,31 @@ public final class Doorkeeper {
     return Identity.ANONYMOUS;
   }
 
-  private Identity verify(@Nullable User user, String password) {
+  private Identity verify(
+      String name, @Nullable User user, String password, Predicate<BooleanSupplier> slowly) {
     String stored = user == null ? Passwords.DECOY : user.passwordHash();
-    String fingerprint = Passwords.fingerprint(password, stored);
-    boolean right =
-        workers.call(() ->
-            matched.contains(fingerprint)
-                || remember(fingerprint, Passwords.matches(password, stored)));
-    if (!right || user == null) {
+    String right = Passwords.fingerprint(password, stored);
+    // Absent users share the decoy, so without the name a quick refusal would tell that one is absent.
+    String wrong = Passwords.fingerprint(name, right);
+    BooleanSupplier test =
+        () -> {
+          if (matched.contains(right) || refused.contains(wrong)) {
+            return matched.contains(right);
+          }
+          boolean matches = Passwords.matches(password, stored);
+          remember(matches ? matched : refused, matches ? right : wrong);
+          return matches;
+        };
+    if (refused.contains(wrong) || !slowly.test(test) || user == null) {
       throw new KeystoneException(ErrorCode.UNAUTHORIZED, "The user's name or password is wrong");
     }
     return Identity.of(user);
   }
 
-  private boolean remember(String fingerprint, boolean right) {
-    if (right) {
-      if (matched.size() >= MAX_REMEMBERED) {
-        matched.clear();
-      }
-      matched.add(fingerprint);
+  private static void remember(Set<String> fingerprints, String fingerprint) {
+    if (fingerprints.size() >= MAX_REMEMBERED) {
+      fingerprints.clear();
     }
-    return right;
+    fingerprints.add(fingerprint);
   }
 }

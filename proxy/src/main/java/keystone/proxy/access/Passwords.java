@@ -11,7 +11,7 @@ import javax.crypto.spec.PBEKeySpec;
 import keystone.model.io.FormatException;
 
 /** Salted PBKDF2 hashes. They are slow by design, so they must not run on a loop. */
-final class Passwords {
+public final class Passwords {
   private static final String SCHEME = "pbkdf2-sha512";
   private static final int ITERATIONS = 210_000;
   private static final int SALT_BYTES = 16;
@@ -22,7 +22,7 @@ final class Passwords {
 
   private Passwords() {}
 
-  static String hash(String password) {
+  public static String hash(String password) {
     byte[] salt = new byte[SALT_BYTES];
     new SecureRandom().nextBytes(salt);
     return format(salt, derive(password, salt, ITERATIONS));

@@ -1,5 +1,6 @@
 package keystone.proxy.access;
 
+import java.util.function.UnaryOperator;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -7,7 +8,6 @@ import java.util.Set;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.User;
-import keystone.proxy.waiting.Workers;
 import keystone.query.graph.Users;
 import keystone.wire.directory.SessionCommand;
 import org.jspecify.annotations.Nullable;
@@ -20,13 +20,13 @@ public final class UserChanges implements Users {
 
   private final Identity actor;
   private final Clearance rights;
-  private final Workers workers;
+  private final UnaryOperator<String> hasher;
   private final AccountEdit.Holder edits;
 
-  public UserChanges(Identity actor, Clearance rights, Workers workers, AccountEdit.Holder edits) {
+  public UserChanges(Identity actor, Clearance rights, UnaryOperator<String> hasher, AccountEdit.Holder edits) {
     this.actor = actor;
     this.rights = rights;
-    this.workers = workers;
+    this.hasher = hasher;
     this.edits = edits;
   }
 
@@ -86,8 +86,7 @@ public final class UserChanges implements Users {
   }
 
   private String hash(@Nullable Object password) {
-    String checked = text(password, "A password", MIN_PASSWORD_CHARS);
-    return workers.call(() -> Passwords.hash(checked));
+    return hasher.apply(text(password, "A password", MIN_PASSWORD_CHARS));
   }
 
   private static String text(@Nullable Object value, String what, int minChars) {

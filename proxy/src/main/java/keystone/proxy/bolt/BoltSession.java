@@ -1,5 +1,6 @@
 package keystone.proxy.bolt;
 
+import java.util.concurrent.TimeUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -27,6 +28,9 @@ final class BoltSession {
   /** The Java driver talks only to a server whose agent starts with "Neo4j/". */
   private static final String AGENT = "Neo4j/5.26.0 (compatible; Keystone/" + Build.VERSION + ")";
 
+  /** Longer than a sign-in may wait for the directory, and then for its hash. */
+  static final long SIGN_IN_NANOS = TimeUnit.SECONDS.toNanos(50);
+
   private enum State {
     AWAITING_HELLO,
     AWAITING_LOGON,
@@ -51,6 +55,7 @@ final class BoltSession {
   private @Nullable TransactionBlock transaction;
   private Identity identity = Identity.ANONYMOUS;
   private Warnings warnings;
+  private Loop.Timer signInDeadline;
   private long beganNanos;
 
   /** A failure that came while no request was waiting for a summary. The next one gets it. */
@@ -73,6 +78,7 @@ final class BoltSession {
     this.connectionId = connectionId;
     this.minorVersion = minorVersion;
     this.warnings = Warnings.of(minorVersion);
+    this.signInDeadline = loop.schedule(SIGN_IN_NANOS, client::hangUp);
   }
 
   /**
@@ -86,8 +92,8 @@ final class BoltSession {
       // One request for each move, so that a connection cannot be passed round unserved.
       serve(client.take());
       while (state != State.CLOSED) {
-        client.awaitRequest();
-        if (transaction == null && mustMove.getAsBoolean()) {
+        awaitRequest();
+        if (transaction == null && isSignedIn() && mustMove.getAsBoolean()) {
           return;
         }
         serve(client.take());
@@ -97,6 +103,7 @@ final class BoltSession {
       state = State.CLOSED;
     }
     endTransaction();
+    signInDeadline.cancel();
     client.close();
     memory.shrinkTo(0);
   }
@@ -114,6 +121,21 @@ final class BoltSession {
     if (transaction != null) {
       transaction.terminate(Conversation.interruption());
     }
+  }
+
+  /** A transaction that is terminated meanwhile lets go of its requests and rows at once. */
+  private void awaitRequest() {
+    if (transaction != null) {
+      try {
+        transaction.awaitRequest();
+      } catch (KeystoneException e) {
+        if (!client.isInterrupted()) {
+          fail(e);
+          client.endOfTransaction();
+        }
+      }
+    }
+    client.awaitRequest();
   }
 
   private void serve(Request request) {
@@ -158,6 +180,9 @@ final class BoltSession {
       client.success(Map.of());
     } else if (state == State.FAILED || client.isInterrupted()) {
       client.ignored();
+    } else if (unreported != null && request == Request.Signal.ROLLBACK && wasStopped(unreported)) {
+      unreported = null;
+      client.success(Map.of());
     } else if (unreported != null) {
       throw inAnswerTo(request, unreported);
     } else if (request instanceof Request.Refused refused) {
@@ -167,6 +192,10 @@ final class BoltSession {
     } else {
       insideTransaction(request, transaction);
     }
+  }
+
+  private static boolean wasStopped(KeystoneException failure) {
+    return failure.code() == ErrorCode.TIMED_OUT || failure.code() == ErrorCode.TERMINATED;
   }
 
   private void signIn(Request request) {
@@ -198,7 +227,8 @@ final class BoltSession {
   }
 
   private void signInWith(Map<String, @Nullable Object> credentials) {
-    identity = database.signIn(credentials);
+    identity = database.signIn(credentials, client::hasLeft);
+    signInDeadline.cancel();
     TeamAccount team = database.teamOf(identity);
     memory.moveTo(team);
     setAsideMemory.moveTo(team);
@@ -223,6 +253,7 @@ final class BoltSession {
     unreported = null;
     identity = Identity.ANONYMOUS;
     state = State.AWAITING_LOGON;
+    signInDeadline = loop.schedule(SIGN_IN_NANOS, client::hangUp);
   }
 
   private void outsideTransaction(Request request) {

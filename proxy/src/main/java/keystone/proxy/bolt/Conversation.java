@@ -37,6 +37,14 @@ final class Conversation {
     }
   }
 
+  /** Waits for a request to arrive, and throws if the transaction is terminated meanwhile. */
+  void awaitRequest(Transaction transaction) {
+    if (!requests.hasNext()) {
+      responses.flushSoon();
+      transaction.awaitClient(hasRequest);
+    }
+  }
+
   /** Waits for the next request, which is then owed a summary. */
   Request take() {
     awaitRequest();
@@ -47,10 +55,7 @@ final class Conversation {
   /** Waits for the next request in the middle of a statement, and does not take it. */
   Request peek(Transaction transaction) {
     try {
-      if (!requests.hasNext()) {
-        responses.flushSoon();
-        transaction.awaitClient(hasRequest);
-      }
+      awaitRequest(transaction);
       failIfInterrupted();
     } catch (KeystoneException e) {
       // A PULL is answered even before a RESET, since its statement may have committed.
@@ -115,6 +120,16 @@ final class Conversation {
 
   void close() {
     responses.flushAndClose();
+  }
+
+  /** Closes the connection without waiting for the client to read. */
+  void hangUp() {
+    responses.channel().close();
+  }
+
+  /** Any thread may ask. */
+  boolean hasLeft() {
+    return !responses.channel().isActive();
   }
 
   private void failIfInterrupted() {

@@ -124,6 +124,10 @@ final class Responses {
         && unsent.totalPendingWriteBytes() == 0;
   }
 
+  Channel channel() {
+    return channel;
+  }
+
   void moveTo(Loop other) {
     loop = other;
   }

@@ -76,6 +76,16 @@ final class TransactionBlock {
     endRequest(queryId, result.resume(demand));
   }
 
+  /** Waits for the client, and throws if its oldest transaction is terminated meanwhile. */
+  void awaitRequest() {
+    if (!transactions.isEmpty()) {
+      Transaction between = active;
+      active = transactions.getFirst();
+      outlet.client().awaitRequest(active);
+      active = between;
+    }
+  }
+
   /** Returns the bookmark. */
   String commit() {
     if (mode == Mode.EXPLICIT) {

@@ -1,5 +1,6 @@
 package keystone.proxy.transaction;
 
+import keystone.proxy.access.Passwords;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -92,7 +93,11 @@ record ClientManagement(Lane lane, Attempt attempt, Caller caller)
 
   @Override
   public Users users() {
-    return new UserChanges(caller.identity(), rights(), lane.shared.workers(), this);
+    return new UserChanges(
+        caller.identity(),
+        rights(),
+        password -> lane.shared.hashers().call(() -> Passwords.hash(password), attempt.lifeline()),
+        this);
   }
 
   @Override

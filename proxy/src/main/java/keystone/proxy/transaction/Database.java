@@ -1,5 +1,6 @@
 package keystone.proxy.transaction;
 
+import java.util.function.BooleanSupplier;
 import java.util.List;
 import java.util.Map;
 import keystone.model.ErrorCode;
@@ -13,8 +14,8 @@ public interface Database {
   /** How long a driver may use an answer of {@link #proxies}. */
   long ROUTE_TTL_SECONDS = 5;
 
-  /** Checks Bolt's credentials, blocking the calling fiber. */
-  Identity signIn(Map<String, @Nullable Object> credentials);
+  /** Checks Bolt's credentials, blocking the calling fiber. Any thread may ask if the client has left. */
+  Identity signIn(Map<String, @Nullable Object> credentials, BooleanSupplier hasLeft);
 
   /** The team that a connection's buffers count against, if any. */
   default @Nullable TeamAccount teamOf(Identity identity) {

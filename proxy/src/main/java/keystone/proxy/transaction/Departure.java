@@ -1,5 +1,8 @@
 package keystone.proxy.transaction;
 
+import org.jspecify.annotations.Nullable;
+import keystone.wire.directory.KnownProxy;
+import keystone.wire.Address;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -18,8 +21,10 @@ import keystone.wire.directory.SessionCommand;
  * refuse new transactions, and wait for those under way.
  */
 final class Departure {
+  /** Long enough for a peer to start. With all the rest it stays under a minute. */
+  private static final long SUCCESSOR_NANOS = SECONDS.toNanos(20);
+
   private static final long WITHDRAW_NANOS = SECONDS.toNanos(2);
-  private static final long ROUTES_EXPIRE_NANOS = SECONDS.toNanos(Database.ROUTE_TTL_SECONDS + 2);
   private static final long FINISH_NANOS = SECONDS.toNanos(20);
 
   /** For this last part of that time no batch starts, so that its client is told the count. */
@@ -29,8 +34,13 @@ final class Departure {
   private static final long LINGER_NANOS = MILLISECONDS.toNanos(50);
 
   private final List<Lane> lanes = new CopyOnWriteArrayList<>();
+  private final @Nullable Address address;
   private volatile boolean refusing;
   private volatile boolean ending;
+
+  Departure(@Nullable Address address) {
+    this.address = address;
+  }
 
   void add(Lane lane) {
     lanes.add(lane);
@@ -58,6 +68,7 @@ final class Departure {
   }
 
   private boolean run(Lane lane, BooleanSupplier hasClients) {
+    awaitSuccessor(lane, hasClients);
     CompletableFuture<Boolean> withdrawn = new CompletableFuture<>();
     lane.directory.submit(new SessionCommand.Withdraw(), _ -> withdrawn.complete(true));
     Fiber.pollUntil(() -> withdrawn.isDone() || !hasClients.getAsBoolean(), WITHDRAW_NANOS);
@@ -67,7 +78,7 @@ final class Departure {
           boolean alone = withdrawn.isDone() && !lane.shared.hub().hasPeers();
           return alone || !hasClients.getAsBoolean();
         },
-        ROUTES_EXPIRE_NANOS);
+        ProxyRoutes.TABLES_EXPIRE_NANOS);
     refusing = true;
     BooleanSupplier idle = () -> lanes.stream().allMatch(Departure::isIdle);
     Fiber.pollUntil(idle, FINISH_NANOS - LAST_BATCH_NANOS);
@@ -75,6 +86,19 @@ final class Departure {
     boolean finished = Fiber.pollUntil(idle, LAST_BATCH_NANOS);
     Fiber.sleep(LINGER_NANOS);
     return finished;
+  }
+
+  /** In a rolling restart its only peer may still be starting, and clients have nowhere to go. */
+  private void awaitSuccessor(Lane lane, BooleanSupplier hasClients) {
+    // This list is fresh, and empty if there has never been a peer.
+    if (hasClients.getAsBoolean() && !lane.proxies().isEmpty()) {
+      Fiber.pollUntil(() -> !hasClients.getAsBoolean() || hasSuccessor(lane), SUCCESSOR_NANOS);
+    }
+  }
+
+  private boolean hasSuccessor(Lane lane) {
+    return KnownProxy.addresses(lane.settledProxies(), KnownProxy.Standing.SERVING).stream()
+        .anyMatch(other -> !other.equals(address));
   }
 
   private static boolean isIdle(Lane lane) {

@@ -1,5 +1,8 @@
 package keystone.proxy.transaction;
 
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +42,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Lane implements Database {
   private static final long ROUTE_WAIT_MILLIS = 500;
+  private static final long ROUTE_UPKEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long HASH_WAIT_MILLIS = 20_000;
 
   final Loop loop;
   final Shared shared;
@@ -66,8 +71,9 @@ public final class Lane implements Database {
       MemoryBudget memory,
       TeamLedger teams,
       Roster roster,
+      ProxyRoutes routes,
       Departure departure,
-      Workers workers,
+      Workers hashers,
       Doorkeeper doorkeeper,
       TransactionLimits limits) {}
 
@@ -86,9 +92,27 @@ public final class Lane implements Database {
   }
 
   @Override
-  public Identity signIn(Map<String, @Nullable Object> credentials) {
+  public Identity signIn(Map<String, @Nullable Object> credentials, BooleanSupplier hasLeft) {
     try (Administration administration = administer()) {
-      return shared.doorkeeper().signIn(credentials, latestCatalog(), administration::catalog);
+      return shared
+          .doorkeeper()
+          .signIn(
+              credentials,
+              latestCatalog(),
+              administration::catalog,
+              test -> awaitHasher(() -> !hasLeft.getAsBoolean() && test.getAsBoolean()));
+    }
+  }
+
+  private boolean awaitHasher(Supplier<Boolean> test) {
+    Lifeline lifeline = watchdog.watch(HASH_WAIT_MILLIS, () -> {});
+    try {
+      return shared.hashers().call(test, lifeline);
+    } catch (KeystoneException e) {
+      throw new KeystoneException(
+          ErrorCode.OVERLOADED, "Too many clients are signing in at once; retry", e);
+    } finally {
+      watchdog.forget(lifeline);
     }
   }
 
@@ -124,7 +148,21 @@ public final class Lane implements Database {
     } finally {
       watchdog.forget(lifeline);
     }
-    return shared.hub().hasHadPeers() ? directory.routing().image().knownProxies() : List.of();
+    return shared.hub().hasHadPeers() ? shared.routes().forDrivers(directory.latestImage().knownProxies(), loop.nowNanos()) : List.of();
+  }
+
+  /** Has this lane notice the proxies that come and go. Any thread may call, once. */
+  public void startRouteUpkeep() {
+    loop.execute(this::watchProxies);
+  }
+
+  private void watchProxies() {
+    settledProxies();
+    loop.schedule(ROUTE_UPKEEP_NANOS, this::watchProxies);
+  }
+
+  List<KnownProxy> settledProxies() {
+    return shared.routes().settled(directory.latestImage().knownProxies(), loop.nowNanos());
   }
 
   /** Starts work on the catalog or on whole labels, for one fiber at a time. */

@@ -1,5 +1,6 @@
 package keystone.proxy.transaction;
 
+import keystone.proxy.waiting.Lifeline;
 import keystone.model.catalog.Catalog;
 import keystone.proxy.waiting.Workers;
 import keystone.query.PreparedStatement;
@@ -17,9 +18,9 @@ final class Planning {
     this.workers = workers;
   }
 
-  PreparedStatement prepare(String text, Catalog catalog) {
+  PreparedStatement prepare(String text, Catalog catalog, Lifeline lifeline) {
     return text.length() <= LONG_TEXT_CHARS
         ? engine.prepare(text, catalog)
-        : workers.call(() -> engine.prepare(text, catalog));
+        : workers.call(() -> engine.prepare(text, catalog), lifeline);
   }
 }

@@ -44,7 +44,7 @@ public final class ProxyCore {
       List<Address> directory,
       @Nullable Address boltAddress,
       TransactionLimits limits) {
-    this(home, network, directory, boltAddress, limits, new Workers(Runnable::run), false);
+    this(home, network, directory, boltAddress, limits, Workers.INLINE, Workers.INLINE, false);
   }
 
   /**
@@ -58,23 +58,25 @@ public final class ProxyCore {
       List<Address> directory,
       @Nullable Address boltAddress,
       TransactionLimits limits,
-      Workers workers,
+      Workers planners,
+      Workers hashers,
       boolean exposed) {
     OutlierFilters outliers = new OutlierFilters();
     DirectoryHub hub = new DirectoryHub(home, network, directory, boltAddress, outliers);
     shared =
         new Lane.Shared(
             hub,
-            new Planning(workers),
+            new Planning(planners),
             new Contention(),
             outliers,
             new RelayChoice(hub::sessionId, home.nowNanos()),
             new MemoryBudget(limits.memoryBytes()),
             new TeamLedger(home, () -> teamSettings(hub.routing().image())),
             new Roster(),
-            new Departure(),
-            workers,
-            new Doorkeeper(workers, exposed),
+            new ProxyRoutes(),
+ new Departure(boltAddress),
+            hashers,
+            new Doorkeeper(exposed),
             limits);
   }
 

@@ -66,7 +66,7 @@ final class ProxyTransaction implements Transaction {
   @Override
   public PreparedStatement prepare(String text) {
     lifeline.check();
-    PreparedStatement statement = lane.shared.planning().prepare(text, lane.latestCatalog());
+    PreparedStatement statement = lane.shared.planning().prepare(text, lane.latestCatalog(), lifeline);
     // Only now, since the log cannot tell data from names in a text that does not parse.
     this.text = text;
     return statement;

@@ -190,6 +190,10 @@ public final class Lifeline {
     pastNoReturn = past;
   }
 
+  Loop loop() {
+    return loop;
+  }
+
   void grantSlice() {
     hasSlice = true;
     wake();

@@ -44,7 +44,7 @@ final class CountingDatabase implements Database {
   }
 
   @Override
-  public Identity signIn(Map<String, @Nullable Object> credentials) {
+  public Identity signIn(Map<String, @Nullable Object> credentials, BooleanSupplier hasLeft) {
     if (credentials.get("principal") instanceof String name) {
       if (!credentials.containsKey("credentials")) {
         throw new KeystoneException(ErrorCode.UNAUTHORIZED, "there is no password");

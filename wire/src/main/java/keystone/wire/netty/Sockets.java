@@ -1,5 +1,7 @@
 package keystone.wire.netty;
 
+import java.util.concurrent.TimeUnit;
+import io.netty.channel.ChannelConfig;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
@@ -101,6 +103,20 @@ public final class Sockets {
     }
   }
 
+  /** Closes a connection about two minutes after its far machine has gone. A live one may idle. */
+  private static void probeWhenIdle(Channel channel) {
+    try {
+      channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+      if (Epoll.isAvailable()) {
+        channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, 60);
+        channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, 10);
+        channel.config().setOption(EpollChannelOption.TCP_KEEPCNT, 6);
+      }
+    } catch (ChannelException closedMeanwhile) {
+      // Its first read will tell.
+    }
+  }
+
   /** A packet that the far end got twice was only late, as when its process stood still. */
   static Packets packets(Channel channel) {
     if (!Epoll.isAvailable() || !channel.isActive()) {
@@ -133,6 +149,7 @@ public final class Sockets {
       next = (next + 1) % loops.size();
       NettyLoop loop = loops.get(position);
       loop.execute(() -> {
+        probeWhenIdle(channel);
         setUp.accept(channel, position);
         loop.eventLoop().register(channel);
       });
@@ -140,7 +157,13 @@ public final class Sockets {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      LOG.warn("Cannot accept a connection: {}", cause.toString());
+      ChannelConfig server = context.channel().config();
+      // Without a free file handle the connection stays in the backlog, and would fail again at once.
+      if (server.isAutoRead()) {
+        LOG.warn("Cannot accept a connection: {}", cause.toString());
+        server.setAutoRead(false);
+        context.executor().schedule(() -> server.setAutoRead(true), 1, TimeUnit.SECONDS);
+      }
     }
   }
 }
