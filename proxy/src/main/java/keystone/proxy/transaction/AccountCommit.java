@@ -1,31 +1,28 @@
 package keystone.proxy.transaction;
 
+import java.util.function.Supplier;
 import java.util.List;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
-import keystone.model.catalog.Catalog;
-import keystone.model.catalog.User;
 import keystone.proxy.access.AccountEdit;
 import keystone.proxy.access.Audit;
 import keystone.proxy.cluster.StaleSnapshot;
 import keystone.proxy.commit.Commit;
 import keystone.proxy.waiting.Lifeline;
 import keystone.wire.directory.SessionCommand;
-import org.jspecify.annotations.Nullable;
 
 /** The commit of a transaction that changes users or teams. One log entry decides all of it. */
 final class AccountCommit {
   private final Lane lane;
   private final Caller caller;
   private final List<AccountEdit> edits;
-  private final @Nullable User ownUser;
+  private final List<SessionCommand.AccountChange> changes;
 
-  /** Throws if the edits do not suit the catalog of the transaction's current attempt. */
-  AccountCommit(Lane lane, Caller caller, Catalog catalog) {
+  AccountCommit(Lane lane, Caller caller, List<AccountEdit> edits) {
     this.lane = lane;
     this.caller = caller;
-    this.edits = caller.calls().edits();
-    this.ownUser = caller.calls().accounts(catalog).user(caller.identity().user());
+    this.edits = edits;
+    this.changes = edits.stream().map(AccountEdit::change).toList();
   }
 
   /**
@@ -35,17 +32,29 @@ final class AccountCommit {
    * @throws StaleSnapshot if nothing was applied, and a replay will tell why
    */
   long publish(PendingWrites pending, Lifeline lifeline) {
-    List<SessionCommand.AccountChange> changes = edits.stream().map(AccountEdit::change).toList();
-    long version =
-        Audit.recording(
-            caller.identity(),
-            edits.stream().map(AccountEdit::deed).toList(),
-            () -> pending.exist() ? withWrites(changes, pending) : alone(changes, lifeline));
-    caller.rights().excuse(ownUser);
-    return version;
+    if (pending.exist()) {
+      return audited(() -> withWrites(pending));
+    }
+    lifeline.setPastNoReturn(true);
+    try {
+      return publishAlone();
+    } catch (KeystoneException e) {
+      lifeline.setPastNoReturn(false);
+      throw e;
+    }
   }
 
-  private long withWrites(List<SessionCommand.AccountChange> changes, PendingWrites pending) {
+  /** The same where there are no writes. */
+  long publishAlone() {
+    try (Administration administration = lane.administer()) {
+      SessionCommand command = new SessionCommand.ChangeAccounts(changes, null, 0);
+      return audited(() -> administration.change(command).version());
+    } catch (KeystoneException e) {
+      throw e.code() == ErrorCode.CONFLICT ? new StaleSnapshot(e.code(), e.getMessage()) : e;
+    }
+  }
+
+  private long withWrites(PendingWrites pending) {
     Commit writes = pending.prepared();
     SessionCommand command =
         new SessionCommand.ChangeAccounts(changes, writes.id(), writes.fenceVersion());
@@ -55,13 +64,14 @@ final class AccountCommit {
     return pending.publish();
   }
 
-  private long alone(List<SessionCommand.AccountChange> changes, Lifeline lifeline) {
-    lifeline.setPastNoReturn(true);
-    try (Administration administration = lane.administer()) {
-      return administration.change(new SessionCommand.ChangeAccounts(changes, null, 0)).version();
-    } catch (KeystoneException e) {
-      lifeline.setPastNoReturn(false);
-      throw e.code() == ErrorCode.CONFLICT ? new StaleSnapshot(e.code(), e.getMessage()) : e;
+  private long audited(Supplier<Long> commit) {
+    long version =
+        Audit.recording(caller.identity(), edits.stream().map(AccountEdit::deed).toList(), commit);
+    for (SessionCommand.AccountChange change : changes) {
+      if (change instanceof SessionCommand.ReplaceUser user) {
+        caller.rights().excuse(user);
+      }
     }
+    return version;
   }
 }

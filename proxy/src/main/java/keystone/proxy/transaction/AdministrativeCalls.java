@@ -26,6 +26,7 @@ final class AdministrativeCalls {
   private final CallLog<Boolean> made = new CallLog<>();
   private final CallLog<AccountEdit> held = new CallLog<>();
   private final boolean readOnly;
+  private boolean holds = true;
   private Position settled = Position.START;
 
   // One catalog's users and teams, with the first so many of the held edits.
@@ -68,6 +69,18 @@ final class AdministrativeCalls {
     settled = position();
   }
 
+  /**
+   * For a statement in batches, which has no commit of its own. Its calls outside the batches all
+   * act at once, so that they and the batches see each other.
+   */
+  void holdNothing() {
+    holds = false;
+  }
+
+  boolean holds() {
+    return holds;
+  }
+
   boolean makeOnce(List<?> call, Supplier<Boolean> action) {
     return made.once(call, action);
   }
@@ -89,7 +102,9 @@ final class AdministrativeCalls {
     return held.position() > 0;
   }
 
-  List<AccountEdit> edits() {
+  /** Throws as {@link #accounts} does. */
+  List<AccountEdit> edits(Catalog catalog) {
+    accounts(catalog);
     return IntStream.range(0, held.position()).mapToObj(held::resultAt).toList();
   }
 

@@ -1,5 +1,6 @@
 package keystone.proxy.transaction;
 
+import keystone.proxy.cluster.StaleSnapshot;
 import keystone.proxy.access.Passwords;
 import java.util.List;
 import java.util.function.Function;
@@ -107,14 +108,32 @@ record ClientManagement(Lane lane, Attempt attempt, Caller caller)
 
   @Override
   public Accounts accounts() {
-    return caller.calls().accounts(attempt.catalog());
+    return caller.calls().holds()
+        ? caller.calls().accounts(attempt.catalog())
+        : new Accounts(lane.latestCatalog());
   }
 
   @Override
   public void hold(List<?> call, Supplier<AccountEdit> edit) {
+    if (!caller.calls().holds()) {
+      once(call, () -> commitAtOnce(edit));
+      return;
+    }
     attempt.checkpoint();
     attempt.charge(Footprint.of(call));
     caller.calls().hold(call, edit, attempt.catalog());
+  }
+
+  private boolean commitAtOnce(Supplier<AccountEdit> edit) {
+    for (Retries retries = new Retries(lane.loop, attempt.lifeline()); ; ) {
+      try {
+        new AccountCommit(lane, caller, List.of(edit.get())).publishAlone();
+        caller.effects().note(Extent.ADMINISTRATIVE_CALL);
+        return true;
+      } catch (StaleSnapshot rival) {
+        retries.pauseAfter(rival);
+      }
+    }
   }
 
   /** The change returns what is left to wait for once it has been made. */

@@ -278,17 +278,12 @@ final class ProxyTransaction implements Transaction {
     }
     ProxyBatches own = new ProxyBatches(attempts, this::beginBatch);
     batches = own;
+    attempts.caller.calls().holdNothing();
     return attempts.untilItHolds(() -> {
       Attempt current = attempts.current();
       current.view().willOnlyRead();
       current.allowBatches(own);
-      Summary summary =
-          execute(current, statement, parameters, attempts.inputs.startMillis(), sink);
-      if (attempts.hasChanges()) {
-        // Of users and teams, by calls outside the batches.
-        attempts.publish();
-      }
-      return summary;
+      return execute(current, statement, parameters, attempts.inputs.startMillis(), sink);
     });
   }
 

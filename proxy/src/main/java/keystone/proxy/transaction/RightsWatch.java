@@ -1,5 +1,6 @@
 package keystone.proxy.transaction;
 
+import keystone.wire.directory.SessionCommand;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.Objects;
@@ -26,7 +27,7 @@ final class RightsWatch {
   private final boolean signedIn;
   private long heardNanos;
   private long catalogVersion = -1;
-  private boolean changedUsers;
+  private boolean changedOwnUser;
   private @Nullable User userAsLeft;
 
   /** Every earlier change comes with the transaction's snapshot. */
@@ -45,17 +46,19 @@ final class RightsWatch {
     }
     Catalog latest = lane.directory.latestImage().catalog();
     if (latest.version() != catalogVersion) {
-      if (!changedUsers || !Objects.equals(latest.user(identity.user()), userAsLeft)) {
+      if (!changedOwnUser || !Objects.equals(latest.user(identity.user()), userAsLeft)) {
         clearance.renew(Rights.of(identity, latest), latest);
       }
       catalogVersion = latest.version();
     }
   }
 
-  /** The transaction has committed changes of users. Those do not keep it from its own rows. */
-  void excuse(@Nullable User ownUser) {
-    changedUsers = true;
-    userAsLeft = ownUser;
+  /** The transaction has committed a change. If it ended its sign-in, it may still finish. */
+  void excuse(SessionCommand.ReplaceUser change) {
+    if (!signedIn || change.name().equals(identity.user())) {
+      changedOwnUser = true;
+      userAsLeft = signedIn ? change.user() : null;
+    }
   }
 
   private void awaitNews() {

@@ -96,6 +96,37 @@ final class AdministrativeCallTest {
   }
 
   @Test
+  void aRivalsChangeCountsThoughItComesToTheSame() {
+    String raise =
+        "CALL keystone.teams() YIELD team, share CALL keystone.setTeam(team, {share: share + 1})";
+    OpenTransaction open = begin();
+    open.run(raise);
+    run(raise);
+    assertThat(open.commit()).startsWith("CONFLICT");
+  }
+
+  @Test
+  void batchesAndTheCallsAroundThemSeeEachOther() {
+    run(
+        ADD_ANA
+            + " CALL () { CALL keystone.setUser('ana', {team: 'new'}) } IN TRANSACTIONS"
+            + " CALL keystone.setTeam('new', {share: 3})");
+    assertThat(run(SHARE)).isEqualTo("[100][3][100]");
+
+    String drop = "CALL keystone.dropUser('ana') CALL () { CREATE () } IN TRANSACTIONS RETURN 1";
+    cluster.await(
+        cluster.start(
+            0,
+            root,
+            TransactionOptions.DEFAULT,
+            transaction ->
+                transaction.runAndCommit(
+                    transaction.prepare(drop),
+                    Map.of(),
+                    _ -> assertThat(cluster.catalog().user("ana")).isNull())));
+  }
+
+  @Test
   void autoCommitChangesOfOneTeamAllSucceed() {
     CompletableFuture<String> one = start(0, "CALL keystone.setTeam('root', {share: 5}) " + COUNT);
     CompletableFuture<String> other = start(1, "CALL keystone.setTeam('root', {names: 9})");
