@@ -51,7 +51,7 @@ class DoorkeeperTest {
     Catalog empty = Catalog.EMPTY;
     User user = new User(name, name, Passwords.hash(password), User.Role.ADMIN, null, null);
     return new Catalog(
-        1, 0, empty.labels(), empty.types(), empty.properties(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(user), List.of(), 0);
+        1, 0, empty.labels(), empty.types(), empty.properties(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(user), List.of(), 0, List.of());
   }
 
   private static Identity signIn(boolean exposed) {
