@@ -82,7 +82,7 @@ public final class ProxyServer implements Server, Monitored {
             settings.advertised(),
             settings.limits(),
             new Workers(planners),
- new Workers(hashers),
+            new Workers(hashers),
             !settings.listen().isLoopback());
     core.relays().setMode(settings.relays());
     for (int i = 0; i < Math.ceilDiv(loops.size(), LOOPS_PER_IO_THREAD); i++) {

@@ -45,8 +45,7 @@ public final class StatusPage implements Site {
   /** Listens under the rules of the Bolt port, and with its certificate, until the process ends. */
   public static void open(Address address, ProxyServer proxy, ProxySettings settings) {
     SslContext tls = proxy.clientTls();
-    Visitors visitors =
-        new Visitors(tls == null ? "http" : "https", !address.isLoopback());
+    Visitors visitors = new Visitors(tls == null ? "http" : "https", !address.isLoopback());
     Predicate<String> hosts =
         tls == null ? new KnownHosts(List.of(address, settings.advertised())) : _ -> true;
     StatusPage page = new StatusPage(proxy, settings, visitors);
@@ -90,7 +89,10 @@ public final class StatusPage implements Site {
             lane.loop(),
             () -> {
               visitors.requireOwnPage(request.headers());
-              return onFiber.apply(lane, visitors.signIn(request.headers(), given -> lane.signIn(given, request.abandoned()::isDone)));
+              return onFiber.apply(
+                  lane,
+                  visitors.signIn(
+                      request.headers(), given -> lane.signIn(given, request.abandoned()::isDone)));
             })
         .thenApplyAsync(Json::reply, loop)
         .exceptionallyAsync(StatusPage::refusal, loop);

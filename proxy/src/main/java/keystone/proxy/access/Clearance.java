@@ -56,6 +56,11 @@ public final class Clearance {
     return rights.isAdmin();
   }
 
+  /** Whether the user is limited to some labels or types. */
+  public boolean isLimited() {
+    return rights.labels() != null || rights.types() != null;
+  }
+
   public void checkWrites(List<Change> changes, Catalog catalog) {
     rights.checkWrites(changes, catalog);
   }

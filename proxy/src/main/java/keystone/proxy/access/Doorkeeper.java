@@ -1,10 +1,10 @@
 package keystone.proxy.access;
 
-import java.util.function.Predicate;
-import java.util.function.BooleanSupplier;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -38,7 +38,10 @@ public final class Doorkeeper {
    * @param slowly runs a test that takes long on another thread
    */
   public Identity signIn(
-      Map<String, @Nullable Object> credentials, Catalog known, Supplier<Catalog> current, Predicate<BooleanSupplier> slowly) {
+      Map<String, @Nullable Object> credentials,
+      Catalog known,
+      Supplier<Catalog> current,
+      Predicate<BooleanSupplier> slowly) {
     if (!"basic".equals(credentials.get("scheme"))
         || !(credentials.get("principal") instanceof String name)
         || !(credentials.get("credentials") instanceof String password)) {
@@ -49,7 +52,9 @@ public final class Doorkeeper {
       return Identity.of(user);
     }
     Catalog catalog = current.get();
-    return catalog.users().isEmpty() ? anonymous(catalog) : verify(name, catalog.user(name), password, slowly);
+    return catalog.users().isEmpty()
+        ? anonymous(catalog)
+        : verify(name, catalog.user(name), password, slowly);
   }
 
   private Identity anonymous(Catalog catalog) {
@@ -64,7 +69,8 @@ public final class Doorkeeper {
       String name, @Nullable User user, String password, Predicate<BooleanSupplier> slowly) {
     String stored = user == null ? Passwords.DECOY : user.passwordHash();
     String right = Passwords.fingerprint(password, stored);
-    // Absent users share the decoy, so without the name a quick refusal would tell that one is absent.
+    // Absent users share the decoy, so without the name a quick refusal would tell that one is
+    // absent.
     String wrong = Passwords.fingerprint(name, right);
     BooleanSupplier test =
         () -> {

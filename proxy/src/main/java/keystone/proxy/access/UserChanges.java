@@ -1,10 +1,10 @@
 package keystone.proxy.access;
 
-import java.util.function.UnaryOperator;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.User;
@@ -23,7 +23,8 @@ public final class UserChanges implements Users {
   private final UnaryOperator<String> hasher;
   private final AccountEdit.Holder edits;
 
-  public UserChanges(Identity actor, Clearance rights, UnaryOperator<String> hasher, AccountEdit.Holder edits) {
+  public UserChanges(
+      Identity actor, Clearance rights, UnaryOperator<String> hasher, AccountEdit.Holder edits) {
     this.actor = actor;
     this.rights = rights;
     this.hasher = hasher;

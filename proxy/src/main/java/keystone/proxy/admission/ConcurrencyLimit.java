@@ -1,7 +1,8 @@
 package keystone.proxy.admission;
 
-import java.util.Arrays;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.Arrays;
 
 /**
  * How many statements one loop runs at once.

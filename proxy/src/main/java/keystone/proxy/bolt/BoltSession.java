@@ -1,8 +1,8 @@
 package keystone.proxy.bolt;
 
-import java.util.concurrent.TimeUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;

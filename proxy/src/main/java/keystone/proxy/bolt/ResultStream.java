@@ -118,8 +118,8 @@ final class ResultStream implements RowSink {
   }
 
   /**
-   * RUN is answered only at the first row, or at the end. Python's driver waits for nothing else, and
-   * drops a later failure if the result is never read.
+   * RUN is answered only at the first row, or at the end. Python's driver waits for nothing else,
+   * and drops a later failure if the result is never read.
    */
   private void answerRun() {
     if (answeredRun) {

@@ -1,7 +1,7 @@
 package keystone.proxy.transaction;
 
-import java.util.function.Supplier;
 import java.util.List;
+import java.util.function.Supplier;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.proxy.access.AccountEdit;

@@ -1,12 +1,10 @@
 package keystone.proxy.transaction;
 
-import keystone.proxy.access.SecondLabels;
-import keystone.model.catalog.LabelMarks;
-import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -18,6 +16,7 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.User;
 import keystone.model.change.Change;
 import keystone.model.change.Premise;
@@ -27,6 +26,7 @@ import keystone.model.read.ReadSpec;
 import keystone.model.value.ValueTooLarge;
 import keystone.proxy.access.Clearance;
 import keystone.proxy.access.Identity;
+import keystone.proxy.access.SecondLabels;
 import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.admission.TransactionMeter;
 import keystone.proxy.cluster.Snapshot;
@@ -257,12 +257,15 @@ final class Attempt implements Graph {
   private boolean isIdle(LabelMarks.Mark mark) {
     requireUpToDate();
     hasRead = true;
-    return SecondLabels.isIdle(mark, scan -> lane.reads.open(view, scan, ReadInput.NONE, List.of()));
+    return SecondLabels.isIdle(
+        mark, scan -> lane.reads.open(view, scan, ReadInput.NONE, List.of()));
   }
 
   @Override
   public void requireWritesAllowed() {
-    rights.checkWrites(writes.changes(), catalog);
+    if (rights.isLimited()) {
+      rights.checkWrites(writes.changes(), catalog);
+    }
   }
 
   @Override

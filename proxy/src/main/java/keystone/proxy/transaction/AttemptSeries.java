@@ -226,7 +226,8 @@ final class AttemptSeries {
     if (writes || edits) {
       version =
           edits
-              ? new AccountCommit(lane, caller, caller.calls().edits(current().catalog())).publish(pending, lifeline)
+              ? new AccountCommit(lane, caller, caller.calls().edits(current().catalog()))
+                  .publish(pending, lifeline)
               : pending.publish();
       caller.effects().note(LastingEffects.Extent.COMMIT);
       releaseAll();

@@ -1,7 +1,5 @@
 package keystone.proxy.transaction;
 
-import keystone.proxy.cluster.StaleSnapshot;
-import keystone.proxy.access.Passwords;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -11,8 +9,10 @@ import keystone.model.catalog.User;
 import keystone.proxy.access.AccountEdit;
 import keystone.proxy.access.Audit;
 import keystone.proxy.access.Clearance;
+import keystone.proxy.access.Passwords;
 import keystone.proxy.access.TeamChanges;
 import keystone.proxy.access.UserChanges;
+import keystone.proxy.cluster.StaleSnapshot;
 import keystone.proxy.transaction.LastingEffects.Extent;
 import keystone.query.graph.ExpiryChange;
 import keystone.query.graph.Footprint;

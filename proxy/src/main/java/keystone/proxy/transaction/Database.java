@@ -1,8 +1,8 @@
 package keystone.proxy.transaction;
 
-import java.util.function.BooleanSupplier;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import keystone.model.ErrorCode;
 import keystone.proxy.access.Identity;
 import keystone.proxy.admission.TeamAccount;
@@ -14,7 +14,10 @@ public interface Database {
   /** How long a driver may use an answer of {@link #proxies}. */
   long ROUTE_TTL_SECONDS = 5;
 
-  /** Checks Bolt's credentials, blocking the calling fiber. Any thread may ask if the client has left. */
+  /**
+   * Checks Bolt's credentials, blocking the calling fiber. Any thread may ask if the client has
+   * left.
+   */
   Identity signIn(Map<String, @Nullable Object> credentials, BooleanSupplier hasLeft);
 
   /** The team that a connection's buffers count against, if any. */

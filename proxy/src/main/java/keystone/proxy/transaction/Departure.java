@@ -1,8 +1,5 @@
 package keystone.proxy.transaction;
 
-import org.jspecify.annotations.Nullable;
-import keystone.wire.directory.KnownProxy;
-import keystone.wire.Address;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -13,7 +10,10 @@ import java.util.function.BooleanSupplier;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.runtime.Fiber;
+import keystone.wire.Address;
+import keystone.wire.directory.KnownProxy;
 import keystone.wire.directory.SessionCommand;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A proxy's planned end. Bolt has no way to tell a client to go elsewhere, so the proxy leaves the

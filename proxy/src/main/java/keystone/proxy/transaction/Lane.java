@@ -1,12 +1,12 @@
 package keystone.proxy.transaction;
 
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
-import java.util.function.BooleanSupplier;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
@@ -148,7 +148,9 @@ public final class Lane implements Database {
     } finally {
       watchdog.forget(lifeline);
     }
-    return shared.hub().hasHadPeers() ? shared.routes().forDrivers(directory.latestImage().knownProxies(), loop.nowNanos()) : List.of();
+    return shared.hub().hasHadPeers()
+        ? shared.routes().forDrivers(directory.latestImage().knownProxies(), loop.nowNanos())
+        : List.of();
   }
 
   /** Has this lane notice the proxies that come and go. Any thread may call, once. */

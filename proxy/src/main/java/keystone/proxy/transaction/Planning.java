@@ -1,7 +1,7 @@
 package keystone.proxy.transaction;
 
-import keystone.proxy.waiting.Lifeline;
 import keystone.model.catalog.Catalog;
+import keystone.proxy.waiting.Lifeline;
 import keystone.proxy.waiting.Workers;
 import keystone.query.PreparedStatement;
 import keystone.query.QueryEngine;

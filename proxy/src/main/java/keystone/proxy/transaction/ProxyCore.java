@@ -74,7 +74,7 @@ public final class ProxyCore {
             new TeamLedger(home, () -> teamSettings(hub.routing().image())),
             new Roster(),
             new ProxyRoutes(),
- new Departure(boltAddress),
+            new Departure(boltAddress),
             hashers,
             new Doorkeeper(exposed),
             limits);

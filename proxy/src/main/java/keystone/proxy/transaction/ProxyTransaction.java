@@ -66,7 +66,8 @@ final class ProxyTransaction implements Transaction {
   @Override
   public PreparedStatement prepare(String text) {
     lifeline.check();
-    PreparedStatement statement = lane.shared.planning().prepare(text, lane.latestCatalog(), lifeline);
+    PreparedStatement statement =
+        lane.shared.planning().prepare(text, lane.latestCatalog(), lifeline);
     // Only now, since the log cannot tell data from names in a text that does not parse.
     this.text = text;
     return statement;

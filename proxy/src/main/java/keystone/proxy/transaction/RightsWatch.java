@@ -1,6 +1,5 @@
 package keystone.proxy.transaction;
 
-import keystone.wire.directory.SessionCommand;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.Objects;
@@ -10,6 +9,7 @@ import keystone.proxy.access.Clearance;
 import keystone.proxy.access.Identity;
 import keystone.proxy.access.Rights;
 import keystone.proxy.waiting.Lifeline;
+import keystone.wire.directory.SessionCommand;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,14 +1,14 @@
 package keystone.proxy.access;
 
-import keystone.model.catalog.User;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.BooleanSupplier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.User;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -51,7 +51,20 @@ class DoorkeeperTest {
     Catalog empty = Catalog.EMPTY;
     User user = new User(name, name, Passwords.hash(password), User.Role.ADMIN, null, null);
     return new Catalog(
-        1, 0, empty.labels(), empty.types(), empty.properties(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(user), List.of(), 0, List.of());
+        1,
+        0,
+        empty.labels(),
+        empty.types(),
+        empty.properties(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(user),
+        List.of(),
+        0,
+        List.of());
   }
 
   private static Identity signIn(boolean exposed) {

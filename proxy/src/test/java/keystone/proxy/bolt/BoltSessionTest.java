@@ -201,7 +201,8 @@ class BoltSessionTest {
 
   @Test
   void anErrorInAStatementFailsOnlyThatStatement() {
-    assertThat(client.run("break", 1L).pull(-1).briefly()).containsExactly("UnknownError", "ignored");
+    assertThat(client.run("break", 1L).pull(-1).briefly())
+        .containsExactly("UnknownError", "ignored");
     assertThat(client.add(RESET).run("echo", 1L).pull(-1).briefly()).contains("[1]");
   }
 

@@ -34,7 +34,8 @@ class ProxyRoutesTest {
 
   private List<Standing> listedAt(int seconds, Standing one, Standing other) {
     List<KnownProxy> known =
-        List.of(new KnownProxy(Address.loopback(1), one), new KnownProxy(Address.loopback(2), other));
+        List.of(
+            new KnownProxy(Address.loopback(1), one), new KnownProxy(Address.loopback(2), other));
     return routes.forDrivers(known, SECONDS.toNanos(seconds)).stream()
         .map(KnownProxy::standing)
         .toList();

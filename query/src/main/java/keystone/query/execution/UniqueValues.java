@@ -140,6 +140,10 @@ public final class UniqueValues {
                 .forEach(taken::add);
           }
         });
+    if (!taken.isEmpty()) {
+      // Either outcome would tell whether a value is in use, to one who may not write it.
+      execution.graph().requireWritesAllowed();
+    }
     EntryTable entries = new EntryTable(execution::open, execution.graph().writes());
     inBatches(released, entries::release);
     inBatches(
@@ -147,8 +151,6 @@ public final class UniqueValues {
         some -> {
           Claim refused = entries.take(some);
           if (refused != null) {
-            // The error would tell of a value in use, even to one who may not write this.
-            execution.graph().requireWritesAllowed();
             throw duplicate(refused);
           }
         });

@@ -64,7 +64,9 @@ final class SecondLabelRightsTest {
     run(MARK);
     Identity bob = writer("bob", "Device");
     for (String query : FINDING_ONE) {
-      assertThatThrownBy(() -> cluster.run(1, bob, query)).as(query).hasMessageContaining("may not");
+      assertThatThrownBy(() -> cluster.run(1, bob, query))
+          .as(query)
+          .hasMessageContaining("may not");
     }
     run("MATCH (a:Account) REMOVE a:Device");
     assertFindsDevices(bob);
@@ -75,8 +77,18 @@ final class SecondLabelRightsTest {
         .hasMessageContaining("may not");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aForbiddenWriteDoesNotTellWhetherAUniqueValueIsInUse(int id) {
+    run("CREATE CONSTRAINT FOR (d:Device) REQUIRE d.id IS UNIQUE");
+    OpenTransaction open = new OpenTransaction(cluster, 1, writer("ana", "Account"));
+    open.run("RETURN 1");
+    assertThat(open.run("CREATE (:Device {id: " + id + "})")).startsWith("FORBIDDEN");
+  }
+
   private void assertFindsDevices(Identity user) {
-    FINDING_ONE.forEach(query -> assertThat(cluster.run(1, user, query)).as(query).isEqualTo("[1]"));
+    FINDING_ONE.forEach(
+        query -> assertThat(cluster.run(1, user, query)).as(query).isEqualTo("[1]"));
   }
 
   private Identity writer(String name, String label) {

@@ -1,8 +1,7 @@
 package keystone.wire.netty;
 
-import java.util.concurrent.TimeUnit;
-import io.netty.channel.ChannelConfig;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -24,6 +23,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ObjIntConsumer;
 import keystone.wire.Address;
 import keystone.wire.Packets;
@@ -158,7 +158,8 @@ public final class Sockets {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       ChannelConfig server = context.channel().config();
-      // Without a free file handle the connection stays in the backlog, and would fail again at once.
+      // Without a free file handle the connection stays in the backlog, and would fail again at
+      // once.
       if (server.isAutoRead()) {
         LOG.warn("Cannot accept a connection: {}", cause.toString());
         server.setAutoRead(false);

@@ -24,7 +24,8 @@ class AcceptorTest {
         Sockets.listen(
             Address.loopback(0),
             List.of(loop),
-            (channel, _) -> probed.complete(channel.config().getOption(ChannelOption.SO_KEEPALIVE)));
+            (channel, _) ->
+                probed.complete(channel.config().getOption(ChannelOption.SO_KEEPALIVE)));
     CompletableFuture<Boolean> goesOn =
         CompletableFuture.supplyAsync(
             () -> {
