@@ -47,11 +47,15 @@ class ConcurrencyLimitTest {
   void itForgetsThatStatementsWereSlowByNature() {
     serve(100, limit::noteRefusal);
     serve(5, () -> {});
-    inAnOverloadItSettlesWhereStatementsAreJustOnTime();
+    assertSettlesJustOnTime();
   }
 
   @Test
   void inAnOverloadItSettlesWhereStatementsAreJustOnTime() {
+    assertSettlesJustOnTime();
+  }
+
+  private void assertSettlesJustOnTime() {
     for (int step = 0; step < 100_000; step++) {
       limit.noteRefusal();
       // Saturated: five statements a millisecond.
