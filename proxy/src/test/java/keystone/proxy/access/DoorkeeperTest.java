@@ -64,7 +64,8 @@ class DoorkeeperTest {
         List.of(user),
         List.of(),
         0,
-        List.of());
+        List.of(),
+        empty.fenceHistory());
   }
 
   private static Identity signIn(boolean exposed) {
