@@ -273,6 +273,8 @@ final class AttemptSeries {
     if (turn != null && turn.element() != element) {
       turn.close();
       turn = null;
+    } else if (turn != null) {
+      turn.noteLoss();
     }
     if (turn == null && element != Contention.NONE) {
       turn = lane.shared.contention().awaitTurn(element, lane.loop, lifeline);

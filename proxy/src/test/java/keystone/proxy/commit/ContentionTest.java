@@ -58,18 +58,32 @@ class ContentionTest {
   }
 
   @Test
-  void aBlindWriteDoesNotWaitOutASlowReplay() {
-    var _ = contention.awaitTurn(ELEMENT, loop, begin(0));
-    assertThat(setsBlindlyWithin(Duration.ofMillis(600))).isTrue();
-    assertThat(setsBlindlyWithin(Duration.ofMillis(1))).isTrue();
+  void blindWritesStandBackForOneSlowReplayEachAndForTwoInAll() {
+    Contention.Turn turn = contention.awaitTurn(ELEMENT, loop, begin(0));
+    for (int replay = 0; replay < 2; replay++) {
+      Fiber writer = setBlindly();
+      simulation.runFor(Duration.ofSeconds(3));
+      assertThat(writer.isDone()).isFalse();
+
+      Fiber.start(loop, turn::noteLoss);
+      simulation.runFor(Duration.ofMillis(1));
+      assertThat(writer.isDone()).isTrue();
+    }
+    assertThat(setBlindly().isDone()).isTrue();
   }
 
-  private boolean setsBlindlyWithin(Duration limit) {
+  @Test
+  void aBlindWriteIsNotRefusedHoweverLongAReplayTakes() {
+    var _ = contention.awaitTurn(ELEMENT, loop, begin(0));
+    Fiber writer = setBlindly();
+    simulation.runFor(Duration.ofSeconds(11));
+    assertThat(writer.isDone()).isTrue();
+  }
+
+  private Fiber setBlindly() {
     List<Change> blind = List.of(new Change.PatchVertex(BUSY, PropertyMap.EMPTY, true));
     Lifeline lifeline = begin(0);
-    Fiber writer = Fiber.start(loop, () -> contention.giveWay(blind, loop, lifeline));
-    simulation.runFor(limit);
-    return writer.isDone();
+    return Fiber.start(loop, () -> contention.giveWay(blind, loop, lifeline));
   }
 
   private Lifeline begin(long timeoutMillis) {
