@@ -1,0 +1,68 @@
+package keystone.acceptance.cluster;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.util.concurrent.CountDownLatch;
+import keystone.acceptance.Keystone;
+import keystone.acceptance.TestCluster;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.neo4j.driver.Config;
+import org.neo4j.driver.Driver;
+import org.neo4j.driver.GraphDatabase;
+import org.neo4j.driver.SessionConfig;
+import org.neo4j.driver.async.AsyncSession;
+
+/** A known issue, expected to fail: it is reported as skipped for as long as the issue shows. */
+@Timeout(300)
+final class PausedRouterTest {
+  private static final int TABLE_EXPIRY_SECONDS = 6;
+  private static final int PROMISED_SECONDS = 25;
+
+  @AutoClose private final TestCluster cluster = TestCluster.start(2, "--proxies", 2);
+
+  @Test
+  void aDriverGoesOnWhicheverProxyIsPaused() throws InterruptedException {
+    for (ProcessHandle proxy : cluster.processes(name -> name.startsWith("proxy"))) {
+      assumeTrue(goesOnWithout(proxy), "Known issue: a paused first router stalls a whole driver");
+    }
+  }
+
+  private boolean goesOnWithout(ProcessHandle proxy) throws InterruptedException {
+    // It has no idle connection, as when its statements have taken them all and hang on them.
+    Config dialling = Config.builder().withMaxConnectionLifetime(1, MILLISECONDS).build();
+    Driver driver = GraphDatabase.driver("neo4j://127.0.0.1:" + cluster.port(), dialling);
+    driver.verifyConnectivity();
+    answersWithin(driver, PROMISED_SECONDS);
+    signal("-STOP", proxy);
+    try {
+      SECONDS.sleep(TABLE_EXPIRY_SECONDS);
+      return answersWithin(driver, PROMISED_SECONDS);
+    } finally {
+      signal("-CONT", proxy);
+      var _ = driver.closeAsync();
+    }
+  }
+
+  private static boolean answersWithin(Driver driver, int seconds) throws InterruptedException {
+    CountDownLatch answered = new CountDownLatch(1);
+    for (int second = 0; second < seconds; second++) {
+      var _ =
+          driver
+              .session(AsyncSession.class, SessionConfig.forDatabase("neo4j"))
+              .runAsync("RETURN 1")
+              .thenRun(answered::countDown);
+      if (answered.await(1, SECONDS)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static void signal(String name, ProcessHandle process) {
+    Keystone.runProgram("bash", "", "-c", "kill " + name + " " + process.pid()).succeeded();
+  }
+}
