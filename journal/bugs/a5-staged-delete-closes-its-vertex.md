@@ -10,8 +10,7 @@ that kept updating its edges starved the delete for ever.
 vertex had become.
 
 **Fix.** The statement first puts the vertex in a *closure* in the catalog, which aborts the commits in flight, and is then replayed, so that
-its conditions are tested on a vertex that can no longer change. Other writers wait until the vertex is gone, and are replayed. Only deleting
-one of its edges passes, or two closed neighbours would wait for each other. An import of its label waits too. The label's fence around the
+its conditions are tested on a vertex that can no longer change. Other writers wait until the vertex is gone, and are replayed. An import of its label waits too. The label's fence around the
 last stage is gone.
 
 A closure outlives its session. A proxy that takes one over gives it a new ticket, which aborts any listing still on its way, and only then
@@ -20,7 +19,11 @@ reads the list to decide between finishing and opening. The closure holds the la
 A delete that an earlier release had listed gets its closure from the first proxy that starts, within half a second. A write in that moment
 still behaves as before.
 
-**Cost.** Writes to the vertex wait for the whole delete, and fail as retryable after 20 s. The statement runs twice, and each closure
+At first anyone could still delete one of its edges, so that two closed neighbours would not wait for each other. Independent testing of the
+fix (a model) showed that a statement which summed the edges and deleted the vertex, and a later refund of one edge, then both paid it out.
+Now only the stages themselves pass. A statement that would list a vertex waits for any listed neighbour, before it has anything to lose.
+
+**Cost.** Writes to the vertex, and so deletes of its neighbours, wait for the whole delete, and fail as retryable after 20 s. The statement runs twice, and each closure
 replays the writes in flight once. If another proxy takes over from one that stood still for several seconds, the first one's client is told
 that the delete has begun, where it used to get too low a count. Not measured.
 

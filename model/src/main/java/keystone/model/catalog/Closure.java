@@ -9,8 +9,8 @@ import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 
 /**
- * Vertices that are being deleted, and that nobody else may write but to delete their edges (I3).
- * Unlike a fence it outlives its session, since the delete may already have been committed.
+ * Vertices that are being deleted, and that no other statement may write (I3). Unlike a fence it
+ * outlives its session, since the delete may already have been committed.
  *
  * @param ticket random, and new whenever the work changes hands
  * @param worker the session that does the work, or {@link #NO_WORKER}

@@ -62,9 +62,18 @@ public final class StagedDelete {
     }
   }
 
-  /** Lists the vertex. Writing it too makes the transaction wait for another's closure. */
+  /**
+   * Lists the vertex. Writing it too makes the transaction wait for another's closure. So it does
+   * for a listed neighbour's, whose statement has already decided on the edges between them.
+   */
   public void begin(Graph graph) {
-    new DeleteList(graph).add(vertex);
+    DeleteList list = new DeleteList(graph);
+    for (VertexId listed : list.vertices()) {
+      if (isJoinedTo(listed, graph)) {
+        graph.writes().patchVertex(listed, PropertyMap.EMPTY);
+      }
+    }
+    list.add(vertex);
     graph.writes().patchVertex(vertex, PropertyMap.EMPTY);
   }
 
@@ -89,6 +98,18 @@ public final class StagedDelete {
     } while (!batch.last());
     transactor.submit(new SessionCommand.OpenVertices(ticket, List.of(Closure.digestOf(vertex))));
     return edges;
+  }
+
+  private boolean isJoinedTo(VertexId other, Graph graph) {
+    ReadInput pair = new ReadInput(VertexColumn.of(vertex), null, VertexColumn.of(other));
+    try (Read read = graph.open(edgesIn(IdRange.ALL, 1), pair)) {
+      for (Rows rows = read.next(); rows != null; rows = read.next()) {
+        if (rows.size() > 0) {
+          return true;
+        }
+      }
+      return false;
+    }
   }
 
   private Batch deleteBatch(Graph graph, long ticket, IdRange ids, int most) {

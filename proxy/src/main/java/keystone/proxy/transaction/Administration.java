@@ -10,6 +10,7 @@ import java.util.function.Function;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Closure;
 import keystone.model.catalog.CommonValue;
 import keystone.model.change.Change;
 import keystone.model.read.ReadInput;
@@ -251,7 +252,8 @@ public final class Administration implements Transactor, AutoCloseable {
         T result = work.apply(attempt);
         List<Change> changes = attempt.writes().changes();
         if (!changes.isEmpty()) {
-          new Fences(attempt.writes(), changes, ticket).pass(snapshot.catalog(), lane, lifeline);
+          new Fences(attempt.writes(), changes, ticket, ticket != Closure.NO_TICKET)
+              .pass(snapshot.catalog(), lane, lifeline);
           lane.committer.commit(
               snapshot,
               Committer.byPartition(changes, snapshot.partitionCount(), lifeline),

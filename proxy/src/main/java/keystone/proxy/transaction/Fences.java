@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param changes those of the writes
  * @param ticket that of the writer's own closure
+ * @param isStage whether the writes are a stage of a delete that has already been committed
  */
-record Fences(WriteSet writes, List<Change> changes, long ticket) {
+record Fences(WriteSet writes, List<Change> changes, long ticket, boolean isStage) {
   private static final long POLL_NANOS = MILLISECONDS.toNanos(10);
   private static final String CLOSED =
       "A label or type that the transaction writes is closed by an import or a schema change";
@@ -66,11 +67,13 @@ record Fences(WriteSet writes, List<Change> changes, long ticket) {
     return null;
   }
 
-  /** Anyone may delete an edge, or two neighbours that are both closed would wait for ever. */
+  /**
+   * A stage may delete an edge to another closed vertex, whose own delete then waits for this one.
+   */
   private boolean touches(Closure closure) {
     return changes.stream()
-        .anyMatch(
-            change -> !(change instanceof Change.DeleteEdge) && closure.closes(change.vertex()));
+        .anyMatch(change ->
+            !(isStage && change instanceof Change.DeleteEdge) && closure.closes(change.vertex()));
   }
 
   static void requireStanding(Catalog.Fence fence, Catalog catalog) {

@@ -117,7 +117,7 @@ final class VertexDeletes {
   void pass(Attempt attempt, List<Change> changes) {
     mayBeListed = false;
     Catalog planned = attempt.snapshot().catalog();
-    Fences fences = new Fences(attempt.writes(), changes, ticket);
+    Fences fences = new Fences(attempt.writes(), changes, ticket, false);
     if (fences.obstacleIn(planned) != null) {
       attempt.requireUpToDate();
       // Nobody waits with vertices closed, nor holds back the flushes that the other needs.

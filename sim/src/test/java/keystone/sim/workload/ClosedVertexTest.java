@@ -94,6 +94,29 @@ final class ClosedVertexTest {
   }
 
   @Test
+  void anEdgeThatTheDeleteHasDecidedOnIsNotDeletedByAnother() {
+    CompletableFuture<String> delete = startDelete();
+    assertThat(
+            cluster.run(
+                1,
+                SHOP
+                    + "MATCH (s)<-[e]-() WITH e ORDER BY id(e) DESC LIMIT 1 DELETE e RETURN count(*)"))
+        .isEqualTo("[0]");
+    cluster.await(delete);
+  }
+
+  @Test
+  void ofTwoNeighboursOnlyOneSeesTheEdgeBetweenThem() {
+    addShop(2);
+    cluster.run(0, SHOP + "MATCH (t:Shop {id: 2}) CREATE (s)-[:OWES]->(t)");
+    String settle =
+        "MATCH (s:Shop {id: %d}) WITH s, COUNT { (s)-[:OWES]-() } AS debts DETACH DELETE s RETURN debts";
+    List<CompletableFuture<String>> deletes =
+        List.of(start(0, settle.formatted(1)), start(1, settle.formatted(2)));
+    assertThat(deletes.stream().map(cluster::await)).containsExactlyInAnyOrder("[1]", "[0]");
+  }
+
+  @Test
   void theClosureOutlivesItsProxy() {
     var _ = startDelete();
     cluster.killProxy(0);
