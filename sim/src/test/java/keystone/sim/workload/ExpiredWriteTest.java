@@ -40,9 +40,13 @@ final class ExpiredWriteTest {
         "MATCH (b:A {id: 2}) CREATE (a:A)-[e:T {ts: 1}]->(b) SET a.id = 3 WITH a, e DELETE a"
       })
   void itCannotComeBackOnceAnEndIsDeleted(String deletion) {
-    assertThatThrownBy(() -> cluster.run(0, deletion + " WITH e SET e.ts = 200"))
+    assertThatThrownBy(() -> cluster.run(0, deletion + " WITH e SET e.ts = e.ts + 200"))
         .hasMessageContaining("has been deleted");
     assertThat(cluster.run(1, STATE)).isEqualTo("[1, 2]");
+
+    // Setting a property of a deleted edge does nothing.
+    cluster.run(0, deletion + " WITH e SET e.ts = 200");
+    assertThat(cluster.run(1, STATE)).isEqualTo(deletion.startsWith(EXPIRE) ? "[0, 1]" : "[1, 2]");
   }
 
   @Test
