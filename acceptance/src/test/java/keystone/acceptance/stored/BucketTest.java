@@ -121,6 +121,7 @@ final class BucketTest {
       Path log = original.folder().resolve("logs/storage-" + i + ".log");
       await(() -> Files.readString(log).contains("an operator has handed"));
     }
+    started.add(Keystone.start("proxy", "--listen", unusedAddress(), directory));
     await(() -> Keystone.run("status", directory).exitCode() == 0);
     assertThat(original.status().path("serving").asBoolean()).isFalse();
   }
