@@ -137,7 +137,7 @@ class OutlierTest {
       cluster.run(0, "MATCH (a:Account {id: 1}) SET a.flagged = true");
       cluster.setCommonValue("flags", false);
     });
-    assertThat(fetchedBy(FLAGS, "[7, 600, 600]")).isEqualTo(600);
+    assertThat(fetchedBeforeAnyBuild(FLAGS, "[7, 600, 600]")).isEqualTo(600);
     learn(FLAGS);
     assertThat(fetchedBy(FLAGS, "[7, 600, 600]")).isEqualTo(7);
   }
@@ -149,7 +149,7 @@ class OutlierTest {
       cluster.run(0, "MATCH (a:Account {id: 1}) SET a.flagged = true");
       cluster.floodOutlierLog();
     });
-    assertThat(fetchedBy(FLAGS, "[7, 600, 600]")).isEqualTo(600);
+    assertThat(fetchedBeforeAnyBuild(FLAGS, "[7, 600, 600]")).isEqualTo(600);
     learn(FLAGS);
     assertThat(fetchedBy(FLAGS, "[7, 600, 600]")).isEqualTo(7);
   }
@@ -159,6 +159,24 @@ class OutlierTest {
       cluster.run(1, query);
       cluster.simulation.runFor(Duration.ofMillis(800));
     }
+  }
+
+  /** A build may begin at any moment, and rightly end before the query fetches, unless held up. */
+  private long fetchedBeforeAnyBuild(String query, String answer) {
+    letScansPass(false);
+    long fetched = fetchedBy(query, answer);
+    letScansPass(true);
+    return fetched;
+  }
+
+  private void letScansPass(boolean pass) {
+    cluster
+        .simulation
+        .network()
+        .setTap((_, _, message) -> {
+          cluster.messages.add(message);
+          return pass || !(message instanceof Read read && read.spec() instanceof ReadSpec.Scan);
+        });
   }
 
   /** Checks a query's answer on proxy 1, and returns how many vertices it fetched. */
