@@ -23,7 +23,7 @@ list's first file, and export never asked what import can read.
   import scans for all. Keys go through the same inference and the same check of families as properties.
 - A followed type skips blank cells, and a decimal stays exact until its column's type is known.
 - `RepeatedHeaders` compares trimmed cells. It stops at a header in another order, which used to misalign every row after it. A lone heading
-  is a header only among values that are not words, and otherwise the import stops.
+  is a header only among numbers, dates or e-mail addresses, and otherwise the import stops.
 - Every file's titles are skipped. Since what was skipped may be rows, a file in which no header follows is refused.
 - `--from` guesses nothing, and takes rows of up to 32 million characters. Export reads each heading back with import's parser, and fails on a
   row or header that import would refuse.
@@ -32,6 +32,10 @@ list's first file, and export never asked what import can read.
 type. Scanning behind the fence would block writers for the whole scan, so the scan comes first, and only properties that had no value are
 asked about again. The proposal to stop at every repeated one-column header would have refused two joined lists of addresses, where
 `email` is plainly no address.
+
+**What the first fix got wrong.** Independent testing (a model) found three faults in it. It called a value a word only if that was all letters,
+so the login `user` was dropped from between `bob1` and `ann.lee`, which the release before had loaded. A later file's title still became a
+vertex if the first file was only a header. And one stored `[]` counted as a list of texts, so a column of integer lists was refused.
 
 **What is left.** A row of several columns that equals its header is still taken for one outside an export. Rows that take their label from a
 `:LABEL` column are not compared with stored types.

@@ -51,6 +51,16 @@ class GuessesTest extends ImportFixture {
   }
 
   @Test
+  void aStoredEmptyListHasNoTypeOfItems() throws IOException {
+    reading = ReadOptions.EXPORT;
+    graphOf("id:ID,l:long[]\na,1;2\nb,\"\"\n");
+    assertThat(cluster.graph()).contains("A(id='b'){l=[]}");
+    reading = new ReadOptions(UTF_8, null, false, Set.of(), 0, false);
+    add("id,l\nc,3;4\n");
+    assertThat(cluster.graph()).contains("A(id='c'){l=[3, 4]}");
+  }
+
+  @Test
   void aQuotedEmptyCellIsNoValueInALaterImportEither() throws IOException {
     graphOf("id,email,tags:string[]\n1,a,b\n");
     add("id,email,tags\n\"2\",\"\",\"\"\n");
@@ -81,6 +91,9 @@ class GuessesTest extends ImportFixture {
   @Test
   void aLineThatMayBeAHeaderOrARowStopsTheImport() throws IOException {
     assertRefusalOf("word\nyes\nword\nno\n").contains("line 3", "cannot tell");
+    assertRefusalOf("user\nbob1\nuser\nann.lee\n").contains("line 3", "cannot tell");
+    assertRefusalOf("sku1\nsku0\nsku1\n").contains("line 3", "cannot tell");
+    assertRefusalOf("a@b\nc@d\na@b\n").contains("line 3", "cannot tell");
     assertRefusalOf("id,name\na,Ana\nname,id\nBo,b\n").contains("line 3", "another order");
     assertThat(graphOf("id,name\nid,Ana\nname,\n")).hasSize(2);
   }
@@ -92,6 +105,8 @@ class GuessesTest extends ImportFixture {
     nodes("A=" + first + "," + file("bare.csv", "b,1\nc,2\n"));
     assertRefusal().contains("bare.csv: cannot tell");
 
+    nodes("A=" + file("h.csv", "Title\nid,name\n") + "," + file("p.csv", "Report,May\nb,Bo\n"));
+    assertRefusal().contains("p.csv: cannot tell");
     String titled = file("b.csv", "Year,2026\nid,name\nb,Bo\n");
     nodes("A=" + first + "," + titled + "," + file("c.csv", "id,name\nc,Cy\n"));
     load();

@@ -73,7 +73,8 @@ final class StoredTypes {
   private static void noteValues(Rows rows, int column, Set<ColumnType> types) {
     for (int row = 0; row < rows.size(); row++) {
       Object value = rows.property(column).get(row);
-      if (value != null) {
+      // An empty list fits any type of items.
+      if (value != null && !value.equals(List.of())) {
         types.add(SeenTypes.typeOf(value));
       }
     }

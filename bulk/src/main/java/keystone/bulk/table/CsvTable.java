@@ -48,9 +48,7 @@ final class CsvTable implements Table {
       if (isPlainlyHeader(row)) {
         return true;
       }
-      if (row.isEmpty()
-          || alone
-          || (!titled && (hasField(header, ID_COLUMN) || hasField(row, NUMBER)))) {
+      if (row.isEmpty() || (!titled && (alone || hasField(header, ID_COLUMN) || hasField(row, NUMBER)))) {
         return false;
       }
       throw new BulkException(

@@ -12,7 +12,9 @@ import keystone.bulk.cell.Cell;
  * are held back for as long as all of them are headings.
  */
 final class RepeatedHeaders {
-  private static final Pattern WORDS = Pattern.compile("[\\p{L}\\p{M}_ '-]+");
+  /** A number, a date or an address. */
+  private static final Pattern NO_NAME = Pattern.compile("\\P{L}*|.*@.*");
+
 
   private final String file;
   private final CsvTable.Format format;
@@ -30,7 +32,8 @@ final class RepeatedHeaders {
     this.format = format;
     this.problems = problems;
     headings = format.header().stream().filter(name -> !name.isBlank()).toList();
-    isOneWord = headings.size() == 1 && WORDS.matcher(headings.getFirst()).matches();
+    isOneWord = headings.size() == 1 && !headings.getFirst().contains(":");
+    hasWords = isOneWord && NO_NAME.matcher(headings.getFirst()).matches();
   }
 
   void beginRow() {
@@ -48,7 +51,7 @@ final class RepeatedHeaders {
       return true;
     }
     if (isOneWord && !hasWords) {
-      hasWords = WORDS.matcher(cell.trimmed()).matches();
+      hasWords = !NO_NAME.matcher(cell.trimmed()).matches();
       hasOthers = true;
     }
     release(parser);
