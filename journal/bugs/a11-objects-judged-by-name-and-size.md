@@ -31,6 +31,9 @@ gap after it, and eight zeros are a valid empty page, so a zeroed page would hav
 leaves. Comparing only footers with the bucket, to spare fetching old copies again, was dropped: two histories that differ in one value can
 have the same footer.
 
+Independent testing (a model) found a gap in the first fix: a renamed backup that was damaged was passed over in silence, and an older one
+restored. Since its age cannot be read, the operator must now name the backup.
+
 **What is left.** A page of under 128 bytes, or one beside the gap at a slab's end, passes if exactly its bytes are zeroed. An old backup
 with a corrupt object is now refused whole, where it used to restore with one partition unreadable.
 

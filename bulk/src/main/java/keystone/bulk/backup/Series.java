@@ -84,6 +84,13 @@ record Series(
       throw new BulkException(
           path + " holds backups of several copies of one cluster. Name the one to use.");
     }
+    List<Path> read = series.entries.stream().map(Entry::file).toList();
+    for (Path file : backups) {
+      if (backups.size() > 1 && !BackupFolder.isNumbered(file) && !read.contains(file)) {
+        throw new BulkException(
+            file + " cannot be read, and may be the latest backup. Name the one to use.");
+      }
+    }
     return series.latest(backups.getLast());
   }
 

@@ -102,6 +102,17 @@ final class BackupSeriesTest {
   }
 
   @Test
+  void aDamagedBackupIsNotPassedOverUnderAnotherName() throws IOException {
+    addUnvetted(segment("a", "first"));
+    Path kept = Files.move(addUnvetted(segment("b", "second")), folder.resolve("kept.backup"));
+    byte[] bytes = Files.readAllBytes(kept);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(kept, bytes);
+
+    assertThatThrownBy(() -> check(folder)).hasMessageContaining("kept.backup cannot be read");
+  }
+
+  @Test
   void aSiblingOfTheSameTenureIsRefusedAndRemovesNothing() throws IOException {
     Path first = backUp(segment("a", "first")).file();
     office = 2;
