@@ -113,11 +113,26 @@ public final class ClusterImportTarget implements ImportTarget {
 
   @Override
   public void scan(ReadSpec scan, Consumer<Rows> sink) {
+    try {
+      scan(scan, partitionCount, sink);
+    } catch (KeystoneException e) {
+      if (e.code() != ErrorCode.UNAVAILABLE) {
+        throw e;
+      }
+      // A slow bucket may outlast a read's patience if every node fetches at once.
+      scan(scan, 1, sink);
+    }
+  }
+
+  private void scan(ReadSpec scan, int partitionsAtOnce, Consumer<Rows> sink) {
     session.run(cluster ->
         cluster.readPinned(pinned -> {
-          try (Read read = pinned.reader().open(scan, ReadInput.NONE)) {
-            for (Rows rows = read.next(); rows != null; rows = read.next()) {
-              sink.accept(rows);
+          for (int from = 0; from < partitionCount; from += partitionsAtOnce) {
+            Administration.Reader reader = pinned.ofPartitions(from, from + partitionsAtOnce);
+            try (Read read = reader.open(scan, ReadInput.NONE)) {
+              for (Rows rows = read.next(); rows != null; rows = read.next()) {
+                sink.accept(rows);
+              }
             }
           }
           return true;
