@@ -15,11 +15,13 @@ that falls short of a limit makes a scan fetch four times as many candidates, fo
 cutoff. An import's many workers can still crowd a disk together, so its check falls back to a pinned read, which waits overload out.
 
 **What was tried.** The first fix gave each round a window of 256. Its test passed, but the real hop was still refused 7 times in 10, presumably because
-one hop is several requests at once, hedges included, and those meet on one loop. Ending a round at a count of reads would have missed the steps that want thousands of pages at once, such as those of an
+one hop is several requests at once, hedges included, and those meet on one loop. With the shared window it was still refused once in 10, on a busy machine. A trace showed 27 requests of one
+hop in flight, 18 of them hedges, which filled both the disk's queue and the room for fetched bytes. So each hedge that a read sent before its first
+refusal now lets it ask once more. Ending a round at a count of reads would have missed the steps that want thousands of pages at once, such as those of an
 index or a long list, and would have added rounds. Pinning every one of the import's checks would have cost a command in the directory's log for
 each.
 
-**Cost.** A wide round of requests to a distant store takes several round trips. A limit may fetch up to four times what it needs. Not
+**Cost.** A wide round of requests to a distant store takes several round trips. Under a real overload, a read that was hedged is shed some tenths of a second later. A limit may fetch up to four times what it needs. Not
 measured.
 
-**Tests.** `ColdRoundsTest`.
+**Tests.** `ColdRoundsTest` and `ReadRouterTest`.

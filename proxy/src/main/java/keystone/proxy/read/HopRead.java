@@ -48,6 +48,14 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
   private int postponed;
   private boolean closed;
 
+  /**
+   * A read's own hedges can crowd a cold node. So each that it sent before it met an overload lets
+   * it ask once more, where another read would be shed.
+   */
+  private int spareAsks;
+
+  private boolean metOverload;
+
   /** The next chunk is asked for only when this one is taken, which is the back-pressure. */
   private record Chunk(Rows rows, long chargedBytes, @Nullable Part rest) {}
 
@@ -288,7 +296,10 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
 
   /** A long read asks afresh in a while. Its patience ends a wait that gets nowhere. */
   private void waitOrFail(int[] targets, byte[] within, Reason reason) {
-    if (!view.waitsOut(reason)) {
+    metOverload |= reason == Reason.OVERLOADED;
+    if (reason == Reason.OVERLOADED && spareAsks > 0) {
+      spareAsks--;
+    } else if (!view.waitsOut(reason)) {
       fail(giveUp(reason));
       return;
     }
@@ -314,6 +325,7 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
     for (Share share : shares) {
       byte[] start = share.targets[0] == firstTarget ? within : Part.FROM_THE_START;
       Part part = new Part(this, share, start, failedNodes, parent, patienceNanos);
+      spareAsks += parent == null || metOverload ? 0 : 1;
       part.early = parent == null ? !view.hasVersion() : parent.early;
       send(part);
     }

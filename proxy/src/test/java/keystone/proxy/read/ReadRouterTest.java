@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import keystone.wire.storage.ReadReply;
 import keystone.directory.client.ReadVersion;
 import keystone.model.catalog.Catalog;
 import keystone.model.column.VertexColumn;
@@ -259,6 +260,22 @@ class ReadRouterTest {
   }
 
   @Test
+  void aReadThatItsOwnHedgesMayHaveCrowdedOutAsksAgain() {
+    Cluster cluster = overloadedBesideAPausedNode();
+    cluster.simulation.schedule(
+        MILLISECONDS.toNanos(80), () -> cluster.replicas.get(1).refuses = _ -> false);
+    cluster.readAndCheck(30);
+  }
+
+  @Test
+  void aLastingOverloadStillShedsAReadThatWasHedged() {
+    Cluster cluster = overloadedBesideAPausedNode();
+    long startNanos = cluster.simulation.nowNanos();
+    assertThatThrownBy(() -> cluster.readAndCheck(30)).hasMessageContaining("answer in time");
+    assertThat(cluster.simulation.nowNanos() - startNanos).isLessThan(MILLISECONDS.toNanos(1000));
+  }
+
+  @Test
   void aLostRequestIsGivenUpOnceItsOwnNodeRefusesTheRepeat() {
     Cluster cluster = new Cluster(1, 3);
     cluster.replicas.forEach(replica -> replica.refuses = _ -> true);
@@ -278,6 +295,17 @@ class ReadRouterTest {
     Cluster cluster = new Cluster(1, 3);
     cluster.replicas.forEach(replica -> replica.refuses = key -> key == 2);
     assertThatThrownBy(() -> cluster.readAndCheck(4)).hasCauseInstanceOf(StaleSnapshot.class);
+  }
+
+  private static Cluster overloadedBesideAPausedNode() {
+    Cluster cluster = new Cluster(1, 3);
+    cluster.keysOfFirstNodeWhenCold();
+    cluster.replicas.get(0).process.pause();
+    ScriptedReplica crowded = cluster.replicas.get(1);
+    crowded.delayNanos = MILLISECONDS.toNanos(30);
+    crowded.reason = ReadReply.Reason.OVERLOADED;
+    crowded.refuses = _ -> true;
+    return cluster;
   }
 
   private static final class Cluster {

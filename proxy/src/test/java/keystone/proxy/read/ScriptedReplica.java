@@ -29,6 +29,7 @@ final class ScriptedReplica implements Receiver {
 
   final SimProcess process;
   IntPredicate refuses = _ -> false;
+  ReadReply.Reason reason = ReadReply.Reason.WRONG_COPY;
   long delayNanos;
   LongPredicate isDelayed = _ -> true;
   boolean resident = true;
@@ -73,7 +74,7 @@ final class ScriptedReplica implements Receiver {
       long key = read.input().vertices().key(target);
       askedKeys.add(key);
       if (refuses.test((int) key)) {
-        refused.add(new ReadReply.Refusal(target, ReadReply.Reason.WRONG_COPY));
+        refused.add(new ReadReply.Refusal(target, reason));
         continue;
       }
       TransactionId writer = new TransactionId(SESSION, key);
