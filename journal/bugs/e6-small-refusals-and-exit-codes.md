@@ -15,6 +15,9 @@
 **What was wrongly guessed.** At first `up --partitions` with another number than the cluster has also became a bad flag. An existing test
 expects 1 there, and rightly, since the same command line is good for another folder.
 
+Waiting for its turn was not enough for the second import. It then read the first one's values to learn their types, and over a bucket of 1 MB/s
+no node answered within 20 s. Such a scan now starts again, one partition at a time. No test in the repository covers that.
+
 **What is left.** A `--type` that names no type or no column is found only once the files are read, and exits with 1.
 
 **Cost.** None known; not measured.
