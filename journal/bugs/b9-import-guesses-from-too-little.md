@@ -33,9 +33,10 @@ type. Scanning behind the fence would block writers for the whole scan, so the s
 asked about again. The proposal to stop at every repeated one-column header would have refused two joined lists of addresses, where
 `email` is plainly no address.
 
-**What the first fix got wrong.** Independent testing (a model) found three faults in it. It called a value a word only if that was all letters,
+**What the first fix got wrong.** Independent testing (a model) found four faults in it. It called a value a word only if that was all letters,
 so the login `user` was dropped from between `bob1` and `ann.lee`, which the release before had loaded. A later file's title still became a
 vertex if the first file was only a header. And one stored `[]` counted as a list of texts, so a column of integer lists was refused.
+Rows that took their label from a `:LABEL` column were compared with the vertices that have no label.
 
 **What is left.** A row of several columns that equals its header is still taken for one outside an export. Rows that take their label from a
 `:LABEL` column are not compared with stored types.

@@ -61,6 +61,15 @@ class GuessesTest extends ImportFixture {
   }
 
   @Test
+  void rowsWithLabelsOfTheirOwnAreNotHeldToVerticesWithNone() throws IOException {
+    nodes(file("bare.csv", ":ID,id:long,code:long\na,1,1\n"));
+    load();
+    nodes(file("b.csv", "id:ID,code,:LABEL\nx,y,B\n"));
+    load();
+    assertThat(cluster.graph()).contains("B(id='x'){code='y'}");
+  }
+
+  @Test
   void aQuotedEmptyCellIsNoValueInALaterImportEither() throws IOException {
     graphOf("id,email,tags:string[]\n1,a,b\n");
     add("id,email,tags\n\"2\",\"\",\"\"\n");

@@ -119,7 +119,7 @@ public final class Mapping {
     if (id != null) {
       boolean declared = declaredIdType(id) != null;
       SeenTypes seen =
-          declared || key == null
+          declared || key == null || label.isEmpty()
               ? new SeenTypes(id.heading(), id.name())
               : columns.keyTypes(label, key, id);
       idColumn = new IdColumn(id.index(), spaceOf(header, id, label, seen), declared);
