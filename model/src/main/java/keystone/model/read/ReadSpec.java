@@ -165,6 +165,15 @@ public sealed interface ReadSpec {
     }
   }
 
+  /** How many items the lists in its filters have. */
+  default long comparedItems() {
+    long items = 0;
+    for (Filter filter : filters()) {
+      items += filter.operand() instanceof List<?> list ? list.size() : 0;
+    }
+    return items;
+  }
+
   /** Whether its targets are partitions, not the rows of an input. */
   default boolean isScan() {
     return this instanceof Scan || this instanceof EdgeScan;

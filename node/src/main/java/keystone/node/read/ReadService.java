@@ -10,7 +10,6 @@ import keystone.model.VertexHash;
 import keystone.model.column.VertexColumn;
 import keystone.model.io.ByteReader;
 import keystone.model.io.FormatException;
-import keystone.model.read.Filter;
 import keystone.model.read.Rows;
 import keystone.node.replica.NodeParts;
 import keystone.node.replica.Replica;
@@ -123,10 +122,11 @@ public final class ReadService implements Receiver {
       return;
     }
     Read read = Read.read(body);
+    long boxedBytes = read.spec().comparedItems() * BOXED_ITEM_BYTES;
     int requestBytes =
         // Within half of the room, so that one with a long list still gets to wait beside others.
         Math.max(
-            encodedBytes, (int) Math.min(maxRequestBytes / 2, encodedBytes + boxedBytes(read)));
+            encodedBytes, (int) Math.min(maxRequestBytes / 2, encodedBytes + boxedBytes));
     long nowNanos = loop.nowNanos();
     TeamTurns.Account team = turns.account(read.team(), nowNanos);
     Waiting job =
@@ -296,14 +296,6 @@ public final class ReadService implements Receiver {
       }
     }
     return copies;
-  }
-
-  private static long boxedBytes(Read read) {
-    long items = 0;
-    for (Filter filter : read.spec().filters()) {
-      items += filter.operand() instanceof List<?> list ? list.size() : 0;
-    }
-    return items * BOXED_ITEM_BYTES;
   }
 
   private void shed(Peer from, Waiting job) {

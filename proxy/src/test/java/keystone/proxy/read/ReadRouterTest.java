@@ -13,6 +13,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import keystone.model.read.Comparison;
+import keystone.model.read.Filter;
+import keystone.model.value.IntegerRange;
 import keystone.wire.storage.ReadReply;
 import keystone.directory.client.ReadVersion;
 import keystone.model.catalog.Catalog;
@@ -276,6 +279,18 @@ class ReadRouterTest {
   }
 
   @Test
+  void aReadWithAVeryLongListIsRepeatedOnlyAfterSeconds() {
+    Cluster cluster = new Cluster(1, 3);
+    cluster.keysOfFirstNodeWhenCold();
+    List<Filter> in = List.of(new Filter(0, Comparison.IN, new IntegerRange(0, 1, 100_000)));
+    cluster.spec =
+        new ReadSpec.Expand(
+            true, false, new int[0], ReadSpec.ANY_LABEL, in, null, null, Limit.NONE, FAR_ENDS);
+    cluster.replicas.get(0).process.pause();
+    assertThat(cluster.readAndCheck(4)).isBetween(Duration.ofSeconds(10), Duration.ofSeconds(12));
+  }
+
+  @Test
   void aLostRequestIsGivenUpOnceItsOwnNodeRefusesTheRepeat() {
     Cluster cluster = new Cluster(1, 3);
     cluster.replicas.forEach(replica -> replica.refuses = _ -> true);
@@ -313,6 +328,7 @@ class ReadRouterTest {
     final Simulation simulation;
     final List<ScriptedReplica> replicas = new ArrayList<>();
     final ReadRouter router;
+    ReadSpec spec = EXPAND;
     int coldReads;
     Duration slowest = Duration.ZERO;
     private final SimProcess proxy;
@@ -395,7 +411,7 @@ class ReadRouterTest {
       view.chargeRepliesTo(memory);
       List<Long> ends = new ArrayList<>();
       long startNanos = simulation.nowNanos();
-      try (Read read = router.open(view, EXPAND, ReadInput.of(vertices), List.of())) {
+      try (Read read = router.open(view, spec, ReadInput.of(vertices), List.of())) {
         for (Rows rows = read.next(); rows != null; rows = read.next()) {
           for (int group = 0; group < rows.groupCount(); group++) {
             for (int row = rows.start(group); row < rows.end(group); row++) {
