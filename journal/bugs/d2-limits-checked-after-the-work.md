@@ -17,8 +17,14 @@ that of a dropped index which another partition still offers, or an inline one t
 catalog does, and a new index on an unused label now rewrites no manifest at all. Filtering by large operands in the proxy was not built. It
 would turn an index lookup into a scan of the label, and the limit still admits 2.7 million numbers.
 
+Independent testing (a model) then showed that lists just under the limit still stall a cluster. With eight of 2.6 million numbers at once on
+three shared cores, seven failed and another client's lookup waited 27 s. Decoding such a list makes a node late, and the read was then sent to
+the others too. A read with 100,000 items or more is now repeated only after 10 s (`ReadRouterTest`), which is also what a paused node costs it.
+In one run of the same trial, one statement failed and the lookup waited 12 s.
+
 **What is left.**
 
+- A node decodes and hashes a read's list on its loop without yielding, so several very long lists at once still delay others by seconds.
 - Hundreds of indexes on one label that a segment does have still give it a file each, and manifests are not counted in `--memory`.
 - A Parquet column in `DELTA_BYTE_ARRAY`, or one of plain values whose sizes are very uneven, can still decode to more than its estimate.
 - A node does not count what a stored or written list of millions of short items takes once decoded. The row's limit of 16 MiB bounds each.

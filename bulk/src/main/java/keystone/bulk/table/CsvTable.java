@@ -48,7 +48,8 @@ final class CsvTable implements Table {
       if (isPlainlyHeader(row)) {
         return true;
       }
-      if (row.isEmpty() || (!titled && (alone || hasField(header, ID_COLUMN) || hasField(row, NUMBER)))) {
+      if (row.isEmpty()
+          || (!titled && (alone || hasField(header, ID_COLUMN) || hasField(row, NUMBER)))) {
         return false;
       }
       throw new BulkException(

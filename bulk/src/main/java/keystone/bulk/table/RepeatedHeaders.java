@@ -15,7 +15,6 @@ final class RepeatedHeaders {
   /** A number, a date or an address. */
   private static final Pattern NO_NAME = Pattern.compile("\\P{L}*|.*@.*");
 
-
   private final String file;
   private final CsvTable.Format format;
   private final Problems problems;

@@ -125,8 +125,7 @@ public final class ReadService implements Receiver {
     long boxedBytes = read.spec().comparedItems() * BOXED_ITEM_BYTES;
     int requestBytes =
         // Within half of the room, so that one with a long list still gets to wait beside others.
-        Math.max(
-            encodedBytes, (int) Math.min(maxRequestBytes / 2, encodedBytes + boxedBytes));
+        Math.max(encodedBytes, (int) Math.min(maxRequestBytes / 2, encodedBytes + boxedBytes));
     long nowNanos = loop.nowNanos();
     TeamTurns.Account team = turns.account(read.team(), nowNanos);
     Waiting job =
