@@ -15,6 +15,6 @@ its premises are checked against everything after its own snapshot.
 
 **Cost.** One more run of a statement in that race. Not measured.
 
-**Tests.** `LateHandOffTest` gives a simulated proxy a second thread that hears late, and broken rule T7i removes the check. It failed before
+**Tests.** `LateHandOffTest` gives a simulated proxy a second thread that hears late, and broken rule T7v removes the check. It failed before
 the fix. Its first version passed without the fix: a keep-alive tick had come between the refresh and the admission, and the proxy offers no
 V while its routing is behind its latest tick. The random simulation still has one thread for each proxy, which is why it never met this.

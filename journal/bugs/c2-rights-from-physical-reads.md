@@ -12,12 +12,15 @@ only permitted ones.
 
 **Fix.** Given far ends are checked like any other vertex, and a hop needs a permitted far label unless it only counts edges. A read now
 carries `Wanted`: the labels that the plan will keep, or that it uses only degrees. The proxy checks those labels, and for a limited user
-drops the other rows before the plan sees them. Leaving that to the plan's own test of labels would leak: a test such as
-`1 / (e.amount - 99)` may run first. The same mechanism lets `(b:A|B)` and a second label with several carriers through, which were refused
+drops the other rows before the plan sees them. That does not rely on the plan's own test of labels coming before one that can fail on a
+forbidden value, such as `1 / (e.amount - 99)`. No statement was found in which it comes later, so no test shows that the dropping is needed.
+The same mechanism lets `(b:A|B)` and a second label with several carriers through, which were refused
 too.
 
 **Cost.** `MATCH (:Account)-[t:TRANSFER]->() RETURN t.amount` is now refused for a user limited by label, as the documents always said. Such a
 user's scan of edges has storage read forbidden edges, which the proxy drops. Speed was not measured.
 
 **Tests.** `LimitedUserTest` runs 2,100 generated reads and writes as three limited users. Each is refused, or answers and writes as on a
-second cluster without the forbidden parts, and none that names only permitted labels and types is refused. It failed before the fix.
+second cluster without the forbidden parts, and none that names only permitted labels and types is refused. It failed before the fix, but
+only on refusals: with the check of given far ends taken out (broken rule Sec1), its first version still passed, since its long statements were
+nearly all refused for some other part. A third of its reads are now single hops.

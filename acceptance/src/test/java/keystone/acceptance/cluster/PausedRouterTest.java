@@ -2,12 +2,14 @@ package keystone.acceptance.cluster;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.concurrent.CountDownLatch;
 import keystone.acceptance.Keystone;
 import keystone.acceptance.TestCluster;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.neo4j.driver.Config;
@@ -17,6 +19,7 @@ import org.neo4j.driver.SessionConfig;
 import org.neo4j.driver.async.AsyncSession;
 
 /** A known issue, expected to fail: it is reported as skipped for as long as the issue shows. */
+@Tag("known-issue")
 @Timeout(300)
 final class PausedRouterTest {
   private static final int TABLE_EXPIRY_SECONDS = 6;
@@ -31,18 +34,20 @@ final class PausedRouterTest {
     }
   }
 
+  /** Either way, the driver must work before the pause and after it. */
   private boolean goesOnWithout(ProcessHandle proxy) throws InterruptedException {
     // It has no idle connection, as when its statements have taken them all and hang on them.
     Config dialling = Config.builder().withMaxConnectionLifetime(1, MILLISECONDS).build();
     Driver driver = GraphDatabase.driver("neo4j://127.0.0.1:" + cluster.port(), dialling);
-    driver.verifyConnectivity();
-    answersWithin(driver, PROMISED_SECONDS);
-    signal("-STOP", proxy);
     try {
+      assertThat(answersWithin(driver, PROMISED_SECONDS)).as("before the pause").isTrue();
+      signal("-STOP", proxy);
       SECONDS.sleep(TABLE_EXPIRY_SECONDS);
-      return answersWithin(driver, PROMISED_SECONDS);
-    } finally {
+      boolean wentOn = answersWithin(driver, PROMISED_SECONDS);
       signal("-CONT", proxy);
+      assertThat(answersWithin(driver, 2 * PROMISED_SECONDS)).as("after the pause").isTrue();
+      return wentOn;
+    } finally {
       var _ = driver.closeAsync();
     }
   }

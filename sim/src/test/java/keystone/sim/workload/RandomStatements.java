@@ -23,7 +23,25 @@ final class RandomStatements {
   }
 
   String read() {
-    return pick(OPTIONS) + match() + " " + ending();
+    return pick(OPTIONS) + (random.nextInt(3) == 0 ? probe() : match() + " " + ending());
+  }
+
+  /** One hop with little else that could have it refused, so that a leak would show. */
+  private String probe() {
+    String hop = "(a:" + pick(labels) + ")" + edge("e") + "(b:" + pick(labels) + ")";
+    String start = "a.id = " + random.nextInt(3);
+    return pick(
+            "UNWIND range(0, "
+                + pick("3", "11")
+                + ") AS k MATCH "
+                + hop
+                + " WHERE b.id = k AND "
+                + start,
+            "MATCH " + hop + " WHERE " + start,
+            "MATCH " + hop + " WHERE e.w > 2 AND 1 / (e.w - 99) <= 0",
+            "MATCH (a)%s(b) WHERE 1 / (e.w - 99) <= 0 AND a:%s AND b:%s"
+                .formatted(edge("e"), pick(labels), pick(labels)))
+        + pick(" RETURN count(*)", " RETURN e.w");
   }
 
   String write() {
