@@ -21,11 +21,12 @@ outdated marker for a paused steward's late write.
   Without one it is an old copy, and nobody mends it.
 - A copy under 20 s old has a good marker, so each reading also looks for the node's newest upload, while that is so young (`EndpointCheck`).
 
-**What is left.** A node that has uploaded nothing since a copy under 20 s old was made cannot tell it from the bucket. 
+**What is left.** A node none of whose partitions has been flushed since a copy under 20 s old was made cannot tell it from the bucket.
+[A later find](found-restarted-nodes-adopt-a-recent-bucket-copy.md) showed that remembering only its own uploads was not enough. 
 
 **Cost.** Each job ends two round trips later, and costs a 1-byte read for each object and a share of a marker's read. A renewal costs one
 more write and a delete. A primary that is cut off from the directory logs no manifest. A node whose newest upload is lost within 30 s stops
-flushing until it is back, or until a restart or `take-bucket`. Not measured.
+flushing until it is back, or until `take-bucket`. Not measured.
 
 **Tests.** `SwappedBucketTest` and `GuardedEndpointTest`, with the broken variants B3a, B7a and B7b.
 

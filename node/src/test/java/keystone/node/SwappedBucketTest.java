@@ -11,6 +11,7 @@ import keystone.blob.Priority;
 import keystone.blob.Urgency;
 import keystone.blob.claim.Markers;
 import keystone.store.manifest.Manifest;
+import keystone.wire.directory.AdminCommand;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -69,6 +70,28 @@ final class SwappedBucketTest {
     ledger.checkAll();
 
     assertEveryManifestIsWhole();
+  }
+
+  @Test
+  void nodesThatStartBesideSuchACopyRefuseItUntilItIsHandedOver() {
+    ledger.write(200);
+    cluster.runFor(5_000);
+    cluster.machines.forEach(SimCluster.Machine::losePower);
+    Map<String, byte[]> young = contents();
+    young.keySet().removeIf(name -> !Markers.isMarkerOrVote(name));
+    swapTo(young);
+
+    cluster.machines.forEach(SimCluster.Machine::restart);
+    cluster.runFor(5_000);
+    for (SimCluster.Machine machine : cluster.machines) {
+      assertThat(cluster.bucketOf(machine.node).proven()).isFalse();
+      assertThat(troubleOf(machine)).contains("may be an old copy");
+    }
+
+    new Markers(bucket, cluster.image().clusterId()).write(cluster.image().claim().takenOver(1, 9));
+    cluster.admin(new AdminCommand.TakeBucket(1, 9));
+    cluster.runFor(2_000);
+    assertThat(cluster.bucketOf(cluster.primaryOf(0).node).proven()).isTrue();
   }
 
   private String troubleOf(SimCluster.Machine machine) {

@@ -47,6 +47,7 @@ public final class BucketWatch {
 
   private static final Logger LOG = LoggerFactory.getLogger(BucketWatch.class);
 
+  private final NodeParts node;
   private final Loop loop;
   private final NodeAgent agent;
   private final BlobStore blobs;
@@ -75,7 +76,8 @@ public final class BucketWatch {
    */
   public BucketWatch(
       NodeParts node, NodeAgent agent, BlobStore blobs, ObjectAudit audit, Consumer<String> stop) {
-    this.loop = node.loop();
+    this.node = node;
+ this.loop = node.loop();
     this.agent = agent;
     this.blobs = blobs;
     this.audit = audit;
@@ -145,7 +147,7 @@ public final class BucketWatch {
       List<Endpoint> all = blobs.endpoints();
       endpoints =
           IntStream.range(0, all.size())
-              .mapToObj(at -> new EndpointCheck(loop, agent, markers, audit, all.get(at), at))
+              .mapToObj(at -> new EndpointCheck(loop, agent, markers, newestOn(at), all.get(at), at))
               .toList();
       steward = new Steward(loop, agent, markers, audit, leaseNanos);
     }
@@ -192,8 +194,12 @@ public final class BucketWatch {
                         .start())
                 .toArray(CompletableFuture<?>[]::new))
         .thenRun(
-            () -> names.forEach(name -> endpoints.get(endpointOf(name)).uploaded(partition, name)));
+            () -> names.forEach(name -> endpoints.get(endpointOf(name)).newest().uploaded(partition, name)));
   }
+
+  private NewestObjects newestOn(int endpoint) {
+ return new NewestObjects(node, agent, audit, name -> endpointOf(name) == endpoint);
+ }
 
   private int endpointOf(String name) {
     return Endpoint.indexOf(name, endpoints.size());
@@ -202,6 +208,7 @@ public final class BucketWatch {
   private void check(Steward steward) {
     long startNanos = loop.nowNanos();
     checking = true;
+ endpoints.forEach(endpoint -> endpoint.newest().review());
     List<CompletableFuture<Standing>> each = endpoints.stream().map(EndpointCheck::read).toList();
     CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new))
         .thenCompose(_ -> {

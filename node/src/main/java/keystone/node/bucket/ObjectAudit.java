@@ -162,10 +162,7 @@ public final class ObjectAudit {
         });
   }
 
-  /** Whether an in-sync copy here has a latest manifest that names the object. */
-  boolean isNeeded(int partition, String name) {
-    return objectsOf(partition).anyMatch(object -> object.name.equals(name));
-  }
+  
 
   private boolean isNeeded(Stored object) {
     return objectsOf(object.partition).anyMatch(object::equals);

@@ -1,0 +1,139 @@
+package keystone.node.bucket;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import keystone.directory.client.NodeAgent;
+import keystone.node.replica.Copy;
+import keystone.node.replica.NodeParts;
+import keystone.node.replica.Replica;
+import keystone.store.manifest.BucketLayout;
+import keystone.store.manifest.SegmentRef;
+import keystone.wire.directory.BucketClaim;
+
+/**
+ * A copy of the bucket that was made within the last two renewals has a good marker, and nobody
+ * renews it while the nodes are stopped. It shows only by lacking the newest objects, which this
+ * looks for on one endpoint (B2). Call it on the node's loop only.
+ */
+final class NewestObjects {
+  /** A copy that lacks an object which was known so many renewals ago shows by its marker. */
+  private static final int RENEWALS = 2;
+
+  private static final class Witness {
+    final int partition;
+    final long knownSinceSerial;
+    boolean missing;
+
+    Witness(int partition, long knownSinceSerial) {
+      this.partition = partition;
+      this.knownSinceSerial = knownSinceSerial;
+    }
+  }
+
+  private record Held(int partition, SegmentRef segment) {}
+
+  private final NodeParts node;
+  private final NodeAgent agent;
+  private final ObjectAudit audit;
+  private final Predicate<String> isOnEndpoint;
+  private final Map<String, Witness> byName = new TreeMap<>();
+  private String ownNewest = "";
+  private long reviewedImage = -1;
+
+  NewestObjects(NodeParts node, NodeAgent agent, ObjectAudit audit, Predicate<String> isOnEndpoint) {
+    this.node = node;
+    this.agent = agent;
+    this.audit = audit;
+    this.isOnEndpoint = isOnEndpoint;
+  }
+
+  /** Notes an object that a manifest is about to name. */
+  void uploaded(int partition, String name) {
+    byName.computeIfPresent(ownNewest, (_, old) -> old.missing ? old : null);
+    ownNewest = name;
+    add(partition, name);
+  }
+
+  /**
+   * Takes the newest of all that this node holds, whoever uploaded them and when. A flush that
+   * absorbs a segment keeps its time, and a merge its version, so it goes by each.
+   */
+  void review() {
+    reviewedImage = agent.image().version();
+    List<Held> held = new ArrayList<>();
+    for (Replica replica : node.replicas().all()) {
+      int partition = replica.partition();
+      segmentsOf(partition).stream()
+          .filter(segment -> isOnEndpoint.test(segment.name()))
+          .forEach(segment -> held.add(new Held(partition, segment)));
+    }
+    Set<String> kept = new HashSet<>(Set.of(ownNewest));
+    Stream.concat(
+            held.stream().max(Comparator.comparingLong(at -> at.segment.version())).stream(),
+            held.stream().max(Comparator.comparingLong(at -> at.segment.contents().writtenMillis())).stream())
+        .forEach(newest -> {
+          kept.add(newest.segment.name());
+          add(newest.partition, newest.segment.name());
+        });
+    byName.keySet().removeIf(name -> !kept.contains(name) && !isMissing(name));
+  }
+
+  /** Completes, on the loop, with one that the bucket lacks. It fails if that does not answer. */
+  CompletableFuture<Optional<String>> firstMissing() {
+    if (reviewedImage != agent.image().version()) {
+      review();
+    }
+    return CompletableFuture.allOf(
+            byName.keySet().stream().filter(this::isEvidence).map(this::probe).toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> byName.keySet().stream().filter(this::isMissing).findFirst());
+  }
+
+  private void add(int partition, String name) {
+    byName.putIfAbsent(name, new Witness(partition, agent.image().claim().serial()));
+  }
+
+  private CompletableFuture<Void> probe(String name) {
+    Witness witness = requireNonNull(byName.get(name));
+    return audit
+        .hasByte(name, 0)
+        .thenAcceptAsync(
+            has -> {
+              witness.missing = !has;
+              byName.compute(name, (_, known) -> has ? known : witness);
+            },
+            node.loop());
+  }
+
+  private boolean isMissing(String name) {
+    Witness witness = byName.get(name);
+    return witness != null && witness.missing && isEvidence(name);
+  }
+
+  /** A hand-over accepts the bucket as it is. */
+  private boolean isEvidence(String name) {
+    Witness witness = requireNonNull(byName.get(name));
+    BucketClaim claim = agent.image().claim();
+    return BucketLayout.tenureOf(name) == claim.tenure()
+        && (witness.missing || claim.serial() <= witness.knownSinceSerial + RENEWALS)
+        && segmentsOf(witness.partition).stream().anyMatch(at -> at.objectNames().contains(name));
+  }
+
+  /** Nothing is deleted behind a member's back, even while the set names an earlier process. */
+  private List<SegmentRef> segmentsOf(int partition) {
+    Copy copy = node.replicas().get(partition).copy();
+    return copy == null || agent.image().placement(partition).copyOn(agent.node()) == null
+        ? List.of()
+        : copy.latestManifest().segments();
+  }
+}
