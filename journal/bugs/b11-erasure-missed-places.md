@@ -29,4 +29,4 @@ the next round. An object of the former holder whose session has the id of one t
 import, and once after the upgrade. Traversals that read a nearly constant string lose their shortcut. Each node makes up to 17 more
 listings in a round. Not measured.
 
-**Tests.** Three in `TimeLayoutTest`, `OrphanTest`, and `CommonValueTest`, with the broken variants C4 and F4c.
+**Tests.** Three in `TimeLayoutTest`, `OrphanTest`, and `CommonValueTest`, with the broken variants C6 and F4c.

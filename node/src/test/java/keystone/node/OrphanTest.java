@@ -17,7 +17,7 @@ import keystone.store.manifest.BucketLayout;
 import keystone.wire.directory.AdminCommand;
 import org.junit.jupiter.api.Test;
 
-/** Erasure deletes the objects that nothing will ever name, and only those (C4, F4). */
+/** Erasure deletes the objects that nothing will ever name, and only those (C6, F4). */
 final class OrphanTest {
   private final SimCluster cluster = new SimCluster(1, 3, 2);
   private final TestClient client = cluster.newClient();

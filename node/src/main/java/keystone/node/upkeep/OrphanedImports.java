@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Deletes the imported objects that {@link ImportSweeps} could not know of: those that arrived
  * after their session was swept, that an earlier release forgot, or that the copy of this cluster
- * which had the bucket before uploaded (C4). Call it on the node's loop only.
+ * which had the bucket before uploaded (C6). Call it on the node's loop only.
  */
 final class OrphanedImports {
   private record Request(Primary primary, Consumer<Boolean> ended) {}
