@@ -77,7 +77,7 @@ public final class BucketWatch {
   public BucketWatch(
       NodeParts node, NodeAgent agent, BlobStore blobs, ObjectAudit audit, Consumer<String> stop) {
     this.node = node;
- this.loop = node.loop();
+    this.loop = node.loop();
     this.agent = agent;
     this.blobs = blobs;
     this.audit = audit;
@@ -147,7 +147,8 @@ public final class BucketWatch {
       List<Endpoint> all = blobs.endpoints();
       endpoints =
           IntStream.range(0, all.size())
-              .mapToObj(at -> new EndpointCheck(loop, agent, markers, newestOn(at), all.get(at), at))
+              .mapToObj(
+                  at -> new EndpointCheck(loop, agent, markers, newestOn(at), all.get(at), at))
               .toList();
       steward = new Steward(loop, agent, markers, audit, leaseNanos);
     }
@@ -193,13 +194,14 @@ public final class BucketWatch {
                     new UploadProof(loop, () -> confirm(endpointOf(name)), audit, name, leaseNanos)
                         .start())
                 .toArray(CompletableFuture<?>[]::new))
-        .thenRun(
-            () -> names.forEach(name -> endpoints.get(endpointOf(name)).newest().uploaded(partition, name)));
+        .thenRun(() ->
+            names.forEach(
+                name -> endpoints.get(endpointOf(name)).newest().uploaded(partition, name)));
   }
 
   private NewestObjects newestOn(int endpoint) {
- return new NewestObjects(node, agent, audit, name -> endpointOf(name) == endpoint);
- }
+    return new NewestObjects(node, agent, audit, name -> endpointOf(name) == endpoint);
+  }
 
   private int endpointOf(String name) {
     return Endpoint.indexOf(name, endpoints.size());
@@ -208,7 +210,7 @@ public final class BucketWatch {
   private void check(Steward steward) {
     long startNanos = loop.nowNanos();
     checking = true;
- endpoints.forEach(endpoint -> endpoint.newest().review());
+    endpoints.forEach(endpoint -> endpoint.newest().review());
     List<CompletableFuture<Standing>> each = endpoints.stream().map(EndpointCheck::read).toList();
     CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new))
         .thenCompose(_ -> {

@@ -22,7 +22,13 @@ final class EndpointCheck {
   private boolean reading;
   private @Nullable CompletableFuture<Standing> next;
 
-  EndpointCheck(Loop loop, NodeAgent agent, Markers markers, NewestObjects newest, Endpoint endpoint, int position) {
+  EndpointCheck(
+      Loop loop,
+      NodeAgent agent,
+      Markers markers,
+      NewestObjects newest,
+      Endpoint endpoint,
+      int position) {
     this.loop = loop;
     this.agent = agent;
     this.markers = markers;
@@ -68,12 +74,15 @@ final class EndpointCheck {
                     .firstMissing()
                     .handleAsync(
                         (missing, failure) ->
-                            failure != null ? Standing.ofFailure(failure) : missing.map(this::lacking).orElse(found),
+                            failure != null
+                                ? Standing.ofFailure(failure)
+                                : missing.map(this::lacking).orElse(found),
                         loop));
   }
 
   private Standing lacking(String name) {
     return Standing.outdated(
-        "%s lacks %s, one of the cluster's newest objects, so it may be an old copy".formatted(endpoint, name));
+        "%s lacks %s, one of the cluster's newest objects, so it may be an old copy"
+            .formatted(endpoint, name));
   }
 }

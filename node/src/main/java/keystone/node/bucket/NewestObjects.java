@@ -51,7 +51,8 @@ final class NewestObjects {
   private String ownNewest = "";
   private long reviewedImage = -1;
 
-  NewestObjects(NodeParts node, NodeAgent agent, ObjectAudit audit, Predicate<String> isOnEndpoint) {
+  NewestObjects(
+      NodeParts node, NodeAgent agent, ObjectAudit audit, Predicate<String> isOnEndpoint) {
     this.node = node;
     this.agent = agent;
     this.audit = audit;
@@ -81,7 +82,9 @@ final class NewestObjects {
     Set<String> kept = new HashSet<>(Set.of(ownNewest));
     Stream.concat(
             held.stream().max(Comparator.comparingLong(at -> at.segment.version())).stream(),
-            held.stream().max(Comparator.comparingLong(at -> at.segment.contents().writtenMillis())).stream())
+            held.stream()
+                .max(Comparator.comparingLong(at -> at.segment.contents().writtenMillis()))
+                .stream())
         .forEach(newest -> {
           kept.add(newest.segment.name());
           add(newest.partition, newest.segment.name());
@@ -95,7 +98,10 @@ final class NewestObjects {
       review();
     }
     return CompletableFuture.allOf(
-            byName.keySet().stream().filter(this::isEvidence).map(this::probe).toArray(CompletableFuture<?>[]::new))
+            byName.keySet().stream()
+                .filter(this::isEvidence)
+                .map(this::probe)
+                .toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> byName.keySet().stream().filter(this::isMissing).findFirst());
   }
 

@@ -162,8 +162,6 @@ public final class ObjectAudit {
         });
   }
 
-  
-
   private boolean isNeeded(Stored object) {
     return objectsOf(object.partition).anyMatch(object::equals);
   }
