@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix |
 |---|---|---|
 | A shortest path that passed its start again skipped a test of its later edges | The start shared its state with a later visit, though its first step tests less | It has a state of its own |
-| `MATCH (e) WHERE e.day =~ ... MATCH (y {id: date(e.day).year})` failed on a rejected row | The clauses were joined, and a key was computed before the filter | They are not joined if the later computes something that can fail from earlier variables. Within one clause, filters come before such a key |
+| `MATCH (e) WHERE e.day =~ ... MATCH (y {id: date(e.day).year})` failed on a rejected row | The clauses were joined, and a key was computed before the filter | A later clause's terms that can fail on earlier variables wait until the earlier clauses are matched. Within one clause, filters come before such a key |
 | `WHERE t.v > 10 / a.n` failed for a vertex with no edge | A hop's bound is computed before its read | On a failure the rows are halved, and one row fails only if it has an edge |
 | Ten fees of 0.1 summed to 1.0, not 0.9999999999999999 | Merged rows were multiplied | Below |
 | `UNION` of parts without columns was not distinct | There was no key | A constant key |
@@ -21,12 +21,16 @@ statement that only reads still merges beneath its top-level sums, and starts ag
 It has returned nothing by then. Any other sum does not merge. Adding a float as often as its weight was rejected, since merging also changes
 the order of terms. Integers that came in an earlier batch than the first float were added last, and are now added in their turn.
 
-**Left.** A byte array still does not *equal* a list of integers, as it does in Neo4j. Stored indexes and unique entries hash the two
+**A first fix that was too wide.** It refused to join the whole clause. Independent testing (a model) found that one `toLower()` then turned
+`MATCH (a) MATCH (b) MATCH (a)-->(b)` into a cross product that timed out. `CrossProductsTest` now covers that.
+
+**Left.** A property cannot be tested with `IN` against a byte array where a key or a storage node answers: that is a type error. A byte array still does not *equal* a list of integers, as it does in Neo4j. Stored indexes and unique entries hash the two
 differently, so that needs a new format for both.
 
 The first generated stories also showed Neo4j failing on `MATCH (a) WHERE a.n <> 0 MATCH (a)-[r]->() WHERE r.n < 4 / a.n`, where Keystone
 answers. Neo4j joins those clauses, so that shape was taken out of the generator.
 
-**Cost.** A float sum over merged rows reads its first rows twice. Clauses that are no longer joined run in the order written. Not measured.
+**Cost.** A float sum over merged rows reads its first rows twice. A term that waits cannot choose where its `MATCH` starts. Not
+measured.
 
 **Tests.** Nine paragraphs of `known-answers.txt`, `FailingBoundTest`, `ByteArraysTest`, and the differential test's stories.

@@ -21,10 +21,13 @@ not outlive a transaction. It mended a third case too, in which a deleted vertex
 
 Stamping every vertex of every database would cost space for a case that most never meet. So stamps begin when the property gets its name,
 which the first batched statement that carries stored values makes. That statement then starts again, so that its version is after the
-name. Whoever re-creates a key later has seen the delete, and so the name. A vertex without a stamp is older than any running statement.
+name. Whoever re-creates a key later has seen the delete, and so the name. That argument had a hole, which independent testing (a model) found: one
+transaction can delete and re-create a key, and be open when the name is made. Such a transaction now makes the name itself.
 
 Making the name at the first delete was rejected: a team at its quota of names could then not have deleted anything. Failing on doubt for
 imported vertices was rejected too, since any schema change would then have ended a long statement. Imports stamp their vertices.
+
+**Left.** After the batches, two deleted vertices that had one key are equal, as their element ids are.
 
 **Cost.** One read of stamps for each 8,192 rows that carry keyed vertices into batches, and one in each batch that returns some. From the
 first such statement on, each new keyed vertex has one more integer. An import that is reading its files at that one moment fails, and must

@@ -14,7 +14,11 @@ joins. Checking at every step would have cost a search for each step of each pat
 **Left.** Of two long links in one selector that share a type, one is still listed, since the first paths of each may overlap. A condition
 on the whole path that no path passes still tries them all.
 
-**Cost.** A link of over three repetitions is searched once for each pair of its ends, which can cost more than listing did on a tree. Not
-measured.
+**A regression on the way.** At first the link's two ends were bound apart, and each pair was searched. Independent testing (a model) made
+that 9 million searches on 9,001 vertices. The far end is now bound by what the link reaches, before any other link is followed. A group of
+several edges cannot be bound so, and is listed as before.
+
+**Cost.** A link of over six repetitions is searched once for each pair of ends that it joins, which can cost more than listing did on a
+tree. Not measured.
 
 **Tests.** `PathSearchesTest`, and `SelectorsTest`, which compares searching with listing on random graphs.

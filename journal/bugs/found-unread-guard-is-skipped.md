@@ -7,7 +7,11 @@ committed a balance of -90. Neo4j fails it, and applications rely on that to abo
 
 **Cause.** A projection left out every item whose slot was not read, and a constant was computed only when it was first read.
 
-**Fix.** In a statement that writes, an item that can fail is computed for each row that reaches it. Statements that only read are as before.
+**Fix.** In a statement that writes, an item that can fail is computed for each row that reaches it. Statements that only read are as before,
+and so are subqueries in expressions: the first fix failed `EXISTS { ... RETURN 1 / 0 }`, which Neo4j does not.
+
+**Left.** Neo4j's planner skips some unread items, such as one before `ORDER BY ... LIMIT`, or `properties()` of a deleted vertex. Keystone
+now fails those statements, and applies nothing.
 
 **Cost.** Such a statement pays for its unread items. Not measured.
 

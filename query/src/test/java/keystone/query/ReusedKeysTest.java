@@ -1,5 +1,7 @@
 package keystone.query;
 
+import keystone.query.testing.MemoryGraph;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -46,6 +48,21 @@ final class ReusedKeysTest {
       purgeBeside("MATCH (s:Session {id: 2}) SET s = {id: 2, other: true}");
       assertThat(database.run("MATCH (s:Session) RETURN s").rows()).isEmpty();
     }
+  }
+
+  @Test
+  void soIsOneFromATransactionThatWasOpenBeforeTheFirstStamp() {
+    database.run("CREATE (:Session {id: 1}), (:Session {id: 2})");
+    MemoryGraph open = database.begin();
+    database.run(open, "MATCH (s:Session {id: 2}) DELETE s", Map.of());
+    database.run(open, "CREATE (:Session {id: 2})", Map.of());
+    database.beforeEachBatch(number -> {
+      if (number == 2) {
+        database.commit(open);
+      }
+    });
+    database.run(PURGE);
+    assertThat(database.run("MATCH (s:Session) RETURN s.id").rows()).containsExactly(List.of(2L));
   }
 
   private void purgeBeside(String... changes) {

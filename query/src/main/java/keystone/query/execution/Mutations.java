@@ -99,7 +99,7 @@ public final class Mutations {
     entities.keyGiven(standIn, vertex);
     unique.forget(standIn);
     unique.creating(vertex);
-    writes.putVertex(vertex, stamped(row));
+    writes.putVertex(vertex, stamped(vertex, row));
     for (EdgeValue old : edges) {
       EdgeValue edge = replacements.edge(old, replacements.count());
       writes.addEdge(edge.start(), edge.type(), edge.end(), edge.id(), entities.row(edge));
@@ -114,7 +114,7 @@ public final class Mutations {
       marks += isHidden(row.keyAt(i)) ? 1 : 0;
     }
     boolean keyed = execution.catalog().key(vertex.label()) != null && !entities.isKeyless(vertex);
-    writes.putVertex(vertex, keyed ? stamped(row) : row);
+    writes.putVertex(vertex, keyed ? stamped(vertex, row) : row);
     unique.creating(vertex);
     count(Counter.NODES_CREATED, 1);
     count(Counter.LABELS_ADDED, marks + (vertex.label() == Catalog.UNLABELLED ? 0 : 1));
@@ -270,7 +270,11 @@ public final class Mutations {
   }
 
   /** The row of a new vertex with a key. A statement's vertices share one stamp. */
-  private PropertyMap stamped(PropertyMap row) {
+  private PropertyMap stamped(VertexId vertex, PropertyMap row) {
+    if (writes.hasDeleted(vertex) && CreationStamps.token(execution.catalog()) == Catalog.UNKNOWN) {
+      // The first statement to need stamps may see the old vertex, and begin before this commits.
+      execution.graph().createTokens(List.of(), List.of(), List.of(LabelMarks.CREATION_STAMP));
+    }
     int token = CreationStamps.token(execution.catalog());
     if (token == Catalog.UNKNOWN) {
       return row;

@@ -138,6 +138,12 @@ public final class WriteSet {
     return changes != null && changes.onlyCreate();
   }
 
+  /** Whether the transaction has deleted a vertex. */
+  public boolean hasDeleted(VertexId vertex) {
+    VertexChanges changes = byVertex.get(vertex);
+    return changes != null && changes.haveDeleted();
+  }
+
   /** Creates a vertex that the transaction saw to be absent, or replaces all its properties. */
   public void putVertex(VertexId vertex, PropertyMap properties) {
     of(vertex, properties).put(properties);

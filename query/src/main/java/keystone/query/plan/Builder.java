@@ -1,5 +1,6 @@
 package keystone.query.plan;
 
+import keystone.cypher.Optimisation;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -45,12 +46,14 @@ final class Builder {
 
   // The slot that numbers the rows as they were when a clause last gave them an order.
   private int rankSlot = UNORDERED;
+private boolean inExpression;
 
   Builder(PlanContext context, @Nullable Builder outer, Scope scope) {
     this.context = context;
     this.outer = outer;
     this.pipeline = new Pipeline(outer == null ? null : outer.pipeline, context::uses);
     this.scope = scope;
+this.inExpression = outer != null && outer.inExpression;
   }
 
   /** Starts a pipeline that a step of this one will run. */
@@ -61,7 +64,8 @@ final class Builder {
   /** Like {@link #nested}, for one that an expression of the next step will run. */
   Builder subquery(Scope inner) {
     Builder nested = nested(inner);
-    unplacedSubqueries.add(nested.pipeline);
+    nested.inExpression = true;
+unplacedSubqueries.add(nested.pipeline);
     return nested;
   }
 
@@ -160,7 +164,7 @@ final class Builder {
       return source.get(variable);
     }
     Evaluator value = new ExpressionCompiler(this, source).compile(expression);
-    if (context.writes && !(value instanceof Slot) && Failures.mayFail(expression)) {
+    if (context.writes && !inExpression && !(value instanceof Slot) && Failures.mayFail(expression)) {
       // Its failure undoes the statement's writes, so it is worked out even if nothing reads it.
       int slot = project(value, name);
       ((ProjectStep) Objects.requireNonNull(pipeline.lastStep())).keep(slot);
@@ -219,7 +223,7 @@ final class Builder {
 
   /** Keeps an expression from failing on a vertex that is not there. */
   private void confirmFor(Expression expression) {
-    if (!isHarmless(expression)) {
+    if (!isHarmless(expression) || !context.uses(Optimisation.TRACED_PROPERTIES)) {
       Mentions.of(expression).variables.forEach(this::confirm);
     }
   }

@@ -1,5 +1,8 @@
 package keystone.query.plan;
 
+import java.util.ArrayDeque;
+import java.util.function.Predicate;
+import java.util.Deque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -39,9 +42,15 @@ final class MatchPattern {
   /** For a link that repeats and whose variable is already bound, that list of edges. */
   final Map<String, Expression> boundLists = new HashMap<>();
 
-  private final Builder builder;
+  /** In the order of their clauses. */
+final Deque<Guarded> guarded = new ArrayDeque<>();
+
+private final Builder builder;
   private final IntPredicate selected;
   private int clause;
+
+  /** Predicates of a later clause, which wait until the clauses before it have rejected their rows. */
+  record Guarded(Set<String> earlierVariables, List<Expression> terms) {}
 
   /** A path variable, its first node and its links. */
   record NamedPath(String name, String start, List<String> links) {}
@@ -51,23 +60,25 @@ final class MatchPattern {
     this.builder = builder;
     this.selected = selected;
     for (Clause.Match match : clauses) {
+      Set<String> earlier = new LinkedHashSet<>(nodes);
+      earlier.addAll(fresh);
+      int first = predicates.size();
       match.patterns().forEach(pattern -> add(Patterns.named(pattern, builder.context)));
       Expressions.conjuncts(match.where()).forEach(this::addPredicate);
-      clause++;
+      if (clause++ > 0) { holdBack(first, earlier); }
     }
   }
 
   /**
    * Whether a MATCH means the same when it is planned together with those before. It would not if
-   * their order decides what a name refers to, which path is shortest, how often a random test is
-   * made, or whether a row that they reject can make it fail.
+   * their order decides what a name refers to, which path is shortest, or how often a random test
+   * is made.
    */
-  static boolean canJoin(List<Clause.Match> earlier, Clause.Match later, Scope scope) {
-    Set<String> before = Mentions.of(new Query.Single(List.copyOf(earlier))).variables;
+  static boolean canJoin(List<Clause.Match> earlier, Clause.Match later) {
     Set<String> edges = new HashSet<>();
-    return expressionsOf(later)
-            .noneMatch(e -> Failures.mayFailOn(e, name -> before.contains(name) || scope.has(name)))
-        && Stream.concat(earlier.stream(), Stream.of(later))
+    return
+
+Stream.concat(earlier.stream(), Stream.of(later))
             .allMatch(match -> {
               Mentions mentions = Mentions.of(new Query.Single(List.of(match)));
               return !match.optional()
@@ -88,18 +99,19 @@ final class MatchPattern {
             });
   }
 
-  private static Stream<Expression> expressionsOf(Clause.Match match) {
-    List<@Nullable Expression> all = new ArrayList<>(Expressions.conjuncts(match.where()));
-    for (PathPattern path : match.patterns()) {
-      path.nodes().forEach(node -> all.add(node.properties()));
-      for (PathPattern.Link link : path.links()) {
-        all.add(link instanceof PathPattern.Relationship edge ? edge.properties() : null);
-      }
+  /** Takes out the predicates, from a position on, that a row of earlier clauses could make fail. */
+  private void holdBack(int first, Set<String> earlier) {
+    List<Expression> own = predicates.subList(first, predicates.size());
+    Predicate<Expression> mayFail =
+        term -> Failures.mayFailOn(term, name -> earlier.contains(name) || builder.scope.has(name));
+    List<Expression> terms = own.stream().filter(mayFail).toList();
+    if (!terms.isEmpty()) {
+      own.removeIf(mayFail);
+      guarded.add(new Guarded(earlier, terms));
     }
-    return all.stream().flatMap(Stream::ofNullable);
   }
 
-  private void add(PathPattern pattern) {
+private void add(PathPattern pattern) {
     for (int i = 0; i < pattern.nodes().size(); i++) {
       PathPattern.Node node = pattern.nodes().get(i);
       String name = Patterns.nodeName(pattern, i);

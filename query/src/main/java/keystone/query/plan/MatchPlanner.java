@@ -1,5 +1,7 @@
 package keystone.query.plan;
 
+import keystone.cypher.function.ScalarFunction;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -66,16 +68,19 @@ final class MatchPlanner {
   void plan() {
     pattern.nodes.stream().filter(builder.scope::has).forEach(this::reuse);
     do {
-      if (starts.seekMayFail()) {
-        predicates.applyReady();
-      }
-      starts.seekAll();
-      bindPaths();
+      do {
+        if (starts.seekMayFail()) {
+          predicates.applyReady();
+        }
+        starts.seekAll();
+        bindPaths();
+      } while (releaseGuarded());
       if (builder.context.uses(Optimisation.EARLY_PREDICATES)) {
         predicates.applyReady();
       }
-    } while (follow(false)
-        || remaining.stream().anyMatch(repeats::bindReachable)
+    } while ((pattern.links.size() > 1 && remaining.stream().anyMatch(repeats::bindReachable))
+        || follow(false)
+        || remaining.stream().filter(link -> link.isShortest() && !hasNarrowEnd(link)).anyMatch(repeats::bindReachable)
         || starts.startOne(remaining, uniqueness)
         || follow(true));
     predicates.applyReady();
@@ -83,6 +88,28 @@ final class MatchPlanner {
     if (!remaining.isEmpty() || !predicates.pending().isEmpty()) {
       throw KeystoneException.unsupported("A pattern whose repeated parts refer to each other");
     }
+  }
+
+  /** Makes the next clause's guarded predicates pending, if those before it are now matched. */
+  private boolean releaseGuarded() {
+    MatchPattern.Guarded next = pattern.guarded.peek();
+    if (next == null || !predicates.areBound(next.earlierVariables(), Set.of())) {
+      return false;
+    }
+    next.earlierVariables().forEach(builder::confirm);
+    predicates.applyReady();
+    pattern.guarded.remove().terms().forEach(predicates::add);
+    return true;
+  }
+
+  /**
+   * Whether an end that is not bound is likely to be one of a few vertices. In a pattern of several
+   * links that does not help, since the other end is then many, and each pair costs a search.
+   */
+  private boolean hasNarrowEnd(Link link) {
+    String far = builder.scope.has(link.left()) ? link.right() : link.left();
+    return predicates.idsOf(far, ScalarFunction.ELEMENT_ID) != null
+        || predicates.testsOn(far).stream().anyMatch(Predicates.Test::isExact);
   }
 
   /** Takes in a node that an earlier clause bound. */

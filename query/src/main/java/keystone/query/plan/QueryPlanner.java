@@ -102,7 +102,7 @@ final class QueryPlanner {
       while (joins()
           && rest.peek() instanceof Clause.Match next
           && joined.size() < MOST_JOINED_MATCHES
-          && MatchPattern.canJoin(joined, next, builder.scope)) {
+          && MatchPattern.canJoin(joined, next)) {
         joined.add(next);
         rest.remove();
       }

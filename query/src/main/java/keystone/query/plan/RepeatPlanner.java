@@ -216,8 +216,8 @@ final class RepeatPlanner {
   }
 
   /**
-   * Binds the far end of a path selector's link to each vertex that its edges can reach, if that is
-   * likely to be fewer than a scan would find. Returns whether it did.
+   * Binds the far end of a path selector's link to each vertex that its edges can reach. Returns
+   * whether it did.
    */
   boolean bindReachable(Link link) {
     boolean reversed = !builder.scope.has(link.left());
@@ -229,9 +229,7 @@ final class RepeatPlanner {
     if (link.selector().form() != PathPattern.Selector.Form.PREFIX
         || !builder.scope.has(link.from(reversed))
         || builder.scope.has(far)
-        || steps.size() > 1
-        || predicates.idsOf(far, ScalarFunction.ELEMENT_ID) != null
-        || predicates.testsOn(far).stream().anyMatch(Predicates.Test::isExact)) {
+        || steps.size() > 1) {
       return false;
     }
     builder.confirm(link.from(reversed));

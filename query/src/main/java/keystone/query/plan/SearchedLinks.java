@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SearchedLinks {
   /** Up to this many repetitions, listing costs less than a search for each pair of ends. */
-  private static final int MOST_LISTED = 3;
+  private static final int MOST_LISTED = 6;
 
   private final Builder builder;
   private final PathPattern pattern;
@@ -59,7 +59,10 @@ final class SearchedLinks {
 
   private boolean canBeSearched(int link) {
     Set<String> own = variablesOf(link);
+    // Only a link of one edge can have its far end bound by what it reaches.
     return mostRepeats(link) > MOST_LISTED
+        && !(pattern.links().get(link) instanceof PathPattern.Group group
+            && group.body().links().size() > 1)
         && own.stream().noneMatch(builder.scope::has)
         && positions()
             .allMatch(other ->
