@@ -1,13 +1,15 @@
 package keystone.query;
 
-import org.junit.jupiter.api.Test;
-import java.util.Map;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.List;
-import org.junit.jupiter.params.provider.ValueSource;
-import keystone.query.testing.MemoryDatabase;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import keystone.query.testing.MemoryDatabase;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Plans that keep a guard, or search by length, still pair no vertices that no edge joins. */
 final class CrossProductsTest {
   private static final int CHAINS = 300;
@@ -23,7 +25,7 @@ final class CrossProductsTest {
         CREATE (h)-[:HAS]->(:P {id: i, name: 'N' + i})-[:PAID]->(:P {id: -i, flagged: true})<-[:HAS]-(g)
         """,
         Map.of("n", (long) CHAINS));
-    }
+  }
 
   @Test
   void aLaterMatchIsJoinedEvenIfOneOfItsTermsCanFail() {
@@ -40,7 +42,8 @@ final class CrossProductsTest {
   @ParameterizedTest
   @ValueSource(strings = {"(:P {flagged: true})", "()<-[:HAS]-(:P {id: 'g'})"})
   void aSelectorSearchesOnlyBetweenEndsThatReachEachOther(String end) {
-    String text = "MATCH ALL SHORTEST (:P {id: 'h'})-[:HAS]->()-[:PAID]->+" + end + " RETURN count(*)";
+    String text =
+        "MATCH ALL SHORTEST (:P {id: 'h'})-[:HAS]->()-[:PAID]->+" + end + " RETURN count(*)";
     MemoryDatabase.Outcome outcome = database.run(text);
     assertThat(outcome.rows()).containsExactly(List.of((long) CHAINS));
     assertThat(outcome.graph().rounds()).isLessThan(100);

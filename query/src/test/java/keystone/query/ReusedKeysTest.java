@@ -1,11 +1,11 @@
 package keystone.query;
 
-import keystone.query.testing.MemoryGraph;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import keystone.query.testing.MemoryDatabase;
+import keystone.query.testing.MemoryGraph;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

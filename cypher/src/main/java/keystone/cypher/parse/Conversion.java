@@ -30,7 +30,8 @@ import org.neo4j.cypher.internal.parser.v25.Cypher25Parser;
 /** What the converters of one statement share: positions, names, limits and each other. */
 final class Conversion {
   /** In a quoted name: a backtick, two backslashes, which stay, or a Unicode escape. */
-  private static final Pattern ESCAPE = Pattern.compile("(?:`|\\\\u0060){2}|\\\\\\\\|\\\\u(\\p{XDigit}{4})");
+  private static final Pattern ESCAPE =
+      Pattern.compile("(?:`|\\\\u0060){2}|\\\\\\\\|\\\\u(\\p{XDigit}{4})");
 
   final Set<String> parameters = new LinkedHashSet<>();
   final Set<Expression> barePatterns = Collections.newSetFromMap(new IdentityHashMap<>());

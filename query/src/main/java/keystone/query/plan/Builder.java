@@ -1,11 +1,11 @@
 package keystone.query.plan;
 
-import keystone.cypher.Optimisation;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expressions;
 import keystone.model.read.ReadSpec;
@@ -46,14 +46,14 @@ final class Builder {
 
   // The slot that numbers the rows as they were when a clause last gave them an order.
   private int rankSlot = UNORDERED;
-private boolean inExpression;
+  private boolean inExpression;
 
   Builder(PlanContext context, @Nullable Builder outer, Scope scope) {
     this.context = context;
     this.outer = outer;
     this.pipeline = new Pipeline(outer == null ? null : outer.pipeline, context::uses);
     this.scope = scope;
-this.inExpression = outer != null && outer.inExpression;
+    this.inExpression = outer != null && outer.inExpression;
   }
 
   /** Starts a pipeline that a step of this one will run. */
@@ -65,7 +65,7 @@ this.inExpression = outer != null && outer.inExpression;
   Builder subquery(Scope inner) {
     Builder nested = nested(inner);
     nested.inExpression = true;
-unplacedSubqueries.add(nested.pipeline);
+    unplacedSubqueries.add(nested.pipeline);
     return nested;
   }
 
@@ -164,7 +164,10 @@ unplacedSubqueries.add(nested.pipeline);
       return source.get(variable);
     }
     Evaluator value = new ExpressionCompiler(this, source).compile(expression);
-    if (context.writes && !inExpression && !(value instanceof Slot) && Failures.mayFail(expression)) {
+    if (context.writes
+        && !inExpression
+        && !(value instanceof Slot)
+        && Failures.mayFail(expression)) {
       // Its failure undoes the statement's writes, so it is worked out even if nothing reads it.
       int slot = project(value, name);
       ((ProjectStep) Objects.requireNonNull(pipeline.lastStep())).keep(slot);

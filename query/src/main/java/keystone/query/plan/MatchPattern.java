@@ -1,9 +1,8 @@
 package keystone.query.plan;
 
 import java.util.ArrayDeque;
-import java.util.function.Predicate;
-import java.util.Deque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.BinaryOperator;
@@ -43,13 +43,15 @@ final class MatchPattern {
   final Map<String, Expression> boundLists = new HashMap<>();
 
   /** In the order of their clauses. */
-final Deque<Guarded> guarded = new ArrayDeque<>();
+  final Deque<Guarded> guarded = new ArrayDeque<>();
 
-private final Builder builder;
+  private final Builder builder;
   private final IntPredicate selected;
   private int clause;
 
-  /** Predicates of a later clause, which wait until the clauses before it have rejected their rows. */
+  /**
+   * Predicates of a later clause, which wait until the clauses before it have rejected their rows.
+   */
   record Guarded(Set<String> earlierVariables, List<Expression> terms) {}
 
   /** A path variable, its first node and its links. */
@@ -65,7 +67,9 @@ private final Builder builder;
       int first = predicates.size();
       match.patterns().forEach(pattern -> add(Patterns.named(pattern, builder.context)));
       Expressions.conjuncts(match.where()).forEach(this::addPredicate);
-      if (clause++ > 0) { holdBack(first, earlier); }
+      if (clause++ > 0) {
+        holdBack(first, earlier);
+      }
     }
   }
 
@@ -76,30 +80,29 @@ private final Builder builder;
    */
   static boolean canJoin(List<Clause.Match> earlier, Clause.Match later) {
     Set<String> edges = new HashSet<>();
-    return
-
-Stream.concat(earlier.stream(), Stream.of(later))
-            .allMatch(match -> {
-              Mentions mentions = Mentions.of(new Query.Single(List.of(match)));
-              return !match.optional()
-                  && !mentions.subquery
-                  && !mentions.unrepeatable
-                  && match.patterns().stream()
-                      .allMatch(path ->
-                          path.selector().keepsAll()
-                              && path.links().stream()
-                                  .allMatch(link ->
-                                      link instanceof PathPattern.Relationship edge
-                                          && edge.repeat() == null
-                                          // An edge that is named twice is found faster from its
-                                          // first
-                                          // binding.
-                                          && (edge.variable() == null
-                                              || edges.add(edge.variable()))));
-            });
+    return Stream.concat(earlier.stream(), Stream.of(later))
+        .allMatch(match -> {
+          Mentions mentions = Mentions.of(new Query.Single(List.of(match)));
+          return !match.optional()
+              && !mentions.subquery
+              && !mentions.unrepeatable
+              && match.patterns().stream()
+                  .allMatch(path ->
+                      path.selector().keepsAll()
+                          && path.links().stream()
+                              .allMatch(link ->
+                                  link instanceof PathPattern.Relationship edge
+                                      && edge.repeat() == null
+                                      // An edge that is named twice is found faster from its
+                                      // first
+                                      // binding.
+                                      && (edge.variable() == null || edges.add(edge.variable()))));
+        });
   }
 
-  /** Takes out the predicates, from a position on, that a row of earlier clauses could make fail. */
+  /**
+   * Takes out the predicates, from a position on, that a row of earlier clauses could make fail.
+   */
   private void holdBack(int first, Set<String> earlier) {
     List<Expression> own = predicates.subList(first, predicates.size());
     Predicate<Expression> mayFail =
@@ -111,7 +114,7 @@ Stream.concat(earlier.stream(), Stream.of(later))
     }
   }
 
-private void add(PathPattern pattern) {
+  private void add(PathPattern pattern) {
     for (int i = 0; i < pattern.nodes().size(); i++) {
       PathPattern.Node node = pattern.nodes().get(i);
       String name = Patterns.nodeName(pattern, i);

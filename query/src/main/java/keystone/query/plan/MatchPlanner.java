@@ -1,15 +1,15 @@
 package keystone.query.plan;
 
-import keystone.cypher.function.ScalarFunction;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.PathPattern;
+import keystone.cypher.function.ScalarFunction;
 import keystone.model.KeystoneException;
 import keystone.model.VertexId;
 import keystone.model.read.Comparison;
@@ -80,7 +80,9 @@ final class MatchPlanner {
       }
     } while ((pattern.links.size() > 1 && remaining.stream().anyMatch(repeats::bindReachable))
         || follow(false)
-        || remaining.stream().filter(link -> link.isShortest() && !hasNarrowEnd(link)).anyMatch(repeats::bindReachable)
+        || remaining.stream()
+            .filter(link -> link.isShortest() && !hasNarrowEnd(link))
+            .anyMatch(repeats::bindReachable)
         || starts.startOne(remaining, uniqueness)
         || follow(true));
     predicates.applyReady();
