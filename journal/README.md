@@ -4,6 +4,8 @@ Each entry records one design decision: the problem, the options that were tried
 describe the code as it was when they were written, and also keep past measurements. [The manual](../README.md#documentation) describes the
 product as it is now.
 
+[bugs/](bugs/README.md) has an entry for each bug that was found in release 0.2.0.
+
 ## Background
 
 | Entry | Subject |

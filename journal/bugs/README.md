@@ -1,0 +1,99 @@
+# Bugs
+
+One entry for each bug of release 0.2.0, or of a fix to it: who found it, how it showed, its cause, the fix, what that cost, and its tests.
+All finders were models. What is still open is in the [known issues](../../README.md#known-issues).
+
+## Lost, misplaced or repeated writes
+
+- A1: [A write went to another cluster's node](a1-write-names-its-receiver.md)
+- A2: [A folder's identity vouched for any log in it](a2-log-lists-its-files.md)
+- A3: [Flushes went to an empty or old bucket, and the logs were cut](a3-flush-proves-its-bucket.md)
+- A4: [JDBC's auto-commit statements ran as explicit transactions](a4-jdbc-auto-commit.md)
+- A5: [A vertex stayed writable after its staged delete had committed](a5-staged-delete-closes-its-vertex.md)
+- A6: [Plans took the catalog for a fact](a6-plans-follow-the-catalog.md)
+- A7: [One proxy's clock made decisions that cannot be undone](a7-one-proxys-clock.md)
+- A8: [Work that was reported as unknown landed later](a8-unknown-work-lands-later.md)
+- A9: [Administrative calls counted as reads](a9-administrative-calls.md)
+- A10: [Strings that UTF-8 cannot hold were accepted](a10-half-surrogates.md)
+- A11: [Backups and caches judged an object by its name and size](a11-objects-judged-by-name-and-size.md)
+- A12: [`--dir` reached whoever held the saved port](a12-dir-reaches-only-its-own-cluster.md)
+- A13: [Two copies were believed, though both lacked acknowledged writes](a13-old-folders-are-known.md)
+- A14: [The members' clocks, and a restore's, were believed without a witness](a14-clocks-without-a-witness.md)
+
+## Wrong answers and false reports
+
+- B1: [An early read assumed that V is at most R](b1-early-read-tears-snapshot.md)
+- B2: [ON ERROR skipped good batches](b2-on-error-skips-only-bad-rows.md)
+- B3: [A writing clause saw its own work, or lost track of a reused key](b3-writes-and-reused-keys.md)
+- B4: [MERGE planned a matched vertex under the label that it would have created](b4-merge-matches-any-label.md)
+- B5: [Steps reordered rows whose order mattered](b5-rows-keep-their-order.md)
+- B6: [A subquery's outer variables were resolved anew in each scope](b6-outer-variables-of-subqueries.md)
+- B7: [A proxy counted the directory's quorum by its own list of addresses](b7-quorum-counted-by-addresses.md)
+- B8: [A failure after the change said that nothing was applied](b8-failure-after-the-change.md)
+- B9: [Import guessed types and headers from too little](b9-import-guesses-from-too-little.md)
+- B10: [The shell succeeded after losing input or output](b10-shell-loses-input-or-output.md)
+- B11: [Erasure missed several places](b11-erasure-missed-places.md)
+- B12: [Separate mistakes in Cypher](b12-separate-mistakes-in-cypher.md)
+- B13: [Id() was an invertible hash](b13-ids-are-keyed.md)
+- B14: [`status` said "Serving" without a bucket or a proxy](b14-status-without-bucket-or-proxy.md)
+
+## Security
+
+- C1: [An ignored `LOGOFF` kept the previous user](c1-ignored-logoff.md)
+- C2: [Rights were inferred from physical reads](c2-rights-from-physical-reads.md)
+- C3: [Changed rights did not reach open transactions](c3-changed-rights.md)
+- C4: [A second label locked another user out](c4-second-label-locks-out.md)
+- C5: [`--insecure` let a stranger become the administrator](c5-insecure-lets-a-stranger-in.md)
+- C6: [Local data was open to web pages and to other accounts](c6-local-data-open-to-pages-and-accounts.md)
+- C7: [Without TLS, the inner ports trusted every account on the machine](c7-inner-ports-trust-every-account.md)
+
+## Crashes and hangs
+
+- D1: [A long index name killed the directory for good](d1-long-index-name.md)
+- D2: [Limits were checked after the work, or in the wrong unit](d2-limits-checked-after-the-work.md)
+- D3: [A stranger's refusal stopped every storage node](d3-strangers-refusal.md)
+- D4: [A node that could not do a primary's work kept the role](d4-unfit-primary.md)
+- D5: [The directory's leader lacked five signals](d5-leader-lacks-a-signal.md)
+- D6: [A join was judged by silence, and could not give way](d6-stuck-joins.md)
+- D7: [Background work had a fixed size, and repeated what could not succeed](d7-background-batches.md)
+- D8: [Writers starved behind holds, turns and fences](d8-starved-writers.md)
+- D9: [Clients held resources for as long as they liked](d9-clients-hold-resources.md)
+- D10: [Only some readers replaced a corrupt copy](d10-corrupt-copies-stay.md)
+- D11: [One cold read overloaded itself](d11-one-cold-read-overloads-itself.md)
+- D12: [A paused first router stalls whole drivers (open)](d12-paused-first-router.md)
+- D13: [Erasure waited on conditions that never cleared](d13-erasure-waits-for-ever.md)
+- D14: [A proxy that was cut off from only the leader served nothing](d14-proxy-cut-from-leader.md)
+- D15: [Some path searches listed every path](d15-path-searches-end.md)
+
+## Other broken promises
+
+- E1: [A retention never expired a time that was a whole float](e1-whole-floats-never-expire.md)
+- E2: [A rolling restart of proxies failed clients](e2-rolling-restart-of-proxies.md)
+- E3: [Missing copies were not counted or made again](e3-missing-copies.md)
+- E4: [The concurrency limit stayed down](e4-concurrency-limit-stays-down.md)
+- E5: [On busy cores, healthy nodes were benched in turn without end](e5-benching-in-turn.md)
+- E6: [Valid work was refused, and bad flags exited with 1](e6-small-refusals-and-exit-codes.md)
+
+## Found by testing the release and the fixes above
+
+- [Every batch had the first one's time](found-batches-share-one-clock.md)
+- [Half-done batches failed with a retryable code](found-half-done-batches-are-retryable.md)
+- [Import loaded part of a damaged `.csv.gz`, and succeeded](found-import-drops-rest-of-damaged-gzip.md)
+- [Four more ways in which import changed values](found-import-silently-changes-values.md)
+- [`--keep` removed the backups of a sibling copy](found-keep-removes-backups-of-a-sibling-copy.md)
+- [A limited writer could test for a forbidden vertex's unique value](found-limited-writer-learns-unique-values.md)
+- [A constraint declared IS UNIQUE was shown as a NODE_KEY](found-migrations-catalog-fails.md)
+- [A Parquet time with a zone was stored as a local time](found-parquet-utc-time-loses-its-zone.md)
+- [Python's driver never heard that a write had failed](found-python-never-hears-failed-write.md)
+- [A random SKIP in a subquery was drawn once](found-random-skip-is-drawn-once.md)
+- [Nodes that restarted beside a recent copy of the bucket adopted it](found-restarted-nodes-adopt-a-recent-bucket-copy.md)
+- [A steward's retried write of the marker undid `take-bucket`](found-retried-marker-undoes-take-bucket.md)
+- [A scan lost the order of the rows before it](found-scan-loses-row-order.md)
+- [The shell kept only what came before a comma in a parameter](found-shell-parameter-cut-at-comma.md)
+- [The shell said "cancelled" for a write that committed](found-shell-says-cancelled-for-a-commit.md)
+- [Two equal changes of a team lost one update](found-team-change-loses-update.md)
+- [An escape in a quoted name stayed six characters](found-unicode-escape-in-quoted-name.md)
+- [A new node that its peers could not reach blocked repairs and drains](found-unreachable-new-node-blocks-repair.md)
+- [An item that nothing read could not undo a write](found-unread-guard-is-skipped.md)
+- [Calls of users and teams did not work beside batches](found-user-calls-beside-batches.md)
+- [Two regressions from planning batches in stages](found-variable-changes-across-batches.md)
