@@ -1,0 +1,35 @@
+package keystone.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A known issue, expected to fail: it is reported as skipped for as long as the issue shows. */
+@Tag("known-issue")
+@Timeout(900)
+final class IdlePythonDriverTest {
+  @AutoClose private final TestCluster cluster = TestCluster.start(2, "--proxies", 2);
+
+  /**
+   * Both are tried, since the driver does notice the restart of the one that it asks for routes.
+   */
+  @Test
+  void aDriverThatIsIdleDuringARestartGetsNoError() {
+    for (ProcessHandle proxy : cluster.processes(name -> name.startsWith("proxy")).reversed()) {
+      String outcome =
+          Drivers.python(
+                  "acceptance/src/test/drivers/idle.py",
+                  cluster.uri(),
+                  proxy.pid(),
+                  Keystone.HOME.resolve("keystone"),
+                  cluster.folder())
+              .strip();
+      assertThat(outcome).matches("ok|Failed to (read from defunct|write data to) connection .*");
+      assumeTrue(outcome.equals("ok"), "Known issue: an idle Python driver uses a dead connection");
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package keystone.sim.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import keystone.proxy.access.Identity;
+import keystone.proxy.transaction.Lane;
+import keystone.proxy.transaction.ProxyCore;
+import keystone.proxy.transaction.TransactionLimits;
+import keystone.proxy.waiting.Workers;
+import keystone.runtime.Fiber;
+import keystone.simkit.SimProcess;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** A known issue, expected to fail: it is reported as skipped for as long as the issue shows. */
+@Tag("known-issue")
+final class DelayedSignInTest {
+  private static final int WRONG_PASSWORDS = 8;
+  private static final Duration STEP = Duration.ofMillis(200);
+
+  private final CalmCluster cluster = new CalmCluster(2);
+  private final SimProcess proxy = cluster.simulation.newProcess("door");
+
+  /** The test runs them itself, one at a time. */
+  private final Queue<Runnable> hashes = new ArrayDeque<>();
+
+  @Test
+  void aFirstSignInDoesNotWaitForAllOfAnotherNamesWrongPasswords() {
+    cluster.run(0, "CALL keystone.setUser('ana', {password: 'ana-secret', role: 'admin'})");
+    Lane lane = newLane();
+    List<CompletableFuture<Identity>> wrong =
+        IntStream.range(0, WRONG_PASSWORDS)
+            .mapToObj(i -> signIn(lane, "bo", "wrong-" + i))
+            .toList();
+    cluster.runUntil(() -> !hashes.isEmpty());
+    cluster.simulation.runFor(STEP);
+
+    CompletableFuture<Identity> right = signIn(lane, "ana", "ana-secret");
+    cluster.simulation.runFor(STEP);
+    int hashed = 0;
+    for (; !right.isDone(); hashed++) {
+      hashes.remove().run();
+      cluster.simulation.runFor(STEP);
+    }
+
+    assertThat(right).isCompletedWithValue(cluster.identityOf("ana"));
+    assertThat(wrong).allMatch(attempt -> !attempt.isDone() || attempt.isCompletedExceptionally());
+    assertThat(hashed).isLessThanOrEqualTo(WRONG_PASSWORDS + 1);
+    assumeTrue(
+        hashed <= WRONG_PASSWORDS,
+        "Known issue: a first sign-in waits behind every new wrong password");
+  }
+
+  private Lane newLane() {
+    return new ProxyCore(
+            proxy,
+            proxy,
+            cluster.cluster.directoryAddresses(),
+            null,
+            TransactionLimits.DEFAULT,
+            Workers.INLINE,
+            new Workers(hashes::add),
+            true)
+        .newLane(proxy, proxy);
+  }
+
+  private CompletableFuture<Identity> signIn(Lane lane, String name, String password) {
+    Map<String, @Nullable Object> credentials =
+        Map.of("scheme", "basic", "principal", name, "credentials", password);
+    return Fiber.submit(proxy, () -> lane.signIn(credentials, () -> false));
+  }
+}
