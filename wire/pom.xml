@@ -28,7 +28,11 @@
     </dependency>
   </dependencies>
   <profiles>
-    <!-- Netty prefers BoringSSL when it is there. It was no cheaper: see journal/tls.md. -->
+    <!--
+      Netty prefers BoringSSL when it is there. It gains nothing: a traversal took 300 µs of CPU
+      with it and 294 without. So it is off, which also spares a native library. Turn it on only to
+      measure again on another JDK or processor. See journal/tls.md.
+    -->
     <profile>
       <id>boringssl</id>
       <dependencies>

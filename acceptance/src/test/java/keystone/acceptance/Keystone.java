@@ -82,6 +82,9 @@ public final class Keystone {
 
   /** A data set under {@code $KEYSTONE_TEST_DATA}. Without that variable, the test is skipped. */
   public static Path dataSet(String name) {
+    // KEYSTONE_TEST_DATA adds the comparisons with Neo4j on public data. It is off because the
+    // repository does not hold that data. Set it wherever the data is at hand, as .ci/run does. See
+    // journal/cypher-front-end.md.
     String folder = System.getenv().getOrDefault("KEYSTONE_TEST_DATA", "");
     assumeTrue(!folder.isEmpty(), "KEYSTONE_TEST_DATA is not set");
     return Path.of(folder, name);

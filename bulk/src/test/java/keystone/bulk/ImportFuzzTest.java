@@ -12,6 +12,8 @@ import org.junit.jupiter.api.Test;
 
 /** Seeded damage to good files: each either loads as a sound graph, or is refused in words. */
 class ImportFuzzTest extends ImportFixture {
+  // A higher -Dfuzz.rounds finds rarer bugs, by how much was not measured. It is low to keep the
+  // suite short; raise it after a change to the readers of files. See journal/import.md.
   private static final int ROUNDS = Integer.getInteger("fuzz.rounds", 600);
   private static final String PLAIN = "id,name,risk\n1,\"a,\"\"b\"\"\n\",0.5\n2,Zoë,1e3\n3,,\n";
   private static final String ANNOTATED =

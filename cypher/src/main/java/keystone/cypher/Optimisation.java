@@ -6,6 +6,10 @@ import java.util.Set;
 /**
  * The ways in which a plan may differ from the plainest one. None may change an answer, and {@code
  * CYPHER disable=name} or {@code disable=all} turns them off so that this can be tested.
+ *
+ * <p>That switch gains a second opinion on an answer, and no speed. It is off because plain plans
+ * are slower, by an amount that was not measured. Use it in tests, or to see whether a suspect
+ * answer comes from an optimisation. See journal/cypher-front-end.md.
  */
 public enum Optimisation {
   /** Finding a vertex by its key or its element id, and not by a scan. */

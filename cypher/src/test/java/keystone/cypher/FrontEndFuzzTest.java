@@ -25,6 +25,9 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @Timeout(value = 30, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class FrontEndFuzzTest {
+  // A higher -Dfuzz.cases finds rarer bugs, by how much was not measured. It is low to keep the
+  // suite short; raise it after a change to the parser or the checker. See
+  // journal/cypher-front-end.md.
   private static final int CASES = Integer.getInteger("fuzz.cases", 4_000);
   private static final long SEED = Long.getLong("fuzz.seed", 1);
 

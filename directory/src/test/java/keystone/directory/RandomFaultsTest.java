@@ -41,6 +41,8 @@ final class RandomFaultsTest {
   private long commits;
 
   static LongStream seeds() {
+    // A higher -Dseeds finds rarer bugs, by how much was not measured. It is low to keep the suite
+    // short; raise it after a change to the directory. See journal/directory.md.
     return LongStream.range(0, Long.getLong("seeds", 12));
   }
 

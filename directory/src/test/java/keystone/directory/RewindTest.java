@@ -26,6 +26,8 @@ final class RewindTest {
   private long nextFreeId;
 
   static LongStream seeds() {
+    // A higher -Dseeds finds rarer bugs, by how much was not measured. It is low to keep the suite
+    // short; raise it after a change to how members restart. See journal/directory-restarts.md.
     return LongStream.range(0, Long.getLong("seeds", 100));
   }
 

@@ -14,6 +14,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Random faults under writes. Every answer on the way is checked, and at the end every replica. */
 final class ChaosTest {
   static LongStream seeds() {
+    // A higher -Dkeystone.seeds finds rarer bugs, by how much was not measured. It is low to keep
+    // the suite short; raise it after a change to replication. See journal/replication.md.
     return LongStream.range(0, Long.getLong("keystone.seeds", 12));
   }
 

@@ -48,6 +48,8 @@ final class ErasureTest {
   private String waitingFor = "";
 
   static LongStream seeds() {
+    // A higher -Dkeystone.seeds finds rarer bugs, by how much was not measured. It is low to keep
+    // the suite short; raise it after a change to erasure. See journal/erasure.md.
     return LongStream.range(0, Long.getLong("keystone.seeds", 6));
   }
 

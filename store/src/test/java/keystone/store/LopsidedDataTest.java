@@ -22,6 +22,8 @@ class LopsidedDataTest {
   private static final String HEAP = "-Xmx320m";
 
   static LongStream seeds() {
+    // A higher -Dlopsided.seeds finds rarer bugs, by how much was not measured. It is low to keep
+    // the suite short; raise it after a change to segments. See journal/segment-format.md.
     return LongStream.range(0, Long.getLong("lopsided.seeds", 1));
   }
 

@@ -52,6 +52,8 @@ class StoreModelTest {
           new Catalog.Index(7, "mixed edges", true, 0, List.of(2, 1), 100));
 
   static LongStream seeds() {
+    // A higher -Dstore.seeds finds rarer bugs, by how much was not measured. It is low to keep the
+    // suite short; raise it after a change to the store. See journal/segment-format.md.
     return LongStream.range(0, Long.getLong("store.seeds", 80));
   }
 

@@ -24,6 +24,9 @@ final class ClusterOptions {
       description = "Each storage node's. Default: 8m, which forces flushes and merges.")
   String memory = "8m";
 
+  // Checks reads that wait for a failing blob store. It is off because the cluster then serves
+  // fewer requests for the other checks. Turn it on after a change to tiers or caches, and before a
+  // release. What it adds was not measured. See journal/verification.md.
   @Option(
       names = "--cold",
       description = "Use no disk cache, and a slow blob service that fails 2%% of requests.")

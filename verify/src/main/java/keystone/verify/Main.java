@@ -56,6 +56,9 @@ public final class Main implements Callable<Integer> {
       description = "Default: all of ${COMPLETION-CANDIDATES}.")
   @Nullable List<Fault> faults;
 
+  // Checks that planned work causes no error at all. It is off because it leaves out crashes and
+  // pauses. Turn it on after a change to shutdown, moves or routing, and before a release. What it
+  // adds was not measured. See journal/verification.md.
   @Option(
       names = "--planned",
       description = "Only restart gracefully and move, route as neo4j:// does, and allow no error.")
@@ -73,11 +76,17 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--no-indexes", description = "Don't build, drop and check indexes.")
   boolean noIndexes;
 
+  // Checks that each backup and export is one version. It is off because it needs a second cluster,
+  // and more time. Turn it on after a change to either, and before a release. What it adds was not
+  // measured. See journal/verification.md.
   @Option(
       names = "--copies",
       description = "Also export and back up all the time, and check each copy in a new cluster.")
   boolean copies;
 
+  // Checks that an import is all or nothing. It is off because imports take cores from the other
+  // checks. Turn it on after a change to import, and before a release. What it adds was not
+  // measured. See journal/verification.md.
   @Option(names = "--imports", description = "Also import all the time, and kill some imports.")
   boolean imports;
 

@@ -22,6 +22,8 @@ class DifferentialTest {
   private static final int STORIES_PER_SEED = 30;
 
   private final long first = Long.getLong("differential.firstSeed", 1);
+  // A higher -Ddifferential.seeds finds rarer bugs, by how much was not measured. It is low to keep
+  // the suite short; raise it after a change to the planner. See journal/cypher-front-end.md.
   private final int seeds = Integer.getInteger("differential.seeds", 1);
 
   @Test

@@ -28,6 +28,8 @@ import org.neo4j.driver.Session;
 /** IBM's AMLSim sample and LDBC FinBench's example, once imported, answer as they do in Neo4j. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class RealDataTest {
+  // A higher -Drealdata.starts finds rarer bugs, by how much was not measured. It is low to keep
+  // the suite short; raise it after a change to the planner. See journal/cypher-front-end.md.
   private static final int STARTS_PER_QUERY = Integer.getInteger("realdata.starts", 20);
 
   private static final List<String> AML_TRAVERSALS =

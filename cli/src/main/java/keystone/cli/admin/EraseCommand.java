@@ -30,6 +30,9 @@ final class EraseCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private ClusterTarget target;
 
+  // Lets an erasure end although a node will never return; there is nothing to measure. Off because
+  // that node's disk may still hold the data. Use it once the disk is wiped or destroyed. See
+  // journal/erasure.md.
   @Option(
       names = "--skip",
       paramLabel = "NODE",

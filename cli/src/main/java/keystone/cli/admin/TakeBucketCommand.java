@@ -27,6 +27,9 @@ final class TakeBucketCommand implements Callable<Integer> {
   @Mixin private ClusterTarget target;
   @Mixin private BlobOptions blob;
 
+  // Recovers from the loss of the bucket's marker; there is nothing to measure. Off because it
+  // takes any bucket, even a mistyped one. Use it only when the marker is lost and the bucket is
+  // surely this cluster's. See journal/bucket-claim.md.
   @Option(
       names = "--unmarked",
       description = "Take the bucket even if it lacks this cluster's marker.")

@@ -44,6 +44,8 @@ public final class BackupCommand implements Callable<Integer> {
           "A new folder, or one of this cluster's backups: only what they lack is copied.")
   private Path folder;
 
+  // Bounds the folder's size; the saving was not measured. Off because it deletes backups. Turn it
+  // on for backups that run on a timer. See journal/backup.md.
   @Option(
       names = "--keep",
       paramLabel = "N",

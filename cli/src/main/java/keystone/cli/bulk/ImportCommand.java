@@ -74,6 +74,9 @@ public final class ImportCommand implements Callable<Integer> {
   @Option(names = "--from", paramLabel = "FOLDER", description = "Load what export wrote.")
   private @Nullable Path exported;
 
+  // Loads files that are known to be incomplete. Off because a missing end usually means a wrong
+  // file or key, and skipping costs a further pass, which was not timed. Use it for a sample cut
+  // from a larger graph. See journal/import.md.
   @Option(
       names = "--skip-dangling-edges",
       description = "Leave out edges with a missing end, instead of loading nothing.")

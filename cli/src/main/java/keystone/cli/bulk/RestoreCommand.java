@@ -45,6 +45,9 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "Only read the backup through, and describe it. Needs no cluster.")
   private boolean checkOnly;
 
+  // Restores a backup that was dated by a fast clock; there is nothing to measure. Off because a
+  // slow clock now looks the same, and would have ids used again. Use it only after checking
+  // today's clocks. See journal/bugs/a14-clocks-without-a-witness.md.
   @Option(
       names = "--ignore-backup-time",
       description =

@@ -43,6 +43,9 @@ final class Tuning {
       description = "How long deleted data may stay in the bucket and on disk.")
   private @Nullable Duration eraseWithin;
 
+  // This option and the next two make the local service as slow and as unreliable as a real object
+  // store. They only do harm, so they are off, and there is no gain to measure. Turn them on in
+  // tests and benchmarks, such as those of journal/tiers.md.
   @Option(
       names = BLOB_LATENCY,
       paramLabel = "MEDIAN,P99",

@@ -34,6 +34,9 @@ public final class BlobCommand implements Callable<Integer> {
       description = "Beyond loopback it needs --tls. Default: ${DEFAULT-VALUE}.")
   private Address listen;
 
+  // This option and the next two make the local service as slow and as unreliable as a real object
+  // store. They only do harm, so they are off, and there is no gain to measure. Turn them on in
+  // tests and benchmarks, such as those of journal/tiers.md.
   @Option(
       names = "--latency",
       paramLabel = "MEDIAN,P99",
@@ -57,6 +60,9 @@ public final class BlobCommand implements Callable<Integer> {
       description = "The share of requests to answer with 503, from 0 to 1.")
   private double errorRate;
 
+  // Makes the service check signatures as S3 does. Off because every client then needs the file
+  // too. Turn it on to try out credentials before using a real bucket. Its cost was not measured.
+  // See journal/blob-client.md.
   @Option(
       names = "--credentials",
       paramLabel = "FILE",

@@ -16,6 +16,9 @@ import picocli.CommandLine.Spec;
 
 /** The flags, common to every role, that say how a process is watched. */
 final class MonitorOptions {
+  // Gives metrics and health checks. Off because it opens another port, whose address only the
+  // operator knows. Turn it on wherever a supervisor or a scraper watches the process. Its cost was
+  // not measured. See journal/monitoring.md.
   @Option(
       names = "--monitor",
       paramLabel = "HOST:PORT",
@@ -23,6 +26,9 @@ final class MonitorOptions {
       description = "Serve /metrics, /health and /ready over HTTP here. Default: nowhere.")
   private @Nullable Address address;
 
+  // Keeps a scraper from holding a certificate that opens the data ports. Off because it needs a
+  // second authority. Turn it on whenever a scraper reads a cluster that has --tls. There is
+  // nothing to measure. See journal/monitoring.md.
   @Option(
       names = "--monitor-trust",
       paramLabel = "FILE",

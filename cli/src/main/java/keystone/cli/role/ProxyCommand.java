@@ -86,6 +86,9 @@ public final class ProxyCommand implements Callable<Integer> {
           "The most statements that each thread runs at once (default: ${DEFAULT-VALUE}).")
   private int runningPerLoop = TransactionLimits.DEFAULT.runningPerLoop();
 
+  // "always" cut the p99 from 43 to 32 ms at 192 simulated nodes, but raised it from 16 to 31 ms at
+  // 48, so neither fixed choice is the default. Choose "always" or "never" once the right way is
+  // known, to be rid of the trials that "auto" makes. See journal/relays.md.
   @Option(
       names = "--relays",
       paramLabel = "WHEN",
@@ -93,6 +96,9 @@ public final class ProxyCommand implements Callable<Integer> {
           "Whether reads go through one node of each group, which saves packets and costs time: auto (default), always or never.")
   private RelayChoice.Mode relays = RelayChoice.Mode.AUTO;
 
+  // Protects clients' passwords and data. Off because it needs a certificate that clients trust.
+  // Turn it on when clients are on other machines. With --tls too it costs 6 to 10% more CPU; alone
+  // it was not measured. See journal/tls.md.
   @Option(
       names = "--bolt-certificate",
       paramLabel = "FILE",
@@ -103,6 +109,9 @@ public final class ProxyCommand implements Callable<Integer> {
   @Option(names = "--bolt-key", paramLabel = "FILE", description = "Its PKCS #8 key, in PEM.")
   private @Nullable Path key;
 
+  // Shows the cluster's state in a browser. Off because it opens another port, though `up` turns it
+  // on. Turn it on for a proxy that operators reach. Its cost was not measured. See
+  // journal/monitoring.md.
   @Option(
       names = "--page",
       paramLabel = "HOST:PORT",

@@ -105,6 +105,9 @@ public final class StorageCommand implements Callable<Integer> {
       description = "Room for local copies of segments; 0 for none. Default: ${DEFAULT-VALUE}.")
   private long diskCacheBytes;
 
+  // Leaves bandwidth to other users of the blob store; the gain was not measured. Off because a
+  // node finds its share by itself, and a cap slows cold reads. Set it when the store or the link
+  // has a budget that Keystone must keep to. See journal/tiers.md.
   @Option(
       names = "--blob-share",
       paramLabel = "BYTES",

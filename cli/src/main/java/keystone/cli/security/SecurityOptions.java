@@ -8,6 +8,9 @@ import picocli.CommandLine.ScopeType;
 
 /** The flags that set the process's {@link Security}. Every subcommand inherits them. */
 public final class SecurityOptions {
+  // Encrypts inner traffic, and admits only the cluster's processes. Off because it needs
+  // certificates, and with clients' TLS costs 6 to 10% more CPU. Turn it on for any cluster on
+  // several machines. See journal/tls.md.
   @Option(
       names = "--tls",
       paramLabel = "FOLDER",
@@ -15,6 +18,9 @@ public final class SecurityOptions {
       description = "Certificates for mutual TLS between Keystone's processes.")
   private @Nullable Path certificates;
 
+  // Spares a cluster on several machines its certificates, and the 6 to 10% of CPU that TLS costs.
+  // Off because whoever reaches an inner port can then read and change all data. Use it only on a
+  // network where every host is trusted. See journal/tls.md for the cost.
   @Option(
       names = "--insecure",
       scope = ScopeType.INHERIT,

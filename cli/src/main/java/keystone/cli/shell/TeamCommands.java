@@ -21,6 +21,10 @@ public final class TeamCommands {
     @Option(names = "--share", description = "Its weight when teams compete (at first 100).")
     private @Nullable Long share;
 
+    // This quota and the next two hold a team to a fixed amount, even on an idle cluster. They are
+    // off because shares already protect the other teams, and let a team use what is spare. Set one
+    // to cap a team's cost. What they gain over shares was not measured. See
+    // journal/fair-shares.md.
     @Option(
         names = "--cpu-millis",
         paramLabel = "N",

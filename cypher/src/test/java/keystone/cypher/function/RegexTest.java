@@ -35,6 +35,8 @@ final class RegexTest {
   void generatedPatternsMatchWhatJavaMatches() {
     Random random = new Random(1);
     int valid = 0;
+    // A higher -Dregex.cases finds rarer bugs, by how much was not measured. It is low to keep the
+    // suite short; raise it after a change to regular expressions. See journal/large-writes.md.
     for (int i = 0; i < Integer.getInteger("regex.cases", 100_000); i++) {
       String regex =
           random

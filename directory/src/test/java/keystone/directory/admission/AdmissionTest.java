@@ -33,6 +33,8 @@ final class AdmissionTest {
   private LogEnd committed = LogEnd.NONE;
 
   static LongStream seeds() {
+    // A higher -Dseeds finds rarer bugs, by how much was not measured. It is low to keep the suite
+    // short; raise it after a change to how members restart. See journal/directory-restarts.md.
     return LongStream.range(0, Long.getLong("seeds", 600));
   }
 

@@ -21,6 +21,8 @@ import org.junit.jupiter.api.Timeout;
 /** Seeded fuzzing. {@code -Dkeystone.fuzz.seeds=N} runs more than the suite's share. */
 @Timeout(1800)
 class BoltFuzzTest {
+  // A higher -Dkeystone.fuzz.seeds finds rarer bugs, by how much was not measured. It is low to
+  // keep the suite short; raise it after a change to Bolt. No journal entry covers it.
   private static final int SEEDS = Integer.getInteger("keystone.fuzz.seeds", 3000);
   private static final int MESSAGES = 30;
   private static final Object RICH_VALUE =

@@ -57,6 +57,8 @@ final class LongReadTest {
   }
 
   static LongStream seeds() {
+    // A higher -Dpin.seeds finds rarer bugs, by how much was not measured. It is low to keep the
+    // suite short; raise it after a change to pins. See journal/pins.md.
     return LongStream.rangeClosed(1, Long.getLong("pin.seeds", 12));
   }
 
