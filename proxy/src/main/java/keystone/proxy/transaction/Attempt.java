@@ -262,9 +262,9 @@ final class Attempt implements Graph {
   }
 
   @Override
-  public void requireWritesAllowed() {
+  public void requireWritesAllowed(List<VertexId> vertices) {
     if (rights.isLimited()) {
-      rights.checkWrites(writes.changes(), catalog);
+      rights.checkWrites(writes.changesOf(vertices), catalog);
     }
   }
 

@@ -142,7 +142,7 @@ public final class UniqueValues {
         });
     if (!taken.isEmpty()) {
       // Either outcome would tell whether a value is in use, to one who may not write it.
-      execution.graph().requireWritesAllowed();
+      execution.graph().requireWritesAllowed(taken.stream().map(Claim::owner).toList());
     }
     EntryTable entries = new EntryTable(execution::open, execution.graph().writes());
     inBatches(released, entries::release);

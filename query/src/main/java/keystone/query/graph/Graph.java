@@ -53,8 +53,8 @@ public interface Graph {
     return List.of();
   }
 
-  /** Throws now if the user may not make the changes so far, as the commit would. */
-  default void requireWritesAllowed() {}
+  /** Throws now if the user may not make the changes to these vertices, as the commit would. */
+  default void requireWritesAllowed(List<VertexId> vertices) {}
 
   /** The transaction's buffered changes. The same object for all of its statements. */
   WriteSet writes();

@@ -86,6 +86,16 @@ final class SecondLabelRightsTest {
     assertThat(open.run("CREATE (:Device {id: " + id + "})")).startsWith("FORBIDDEN");
   }
 
+  /** Checking them all for each statement made a long transaction quadratic. */
+  @Test
+  void takingAUniqueValueLeavesTheWritesOfOtherVerticesToTheCommit() {
+    run("CREATE CONSTRAINT FOR (a:Account) REQUIRE a.email IS UNIQUE");
+    OpenTransaction open = new OpenTransaction(cluster, 1, writer("ana", "Account"));
+    assertThat(open.run("CREATE (:Device) RETURN 1")).isEqualTo("[1]");
+    assertThat(open.run("CREATE (:Account {id: 2, email: 'a'}) RETURN 1")).isEqualTo("[1]");
+    assertThat(open.commit()).startsWith("FORBIDDEN");
+  }
+
   private void assertFindsDevices(Identity user) {
     FINDING_ONE.forEach(
         query -> assertThat(cluster.run(1, user, query)).as(query).isEqualTo("[1]"));
