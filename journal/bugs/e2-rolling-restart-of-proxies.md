@@ -17,3 +17,12 @@ later. A Python driver that is idle for the whole gap fetches no table in it, an
 `liveness_check_timeout` covers that.
 
 **Tests.** `LastProxyTest`, which failed before the fix, and `ProxyRoutesTest` for the new class.
+
+**A regression, and its fix.** Independent testing of this fix (a model) restarted one of two proxies, and killed the other 5.5 s after the first
+served again. Up to 6 of 10 JavaScript drivers never found the survivor. It had been left out even as a router, so tables named only its peer until 12 s
+after it had ended, where before that lasted until 5 s after it served. Now a proxy is held back only from a connection whose HELLO names Python's
+driver. `BoltSessionTest.aRestartedProxyIsHeldBackOnlyFromPythonsDriver` fails if it is held back from all.
+
+For Python the longer window remains, since its driver keeps connections to an address in any role. Undoing the fix there would be worse: the old
+errors took only a planned restart, and this takes a crash within seconds of one. `ProxyRoutesTest` shows it as a known issue. A Python driver
+that speaks Bolt before 5.3 and has its own `user_agent` is not recognized, and can meet dead connections as before.

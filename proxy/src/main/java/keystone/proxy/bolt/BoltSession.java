@@ -57,6 +57,7 @@ final class BoltSession {
   private Warnings warnings;
   private Loop.Timer signInDeadline;
   private long beganNanos;
+  private boolean keepsDeadConnections;
 
   /** A failure that came while no request was waiting for a summary. The next one gets it. */
   private @Nullable KeystoneException unreported;
@@ -207,6 +208,7 @@ final class BoltSession {
         signInWith(hello.extra());
       }
       warnings = warnings.with(hello.extra());
+      keepsDeadConnections = RoutingTable.keepsDeadConnections(hello.extra());
       // Bolt 5.0 has no LOGON. Without the hint, a driver asks for a route before every query.
       state = minorVersion == 0 ? State.READY : State.AWAITING_LOGON;
       client.success(
@@ -305,7 +307,7 @@ final class BoltSession {
    */
   private void route(Request.Route route) {
     List<Map<String, Object>> servers =
-        RoutingTable.servers(database.proxies(), route.context().get("address"));
+        RoutingTable.servers(database.proxies(keepsDeadConnections), route.context().get("address"));
     String name = Extras.database(route.extra());
     client.success(
         Map.of("rt", Map.of("ttl", Database.ROUTE_TTL_SECONDS, "db", name, "servers", servers)));

@@ -38,6 +38,10 @@ public interface Database {
   /** How long to leave a client unanswered after telling it of an overload. */
   long restAfterRefusalNanos();
 
-  /** The cluster's proxies, or nothing if there has only ever been this one. */
-  List<KnownProxy> proxies();
+  /**
+   * The cluster's proxies, or nothing if there has only ever been this one.
+   *
+   * @param holdBack whether one that has only just returned counts as gone
+   */
+  List<KnownProxy> proxies(boolean holdBack);
 }

@@ -91,7 +91,7 @@ final class Departure {
   /** In a rolling restart its only peer may still be starting, and clients have nowhere to go. */
   private void awaitSuccessor(Lane lane, BooleanSupplier hasClients) {
     // This list is fresh, and empty if there has never been a peer.
-    if (hasClients.getAsBoolean() && !lane.proxies().isEmpty()) {
+    if (hasClients.getAsBoolean() && !lane.proxies(false).isEmpty()) {
       Fiber.pollUntil(() -> !hasClients.getAsBoolean() || hasSuccessor(lane), SUCCESSOR_NANOS);
     }
   }

@@ -138,7 +138,7 @@ public final class Lane implements Database {
   }
 
   @Override
-  public List<KnownProxy> proxies() {
+  public List<KnownProxy> proxies(boolean holdBack) {
     // An idle proxy's image may lack a proxy that has just started.
     Lifeline lifeline = watchdog.watch(ROUTE_WAIT_MILLIS, () -> {});
     try {
@@ -148,9 +148,11 @@ public final class Lane implements Database {
     } finally {
       watchdog.forget(lifeline);
     }
-    return shared.hub().hasHadPeers()
-        ? shared.routes().forDrivers(directory.latestImage().knownProxies(), loop.nowNanos())
-        : List.of();
+    if (!shared.hub().hasHadPeers()) {
+      return List.of();
+    }
+    List<KnownProxy> known = directory.latestImage().knownProxies();
+    return holdBack ? shared.routes().forDrivers(known, loop.nowNanos()) : known;
   }
 
   /** Has this lane notice the proxies that come and go. Any thread may call, once. */

@@ -10,8 +10,8 @@ import keystone.wire.directory.KnownProxy;
 import keystone.wire.directory.KnownProxy.Standing;
 
 /**
- * Which proxies drivers are sent to. One that has ended is left out until every driver has had a
- * table without it, however soon it returns: only that makes Python's driver drop its dead
+ * Which proxies Python's driver is sent to. One that has ended is left out until every driver has
+ * had a table without it, however soon it returns: only that makes this driver drop its dead
  * connections. Thread-safe.
  */
 final class ProxyRoutes {

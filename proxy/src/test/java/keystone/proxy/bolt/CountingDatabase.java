@@ -68,10 +68,10 @@ final class CountingDatabase implements Database {
   }
 
   @Override
-  public List<KnownProxy> proxies() {
+  public List<KnownProxy> proxies(boolean holdBack) {
     return List.of(
         new KnownProxy(Address.loopback(1), Standing.SERVING),
-        new KnownProxy(Address.loopback(2), Standing.SERVING));
+        new KnownProxy(Address.loopback(2), holdBack ? Standing.GONE : Standing.SERVING));
   }
 
   private record Named(String text) implements PreparedStatement {
