@@ -13,3 +13,6 @@ position with its size would not have done, since the stream reads ahead.
 **Cost.** Two more jars in the release. A file padded with zeros after its last member is refused too. Speed was not measured.
 
 **Tests.** `everyMemberOfAGzipFileMustBeWhole` in `UnchangedValuesTest`.
+
+**A regression, since fixed.** Independent testing of the fix (a model) found that a file that was cut short was refused with "cannot read FILE:
+null", since the library's `EOFException` has no message. It now says that the file is cut short (`FileFormsTest.readsGzipAndNoticesIfItIsCutShort`).

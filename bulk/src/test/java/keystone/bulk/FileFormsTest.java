@@ -62,7 +62,9 @@ class FileFormsTest extends ImportFixture {
   void readsGzipAndNoticesIfItIsCutShort() throws IOException {
     byte[] whole = gzip(CLEAN);
     nodes("A=" + file("a.csv.gz", Arrays.copyOf(whole, whole.length - 4)));
-    assertRefusal().contains("cannot read", "a.csv.gz");
+    assertRefusal().contains("cannot read", "a.csv.gz", "cut short");
+    nodes("A=" + file("a.csv.gz", Arrays.copyOf(whole, whole.length / 2)));
+    assertRefusal().contains("cannot read", "a.csv.gz", "cut short");
     nodes("A=" + file("a.csv.gz", whole));
     load();
     assertThat(cluster.graph()).isEqualTo(GRAPH);

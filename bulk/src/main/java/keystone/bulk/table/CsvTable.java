@@ -4,6 +4,7 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -278,6 +279,7 @@ final class CsvTable implements Table {
     return switch (failure) {
       case RuntimeException unchecked -> unchecked;
       case CharacterCodingException _ -> RecordCutter.wrongEncoding(name, line);
+      case EOFException _ -> new BulkException("cannot read " + name + ": it is cut short", failure);
       default -> new BulkException("cannot read " + name + ": " + failure.getMessage(), failure);
     };
   }
