@@ -31,3 +31,9 @@ idempotency key.
 **A hole in the first fix.** Independent testing of the fix (a model) cut the proxy off at the call's *first* step, which only makes names.
 The version was then taken after the cut had healed, and so included the correction. It is now taken when the call begins, and a statement
 that has ended meanwhile sends nothing. A fresh setting in the same entry also used to let a stale one through.
+
+**A second hole.** A setting that is refused as stale is sent again within its first second, since the other may have been for another type.
+Independent testing (a model) stalled one for 0.7 s, closed its connection, and corrected it through another proxy. The proxy sent it again for the
+client that had gone, and edges expired. The statement's end is now checked before every sending, for time properties too
+(`AbandonedWorkTest.aSettingThatWasRefusedAsStaleIsNotSentAgainForAClientThatHasGone`). A call whose proxy has not yet learned that the client has
+gone still counts as running.

@@ -279,7 +279,8 @@ final class CsvTable implements Table {
     return switch (failure) {
       case RuntimeException unchecked -> unchecked;
       case CharacterCodingException _ -> RecordCutter.wrongEncoding(name, line);
-      case EOFException _ -> new BulkException("cannot read " + name + ": it is cut short", failure);
+      case EOFException _ ->
+          new BulkException("cannot read " + name + ": it is cut short", failure);
       default -> new BulkException("cannot read " + name + ": " + failure.getMessage(), failure);
     };
   }

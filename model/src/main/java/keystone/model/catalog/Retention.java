@@ -11,12 +11,9 @@ import keystone.model.io.ByteWriter;
  *
  * @param unit that in which an integer time counts from 1970
  * @param clockSeconds the time, since 1970, as of which the cutoff was last moved
- * @param vouchedSeconds the time by the clock of the proxy that declared it, or 0. The cluster's
- *     may have been far behind then, and is believed when it comes near this
  * @param floats as in {@link Expiry}
  */
-public record Retention(
-    long seconds, Unit unit, long clockSeconds, long vouchedSeconds, boolean floats) {
+public record Retention(long seconds, Unit unit, long clockSeconds, boolean floats) {
   /** A longer gap since the last move is taken for a clock that has jumped. */
   public static final long MAX_GAP_SECONDS = DAYS.toSeconds(1);
 
@@ -42,15 +39,11 @@ public record Retention(
 
   /** One whose first move is due at once, even by a clock that is a moment behind this one. */
   public static Retention declared(long seconds, Unit unit, long nowSeconds) {
-    return new Retention(seconds, unit, nowSeconds - 2 * stepSeconds(seconds), 0, false);
-  }
-
-  public Retention vouchedFor(long proxySeconds) {
-    return new Retention(seconds, unit, clockSeconds, proxySeconds, floats);
+    return new Retention(seconds, unit, nowSeconds - 2 * stepSeconds(seconds), false);
   }
 
   public Retention withFloats(boolean count) {
-    return new Retention(seconds, unit, clockSeconds, vouchedSeconds, count);
+    return new Retention(seconds, unit, clockSeconds, count);
   }
 
   public Retention dueAt(long nowSeconds) {
@@ -62,12 +55,11 @@ public record Retention(
   }
 
   public boolean disbelieves(long nowSeconds) {
-    return nowSeconds - clockSeconds > MAX_GAP_SECONDS
-        && Math.abs(nowSeconds - vouchedSeconds) > MAX_GAP_SECONDS;
+    return nowSeconds - clockSeconds > MAX_GAP_SECONDS;
   }
 
   public Retention movedAt(long nowSeconds) {
-    return new Retention(seconds, unit, nowSeconds, vouchedSeconds, floats);
+    return new Retention(seconds, unit, nowSeconds, floats);
   }
 
   /** What has expired as of {@link #clockSeconds}. */
@@ -88,7 +80,6 @@ public record Retention(
         in.readVarLong(),
         in.readEnum(Unit.values()),
         in.readSignedVarLong(),
-        format < 3 ? 0 : in.readSignedVarLong(),
         format >= 3 && in.readBoolean());
   }
 
@@ -96,7 +87,6 @@ public record Retention(
     out.writeVarLong(seconds);
     out.writeEnum(unit);
     out.writeSignedVarLong(clockSeconds);
-    out.writeSignedVarLong(vouchedSeconds);
     out.writeBoolean(floats);
   }
 }

@@ -195,10 +195,15 @@ public final class Administration implements Transactor, AutoCloseable {
   }
 
   public void setTimeProperty(String type, String property, long recentWindow) {
+    setTimeProperty(type, property, recentWindow, lifeline);
+  }
+
+  void setTimeProperty(String type, String property, long recentWindow, Lifeline caller) {
     Catalog catalog = createTokens(List.of(), List.of(type), List.of(property));
     set(
         new SessionCommand.SetTimeProperty(
-            catalog.types().token(type), catalog.properties().token(property), recentWindow));
+            catalog.types().token(type), catalog.properties().token(property), recentWindow),
+        caller);
   }
 
   /** Declares an index's common value unless it has one, or with null withdraws it (R11). */
@@ -293,10 +298,13 @@ public final class Administration implements Transactor, AutoCloseable {
    * As {@link #change}, for a setting that must never land after a later one. Any of the steps
    * before it may have stood still for so long that the client has given up, and set something
    * else.
+   *
+   * @param caller nothing is sent, or sent again, once this has ended
    */
-  void set(SessionCommand setting) {
+  void set(SessionCommand setting, Lifeline caller) {
     long seenVersion = firstVersion;
     while (true) {
+      caller.check();
       try {
         change(new SessionCommand.Setting(seenVersion, setting));
         return;

@@ -49,7 +49,7 @@ record ClientManagement(Lane lane, Attempt attempt, Caller caller)
         List.of("setTimeProperty", type, property, recentWindow),
         "set the time property of " + type + " to " + property,
         administration -> {
-          administration.setTimeProperty(type, property, recentWindow);
+          administration.setTimeProperty(type, property, recentWindow, attempt.lifeline());
           return () -> {};
         });
   }

@@ -57,10 +57,8 @@ record ExpiryChanges(Administration administration, Loop loop, Lifeline lifeline
     return () -> {};
   }
 
-  /** The earlier steps do not end with the statement. */
   private void set(SessionCommand setting) {
-    lifeline.check();
-    administration.set(setting);
+    administration.set(setting, lifeline);
   }
 
   private void expire(Expiry expiry) {
@@ -91,9 +89,7 @@ record ExpiryChanges(Administration administration, Loop loop, Lifeline lifeline
   private Retention retain(ExpiryChange.Retain retain, int type, int property, boolean floats) {
     ClusterTime now = administration.time();
     Retention retention =
-        Retention.declared(retain.seconds(), retain.unit(), now.agreedSeconds())
-            .withFloats(floats)
-            .vouchedFor(MILLISECONDS.toSeconds(loop.epochMillis()));
+        Retention.declared(retain.seconds(), retain.unit(), now.agreedSeconds()).withFloats(floats);
     Expiry atMost = retention.movedAt(now.membersSeconds()).expiry(type, property);
     if (hasEdge(type, List.of()) && !hasEdge(type, List.of(atMost))) {
       throw new KeystoneException(

@@ -9,7 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
 import keystone.node.replica.NodeSettings;
+import keystone.proxy.transaction.Transaction;
 import keystone.wire.directory.ForwardedReply;
 import keystone.wire.directory.ForwardedTick;
 import keystone.wire.directory.SessionCommand;
@@ -99,6 +102,36 @@ final class AbandonedWorkTest {
 
     heal();
     assertThatThrownBy(() -> cluster.await(mistake)).hasMessageContaining("changed a setting");
+    assertThat(cluster.run(0, "CALL keystone.retentions() YIELD retention RETURN retention.days"))
+        .isEqualTo("[365]");
+  }
+
+  @Test
+  void aSettingThatWasRefusedAsStaleIsNotSentAgainForAClientThatHasGone() {
+    String retain = "CALL keystone.setRetention('T', 'ts', duration({days: %d}))";
+    cluster.run(1, retain.formatted(400));
+    List<Long> held = new ArrayList<>();
+    loseTicks(tick -> {
+      if (held.isEmpty()
+          && tick.work().commands().stream().anyMatch(SessionCommand.Setting.class::isInstance)) {
+        held.add(tick.session());
+      }
+      return held.contains(tick.session());
+    });
+    List<Transaction> open = new ArrayList<>();
+    CompletableFuture<String> mistake =
+        cluster.start(
+            1,
+            transaction -> {
+              open.add(transaction);
+              return CalmCluster.autoCommit(transaction, retain.formatted(3), Map.of());
+            });
+    cluster.runUntil(() -> !held.isEmpty());
+    open.getFirst().terminate(new KeystoneException(ErrorCode.TERMINATED, "The client has gone"));
+    cluster.run(0, retain.formatted(365));
+
+    heal();
+    assertThat(mistake).isDone();
     assertThat(cluster.run(0, "CALL keystone.retentions() YIELD retention RETURN retention.days"))
         .isEqualTo("[365]");
   }

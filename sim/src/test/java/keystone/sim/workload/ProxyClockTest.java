@@ -1,10 +1,12 @@
 package keystone.sim.workload;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.Map;
+import keystone.model.catalog.Retention;
 import keystone.proxy.records.IdempotencyKey;
 import keystone.proxy.transaction.TransactionOptions;
 import org.junit.jupiter.api.Test;
@@ -64,6 +66,16 @@ final class ProxyClockTest {
     addEdge(0);
     cluster.run(0, RETAIN);
     assertThat(cluster.run(1, COUNT)).isEqualTo("[1]");
+  }
+
+  @Test
+  void aProxyThatIsAheadDoesNotMakeAJumpToItsTimeCredible() {
+    Duration error = Duration.ofDays(400);
+    addEdge(0);
+    cluster.setClockError(0, error);
+    cluster.run(0, RETAIN);
+    Retention retention = requireNonNull(cluster.catalog().timeProperties().getFirst().retention());
+    assertThat(retention.isDue(retention.clockSeconds() + error.toSeconds())).isFalse();
   }
 
   private void addEdge(int ageSeconds) {
