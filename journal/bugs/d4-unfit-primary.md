@@ -18,6 +18,9 @@ its first batch unanswered for 2 s is timed from then on, and so is benched.
 back lost their primary. The balancer first distrusted such a node for 30 s, which kept it from leading as soon as it was warm again.
 
 **What is left.** A node that can read the marker while its uploads only time out keeps the lead, and its logs are not bounded.
+Independent testing of the fix (a model) showed the same on real processes with uploads that are refused with 503 or 403: after 11 to 31 MB,
+large writes timed out in five runs of five, and `status` said "Serving". `BucketWatch` goes only by reading the marker. Not yet tried: time
+a node's failing uploads too. `HangingUploadsTest` is expected to fail for both.
 
 **Cost.** One byte in each heartbeat.
 

@@ -5,16 +5,19 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import keystone.blob.BlobException;
 import keystone.blob.ForwardingBlobStore;
 import keystone.blob.Priority;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A primary reads the bucket's marker, but its uploads never end (P16). */
+/** A primary reads the bucket's marker, but its uploads never end, or are refused (P16). */
 @Tag("known-issue")
 final class HangingUploadsTest {
-  @Test
-  void itGivesUpTheLead() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itGivesUpTheLead(boolean refused) {
     SimCluster cluster = new SimCluster(1, 3, 1);
     SimCluster.Machine unfit = cluster.primaryOf(0);
     unfit.blobLayers =
@@ -23,7 +26,7 @@ final class HangingUploadsTest {
               @Override
               public CompletableFuture<Void> put(
                   String name, ByteBuffer content, Priority priority) {
-                return new CompletableFuture<>();
+                return refused ? CompletableFuture.failedFuture(new BlobException(BlobException.Kind.THROTTLED, "slow down")) : new CompletableFuture<>();
               }
             };
     unfit.restart();
