@@ -81,6 +81,7 @@ All finders were models. What is still open is in the [known issues](../../READM
 - [Import loaded part of a damaged `.csv.gz`, and succeeded](found-import-drops-rest-of-damaged-gzip.md)
 - [Four more ways in which import changed values](found-import-silently-changes-values.md)
 - [`--keep` removed the backups of a sibling copy](found-keep-removes-backups-of-a-sibling-copy.md)
+- [A constraint was refused beside its label's first use](found-key-beside-first-use.md)
 - [A limited writer could test for a forbidden vertex's unique value](found-limited-writer-learns-unique-values.md)
 - [A constraint declared IS UNIQUE was shown as a NODE_KEY](found-migrations-catalog-fails.md)
 - [A Parquet time with a zone was stored as a local time](found-parquet-utc-time-loses-its-zone.md)

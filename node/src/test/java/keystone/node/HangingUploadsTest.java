@@ -26,7 +26,10 @@ final class HangingUploadsTest {
               @Override
               public CompletableFuture<Void> put(
                   String name, ByteBuffer content, Priority priority) {
-                return refused ? CompletableFuture.failedFuture(new BlobException(BlobException.Kind.THROTTLED, "slow down")) : new CompletableFuture<>();
+                return refused
+                    ? CompletableFuture.failedFuture(
+                        new BlobException(BlobException.Kind.THROTTLED, "slow down"))
+                    : new CompletableFuture<>();
               }
             };
     unfit.restart();

@@ -93,12 +93,27 @@ final class SchemaChanges {
 
   /** Returns false if the label has a key, or vertices. One that has is not closed to find out. */
   private boolean declareKey(Catalog.Key key, Catalog catalog) {
-    List<LabelMarks.Mark> marks =
-        LabelMarks.giving(
-            catalog.labels().name(key.label()), catalog.labels(), catalog.properties());
-    if (!canTake(key, marks, catalog)) {
-      return false;
+    List<LabelMarks.Mark> marks = marksOf(key, catalog);
+    try {
+      return canTake(key, marks, catalog) && declareBehindFence(key, marks);
+    } catch (KeystoneException e) {
+      if (e.code() == ErrorCode.UNAVAILABLE) {
+        // The directory refuses a fence that lacks a carrier of the label. Marks are only added.
+        Catalog latest = administration.catalog();
+        if (marksOf(key, latest).size() > marks.size()) {
+          return declareKey(key, latest);
+        }
+      }
+      throw e;
     }
+  }
+
+  private static List<LabelMarks.Mark> marksOf(Catalog.Key key, Catalog catalog) {
+    return LabelMarks.giving(
+        catalog.labels().name(key.label()), catalog.labels(), catalog.properties());
+  }
+
+  private boolean declareBehindFence(Catalog.Key key, List<LabelMarks.Mark> marks) {
     int[] closed =
         IntStream.concat(
                 IntStream.of(key.label()), marks.stream().mapToInt(LabelMarks.Mark::carrier))

@@ -2,25 +2,19 @@ package keystone.sim.workload;
 
 import static keystone.sim.workload.CalmCluster.autoCommit;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import keystone.model.ErrorCode;
-import keystone.model.KeystoneException;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A label is first used as a second label while its key is being declared (C1). */
-@Tag("known-issue")
 final class KeyBesideFirstUseTest {
   private final CalmCluster cluster = new CalmCluster(4);
 
   @Test
   void theConstraintIsMadeWhicheverComesFirst() {
     cluster.run(0, "CREATE (:A)");
-    int refused = 0;
     for (int step = 0; step < 60; step++) {
       String label = "K" + step;
       CompletableFuture<String> declared =
@@ -28,16 +22,12 @@ final class KeyBesideFirstUseTest {
       cluster.simulation.runFor(Duration.ofMillis(step).dividedBy(4));
       CompletableFuture<String> used = start(1, "MATCH (a:A) SET a:" + label);
       cluster.runUntil(() -> declared.isDone() && used.isDone());
-      if (declared.isCompletedExceptionally()) {
-        assertThat(declared.exceptionNow())
-            .hasMessageContaining("the label came into use")
-            .isInstanceOfSatisfying(
-                KeystoneException.class,
-                e -> assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE));
-        refused++;
-      }
+      assertThat(declared).isCompleted();
+      // A label that became a key cannot be added to a vertex, and one that was added has no key.
+      String isKey =
+          "SHOW CONSTRAINTS YIELD name, isKey WHERE name = '" + label + "_id' RETURN isKey";
+      assertThat(cluster.run(0, isKey)).isEqualTo("[" + used.isCompletedExceptionally() + "]");
     }
-    assumeTrue(refused == 0, "Known issue: a healthy cluster refuses the constraint as retryable");
   }
 
   private CompletableFuture<String> start(int proxy, String statement) {
