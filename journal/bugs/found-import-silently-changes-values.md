@@ -9,6 +9,9 @@
 | `10:00z` under `{timezone:Asia/Tokyo}` moved by nine hours | The parser takes `z` and `t`, but the test for a zone knew only capitals | It takes both |
 | `007;+4912` became `[7, 4912]` in a column that followed a stored list of integers | Every list type was imposed as if declared | Each item must plainly be a number or truth value, as a single value must |
 
+Independent testing of the fix (a model) found that a quoted `"sep=;"` was still taken for the header, so the file loaded as one column. It is
+now obeyed too.
+
 **Cost.** A header with as many of one delimiter as of another needs `--delimiter`. Speed was not measured.
 
 **Tests.** `UnchangedValuesTest`, and `GuessesTest` for the header.

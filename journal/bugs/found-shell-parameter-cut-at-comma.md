@@ -9,6 +9,9 @@
 **Fix.** The text goes in brackets, so it is one expression or a syntax error, and a result of several columns is refused. The closing bracket
 is on a line of its own, or a trailing comment would swallow it.
 
+That fix refused `:param x => 1; // comment`, as independent testing of it (a model) found: the semicolon was now inside the brackets. The text
+is therefore first cut as a script is, and must be one part.
+
 **Cost.** None known.
 
-**Tests.** `aParameterIsNotCutAtAComma` in `ShellLossesTest`.
+**Tests.** `aParameterIsNotCutAtAComma` and `aParameterMayEndAsAStatementDoes` in `ShellLossesTest`.

@@ -34,6 +34,11 @@ class UnchangedValuesTest extends ImportFixture {
   }
 
   @Test
+  void theLineThatNamesADelimiterMayBeQuoted() throws IOException {
+    assertThat(graphOf("\"sep=;\"\nid;name\n1;Ann\n")).containsExactly("A(id=1){name='Ann'}");
+  }
+
+  @Test
   void aCellsOwnZoneCountsInEitherCase() throws IOException {
     assertThat(
             graphOf(

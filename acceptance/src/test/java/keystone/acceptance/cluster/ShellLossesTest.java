@@ -57,6 +57,14 @@ final class ShellLossesTest {
   }
 
   @Test
+  void aParameterMayEndAsAStatementDoes() {
+    assertThat(CLUSTER.run("query", "-P", "a=41; // why", "RETURN $a + 1 AS b").succeeded().out())
+        .contains("42");
+    assertThat(CLUSTER.run("query", "-P", "a=1; 2", "RETURN $a").err())
+        .contains("a must be a Cypher expression");
+  }
+
+  @Test
   void rowsThatCannotBeWrittenEndTheScriptAndSayWhatWasCommitted() {
     Keystone.Outcome outcome =
         shell("$query 'CREATE (n:Kept) RETURN n; CREATE (:Later)' > /dev/full");

@@ -74,7 +74,7 @@ final class CsvTable implements Table {
   private static final String NUMBER = "\\s*-?[0-9]+([.,][0-9]+)?\\s*";
 
   /** The line by which Excel is told the delimiter. */
-  private static final String NAMES_DELIMITER = "sep=[^\"]";
+  private static final String NAMES_DELIMITER = "sep=[^\"]|\"sep=[^\"]\"";
 
   private static final String NO_HEADER = "[\\s,;|\"]*|" + NAMES_DELIMITER;
 
@@ -199,7 +199,7 @@ final class CsvTable implements Table {
       }
       text.reset();
       if (first.toString().matches(NAMES_DELIMITER)) {
-        namedDelimiter = first.charAt(first.length() - 1);
+        namedDelimiter = first.charAt(first.indexOf("=") + 1);
       }
       boolean title =
           line <= skippedLines && (earlier == null || !isPlainlyHeader(first.toString(), earlier));

@@ -102,8 +102,13 @@ final class Interpreter implements AutoCloseable {
 
   void setParameter(String name, String expression) {
     try {
+      List<String> entries = Script.of(expression).entries();
+      if (entries.size() != 1) {
+        throw new CommandFailure("it has " + entries.size() + " parts");
+      }
       // Without the brackets, a comma would start another column. The line may end in a comment.
-      Record row = connection.run("RETURN (" + expression + "\n)", parameters, Result::single);
+      Record row =
+          connection.run("RETURN (" + entries.getFirst() + "\n)", parameters, Result::single);
       if (row.size() != 1) {
         throw new CommandFailure("it gives " + row.size() + " values");
       }
