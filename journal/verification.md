@@ -317,3 +317,21 @@ No answer was wrong and no write was lost. The failure was of the check that a h
 had been restarted, while another team's statements were late. That is the documented rule. The check was not changed, and that workload was not run again. Another run refused five requests of an ordinary team for its share, 8 s after the start.
 
 Not checked: power loss, wrong clocks, latency, the fairness of shares, retention by the clock, erasure, rights, TLS, staged deletes and large data.
+
+### Beside the fixes of release 0.2.0's bugs
+
+The promise checker, written by a model that wrote none of the code, ran eight scenarios at f517e3bf with seed 648489: 156,368 requests and
+166 faults, two scenarios at a time on 8 cores that other work also used. It found no lost write and no wrong answer. Three scenarios failed.
+
+| Scenario | Result |
+|---|---|
+| `cuts`, `power`, `unique`, `backup`, `clocks` | Held |
+| `failover` | **Failed:** one commit of 8,303 requests took 5.06 s after a heal, with the cores 100% busy. Not run again |
+| `batches` | **Failed** 8 of 1,483 checks. The checker does not know [the new message](bugs/a8-unknown-work-lands-later.md) for a batch in doubt. In the four cases that it kept, the batches applied were exactly those that the message counts. The checker was not changed |
+| `fresh` | **Failed:** 6 of 1,352 requests were refused, [which is fixed](bugs/found-key-beside-first-use.md). It then held at a67397b6, with the same seed |
+
+The simulator passed seeds 1 to 1,500 at a67397b6.
+
+Each group of fixes was given to a tester that had not written it. Nearly every tester found a regression or a gap, and two of the regressions
+lost data: a [time that changed between batches](bugs/found-variable-changes-across-batches.md), and a proxy's clock that
+[vouched for a jump](bugs/a7-one-proxys-clock.md). The second was itself the cure for an earlier regression.

@@ -30,6 +30,10 @@ differently, so that needs a new format for both.
 The first generated stories also showed Neo4j failing on `MATCH (a) WHERE a.n <> 0 MATCH (a)-[r]->() WHERE r.n < 4 / a.n`, where Keystone
 answers. Neo4j joins those clauses, so that shape was taken out of the generator.
 
+Independent testing of the fix (a model) then found that a key computed from an `UNWIND` row also waited, so the first `MATCH` was matched in
+full for each row, and 50 ms became a timeout. Only variables that the earlier clauses bind or mention now make a term wait. A bad row can
+therefore fail even if an unrelated earlier `MATCH` finds nothing, as in release 0.2.0. `CrossProductsTest` has the case.
+
 **Cost.** A float sum over merged rows reads its first rows twice. A term that waits cannot choose where its `MATCH` starts. Not
 measured.
 

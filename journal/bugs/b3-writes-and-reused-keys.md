@@ -34,3 +34,6 @@ first such statement on, each new keyed vertex has one more integer. An import t
 be run again. Not measured.
 
 **Tests.** Four paragraphs of `known-answers.txt`, `ReusedKeysTest` and `StampedImportTest`.
+
+**A regression.** Independent testing of the fix (a model) found that a team at its quota of names could no longer delete a vertex and use its
+key again, since the stamp's name was charged to it. That name now counts against no team (`NameLimitsTest`).

@@ -39,6 +39,18 @@ final class CrossProductsTest {
     assertThat(outcome.graph().rowsRead()).isLessThan(10);
   }
 
+  @Test
+  void aLaterMatchStartsFromAKeyThatNoEarlierMatchGuards() {
+    MemoryDatabase.Outcome outcome =
+        database.run(
+            """
+            UNWIND [{id: '-40'}, {id: '-41'}] AS row
+            MATCH (a:P) MATCH (a)-[:PAID]->(:P {id: toInteger(row.id)}) RETURN a.id ORDER BY a.id
+            """);
+    assertThat(outcome.rows()).containsExactly(List.of(40L), List.of(41L));
+    assertThat(outcome.graph().rowsRead()).isLessThan(20);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"(:P {flagged: true})", "()<-[:HAS]-(:P {id: 'g'})"})
   void aSelectorSearchesOnlyBetweenEndsThatReachEachOther(String end) {

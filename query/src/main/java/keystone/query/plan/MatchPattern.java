@@ -61,6 +61,7 @@ final class MatchPattern {
   MatchPattern(Builder builder, List<Clause.Match> clauses, IntPredicate selected) {
     this.builder = builder;
     this.selected = selected;
+    Set<String> mentioned = new HashSet<>();
     for (Clause.Match match : clauses) {
       Set<String> earlier = new LinkedHashSet<>(nodes);
       earlier.addAll(fresh);
@@ -68,8 +69,9 @@ final class MatchPattern {
       match.patterns().forEach(pattern -> add(Patterns.named(pattern, builder.context)));
       Expressions.conjuncts(match.where()).forEach(this::addPredicate);
       if (clause++ > 0) {
-        holdBack(first, earlier);
+        holdBack(first, earlier, mentioned);
       }
+      mentioned.addAll(Mentions.of(new Query.Single(List.of(match))).variables);
     }
   }
 
@@ -102,11 +104,12 @@ final class MatchPattern {
 
   /**
    * Takes out the predicates, from a position on, that a row of earlier clauses could make fail.
+   * Those clauses guard only the variables that they bind or mention.
    */
-  private void holdBack(int first, Set<String> earlier) {
+  private void holdBack(int first, Set<String> earlier, Set<String> mentioned) {
     List<Expression> own = predicates.subList(first, predicates.size());
     Predicate<Expression> mayFail =
-        term -> Failures.mayFailOn(term, name -> earlier.contains(name) || builder.scope.has(name));
+        term -> Failures.mayFailOn(term, name -> earlier.contains(name) || (builder.scope.has(name) && mentioned.contains(name)));
     List<Expression> terms = own.stream().filter(mayFail).toList();
     if (!terms.isEmpty()) {
       own.removeIf(mayFail);
