@@ -109,7 +109,12 @@ final class MatchPattern {
   private void holdBack(int first, Set<String> earlier, Set<String> mentioned) {
     List<Expression> own = predicates.subList(first, predicates.size());
     Predicate<Expression> mayFail =
-        term -> Failures.mayFailOn(term, name -> earlier.contains(name) || (builder.scope.has(name) && mentioned.contains(name)));
+        term ->
+            Failures.mayFailOn(
+                term,
+                name ->
+                    earlier.contains(name)
+                        || (builder.scope.has(name) && mentioned.contains(name)));
     List<Expression> terms = own.stream().filter(mayFail).toList();
     if (!terms.isEmpty()) {
       own.removeIf(mayFail);
