@@ -234,19 +234,8 @@ final class MemoryCluster implements ImportTarget {
 
   private Catalog catalogOf(
       Tokens labels, Tokens types, Tokens properties, List<Catalog.Key> keys) {
-    return new Catalog(
-        0,
-        0,
-        labels,
-        types,
-        properties,
-        keys,
-        List.of(),
-        List.of(),
-        List.of(),
-        List.copyOf(uniques),
-        List.of(),
-        List.of());
+    return Catalog.ofSchema(
+        0, labels, types, properties, keys, List.of(), List.of(), List.copyOf(uniques));
   }
 
   private Map<Long, String> halves(VertexColumn vertices, Direction direction) {

@@ -4,6 +4,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.TimeProperty;
 import keystone.runtime.Readings;
 import keystone.wire.Address;
 import keystone.wire.directory.ClusterStatus;
@@ -81,7 +82,7 @@ record DirectoryMetrics(long version, long takeovers, @Nullable ClusterStatus st
   }
 
   private static void addRetentions(Readings out, Catalog catalog) {
-    for (Catalog.TimeProperty time : catalog.timeProperties()) {
+    for (TimeProperty time : catalog.timeProperties()) {
       if (time.retention() != null) {
         out.gauges("expiry_timestamp_seconds", "When the type's cutoff last moved.", "type")
             .add(catalog.types().name(time.type()), (double) time.retention().clockSeconds());

@@ -12,7 +12,7 @@ import keystone.blob.ForwardingBlobStore;
 import keystone.blob.Urgency;
 import keystone.model.Direction;
 import keystone.model.VertexId;
-import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Index;
 import keystone.model.read.Comparison;
 import keystone.model.read.Filter;
 import keystone.model.read.Limit;
@@ -93,7 +93,7 @@ final class ColdRoundsTest {
   void entriesThatFailAnotherFilterTakeFewRounds(boolean edges, boolean ordered) {
     test.catalog =
         TestStore.catalogWith(
-            List.of(), List.of(new Catalog.Index(1, "opened", edges, 0, List.of(OPENED), 100)));
+            List.of(), List.of(new Index(1, "opened", edges, 0, List.of(OPENED), 100)));
     test.mergeWhileDue();
     test.restart();
     test.store.maintain();

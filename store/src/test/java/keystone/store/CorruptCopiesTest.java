@@ -13,7 +13,7 @@ import keystone.blob.Urgency;
 import keystone.blob.cache.DiskCache;
 import keystone.model.Direction;
 import keystone.model.VertexId;
-import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Index;
 import keystone.model.read.Limit;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.testing.Reads;
@@ -41,8 +41,7 @@ final class CorruptCopiesTest {
   void aJobSucceedsAtOnce(long memoryBytes, boolean inList) {
     TestStore test = mendedAfterCopying(memoryBytes, inList);
     test.catalog =
-        TestStore.catalogWith(
-            List.of(), List.of(new Catalog.Index(1, "edges", true, 0, List.of(0), 100)));
+        TestStore.catalogWith(List.of(), List.of(new Index(1, "edges", true, 0, List.of(0), 100)));
 
     test.mergeWhileDue();
 

@@ -6,9 +6,9 @@ import java.util.List;
 import keystone.model.Direction;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
-import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Cutoffs;
 import keystone.model.catalog.Expiry;
+import keystone.model.catalog.TimeProperty;
 import keystone.model.change.Change;
 import keystone.model.read.Limit;
 import keystone.store.testing.Reads;
@@ -49,8 +49,7 @@ final class LateEdgesTest {
   private void expireAt(long version) {
     Cutoffs cutoffs = Cutoffs.NONE.raisedTo(new Expiry(0, 0, CUTOFF, Expiry.NEVER), version);
     test.catalog =
-        TestStore.catalogWith(
-            List.of(new Catalog.TimeProperty(0, 0).with(null, cutoffs)), List.of());
+        TestStore.catalogWith(List.of(new TimeProperty(0, 0).with(null, cutoffs)), List.of());
   }
 
   private void add(long time) {

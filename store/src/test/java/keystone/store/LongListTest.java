@@ -13,7 +13,7 @@ import java.util.stream.LongStream;
 import keystone.model.Direction;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
-import keystone.model.catalog.Catalog;
+import keystone.model.catalog.TimeProperty;
 import keystone.model.change.Change;
 import keystone.model.column.VertexColumn;
 import keystone.model.read.Comparison;
@@ -48,7 +48,7 @@ class LongListTest {
 
   @BeforeEach
   void importTheList() {
-    test.catalog = TestStore.catalogWith(List.of(new Catalog.TimeProperty(0, TIME)), List.of());
+    test.catalog = TestStore.catalogWith(List.of(new TimeProperty(0, TIME)), List.of());
     listBytes =
         test.importSegment(
                 writer -> {

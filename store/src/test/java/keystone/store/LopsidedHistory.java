@@ -17,7 +17,8 @@ import keystone.model.Direction;
 import keystone.model.PropertyMap;
 import keystone.model.TransactionId;
 import keystone.model.VertexId;
-import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Index;
+import keystone.model.catalog.TimeProperty;
 import keystone.model.change.Change;
 import keystone.model.change.ChangeCodec;
 import keystone.model.io.ByteReader;
@@ -240,10 +241,10 @@ final class LopsidedHistory {
           TestStore.catalogWith(
               random.nextBoolean()
                   ? List.of()
-                  : List.of(new Catalog.TimeProperty(0, LopsidedData.TIME, 100)),
+                  : List.of(new TimeProperty(0, LopsidedData.TIME, 100)),
               List.of(
-                  new Catalog.Index(1, "vertices", false, 0, List.of(LopsidedData.INDEXED), 100),
-                  new Catalog.Index(
+                  new Index(1, "vertices", false, 0, List.of(LopsidedData.INDEXED), 100),
+                  new Index(
                       2, "edges", true, 0, List.of(LopsidedData.INDEXED, LopsidedData.TIME), 100)));
     }
     if (random.nextInt(3) > 0 || test.partition.memoryBytes() > 24 << 20) {

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
-import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Index;
 import keystone.model.change.Change;
 import keystone.store.testing.TestStore;
 import org.junit.jupiter.api.Tag;
@@ -26,7 +26,7 @@ final class ManyIndexesOnOneLabelTest {
         TestStore.catalogWith(
             List.of(),
             IntStream.range(0, INDEXES)
-                .mapToObj(id -> new Catalog.Index(id, "i" + id, false, LABEL, List.of(id), 100))
+                .mapToObj(id -> new Index(id, "i" + id, false, LABEL, List.of(id), 100))
                 .toList());
     test.commit(
         List.of(new Change.PutVertex(VertexId.of(LABEL, 1), PropertyMap.EMPTY.with(0, 5L))));

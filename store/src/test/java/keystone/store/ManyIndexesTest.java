@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
-import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Index;
 import keystone.model.change.Change;
 import keystone.model.io.ByteWriter;
 import keystone.model.read.Comparison;
@@ -27,8 +27,7 @@ final class ManyIndexesTest {
         TestStore.catalogWith(
             List.of(),
             IntStream.range(0, 1000)
-                .mapToObj(
-                    id -> new Catalog.Index(id, "i" + id, id % 2 == 0, id / 2, List.of(0), 100))
+                .mapToObj(id -> new Index(id, "i" + id, id % 2 == 0, id / 2, List.of(0), 100))
                 .toList());
     test.commit(List.of(new Change.PutVertex(VertexId.of(7, 1), PropertyMap.EMPTY.with(0, 5L))));
     test.flush();

@@ -15,6 +15,7 @@ import java.util.stream.LongStream;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Index;
 import keystone.model.change.Change;
 import keystone.model.read.Comparison;
 import keystone.model.read.Filter;
@@ -36,8 +37,7 @@ class OutlierScanTest {
   private static final int FLAG = 0;
   private static final int NOTE = 1;
   private static final Catalog INDEXED =
-      TestStore.catalogWith(
-          List.of(), List.of(new Catalog.Index(1, "flag", false, 0, List.of(FLAG), 100)));
+      TestStore.catalogWith(List.of(), List.of(new Index(1, "flag", false, 0, List.of(FLAG), 100)));
   private static final List<@Nullable Object> COMMON = Arrays.asList(false, "open", null);
   private static final List<@Nullable Object> ANY =
       Arrays.asList(false, true, "open", "opened", null, 0L, List.of(false), "long".repeat(2000));

@@ -11,7 +11,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import keystone.model.Direction;
 import keystone.model.VertexId;
-import keystone.model.catalog.Catalog;
+import keystone.model.catalog.TimeProperty;
 import keystone.model.column.VertexColumn;
 import keystone.model.read.Limit;
 import keystone.model.read.ReadInput;
@@ -76,7 +76,7 @@ class PairLookupTest {
         }
       }
     });
-    test.catalog = TestStore.catalogWith(List.of(new Catalog.TimeProperty(1, TIME, 1)), List.of());
+    test.catalog = TestStore.catalogWith(List.of(new TimeProperty(1, TIME, 1)), List.of());
     test.mergeWhileDue();
     for (int round = 0; round < 5; round++) {
       test.store.maintain();

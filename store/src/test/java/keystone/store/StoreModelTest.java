@@ -12,7 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import keystone.model.TransactionId;
 import keystone.model.VertexId;
-import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Index;
+import keystone.model.catalog.TimeProperty;
 import keystone.model.change.Change;
 import keystone.store.manifest.ManifestEdit;
 import keystone.store.manifest.SegmentRef;
@@ -41,15 +42,15 @@ import org.junit.jupiter.params.provider.MethodSource;
 class StoreModelTest {
   private static final int STEPS = 500;
 
-  private static final List<Catalog.Index> INDEXES =
+  private static final List<Index> INDEXES =
       List.of(
-          new Catalog.Index(1, "integers", false, 0, List.of(0), 100),
-          new Catalog.Index(2, "floats", false, 0, List.of(1), 100),
-          new Catalog.Index(3, "mixed", false, 0, List.of(2), 100),
-          new Catalog.Index(4, "composite", false, 0, List.of(3, 0), 100),
-          new Catalog.Index(5, "other label", false, 1, List.of(0, 2), 100),
-          new Catalog.Index(6, "edges", true, 0, List.of(0), 100),
-          new Catalog.Index(7, "mixed edges", true, 0, List.of(2, 1), 100));
+          new Index(1, "integers", false, 0, List.of(0), 100),
+          new Index(2, "floats", false, 0, List.of(1), 100),
+          new Index(3, "mixed", false, 0, List.of(2), 100),
+          new Index(4, "composite", false, 0, List.of(3, 0), 100),
+          new Index(5, "other label", false, 1, List.of(0, 2), 100),
+          new Index(6, "edges", true, 0, List.of(0), 100),
+          new Index(7, "mixed edges", true, 0, List.of(2, 1), 100));
 
   static LongStream seeds() {
     // A higher -Dstore.seeds finds rarer bugs, by how much was not measured. It is low to keep the
@@ -141,8 +142,8 @@ class StoreModelTest {
               data.pick(
                   List.of(
                       List.of(),
-                      List.of(new Catalog.TimeProperty(0, 0)),
-                      List.of(new Catalog.TimeProperty(0, 0, 30)))),
+                      List.of(new TimeProperty(0, 0)),
+                      List.of(new TimeProperty(0, 0, 30)))),
               INDEXES.stream().filter(_ -> data.oneIn(2)).toList());
     }
 

@@ -27,7 +27,8 @@ import keystone.blob.cache.DiskCache;
 import keystone.model.Direction;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
-import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Index;
+import keystone.model.catalog.TimeProperty;
 import keystone.model.change.Change;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
@@ -116,7 +117,7 @@ class TiersTest {
   void whatOnlyAPinNeedsGivesUpItsMemory() {
     // The share for spare footers has room for the live ones, and not for the pinned one too.
     TestStore test = loaded(1_100_000);
-    test.catalog = TestStore.catalogWith(List.of(new Catalog.TimeProperty(0, TIME, 1)), List.of());
+    test.catalog = TestStore.catalogWith(List.of(new TimeProperty(0, TIME, 1)), List.of());
     long pinned = test.version;
     test.pins.add(pinned);
     test.commit(List.of(new Change.PutVertex(VertexId.of(0, VERTICES), PropertyMap.EMPTY)));
@@ -178,8 +179,7 @@ class TiersTest {
     test.partition = test.store.newPartition(0, 1);
     test.partition.install(manifest);
     test.catalog =
-        TestStore.catalogWith(
-            List.of(), List.of(new Catalog.Index(1, "i", false, 0, List.of(TIME), 100)));
+        TestStore.catalogWith(List.of(), List.of(new Index(1, "i", false, 0, List.of(TIME), 100)));
     PropertyMap row = new PropertyMap(new int[] {TIME}, new Object[] {7L});
     test.commit(
         LongStream.range(0, 2_000)
@@ -278,7 +278,7 @@ class TiersTest {
   @Test
   void aWindowThatDoesNotFitAnswersChecksOfExistenceFromItsKeys() {
     TestStore test = loaded(300_000);
-    test.catalog = TestStore.catalogWith(List.of(new Catalog.TimeProperty(0, TIME, 9)), List.of());
+    test.catalog = TestStore.catalogWith(List.of(new TimeProperty(0, TIME, 9)), List.of());
     test.mergeWhileDue();
     maintain(test);
     long coldReads = test.store.status().coldReads();
@@ -307,7 +307,7 @@ class TiersTest {
   @Test
   void aDeclaredWindowIsAnsweredFromMemory() {
     TestStore test = loaded(1_500_000);
-    test.catalog = TestStore.catalogWith(List.of(new Catalog.TimeProperty(0, TIME, 1)), List.of());
+    test.catalog = TestStore.catalogWith(List.of(new TimeProperty(0, TIME, 1)), List.of());
     test.mergeWhileDue();
     maintain(test);
     long coldReads = test.store.status().coldReads();
@@ -328,7 +328,7 @@ class TiersTest {
   @Test
   void aNewFooterIsKeptThoughTheWindowHasFilledMemory() {
     TestStore test = loaded(1_500_000);
-    test.catalog = TestStore.catalogWith(List.of(new Catalog.TimeProperty(0, TIME, 1)), List.of());
+    test.catalog = TestStore.catalogWith(List.of(new TimeProperty(0, TIME, 1)), List.of());
     test.mergeWhileDue();
     maintain(test);
     maintain(test);
@@ -438,7 +438,7 @@ class TiersTest {
 
   private static TestStore withWindow(long memoryBytes) {
     TestStore test = loaded(memoryBytes);
-    test.catalog = TestStore.catalogWith(List.of(new Catalog.TimeProperty(0, TIME, 1)), List.of());
+    test.catalog = TestStore.catalogWith(List.of(new TimeProperty(0, TIME, 1)), List.of());
     test.mergeWhileDue();
     maintain(test);
     return test;

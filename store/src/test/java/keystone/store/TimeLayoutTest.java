@@ -17,8 +17,8 @@ import keystone.model.Direction;
 import keystone.model.PropertyMap;
 import keystone.model.VertexHash;
 import keystone.model.VertexId;
-import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Expiry;
+import keystone.model.catalog.TimeProperty;
 import keystone.model.change.Change;
 import keystone.model.read.Comparison;
 import keystone.model.read.Filter;
@@ -85,8 +85,7 @@ class TimeLayoutTest {
   @Test
   void aRecentReadOpensNoOldSliceEvenOneWithTombstones() {
     TestStore roomy = new TestStore(StoreSettings.withMemory(100_000));
-    roomy.catalog =
-        TestStore.catalogWith(List.of(new Catalog.TimeProperty(0, TIME, WINDOW)), List.of());
+    roomy.catalog = TestStore.catalogWith(List.of(new TimeProperty(0, TIME, WINDOW)), List.of());
     for (int flush = 0; flush < 200; flush++) {
       roomy.commit(Stream.generate(() -> edge(HUB, START + ids)).limit(200).toList());
       roomy.commit(List.of(delete(flush + 1)));
@@ -315,7 +314,7 @@ class TimeLayoutTest {
   }
 
   private void expireBefore(long seconds, boolean datetimes) {
-    Catalog.TimeProperty time = test.catalog.timeProperties().getFirst();
+    TimeProperty time = test.catalog.timeProperties().getFirst();
     Expiry expiry =
         new Expiry(0, TIME, datetimes ? Expiry.NEVER : seconds, datetimes ? seconds : Expiry.NEVER);
     test.catalog =
@@ -337,8 +336,7 @@ class TimeLayoutTest {
   }
 
   private void declare(long window) {
-    test.catalog =
-        TestStore.catalogWith(List.of(new Catalog.TimeProperty(0, TIME, window)), List.of());
+    test.catalog = TestStore.catalogWith(List.of(new TimeProperty(0, TIME, window)), List.of());
   }
 
   private SegmentFooter footerOf(Layer layer) {

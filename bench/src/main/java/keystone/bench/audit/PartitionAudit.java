@@ -13,6 +13,7 @@ import keystone.model.VertexHash;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Expiry;
+import keystone.model.catalog.Index;
 import keystone.model.catalog.Unique;
 import keystone.model.catalog.UniqueCover;
 import keystone.model.catalog.UniqueEntries;
@@ -194,7 +195,7 @@ public final class PartitionAudit {
   }
 
   private void checkIndexes(SegmentRef segment) {
-    for (Catalog.Index index : catalog.indexes()) {
+    for (Index index : catalog.indexes()) {
       if (index.ready() && !segment.isIndexedBy(index)) {
         tally.report(segment.name() + " has no file for the index " + index.name());
       }

@@ -15,6 +15,7 @@ import keystone.bulk.crew.Crew;
 import keystone.bulk.load.Uploads;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.TimeProperty;
 import keystone.store.manifest.SegmentRef.Age;
 
 /**
@@ -98,10 +99,7 @@ public final class GraphLoader {
     PartitionWriter writer = new PartitionWriter(stored);
     VertexId any = stored.idOf(members.getLong(0));
     long window =
-        catalog.timeProperties().stream()
-            .mapToLong(Catalog.TimeProperty::recentWindow)
-            .max()
-            .orElse(0);
+        catalog.timeProperties().stream().mapToLong(TimeProperty::recentWindow).max().orElse(0);
     if (window == 0) {
       uploads.write(any, catalog, segment -> writer.write(members, segment));
     } else {

@@ -25,8 +25,7 @@ final class GeneratedReads {
   private static final int TS = 2;
 
   static final Catalog CATALOG =
-      new Catalog(
-          1,
+      Catalog.ofSchema(
           1,
           new Tokens(List.of("", "Account", "Device")),
           new Tokens(List.of("USED", "TRANSFER")),

@@ -18,6 +18,7 @@ import keystone.model.PropertyMap;
 import keystone.model.TransactionId;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.TimeProperty;
 import keystone.model.change.Change;
 import keystone.model.column.VertexColumn;
 import keystone.model.read.Comparison;
@@ -80,14 +81,13 @@ public final class SlidingWindow {
     reader = store.newReader();
     Catalog empty = Catalog.EMPTY;
     catalog =
-        new Catalog(
-            0,
+        Catalog.ofSchema(
             0,
             empty.labels(),
             empty.types(),
             empty.properties(),
             List.of(),
-            List.of(new Catalog.TimeProperty(TRANSFER, TS, WINDOW_SECONDS)),
+            List.of(new TimeProperty(TRANSFER, TS, WINDOW_SECONDS)),
             List.of(),
             List.of());
     timesByAccount =

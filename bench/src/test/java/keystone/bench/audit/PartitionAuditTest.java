@@ -16,6 +16,8 @@ import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Cutoffs;
 import keystone.model.catalog.Expiry;
+import keystone.model.catalog.Index;
+import keystone.model.catalog.TimeProperty;
 import keystone.model.catalog.Tokens;
 import keystone.model.catalog.Unique;
 import keystone.model.catalog.UniqueEntries;
@@ -37,8 +39,7 @@ class PartitionAuditTest {
   private static final int LABEL = 1;
   private static final int TYPE = 0;
   private static final int PROPERTY = 0;
-  private static final Catalog.Index INDEX =
-      new Catalog.Index(1, "i", false, LABEL, List.of(PROPERTY), 100);
+  private static final Index INDEX = new Index(1, "i", false, LABEL, List.of(PROPERTY), 100);
 
   private final Simulation simulation = new Simulation(1);
   private final SimProcess process = simulation.newProcess("audit");
@@ -110,19 +111,15 @@ class PartitionAuditTest {
             Unique.NO_WORKER);
     Tokens labels = new Tokens(List.of("", "L"));
     catalog =
-        new Catalog(
+        Catalog.ofSchema(
             1,
-            0,
             labels,
             Tokens.EMPTY,
             Tokens.EMPTY,
             List.of(),
             List.of(),
             List.of(),
-            List.of(),
-            List.of(unique),
-            List.of(),
-            List.of());
+            List.of(unique));
     segments.add(withRow(1));
     assertThat(audit().problems()).singleElement().asString().contains("unique entries");
 
@@ -142,10 +139,10 @@ class PartitionAuditTest {
 
   private void expireBefore(long time) {
     Cutoffs cutoffs = Cutoffs.NONE.raisedTo(new Expiry(TYPE, PROPERTY, time, Expiry.NEVER), 1);
-    List<Catalog.TimeProperty> times =
-        List.of(new Catalog.TimeProperty(TYPE, PROPERTY).with(null, cutoffs));
+    List<TimeProperty> times = List.of(new TimeProperty(TYPE, PROPERTY).with(null, cutoffs));
     catalog =
-        new Catalog(1, 0, Tokens.EMPTY, Tokens.EMPTY, Tokens.EMPTY, List.of(), times, List.of());
+        Catalog.ofSchema(
+            1, Tokens.EMPTY, Tokens.EMPTY, Tokens.EMPTY, List.of(), times, List.of(), List.of());
   }
 
   private SegmentRef withEdge(long valueOut, long valueIn) {

@@ -22,6 +22,7 @@ import keystone.bulk.cluster.ClusterSession;
 import keystone.model.KeystoneException;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Index;
 import keystone.model.change.Change;
 import keystone.proxy.transaction.Administration;
 import keystone.store.manifest.BucketLayout;
@@ -159,7 +160,7 @@ public final class Restore {
    * swell the one transaction, and are quickly made again.
    */
   private SegmentRef withoutDroppedIndexes(SegmentRef segment) {
-    List<Catalog.Index> indexes = backup.graph().catalog().indexes();
+    List<Index> indexes = backup.graph().catalog().indexes();
     return segment.withIndexFiles(
         segment.indexFiles().stream()
             .filter(kept -> !kept.isInline())

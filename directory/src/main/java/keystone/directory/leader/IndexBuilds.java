@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
-import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Index;
 import keystone.runtime.Loop;
 import keystone.wire.directory.PartitionRequest;
 
@@ -38,11 +38,11 @@ final class IndexBuilds {
     if (built.isEmpty()) {
       return;
     }
-    List<Catalog.Index> building =
+    List<Index> building =
         state.image().catalog().indexes().stream().filter(index -> !index.ready()).toList();
-    built.keySet().retainAll(building.stream().map(Catalog.Index::id).toList());
+    built.keySet().retainAll(building.stream().map(Index::id).toList());
     boolean due = loop.nowNanos() - nextProgressNanos >= 0;
-    for (Catalog.Index index : building) {
+    for (Index index : building) {
       int percent =
           100 * built.getOrDefault(index.id(), new BitSet()).cardinality() / state.partitions();
       if (percent > index.populationPercent() && (due || percent == 100)) {

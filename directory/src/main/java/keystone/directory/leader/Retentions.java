@@ -5,6 +5,7 @@ import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Retention;
+import keystone.model.catalog.TimeProperty;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +34,7 @@ final class Retentions {
       rounds.propose(new Command.RestartRetentions(nowSeconds));
     }
     boolean due = false;
-    for (Catalog.TimeProperty time : catalog.timeProperties()) {
+    for (TimeProperty time : catalog.timeProperties()) {
       Retention retention = time.retention();
       due |= retention != null && retention.isDue(nowSeconds);
       boolean halted = retention != null && retention.disbelieves(nowSeconds);

@@ -10,6 +10,7 @@ import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CommonValue;
 import keystone.model.catalog.FenceHistory;
+import keystone.model.catalog.Index;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.Team;
 import keystone.model.catalog.Tokens;
@@ -35,7 +36,7 @@ final class CatalogEditor {
   private final List<Catalog.Key> keys;
   private final TimeProperties times;
   private final List<Catalog.Fence> fences;
-  private final List<Catalog.Index> indexes;
+  private final List<Index> indexes;
   private final Uniques uniques;
   private final Closures closures;
   private final List<User> users;
@@ -194,7 +195,7 @@ final class CatalogEditor {
 
   void createIndex(int id, SessionCommand.CreateIndex index) {
     requireFreeName(index.name());
-    for (Catalog.Index other : indexes) {
+    for (Index other : indexes) {
       if (other.onEdges() == index.onEdges()
           && other.labelOrType() == index.labelOrType()
           && other.properties().equals(index.properties())) {
@@ -208,8 +209,7 @@ final class CatalogEditor {
           ErrorCode.LIMIT_EXCEEDED, "A database may have at most " + MAX_INDEXES + " indexes");
     }
     indexes.add(
-        new Catalog.Index(
-            id, index.name(), index.onEdges(), index.labelOrType(), index.properties(), 0));
+        new Index(id, index.name(), index.onEdges(), index.labelOrType(), index.properties(), 0));
   }
 
   /**
@@ -219,7 +219,7 @@ final class CatalogEditor {
   void extendIndexes(IntSupplier newIds) {
     for (LabelMarks.Mark mark : LabelMarks.all(labels, properties)) {
       int label = labels.token(mark.label());
-      for (Catalog.Index whole : List.copyOf(indexes)) {
+      for (Index whole : List.copyOf(indexes)) {
         if (whole.onEdges()
             || whole.labelOrType() != label
             || label == mark.carrier()
@@ -230,8 +230,7 @@ final class CatalogEditor {
             Stream.concat(Stream.of(mark.property()), whole.properties().stream()).toList();
         if (indexes.size() < MAX_INDEXES
             && indexes.stream().noneMatch(other -> other.properties().equals(led))) {
-          indexes.add(
-              new Catalog.Index(newIds.getAsInt(), whole.name(), false, mark.carrier(), led, 0));
+          indexes.add(new Index(newIds.getAsInt(), whole.name(), false, mark.carrier(), led, 0));
         }
       }
     }

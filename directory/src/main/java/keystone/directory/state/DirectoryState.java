@@ -10,6 +10,7 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.TransactionId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Index;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.Unique;
 import keystone.model.io.ByteReader;
@@ -348,7 +349,7 @@ public final class DirectoryState {
           value =
               catalog.indexes().stream()
                   .filter(index -> index.name().equals(name))
-                  .mapToInt(Catalog.Index::id)
+                  .mapToInt(Index::id)
                   .findAny()
                   .orElse(0);
           edit(editor -> editor.dropIndex(name));
@@ -379,7 +380,7 @@ public final class DirectoryState {
     nextId = Math.max(nextId, backup.firstId());
     lastIndexId =
         IntStream.concat(
-                catalog.indexes().stream().mapToInt(Catalog.Index::id),
+                catalog.indexes().stream().mapToInt(Index::id),
                 catalog.uniques().stream().mapToInt(Unique::id))
             .max()
             .orElse(0);

@@ -5,10 +5,10 @@ import java.util.List;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
-import keystone.model.catalog.Catalog.TimeProperty;
 import keystone.model.catalog.Cutoffs;
 import keystone.model.catalog.Expiry;
 import keystone.model.catalog.Retention;
+import keystone.model.catalog.TimeProperty;
 import keystone.wire.directory.SessionCommand;
 
 /**

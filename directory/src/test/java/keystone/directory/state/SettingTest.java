@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import keystone.model.ErrorCode;
-import keystone.model.catalog.Catalog;
+import keystone.model.catalog.TimeProperty;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.SequenceSet;
 import keystone.wire.directory.SessionCommand;
@@ -30,7 +30,7 @@ final class SettingTest {
         .map(CommandResult::error)
         .containsExactly(ErrorCode.CONFLICT, null, null);
     assertThat(state.image().catalog().timeProperties())
-        .containsExactly(new Catalog.TimeProperty(0, 0, 365));
+        .containsExactly(new TimeProperty(0, 0, 365));
   }
 
   private static Command setWindow(long session, long seenVersion, long window) {

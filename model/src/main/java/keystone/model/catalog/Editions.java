@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
-import keystone.model.catalog.Catalog.TimeProperty;
 import keystone.model.io.ByteWriter;
 
 /**
@@ -49,7 +48,7 @@ public final class Editions {
     if (latest.version == catalog.version()) {
       return latest.edition;
     }
-    List<Catalog.Index> indexes =
+    List<Index> indexes =
         catalog.indexes().stream()
             .map(index -> index.ready() ? index : index.withProgress(0))
             .toList();

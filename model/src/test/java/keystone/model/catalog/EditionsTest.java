@@ -3,8 +3,6 @@ package keystone.model.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import keystone.model.catalog.Catalog.Index;
-import keystone.model.catalog.Catalog.TimeProperty;
 import org.junit.jupiter.api.Test;
 
 class EditionsTest {

@@ -63,8 +63,15 @@ final class NameLimitsTest {
 
   private static int admit(List<String> stored, Team team, List<String> wanted, boolean fromMap) {
     Catalog catalog =
-        new Catalog(
-            1, 0, Tokens.EMPTY, Tokens.EMPTY, new Tokens(stored), List.of(), List.of(), List.of());
+        Catalog.ofSchema(
+            1,
+            Tokens.EMPTY,
+            Tokens.EMPTY,
+            new Tokens(stored),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of());
     return NameLimits.admit(catalog, team, List.of(), List.of(), wanted, fromMap);
   }
 }

@@ -3,6 +3,7 @@ package keystone.monitor.page;
 import java.util.List;
 import java.util.stream.Collectors;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Index;
 import keystone.proxy.ProxyServer;
 import keystone.proxy.access.Identity;
 import keystone.proxy.access.Rights;
@@ -28,12 +29,12 @@ record Overviews(ProxyServer proxy, Surveyor surveyor) {
    */
   record Overview(
       String user,
-      List<Index> indexes,
+      List<IndexRow> indexes,
       Latency latency,
       List<TeamUsage> teams,
       @Nullable Survey cluster) {}
 
-  record Index(String name, String on, int percent) {}
+  record IndexRow(String name, String on, int percent) {}
 
   /** This proxy's histograms since it started, in the buckets of {@link Durations}. */
   record Latency(long atMillis, double[] boundsSeconds, long[] reads, long[] writes) {}
@@ -71,7 +72,7 @@ record Overviews(ProxyServer proxy, Surveyor surveyor) {
         own.loop().epochMillis(), Durations.boundsSeconds(), reads.counts(), writes.counts());
   }
 
-  private static Index index(Catalog.Index index, Catalog catalog) {
+  private static IndexRow index(Index index, Catalog catalog) {
     String properties =
         index.properties().stream()
             .map(catalog.properties()::name)
@@ -80,6 +81,6 @@ record Overviews(ProxyServer proxy, Surveyor surveyor) {
         index.onEdges()
             ? "[:" + catalog.types().name(index.labelOrType()) + "]"
             : "(:" + catalog.labels().name(index.labelOrType()) + ")";
-    return new Index(index.name(), pattern + " " + properties, index.populationPercent());
+    return new IndexRow(index.name(), pattern + " " + properties, index.populationPercent());
   }
 }

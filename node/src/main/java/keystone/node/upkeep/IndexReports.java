@@ -3,6 +3,7 @@ package keystone.node.upkeep;
 import java.util.List;
 import keystone.directory.client.NodeAgent;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Index;
 import keystone.node.primary.Primaries;
 import keystone.node.primary.Primary;
 import keystone.store.Store;
@@ -31,13 +32,13 @@ public final class IndexReports {
 
   public void tick() {
     Catalog catalog = agent.image().catalog();
-    List<Catalog.Index> building = catalog.indexes().stream().filter(at -> !at.ready()).toList();
+    List<Index> building = catalog.indexes().stream().filter(at -> !at.ready()).toList();
     slice = (slice + 1) % PERIOD_TICKS;
     int count = building.isEmpty() ? 0 : agent.image().partitionCount();
     for (int partition = slice; partition < count; partition += PERIOD_TICKS) {
       Primary primary = primaries.get(partition);
       if (primary != null && primary.isEstablished()) {
-        for (Catalog.Index index : building) {
+        for (Index index : building) {
           if (isBuilt(primary.copy().data(), index, catalog)) {
             agent.send(new PartitionRequest.IndexBuilt(partition, primary.epoch(), index.id()));
           }
@@ -46,12 +47,12 @@ public final class IndexReports {
     }
   }
 
-  private boolean isBuilt(Partition data, Catalog.Index index, Catalog catalog) {
+  private boolean isBuilt(Partition data, Index index, Catalog catalog) {
     return data.manifest().segments().stream().allMatch(segment -> hasFile(segment, index))
         || !store.wantsMerge(data, catalog);
   }
 
-  private static boolean hasFile(SegmentRef segment, Catalog.Index index) {
+  private static boolean hasFile(SegmentRef segment, Index index) {
     return segment.indexFiles().stream().anyMatch(file -> file.indexId() == index.id());
   }
 }

@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.LongAdder;
 import keystone.directory.client.OutlierListener;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CommonValue;
+import keystone.model.catalog.Index;
 import keystone.model.column.VertexColumn;
 import keystone.wire.directory.Outliers;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,7 @@ public final class OutlierFilters implements OutlierListener {
 
   /** The filter that can answer for a property of these vertices, which share one label. */
   @Nullable OutlierFilter find(VertexColumn vertices, int property, Catalog catalog, long version) {
-    for (Catalog.Index index : catalog.indexes()) {
+    for (Index index : catalog.indexes()) {
       if (index.labelOrType() == vertices.label(0)
           && index.canHaveCommonValue()
           && index.properties().getFirst() == property) {

@@ -12,8 +12,8 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import keystone.model.KeystoneException;
-import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CommonValue;
+import keystone.model.catalog.Index;
 import keystone.model.column.VertexColumn;
 import keystone.model.read.Comparison;
 import keystone.model.read.Filter;
@@ -68,13 +68,13 @@ public final class OutlierUpkeep {
 
   /** Does what is due, blocking the calling fiber. Call it about once in each period. */
   public void review() {
-    for (Catalog.Index index : graph.knownCatalog().indexes()) {
+    for (Index index : graph.knownCatalog().indexes()) {
       if (index.common() != null && !CommonValue.canBe(index.common().value())) {
         graph.setCommonValue(index.id(), null);
       }
     }
     for (int id : new TreeSet<>(filters.indexes())) {
-      Catalog.Index index = graph.knownCatalog().index(id);
+      Index index = graph.knownCatalog().index(id);
       Upkeep upkeep = byIndex.computeIfAbsent(id, _ -> new Upkeep(filters.of(id)));
       if (index == null) {
         upkeep.keep(null);
@@ -99,7 +99,7 @@ public final class OutlierUpkeep {
       this.outliers = outliers;
     }
 
-    void review(Catalog.Index index) {
+    void review(Index index) {
       CommonValue common = index.common();
       OutlierFilter filter = outliers.current;
       if (filter != null && (common == null || !filter.isValid())) {
@@ -136,7 +136,7 @@ public final class OutlierUpkeep {
           > MAX_WRITTEN * (elapsedNanos / (double) WRITTEN_WINDOW_NANOS);
     }
 
-    private void lookForCommonValue(Catalog.Index index) {
+    private void lookForCommonValue(Index index) {
       VertexColumn sample = outliers.takeSample();
       if (sample == null) {
         return;
@@ -168,7 +168,7 @@ public final class OutlierUpkeep {
     }
 
     /** A first build may find its filter too small, and so serves to count for the second. */
-    private void build(Catalog.Index index, CommonValue common) {
+    private void build(Index index, CommonValue common) {
       OutlierFilter old = outliers.current;
       long capacity = Math.max(MIN_CAPACITY, expectedCount + expectedCount / 2);
       MemoryBudget.Account newAccount = memory.open();
@@ -201,8 +201,8 @@ public final class OutlierUpkeep {
       }
     }
 
-    private boolean fill(OutlierFilter filter, Catalog.Index index, IndexedGraph.Version version) {
-      Catalog.Index current = version.catalog().index(index.id());
+    private boolean fill(OutlierFilter filter, Index index, IndexedGraph.Version version) {
+      Index current = version.catalog().index(index.id());
       if (current == null || !Objects.equals(current.common(), filter.common)) {
         return false;
       }

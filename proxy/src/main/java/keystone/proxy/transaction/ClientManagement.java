@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import keystone.cypher.ast.SchemaCommand;
-import keystone.model.catalog.Catalog;
+import keystone.model.catalog.TimeProperty;
 import keystone.model.catalog.User;
 import keystone.proxy.access.AccountEdit;
 import keystone.proxy.access.Audit;
@@ -64,7 +64,7 @@ record ClientManagement(Lane lane, Attempt attempt, Caller caller)
   }
 
   @Override
-  public List<Catalog.TimeProperty> timeProperties() {
+  public List<TimeProperty> timeProperties() {
     return attempt.catalog().timeProperties();
   }
 

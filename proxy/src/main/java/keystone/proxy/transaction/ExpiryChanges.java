@@ -10,6 +10,7 @@ import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Expiry;
 import keystone.model.catalog.Retention;
+import keystone.model.catalog.TimeProperty;
 import keystone.model.read.Limit;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
@@ -39,7 +40,7 @@ record ExpiryChanges(Administration administration, Loop loop, Lifeline lifeline
         administration.createTokens(List.of(), List.of(change.type()), List.of(change.property()));
     int type = catalog.types().token(change.type());
     int property = catalog.properties().token(change.property());
-    Catalog.TimeProperty time = catalog.time(type);
+    TimeProperty time = catalog.time(type);
     // A type that already expires may rely on its floats being kept.
     boolean floats = time == null || !time.expires() || time.countsFloats();
     switch (change) {
@@ -113,7 +114,7 @@ record ExpiryChanges(Administration administration, Loop loop, Lifeline lifeline
   }
 
   private boolean isUnmoved(int type, Retention declared) {
-    Catalog.TimeProperty time = administration.catalog().time(type);
+    TimeProperty time = administration.catalog().time(type);
     return time != null && declared.equals(time.retention());
   }
 

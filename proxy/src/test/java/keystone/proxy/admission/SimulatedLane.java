@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.FenceHistory;
 import keystone.model.catalog.Team;
 import keystone.model.catalog.Tokens;
 import keystone.proxy.waiting.Lifeline;
@@ -47,8 +48,21 @@ final class SimulatedLane {
     settings =
         new TeamLedger.Settings(
             new Catalog(
-                ++version, 0, none, none, none, List.of(), List.of(), List.of(), List.of(),
-                List.of(), List.of(), sorted),
+                ++version,
+                0,
+                none,
+                none,
+                none,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                sorted,
+                0,
+                List.of(),
+                FenceHistory.NONE),
             proxies);
   }
 

@@ -3,7 +3,7 @@ package keystone.query.graph;
 import java.util.List;
 import keystone.cypher.ast.SchemaCommand;
 import keystone.model.KeystoneException;
-import keystone.model.catalog.Catalog;
+import keystone.model.catalog.TimeProperty;
 
 /**
  * What a statement may do to the database, and not to the graph. Changes of users and teams wait
@@ -22,7 +22,7 @@ public interface Management {
   void changeExpiry(ExpiryChange change);
 
   /** With cutoffs that are known to be up to date. */
-  List<Catalog.TimeProperty> timeProperties();
+  List<TimeProperty> timeProperties();
 
   default Teams teams() {
     throw KeystoneException.unsupported("Managing teams here");

@@ -18,6 +18,7 @@ import keystone.cypher.ast.Positions;
 import keystone.cypher.ast.Query;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Editions;
+import keystone.model.catalog.Index;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.Tokens;
 import keystone.query.execution.Pipeline;
@@ -216,7 +217,7 @@ final class PlanContext {
   /** The names of the ready indexes of a label or a type, by the property that each leads with. */
   Map<String, String> indexes(boolean onEdges, int labelOrType) {
     Map<String, String> byLead = new HashMap<>();
-    for (Catalog.Index index : catalog.indexes()) {
+    for (Index index : catalog.indexes()) {
       if (index.ready() && index.onEdges() == onEdges && index.labelOrType() == labelOrType) {
         byLead.putIfAbsent(catalog.properties().name(index.properties().getFirst()), index.name());
       }

@@ -11,6 +11,7 @@ import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Expiry;
 import keystone.model.catalog.Retention;
+import keystone.model.catalog.TimeProperty;
 import keystone.model.value.CypherDuration;
 import keystone.query.batch.Columns;
 import keystone.query.graph.ExpiryChange;
@@ -43,11 +44,11 @@ final class ExpiryProcedures {
     };
   }
 
-  static boolean expires(Catalog.TimeProperty time) {
+  static boolean expires(TimeProperty time) {
     return time.expires();
   }
 
-  static List<?> describe(Catalog.TimeProperty time, Catalog catalog) {
+  static List<?> describe(TimeProperty time, Catalog catalog) {
     Retention retention = time.retention();
     Expiry expiry = time.cutoffs().current();
     return Arrays.asList(

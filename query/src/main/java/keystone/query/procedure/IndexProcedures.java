@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Index;
 import keystone.model.catalog.Unique;
 import keystone.query.batch.Columns;
 import keystone.query.execution.Execution;
@@ -30,8 +31,8 @@ final class IndexProcedures {
         .toList();
   }
 
-  private static Catalog.Index asIndex(Unique unique) {
-    return new Catalog.Index(
+  private static Index asIndex(Unique unique) {
+    return new Index(
         unique.id(),
         unique.name(),
         false,
@@ -40,15 +41,14 @@ final class IndexProcedures {
         unique.isReady() ? 100 : unique.percent());
   }
 
-  private static List<Catalog.Index> parts(Catalog catalog) {
+  private static List<Index> parts(Catalog catalog) {
     return Stream.concat(
             catalog.indexes().stream(),
             catalog.declaredUniques().stream().map(IndexProcedures::asIndex))
         .toList();
   }
 
-  private static List<?> describe(
-      Catalog.Index index, @Nullable String constraint, Catalog catalog) {
+  private static List<?> describe(Index index, @Nullable String constraint, Catalog catalog) {
     return Arrays.<@Nullable Object>asList(
         (long) index.id(),
         index.name(),
@@ -68,7 +68,7 @@ final class IndexProcedures {
    */
   static List<List<?>> await(Execution execution, @Nullable String name, List<?> timeout) {
     Set<Integer> awaited = new HashSet<>();
-    for (Catalog.Index index : parts(execution.catalog())) {
+    for (Index index : parts(execution.catalog())) {
       if (name == null || index.name().equals(name)) {
         awaited.add(index.id());
       }

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import keystone.model.catalog.Catalog;
+import keystone.model.catalog.TimeProperty;
 import keystone.model.column.VertexColumn;
 import keystone.model.column.VertexSet;
 import keystone.model.read.Filter;
@@ -168,7 +168,7 @@ final class Expansion {
 
   /** A query that keeps to a recent window must not count old edges either: they may be cold. */
   private List<Filter> windowFilters() {
-    List<Catalog.TimeProperty> times = execution.catalog().timeProperties();
+    List<TimeProperty> times = execution.catalog().timeProperties();
     return times.isEmpty()
         ? List.of()
         : PushedFilter.resolve(hop.filters(), execution).stream()

@@ -13,6 +13,7 @@ import keystone.cypher.ast.SchemaCommand;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.TimeProperty;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.read.ReadInput;
@@ -151,7 +152,7 @@ public final class MemoryGraph implements Graph, Management {
   }
 
   @Override
-  public List<Catalog.TimeProperty> timeProperties() {
+  public List<TimeProperty> timeProperties() {
     return catalog().timeProperties();
   }
 

@@ -8,12 +8,13 @@ import java.util.Objects;
 import keystone.cypher.ast.SchemaCommand;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.TimeProperty;
 import keystone.model.catalog.Unique;
 
 /** A catalog that changes at once, with none of the directory's checks. */
 final class MemorySchema {
   private final List<Catalog.Key> keys = new ArrayList<>();
-  private final List<Catalog.TimeProperty> timeProperties = new ArrayList<>();
+  private final List<TimeProperty> timeProperties = new ArrayList<>();
   private final List<Unique> uniques = new ArrayList<>();
   private Catalog catalog = Catalog.EMPTY;
 
@@ -23,19 +24,15 @@ final class MemorySchema {
 
   void createTokens(List<String> labels, List<String> types, List<String> properties) {
     catalog =
-        new Catalog(
+        Catalog.ofSchema(
             catalog.version() + 1,
-            catalog.fenceVersion(),
             catalog.labels().with(asSent(labels)),
             catalog.types().with(asSent(types)),
             catalog.properties().with(asSent(properties)),
             List.copyOf(keys),
             List.copyOf(timeProperties),
             List.of(),
-            List.of(),
-            List.copyOf(uniques),
-            List.of(),
-            List.of());
+            List.copyOf(uniques));
   }
 
   boolean change(SchemaCommand command) {
@@ -73,8 +70,7 @@ final class MemorySchema {
   void setTimeProperty(String type, String property) {
     createTokens(List.of(), List.of(type), List.of(property));
     timeProperties.add(
-        new Catalog.TimeProperty(
-            catalog.types().token(type), catalog.properties().token(property)));
+        new TimeProperty(catalog.types().token(type), catalog.properties().token(property)));
     publish();
   }
 

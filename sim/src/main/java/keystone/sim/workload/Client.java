@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
-import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CommonValue;
 import keystone.proxy.transaction.Administration;
 import keystone.proxy.transaction.Database;
@@ -63,7 +62,7 @@ public record Client(Database database, History history, RandomGenerator random)
   public boolean declareCommonFlag() {
     CommonValue common = new CommonValue(random.nextInt(8) == 0 ? null : false);
     try (Administration administration = ((Lane) database).administer()) {
-      for (Catalog.Index index : administration.catalog().indexes()) {
+      for (var index : administration.catalog().indexes()) {
         if (index.name().equals(Index.FLAG.name())) {
           administration.setCommonValue(index.id(), null);
           administration.setCommonValue(index.id(), common);

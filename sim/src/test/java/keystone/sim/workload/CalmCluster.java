@@ -219,7 +219,7 @@ final class CalmCluster {
   /** Declares an index's common value through proxy 0, or with null withdraws it. */
   void setCommonValue(String name, @Nullable Boolean value) {
     administer(administration -> {
-      for (Catalog.Index index : administration.catalog().indexes()) {
+      for (var index : administration.catalog().indexes()) {
         if (index.name().equals(name)) {
           administration.setCommonValue(index.id(), value == null ? null : new CommonValue(value));
         }

@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import keystone.model.BloomFilter;
-import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Index;
 import keystone.model.io.ByteWriter;
 import keystone.model.value.ValueCodec;
 import keystone.model.value.Values;
@@ -38,7 +38,7 @@ public final class IndexWriter {
   /** What a value takes while its run is sorted, beside twice its bytes. */
   private static final int BOXED_BYTES = 48;
 
-  private final Catalog.Index index;
+  private final Index index;
   private final int[] properties;
   private final int pageEntries;
   private final int runEntries;
@@ -57,7 +57,7 @@ public final class IndexWriter {
   private int runCount;
   private boolean everyRowHasEntry = true;
 
-  public IndexWriter(Catalog.Index index, PageSink sink, SegmentLimits limits) {
+  public IndexWriter(Index index, PageSink sink, SegmentLimits limits) {
     this.index = index;
     properties = index.properties().stream().mapToInt(Integer::intValue).toArray();
     columns = new int[properties.length];

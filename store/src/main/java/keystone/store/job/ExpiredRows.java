@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Expiry;
+import keystone.model.catalog.TimeProperty;
 import keystone.store.column.RowBuffer;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.manifest.TimeSpread;
@@ -33,7 +34,7 @@ public final class ExpiredRows {
   public ExpiredRows(Catalog catalog, long version, List<Expiry> known) {
     known.forEach(expiry -> byType.put(expiry.type(), expiry));
     layout = SegmentWriter.layoutOf(catalog);
-    for (Catalog.TimeProperty time : catalog.timeProperties()) {
+    for (TimeProperty time : catalog.timeProperties()) {
       Expiry expiry = catalog.expiry(time.type(), version);
       if (expiry != null) {
         byType.merge(time.type(), expiry, Expiry::orLater);

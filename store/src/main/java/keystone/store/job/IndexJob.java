@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import keystone.model.Direction;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Index;
 import keystone.store.index.IndexWriter;
 import keystone.store.manifest.ManifestEdit;
 import keystone.store.manifest.SegmentRef;
@@ -62,7 +63,7 @@ public final class IndexJob {
     long inlineRoomBytes =
         context.limits.inlineIndexBytes()
             - ref.indexFiles().stream().mapToLong(file -> file.inline().remaining()).sum();
-    for (Catalog.Index index : context.catalog.indexes()) {
+    for (Index index : context.catalog.indexes()) {
       if (!ref.lacks(index.onEdges(), index.labelOrType())) {
         IndexFile file = ref.indexFile(index.id());
         if (file == null) {
@@ -97,7 +98,7 @@ public final class IndexJob {
   }
 
   private static IndexFile build(
-      JobContext context, Catalog.Index index, Segment segment, long inlineRoomBytes) {
+      JobContext context, Index index, Segment segment, long inlineRoomBytes) {
     BlobSink sink = context.newSink(".idx");
     InlineSink small = new InlineSink(sink, inlineRoomBytes);
     IndexWriter writer = new IndexWriter(index, small, context.limits);

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import java.util.function.LongConsumer;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.TimeProperty;
 import keystone.model.io.ByteReader;
 import keystone.model.value.ValueCodec;
 import keystone.store.column.Chunk;
@@ -41,7 +42,7 @@ final class RecentWindow {
   static RecentWindow of(JobContext context, List<Layer> inputs) {
     RecentWindow window = new RecentWindow(context.catalog);
     Int2ObjectMap<LatestTime> latest = new Int2ObjectOpenHashMap<>();
-    for (Catalog.TimeProperty time : context.catalog.timeProperties()) {
+    for (TimeProperty time : context.catalog.timeProperties()) {
       if (time.recentWindow() > 0) {
         latest.put(time.type(), new LatestTime(time.recentWindow()));
       }

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import keystone.model.VertexId;
-import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Index;
 import keystone.model.change.Change;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
@@ -123,7 +123,7 @@ public record SegmentRef(
       ByteBuffer inline) {
     private static final ByteBuffer NOT_INLINE = ByteBuffer.allocate(0);
 
-    public static IndexFile of(Catalog.Index index, String name, long sizeBytes, int footerBytes) {
+    public static IndexFile of(Index index, String name, long sizeBytes, int footerBytes) {
       return new IndexFile(
           index.id(),
           index.onEdges(),
@@ -306,7 +306,7 @@ public record SegmentRef(
   }
 
   /** Whether an index needs nothing more of it. */
-  public boolean isIndexedBy(Catalog.Index index) {
+  public boolean isIndexedBy(Index index) {
     return lacks(index.onEdges(), index.labelOrType()) || indexFile(index.id()) != null;
   }
 

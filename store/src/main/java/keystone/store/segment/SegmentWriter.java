@@ -11,6 +11,7 @@ import keystone.model.PropertyMap;
 import keystone.model.VertexHash;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Expiry;
+import keystone.model.catalog.TimeProperty;
 import keystone.model.io.ByteWriter;
 import keystone.model.value.RowLimit;
 import keystone.store.column.ChunkCuts;
@@ -81,7 +82,7 @@ public final class SegmentWriter {
   /** A digest of the catalog's time properties, by which a merge sees that a segment is stale. */
   public static int layoutOf(Catalog catalog) {
     int digest = 0;
-    for (Catalog.TimeProperty time : catalog.timeProperties()) {
+    for (TimeProperty time : catalog.timeProperties()) {
       long declaration = VertexHash.of(time.type(), time.property()) + time.recentWindow();
       // Only then do its segments note the times that are floats.
       declaration = time.countsFloats() ? ~declaration : declaration;

@@ -19,6 +19,8 @@ import keystone.blob.cache.DiskCache;
 import keystone.model.TransactionId;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Index;
+import keystone.model.catalog.TimeProperty;
 import keystone.model.change.Change;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
@@ -82,18 +84,10 @@ public final class TestStore {
     reader = store.newReader();
   }
 
-  public static Catalog catalogWith(List<Catalog.TimeProperty> times, List<Catalog.Index> indexes) {
+  public static Catalog catalogWith(List<TimeProperty> times, List<Index> indexes) {
     Catalog empty = Catalog.EMPTY;
-    return new Catalog(
-        0,
-        0,
-        empty.labels(),
-        empty.types(),
-        empty.properties(),
-        List.of(),
-        times,
-        List.of(),
-        indexes);
+    return Catalog.ofSchema(
+        0, empty.labels(), empty.types(), empty.properties(), List.of(), times, indexes, List.of());
   }
 
   /** Starts again from the manifest, with nothing in memory. */

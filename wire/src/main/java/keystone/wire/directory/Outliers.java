@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CommonValue;
+import keystone.model.catalog.Index;
 import keystone.model.change.Change;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
@@ -25,7 +26,7 @@ public record Outliers(int index, long @Nullable [] hashes) {
   /** Those that a transaction makes, if it was planned under this catalog. */
   public static List<Outliers> madeBy(Iterable<List<Change>> shares, Catalog catalog) {
     List<Outliers> made = new ArrayList<>(0);
-    for (Catalog.Index index : catalog.indexes()) {
+    for (Index index : catalog.indexes()) {
       CommonValue common = index.common();
       Outliers outliers = common == null ? null : madeBy(shares, index, common);
       if (outliers != null) {
@@ -36,7 +37,7 @@ public record Outliers(int index, long @Nullable [] hashes) {
   }
 
   private static @Nullable Outliers madeBy(
-      Iterable<List<Change>> shares, Catalog.Index index, CommonValue common) {
+      Iterable<List<Change>> shares, Index index, CommonValue common) {
     List<Long> hashes = new ArrayList<>(0);
     for (List<Change> share : shares) {
       for (Change change : share) {

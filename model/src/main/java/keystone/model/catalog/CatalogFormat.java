@@ -1,0 +1,83 @@
+package keystone.model.catalog;
+
+import java.util.List;
+import keystone.model.io.ByteReader;
+import keystone.model.io.ByteWriter;
+import keystone.model.io.FormatException;
+
+/**
+ * A catalog's bytes: its fields in order. Format 1 starts with the version, which is never
+ * negative. Later ones start with their number, negated. Since format 3 the indexes' names follow
+ * the version.
+ */
+final class CatalogFormat {
+  private static final int FORMAT = 3;
+
+  private CatalogFormat() {}
+
+  static Catalog read(ByteReader in) {
+    long first = in.readVarLong();
+    long format = first < 0 ? -first : 1;
+    if (first < -FORMAT) {
+      throw new FormatException("a catalog is in the unknown format " + format);
+    }
+    long version = format == 1 ? first : in.readVarLong();
+    Tokens indexNames = format < 3 ? Tokens.EMPTY : Tokens.read(in);
+    return new Catalog(
+        version,
+        in.readVarLong(),
+        Tokens.read(in),
+        Tokens.read(in),
+        Tokens.read(in),
+        in.readList(from ->
+            new Catalog.Key(
+                from.readString(),
+                from.readVarInt(),
+                from.readVarInt(),
+                format >= 3 && from.readBoolean())),
+        in.readList(TimeProperty::read),
+        in.readList(from ->
+            new Catalog.Fence(from.readVarLong(), from.readIntArray(), from.readIntArray())),
+        in.readList(from -> Index.read(from, indexNames)),
+        format == 1 ? List.of() : in.readList(Unique::read),
+        in.readList(User::read),
+        in.readList(Team::read),
+        format < 3 ? 0 : in.readLong(),
+        format < 3 ? List.of() : in.readList(Closure::read),
+        format < 3 ? FenceHistory.NONE : FenceHistory.read(in));
+  }
+
+  static void write(Catalog catalog, ByteWriter out) {
+    out.writeVarLong(-FORMAT);
+    out.writeVarLong(catalog.version());
+    Tokens indexNames = new Tokens(catalog.indexes().stream().map(Index::name).distinct().toList());
+    indexNames.write(out);
+    out.writeVarLong(catalog.fenceVersion());
+    catalog.labels().write(out);
+    catalog.types().write(out);
+    catalog.properties().write(out);
+    out.writeList(
+        catalog.keys(),
+        (key, to) -> {
+          to.writeString(key.name());
+          to.writeVarInt(key.label());
+          to.writeVarInt(key.property());
+          to.writeBoolean(key.saysKey());
+        });
+    out.writeList(catalog.timeProperties(), TimeProperty::write);
+    out.writeList(
+        catalog.fences(),
+        (fence, to) -> {
+          to.writeVarLong(fence.session());
+          to.writeIntArray(fence.labels());
+          to.writeIntArray(fence.types());
+        });
+    out.writeList(catalog.indexes(), (index, to) -> index.write(to, indexNames));
+    out.writeList(catalog.uniques(), Unique::write);
+    out.writeList(catalog.users(), User::write);
+    out.writeList(catalog.teams(), Team::write);
+    out.writeLong(catalog.idSecret());
+    out.writeList(catalog.closures(), Closure::write);
+    catalog.fenceHistory().write(out);
+  }
+}
