@@ -9,8 +9,8 @@ import java.util.function.IntFunction;
 import keystone.model.BloomFilter;
 import keystone.model.catalog.Index;
 import keystone.model.io.ByteWriter;
+import keystone.model.value.ByteLists;
 import keystone.model.value.ValueCodec;
-import keystone.model.value.Values;
 import keystone.store.column.Chunk;
 import keystone.store.column.ChunkCuts;
 import keystone.store.column.ChunkEncoder;
@@ -192,7 +192,7 @@ public final class IndexWriter {
   private static int compare(@Nullable Object[][] columns, int a, int b) {
     int sign = 0;
     for (int column = 0; sign == 0 && column < columns.length; column++) {
-      sign = Values.order(columns[column][a], columns[column][b]);
+      sign = ByteLists.storedOrder(columns[column][a], columns[column][b]);
     }
     return sign;
   }
