@@ -72,6 +72,9 @@ public final class BlobServer implements Monitored, AutoCloseable {
   }
 
   public static BlobServer start(BlobSettings settings) throws IOException {
+    if (settings.credentials() == null) {
+      Security.requireProtection();
+    }
     return new BlobServer(settings);
   }
 

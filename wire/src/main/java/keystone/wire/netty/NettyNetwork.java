@@ -13,7 +13,7 @@ public final class NettyNetwork implements Network {
 
   public NettyNetwork(NettyLoop loop) {
     this.loop = loop;
-    var _ = Security.owners();
+    Security.requireProtection();
   }
 
   /** Listens on one address for several loops, each with the receiver at its own position. */

@@ -13,7 +13,6 @@ import java.util.Optional;
 import keystone.runtime.SocketOwners;
 import keystone.wire.Address;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /**
  * How this process protects its sockets. It is set once, for the whole process, before any is
@@ -133,20 +132,30 @@ public final class Security {
     }
   }
 
-  /** Null if accounts are not checked. The first call is slow, so make it before serving. */
+  /**
+   * Throws if {@link #protect} could guard nothing on this system. The first call is slow, so make
+   * it before serving.
+   */
+  public static void requireProtection() {
+    var _ = owners();
+  }
+
+  /** Null if accounts need no check. */
   static @Nullable SocketOwners owners() {
-    return isOn() || insecure ? null : Kernel.OWNERS;
+    if (isOn() || insecure) {
+      return null;
+    }
+    if (Kernel.OWNERS == null) {
+      throw new IllegalArgumentException(
+          "this system cannot tell which account a connection belongs to, so any could read and"
+              + " change the data. Use --tls, or for a local cluster make certificates with"
+              + " 'keystone certificates --out FOLDER/tls'");
+    }
+    return Kernel.OWNERS;
   }
 
   private static final class Kernel {
     static final @Nullable SocketOwners OWNERS = SocketOwners.open();
-
-    static {
-      if (OWNERS == null) {
-        LoggerFactory.getLogger(Security.class)
-            .warn("This system cannot tell whose a connection is. Use --tls if it has other users");
-      }
-    }
   }
 
   static void checkExposure(Address name, InetSocketAddress address, boolean authenticated) {
