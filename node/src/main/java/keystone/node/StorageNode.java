@@ -54,6 +54,7 @@ import keystone.wire.Peer;
 import keystone.wire.Receiver;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.Heartbeat;
+import keystone.wire.directory.LogPosition;
 import keystone.wire.directory.LogRun;
 import keystone.wire.directory.NodeProfile;
 import keystone.wire.directory.SessionCensus;
@@ -399,6 +400,11 @@ public final class StorageNode {
     @Override
     public List<LogRun> logRuns() {
       return parts.wal().runs();
+    }
+
+    @Override
+    public List<LogPosition> peerPositions() {
+      return primaries.peerPositions();
     }
 
     @Override

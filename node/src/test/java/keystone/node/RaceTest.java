@@ -259,6 +259,7 @@ final class RaceTest {
             Heartbeat.Bucket.USABLE,
             false,
             List.of(),
+            List.of(),
             List.of(resign, resign),
             List.of()));
     assertThat(cluster.image().placement(0).epoch()).isEqualTo(before.epoch() + 1);

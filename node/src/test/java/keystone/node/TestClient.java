@@ -70,6 +70,11 @@ final class TestClient {
     return simulation.await(future, SimCluster.PATIENCE);
   }
 
+  /** Has its session expire at once. */
+  void close() {
+    session.close();
+  }
+
   void pin(List<Long> versions) {
     session.setPins(versions);
   }
@@ -101,7 +106,10 @@ final class TestClient {
               overloadedReplies += overloaded ? 1 : 0;
               return !overloaded && reply.status() != PrepareReply.Status.NOT_PRIMARY;
             })
-        .thenApply(PrepareReply::status);
+        .thenApply(reply -> {
+          session.replicated(reply.positions());
+          return reply.status();
+        });
   }
 
   /** Gives the commit version, or 0. */
@@ -116,11 +124,12 @@ final class TestClient {
   }
 
   CompletableFuture<OutcomeReply> outcome(Outcome outcome) {
-    return call(
-        new Step(StorageTags.OUTCOME_REPLY, outcome.partition(), outcome.id()),
-        () -> outcome.addressedTo(primaryProcess(outcome.partition())),
-        () -> primaryAddress(outcome.partition()),
-        OutcomeReply::replicated);
+    return this.call(
+            new Step(StorageTags.OUTCOME_REPLY, outcome.partition(), outcome.id()),
+            () -> outcome.addressedTo(primaryProcess(outcome.partition())),
+            () -> primaryAddress(outcome.partition()),
+            OutcomeReply::replicated)
+        .whenComplete((reply, _) -> session.replicated(reply.positions()));
   }
 
   /** Runs a whole transaction, and gives its commit version, or 0, as soon as it is decided. */

@@ -21,6 +21,7 @@ import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.Complaint;
 import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.ImageDelta;
+import keystone.wire.directory.LogPosition;
 import keystone.wire.directory.LogRun;
 import keystone.wire.directory.Mark;
 import keystone.wire.directory.NewLeader;
@@ -110,6 +111,11 @@ public final class NodeAgent {
 
     /** For {@link Heartbeat#runs}. */
     default List<LogRun> logRuns() {
+      return List.of();
+    }
+
+    /** For {@link Heartbeat#peers}. */
+    default List<LogPosition> peerPositions() {
       return List.of();
     }
 
@@ -274,6 +280,7 @@ public final class NodeAgent {
               listener.bucket(),
               censusWanted,
               listener.logRuns(),
+              requests.isEmpty() ? List.of() : listener.peerPositions(),
               requests,
               complaints));
     }

@@ -11,6 +11,7 @@ import keystone.model.ErrorCode;
 import keystone.model.TransactionId;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.Decisions;
+import keystone.wire.directory.LogPosition;
 import keystone.wire.directory.SequenceSet;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.SessionWork;
@@ -30,6 +31,8 @@ final class Outbox {
 
   private record Finished(long tick, long sequence) {}
 
+  private record Reached(long tick, long end) {}
+
   /** A command, which may move on to the next session's outbox. */
   static final class Submitted {
     private final Consumer<CommandResult> done;
@@ -48,6 +51,7 @@ final class Outbox {
   private final ArrayDeque<Commit> commits = new ArrayDeque<>();
   private final ArrayDeque<Finished> finished = new ArrayDeque<>();
   private final ArrayDeque<Submitted> commands = new ArrayDeque<>();
+  private final Map<Integer, Reached> reachedByIncarnation = new TreeMap<>();
   private long firstCommand;
 
   void addCommit(long tick, TransactionId id, long fenceVersion, Consumer<CommitOutcome> done) {
@@ -56,6 +60,13 @@ final class Outbox {
 
   void addFinished(long tick, long sequence) {
     finished.add(new Finished(tick, sequence));
+  }
+
+  void addReplicated(long tick, LogPosition position) {
+    reachedByIncarnation.merge(
+        position.incarnation(),
+        new Reached(tick, position.end()),
+        (old, next) -> next.end > old.end ? next : old);
   }
 
   void addCommand(Submitted command) {
@@ -100,6 +111,12 @@ final class Outbox {
     return !finished.isEmpty();
   }
 
+  List<LogPosition> replicated() {
+    return reachedByIncarnation.entrySet().stream()
+        .map(entry -> new LogPosition(entry.getKey(), entry.getValue().end))
+        .toList();
+  }
+
   SessionWork work() {
     Map<Long, LongStream.Builder> byFence = new TreeMap<>();
     for (Commit commit : commits) {
@@ -124,6 +141,7 @@ final class Outbox {
    * Settles what a live session's reply covers. A commit that it holds no decision for was refused.
    */
   void settle(TickReply reply, Decisions decisions, long fenceVersion) {
+    reachedByIncarnation.values().removeIf(reached -> reached.tick <= reply.number());
     while (!finished.isEmpty() && finished.peek().tick <= reply.number()) {
       finished.remove();
     }

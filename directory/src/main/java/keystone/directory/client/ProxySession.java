@@ -18,6 +18,7 @@ import keystone.wire.directory.ClusterTime;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.Decisions;
 import keystone.wire.directory.ImageDelta;
+import keystone.wire.directory.LogPosition;
 import keystone.wire.directory.Mark;
 import keystone.wire.directory.PinRequest;
 import keystone.wire.directory.RecentOutliers;
@@ -135,6 +136,14 @@ public final class ProxySession {
   }
 
   /**
+   * Passes on what primaries have answered. Call it before the commit, or the report that it is
+   * finished, which relies on those answers. It rides with them, or with earlier work (P7).
+   */
+  public void replicated(List<LogPosition> positions) {
+    positions.forEach(position -> outbox.addReplicated(work.next(), position));
+  }
+
+  /**
    * Commits a transaction that all of its participants have prepared. From here on only the outcome
    * decides: a caller that tires of waiting must neither abort it nor report it finished, but
    * {@link #abandon} it.
@@ -225,6 +234,7 @@ public final class ProxySession {
         oldest,
         new PinRequest(++ticksSent, closed ? List.of() : pins, boltAddress == null),
         closed,
+        lane.equals(work) ? outbox.replicated() : List.of(),
         carried);
   }
 

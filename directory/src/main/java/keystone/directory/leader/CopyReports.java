@@ -25,9 +25,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Brings back partitions that have no live in-sync copy, from what their restarted nodes report.
  *
- * <p>Every member of the last set held every replicated record. A folder that is known to be old
- * vouches for nothing, and one that has dropped its last frame not by itself. Of two others that
- * have a copy, the higher holds every record, even if one is old and that has gone unnoticed.
+ * <p>Every member of the last set held every replicated record. A folder that lacks a committed
+ * write is known to be old, and vouches for nothing. One that has dropped its last frame does not
+ * by itself. Of two others that have a copy, the higher holds every record, even if one is old in
+ * what no entry relied on, or was written by an earlier release.
  */
 final class CopyReports {
   private static final Logger LOG = LoggerFactory.getLogger(CopyReports.class);

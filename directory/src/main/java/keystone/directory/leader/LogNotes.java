@@ -2,12 +2,14 @@ package keystone.directory.leader;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
 import keystone.runtime.Loop;
 import keystone.wire.directory.Heartbeat;
+import keystone.wire.directory.LogPosition;
 import keystone.wire.directory.LogRun;
 
 /**
@@ -15,7 +17,7 @@ import keystone.wire.directory.LogRun;
  * (P7). A log that stands still costs nothing.
  */
 final class LogNotes {
-  /** A folder that is older than its log by less than this and a heartbeat may pass for whole. */
+  /** Between notes on which no entry relies. They show a folder that lacks a manifest. */
   private static final long GAP_NANOS = MILLISECONDS.toNanos(150);
 
   private final Loop loop;
@@ -31,20 +33,37 @@ final class LogNotes {
     notedAtNanos = loop.nowNanos();
   }
 
+  /** Call it before taking the heartbeat's requests. */
   void heard(Heartbeat heartbeat) {
     for (LogRun run : heartbeat.runs()) {
-      if (run.incarnation() == heartbeat.incarnation()
-          && run.end() > state.logPositions().of(run.incarnation())) {
-        unnoted.merge(run.incarnation(), run.end(), Math::max);
+      if (run.incarnation() == heartbeat.incarnation()) {
+        add(new LogPosition(run.incarnation(), run.end()));
       }
+    }
+    if (!heartbeat.requests().isEmpty()) {
+      logNow(heartbeat.peers());
+    }
+  }
+
+  /** Whatever is proposed after this call is logged with these, or later. */
+  void logNow(List<LogPosition> positions) {
+    positions.forEach(this::add);
+    if (!unnoted.isEmpty()) {
+      notedAtNanos = loop.nowNanos();
+      rounds.propose(new Command.NoteLogPositions(unnoted));
+      unnoted = new TreeMap<>();
     }
   }
 
   void check() {
-    if (!unnoted.isEmpty() && loop.nowNanos() - notedAtNanos >= GAP_NANOS) {
-      notedAtNanos = loop.nowNanos();
-      rounds.propose(new Command.NoteLogPositions(unnoted));
-      unnoted = new TreeMap<>();
+    if (loop.nowNanos() - notedAtNanos >= GAP_NANOS) {
+      logNow(List.of());
+    }
+  }
+
+  private void add(LogPosition position) {
+    if (position.end() > state.logPositions().of(position.incarnation())) {
+      unnoted.merge(position.incarnation(), position.end(), Math::max);
     }
   }
 }

@@ -47,6 +47,7 @@ final class TickService {
   private final Rounds rounds;
   private final Deltas deltas;
   private final ClusterClock clock;
+  private final LogNotes logNotes;
   private final int position;
   private final Map<Long, Watch> watches = new TreeMap<>();
   private final PinGrants pins = new PinGrants();
@@ -67,6 +68,7 @@ final class TickService {
     this.state = state;
     this.rounds = rounds;
     this.deltas = deltas;
+    logNotes = new LogNotes(loop, state, rounds);
   }
 
   /** No live proxy reads below this version. It is 0 until this leader has heard from them all. */
@@ -83,6 +85,7 @@ final class TickService {
     if (state.image().partitionCount() == 0 || clock.time().membersSeconds() == 0) {
       return;
     }
+    logNotes.logNow(tick.replicated());
     if (tick.session() == 0) {
       rounds.propose(new Command.OpenSession(tick.nonce(), tick.boltAddress()));
     } else if (!tick.work().isEmpty()) {
@@ -98,7 +101,7 @@ final class TickService {
             reply(from, tick, true);
           }
         };
-    if (tick.session() == 0 || !tick.work().isEmpty() || tick.closing()) {
+    if (tick.session() == 0 || tick.hasWork() || tick.closing()) {
       rounds.afterNext(answer);
     } else if (Tick.isForVersion(tick.number()) && !tick.wantsConfirmed()) {
       reply(from, tick, false);

@@ -72,7 +72,20 @@ final class TickLinkTest implements TickLink.Listener {
     Witness witness = new Witness(CLUSTER, "", Mark.NONE, 0);
     PinRequest pins = new PinRequest(1, List.of(), false);
     return new Tick(
-        witness, 1, 1, null, NUMBER, false, false, 0, 0, 0, pins, false, SessionWork.NONE);
+        witness,
+        1,
+        1,
+        null,
+        NUMBER,
+        false,
+        false,
+        0,
+        0,
+        0,
+        pins,
+        false,
+        List.of(),
+        SessionWork.NONE);
   }
 
   private static TickReply version() {

@@ -59,6 +59,7 @@ public final class Backups {
                 new AppendReply(
                     process,
                     number,
+                    node.wal().durableEnd(),
                     node.pressure().flushAboveBytes(),
                     node.pressure().room(),
                     replies)));

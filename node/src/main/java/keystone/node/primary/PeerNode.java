@@ -6,6 +6,7 @@ import java.util.List;
 import keystone.runtime.Loop;
 import keystone.wire.Message;
 import keystone.wire.Network;
+import keystone.wire.directory.LogPosition;
 import keystone.wire.flow.Window;
 import keystone.wire.health.PeerHealth;
 import keystone.wire.storage.Append;
@@ -41,6 +42,7 @@ final class PeerNode {
 
   private boolean urgent;
   private long lastNumber;
+  private long logEnd;
   private boolean inTouch;
   private int pollsSinceFirstBatch = -1;
   private boolean probeWanted;
@@ -74,6 +76,11 @@ final class PeerNode {
 
   long process() {
     return process;
+  }
+
+  /** As far as its answers have shown. */
+  LogPosition logPosition() {
+    return new LogPosition(incarnation, logEnd);
   }
 
   PeerHealth health() {
@@ -170,6 +177,7 @@ final class PeerNode {
     credit.taken(reply.number(), nowNanos);
     flushAboveBytes = reply.flushAboveBytes();
     room = reply.room();
+    logEnd = Math.max(logEnd, reply.logEnd());
   }
 
   void close() {

@@ -18,6 +18,7 @@ import keystone.wire.Network;
 import keystone.wire.Peer;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
+import keystone.wire.directory.LogPosition;
 import keystone.wire.directory.Placement;
 import keystone.wire.health.PeerHealth;
 import keystone.wire.storage.AppendReply;
@@ -73,6 +74,11 @@ public final class Primaries {
 
   public int runningJoins() {
     return joins.running();
+  }
+
+  /** Where the logs of the peers that have answered an append had reached (P7). */
+  public List<LogPosition> peerPositions() {
+    return peers.all().stream().map(PeerNode::logPosition).filter(at -> at.end() > 0).toList();
   }
 
   /** Call it before acting on any placement of a new image. */

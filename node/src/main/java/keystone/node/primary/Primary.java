@@ -12,6 +12,7 @@ import keystone.node.replica.Copy;
 import keystone.node.replica.Replica;
 import keystone.store.manifest.Manifest;
 import keystone.wire.directory.CopyId;
+import keystone.wire.directory.LogPosition;
 import keystone.wire.directory.Placement;
 import keystone.wire.storage.Append;
 import keystone.wire.storage.AppendReply;
@@ -154,6 +155,22 @@ public final class Primary {
       answer.give(true);
     } else {
       waiters.add(new Waiter(index, answer));
+    }
+  }
+
+  /** Where the logs that it waits for have reached. They hold all that is replicated (P7). */
+  List<LogPosition> logPositions() {
+    List<LogPosition> positions = new ArrayList<>(backups.size() + 2);
+    positions.add(new LogPosition(node.agent().incarnation(), node.wal().durableEnd()));
+    backups.forEach(backup -> addPosition(backup, positions));
+    addPosition(joiner(), positions);
+    return positions;
+  }
+
+  private void addPosition(@Nullable Follower follower, List<LogPosition> positions) {
+    PeerNode peer = follower == null ? null : node.peers().holding(follower.id());
+    if (peer != null) {
+      positions.add(peer.logPosition());
     }
   }
 

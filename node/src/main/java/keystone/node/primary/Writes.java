@@ -20,6 +20,7 @@ import keystone.store.Store;
 import keystone.store.job.RowSizes;
 import keystone.store.read.PartitionReader;
 import keystone.wire.Peer;
+import keystone.wire.directory.LogPosition;
 import keystone.wire.storage.Outcome;
 import keystone.wire.storage.OutcomeReply;
 import keystone.wire.storage.Prepare;
@@ -70,7 +71,8 @@ public final class Writes {
 
     void reply(Status status) {
       int coldReads = lookup == null ? 0 : lookup.coldReads();
-      from.send(new PrepareReply(prepare, status, coldReads));
+      List<LogPosition> positions = status == Status.PREPARED ? primary.logPositions() : List.of();
+      from.send(new PrepareReply(prepare, status, coldReads, positions));
     }
   }
 
@@ -91,14 +93,14 @@ public final class Writes {
     Prepare prepare = Prepare.read(message);
     Prepare.skipToRecord(record);
     if (prepare.process() != replicas.process()) {
-      from.send(new PrepareReply(prepare, Status.NOT_PRIMARY, 0));
+      from.send(new PrepareReply(prepare, Status.NOT_PRIMARY, 0, List.of()));
       return;
     }
     primaries.joins().noteClientWrite();
     Primary primary = primaries.get(prepare.partition());
     Request first = cold.isEmpty() ? null : cold.get(new Key(prepare.partition(), prepare.id()));
     if (primary == null) {
-      from.send(new PrepareReply(prepare, Status.NOT_PRIMARY, 0));
+      from.send(new PrepareReply(prepare, Status.NOT_PRIMARY, 0, List.of()));
     } else if (first != null) {
       first.from = from;
     } else {
@@ -110,7 +112,7 @@ public final class Writes {
     int partition = outcome.partition();
     TransactionId id = outcome.id();
     if (outcome.process() != replicas.process()) {
-      from.send(new OutcomeReply(partition, id, false));
+      from.send(new OutcomeReply(partition, id, List.of()));
       return;
     }
     primaries.room().ended(id);
@@ -122,12 +124,13 @@ public final class Writes {
     if (primary != null && primary.copy().pending().containsKey(id)) {
       primary.logOutcome(id, outcome.version());
     } else if (primary == null || !isSettled(primary, outcome)) {
-      from.send(new OutcomeReply(partition, id, false));
+      from.send(new OutcomeReply(partition, id, List.of()));
       return;
     }
     if (primary.waiterCount() < MAX_WAITERS) {
-      primary.whenReplicated(
-          replicated -> from.sendLazily(new OutcomeReply(partition, id, replicated)));
+      primary.whenReplicated(replicated ->
+          from.sendLazily(
+              new OutcomeReply(partition, id, replicated ? primary.logPositions() : List.of())));
     }
   }
 

@@ -87,7 +87,12 @@ public final class WriteAheadLog {
     return index;
   }
 
-  /** How far this process has durably written entries, and how far earlier ones did. */
+  /** How far this process has durably written entries. */
+  public long durableEnd() {
+    return durableEnd;
+  }
+
+  /** The same for it, and for the earlier ones. */
   public List<LogRun> runs() {
     return index.runs(durableEnd);
   }

@@ -14,6 +14,7 @@ import keystone.runtime.Loop;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.ClusterTime;
 import keystone.wire.directory.CommandResult;
+import keystone.wire.directory.LogPosition;
 import keystone.wire.directory.SessionCommand;
 import org.jspecify.annotations.Nullable;
 
@@ -136,6 +137,10 @@ public final class DirectoryAccess {
             snapshot.release();
           });
     }
+  }
+
+  public void replicated(List<LogPosition> positions) {
+    toHome.send(() -> hub.session().replicated(positions));
   }
 
   public void commit(TransactionId id, long fenceVersion, Consumer<CommitOutcome> done) {

@@ -2,6 +2,7 @@ package keystone.proxy.commit;
 
 import static java.util.Collections.disjoint;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +15,7 @@ import keystone.model.catalog.FenceHistory;
 import keystone.model.change.Change;
 import keystone.proxy.cluster.Snapshot;
 import keystone.proxy.waiting.Lifeline;
+import keystone.wire.directory.LogPosition;
 import keystone.wire.directory.Outliers;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,7 @@ public final class Commit {
   final Lifeline lifeline;
   final Participant[] participants;
   private final Collection<List<Change>> shares;
+  private final List<LogPosition> replicated = new ArrayList<>();
   Phase phase = Phase.PREPARING;
 
   /** Whether it may be sent again after a change of the schema that does not concern it (C5). */
@@ -117,8 +120,16 @@ public final class Commit {
   }
 
   /** Returns whether that was the last. */
-  boolean noteAnswer(Participant participant) {
+  boolean noteAnswer(Participant participant, List<LogPosition> positions) {
     participant.answered = true;
+    replicated.addAll(positions);
     return --unanswered == 0;
+  }
+
+  /** Where the replicas' logs had reached, by the answers since the last call (P7). */
+  List<LogPosition> takeReplicated() {
+    List<LogPosition> taken = List.copyOf(replicated);
+    replicated.clear();
+    return taken;
   }
 }

@@ -138,6 +138,7 @@ public final class Committer {
         }
       }
       if (prepared) {
+        directory.replicated(commit.takeReplicated());
         return commit;
       }
       if (loop.nowNanos() - sinceNanos > Lifeline.PATIENCE_NANOS) {
@@ -294,7 +295,7 @@ public final class Committer {
     commit.lifeline.meter().addRemoteWork(0, reply.coldReads());
     switch (reply.status()) {
       case PREPARED -> {
-        if (!commit.noteAnswer(participant)) {
+        if (!commit.noteAnswer(participant, reply.positions())) {
           commit.lifeline.noteProgress();
         }
       }
@@ -338,9 +339,10 @@ public final class Committer {
     }
     if (!reply.replicated()) {
       primaries.refused(participant, AFTER_NOT_PRIMARY_NANOS);
-    } else if (commit.noteAnswer(participant)) {
+    } else if (commit.noteAnswer(participant, reply.positions())) {
       open.remove(commit.id);
       if (commit.phase == Phase.COMMITTED) {
+        directory.replicated(commit.takeReplicated());
         directory.finished(commit.id);
       }
     }

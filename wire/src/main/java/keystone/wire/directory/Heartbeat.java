@@ -13,6 +13,7 @@ import keystone.wire.Message;
  * @param clockSeconds its time of day, since 1970, which vouches for the members' (E2)
  * @param wantsCensus whether it asks for a {@link SessionCensus}
  * @param runs its own, as far as that is durable, and those before it that a set may still name
+ * @param peers where its backups and joiners have reached, on which its requests may rely (P7)
  */
 public record Heartbeat(
     Witness witness,
@@ -24,6 +25,7 @@ public record Heartbeat(
     Bucket bucket,
     boolean wantsCensus,
     List<LogRun> runs,
+    List<LogPosition> peers,
     List<PartitionRequest> requests,
     List<Complaint> complaints)
     implements Message {
@@ -61,6 +63,7 @@ public record Heartbeat(
         in.readEnum(Bucket.values()),
         in.readBoolean(),
         in.readList(LogRun::read),
+        in.readList(LogPosition::read),
         in.readList(PartitionRequest::read),
         in.readList(Complaint::read));
   }
@@ -76,6 +79,7 @@ public record Heartbeat(
     out.writeEnum(bucket);
     out.writeBoolean(wantsCensus);
     out.writeList(runs, LogRun::write);
+    out.writeList(peers, LogPosition::write);
     out.writeList(requests, PartitionRequest::write);
     out.writeList(complaints, Complaint::write);
   }

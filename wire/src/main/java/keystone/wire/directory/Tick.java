@@ -1,5 +1,6 @@
 package keystone.wire.directory;
 
+import java.util.List;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.wire.Address;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param wantsConfirmed the proxy hears too few followers, so the leader must ask them itself (T4)
  * @param decisionsHeld how many batches of decisions the proxy holds, as of its witness's mark
  * @param closing asks that the session expire now
+ * @param replicated where the logs that hold its work's prepares and outcomes have reached (P7)
  */
 public record Tick(
     Witness witness,
@@ -31,6 +33,7 @@ public record Tick(
     long oldestSnapshot,
     PinRequest pins,
     boolean closing,
+    List<LogPosition> replicated,
     SessionWork work)
     implements Message {
   public static final int TAG = 1;
@@ -38,6 +41,11 @@ public record Tick(
   /** Whether the tick of this number only asks for a version. */
   public static boolean isForVersion(long number) {
     return number % 2 == 0;
+  }
+
+  /** Whether it brings anything for the directory's log. */
+  public boolean hasWork() {
+    return !work.isEmpty() || !replicated.isEmpty();
   }
 
   @Override
@@ -59,6 +67,7 @@ public record Tick(
         in.readVarLong(),
         PinRequest.read(in),
         in.readBoolean(),
+        in.readList(LogPosition::read),
         SessionWork.read(in));
   }
 
@@ -76,6 +85,7 @@ public record Tick(
     out.writeVarLong(oldestSnapshot);
     pins.write(out);
     out.writeBoolean(closing);
+    out.writeList(replicated, LogPosition::write);
     work.write(out);
   }
 }

@@ -9,11 +9,12 @@ import keystone.wire.Message;
  * Answers an {@link Append}, once all that it logged is durable.
  *
  * @param process the one that every copy id of this message names: {@code ClusterImage.process}
+ * @param logEnd how far that process has durably written its log (P7)
  * @param flushAboveBytes the sender is short of memory, and asks for partitions with a longer log
  *     than this to be flushed; or {@link #NO_PRESSURE}
  */
 public record AppendReply(
-    long process, long number, int flushAboveBytes, Room room, List<Entry> entries)
+    long process, long number, long logEnd, int flushAboveBytes, Room room, List<Entry> entries)
     implements Message {
   public static final int NO_PRESSURE = Integer.MAX_VALUE;
 
@@ -59,7 +60,12 @@ public record AppendReply(
 
   public static AppendReply read(ByteReader in) {
     return new AppendReply(
-        in.readLong(), in.readVarLong(), in.readVarInt(), Room.read(in), in.readList(Entry::read));
+        in.readLong(),
+        in.readVarLong(),
+        in.readVarLong(),
+        in.readVarInt(),
+        Room.read(in),
+        in.readList(Entry::read));
   }
 
   @Override
@@ -71,6 +77,7 @@ public record AppendReply(
   public void write(ByteWriter out) {
     out.writeLong(process);
     out.writeVarLong(number);
+    out.writeVarLong(logEnd);
     out.writeVarInt(flushAboveBytes);
     room.write(out);
     out.writeList(entries, Entry::write);

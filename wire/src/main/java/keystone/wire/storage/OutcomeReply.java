@@ -1,19 +1,28 @@
 package keystone.wire.storage;
 
+import java.util.List;
 import keystone.model.TransactionId;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.wire.Message;
+import keystone.wire.directory.LogPosition;
 
 /**
  * Answers an {@link Outcome}.
  *
- * @param replicated true once every in-sync replica has it on disk; false if this node is not the
- *     primary, so that it must be sent again by the latest placement
+ * @param positions where the logs of the in-sync replicas have reached, once all have it on disk
+ *     (P7). There are none if this node is not the primary
  */
-public record OutcomeReply(int partition, TransactionId id, boolean replicated) implements Message {
+public record OutcomeReply(int partition, TransactionId id, List<LogPosition> positions)
+    implements Message {
+  /** If not, it must be sent again by the latest placement. */
+  public boolean replicated() {
+    return !positions.isEmpty();
+  }
+
   public static OutcomeReply read(ByteReader in) {
-    return new OutcomeReply(in.readVarInt(), TransactionId.read(in), in.readBoolean());
+    return new OutcomeReply(
+        in.readVarInt(), TransactionId.read(in), in.readList(LogPosition::read));
   }
 
   @Override
@@ -25,6 +34,6 @@ public record OutcomeReply(int partition, TransactionId id, boolean replicated) 
   public void write(ByteWriter out) {
     out.writeVarInt(partition);
     id.write(out);
-    out.writeBoolean(replicated);
+    out.writeList(positions, LogPosition::write);
   }
 }

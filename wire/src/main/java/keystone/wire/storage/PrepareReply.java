@@ -1,9 +1,11 @@
 package keystone.wire.storage;
 
+import java.util.List;
 import keystone.model.TransactionId;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.wire.Message;
+import keystone.wire.directory.LogPosition;
 
 /**
  * Answers a {@link Prepare}. A refusal speaks only of this delivery: an earlier or later duplicate
@@ -11,8 +13,15 @@ import keystone.wire.Message;
  *
  * @param part the number of the {@link Prepare.Part} that is answered
  * @param coldReads how many pieces the node had to fetch to check the premises
+ * @param positions of a prepared one: where its replicas' logs have reached (P7)
  */
-public record PrepareReply(int partition, TransactionId id, int part, Status status, int coldReads)
+public record PrepareReply(
+    int partition,
+    TransactionId id,
+    int part,
+    Status status,
+    int coldReads,
+    List<LogPosition> positions)
     implements Message {
   private static final Status[] STATUSES = Status.values();
 
@@ -42,8 +51,14 @@ public record PrepareReply(int partition, TransactionId id, int part, Status sta
     MISFIT
   }
 
-  public PrepareReply(Prepare answered, Status status, int coldReads) {
-    this(answered.partition(), answered.id(), answered.part().number(), status, coldReads);
+  public PrepareReply(Prepare answered, Status status, int coldReads, List<LogPosition> positions) {
+    this(
+        answered.partition(),
+        answered.id(),
+        answered.part().number(),
+        status,
+        coldReads,
+        positions);
   }
 
   public static PrepareReply read(ByteReader in) {
@@ -52,7 +67,8 @@ public record PrepareReply(int partition, TransactionId id, int part, Status sta
         TransactionId.read(in),
         in.readVarInt(),
         in.readEnum(STATUSES),
-        in.readVarInt());
+        in.readVarInt(),
+        in.readList(LogPosition::read));
   }
 
   @Override
@@ -67,5 +83,6 @@ public record PrepareReply(int partition, TransactionId id, int part, Status sta
     out.writeVarInt(part);
     out.writeEnum(status);
     out.writeVarInt(coldReads);
+    out.writeList(positions, LogPosition::write);
   }
 }
