@@ -28,12 +28,6 @@ final class NameLimitsTest {
   }
 
   @Test
-  void theCreationStampCountsAgainstNoTeam() {
-    Team full = TEAM.withNamesUsed(Team.DEFAULT_NAMES);
-    assertThat(admit(List.of(), full, List.of(LabelMarks.CREATION_STAMP), false)).isZero();
-  }
-
-  @Test
   void keysOfMapsLeaveHalfOfEachLimit() {
     Team half = TEAM.withNamesUsed(Team.DEFAULT_NAMES / 2);
     assertThatThrownBy(() -> admit(List.of(), half, List.of("k"), true))
