@@ -28,7 +28,7 @@ public final class NameLimits {
   }
 
   /**
-   * Returns how many names the new ones among these count as for the team, if they may be made.
+   * Returns how many names the new ones among these count as, if they may be made.
    *
    * @param team {@link Team#NOBODY} has no quota of its own
    * @param fromMap whether they are the keys of a map, and not written in a statement. Such names
@@ -47,10 +47,6 @@ public final class NameLimits {
         admit(catalog.labels(), labels, "labels", fromMap)
             + admit(catalog.types(), types, "relationship types", fromMap)
             + admit(catalog.properties(), properties, "property names", fromMap);
-    if (catalog.properties().missing(properties).contains(LabelMarks.CREATION_STAMP)) {
-      // The database needs it, whoever happens to come first.
-      added -= weight(LabelMarks.CREATION_STAMP);
-    }
     if (added > 0 && team.id() != 0 && team.names() != Team.NO_QUOTA) {
       require(
           team.namesUsed() + added,

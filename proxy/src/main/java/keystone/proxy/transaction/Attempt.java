@@ -288,6 +288,12 @@ final class Attempt implements Graph {
     makeTokens(new SessionCommand.MakeTokens(List.of(), List.of(), keys, identity.team(), true));
   }
 
+  @Override
+  public void createStampToken() {
+    makeTokens(
+        new SessionCommand.MakeTokens(List.of(), List.of(), List.of(LabelMarks.CREATION_STAMP)));
+  }
+
   private void makeTokens(SessionCommand.MakeTokens names) {
     requireUpToDate();
     rights.checkNames(names);

@@ -273,7 +273,7 @@ public final class Mutations {
   private PropertyMap stamped(VertexId vertex, PropertyMap row) {
     if (writes.hasDeleted(vertex) && CreationStamps.token(execution.catalog()) == Catalog.UNKNOWN) {
       // The first statement to need stamps may see the old vertex, and begin before this commits.
-      execution.graph().createTokens(List.of(), List.of(), List.of(LabelMarks.CREATION_STAMP));
+      execution.graph().createStampToken();
     }
     int token = CreationStamps.token(execution.catalog());
     if (token == Catalog.UNKNOWN) {

@@ -70,6 +70,11 @@ public interface Graph {
     createTokens(List.of(), List.of(), keys);
   }
 
+  /** The same for {@link LabelMarks#CREATION_STAMP}, which is the database's and no team's. */
+  default void createStampToken() {
+    createTokens(List.of(), List.of(), List.of(LabelMarks.CREATION_STAMP));
+  }
+
   /** Waits until the cluster's latest catalog passes a test. Returns false if time runs out. */
   default boolean awaitCatalog(Predicate<Catalog> test, Duration timeout) {
     return test.test(catalog());

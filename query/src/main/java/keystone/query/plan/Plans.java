@@ -53,7 +53,7 @@ public final class Plans {
     Plan plan = under(graph.catalog());
     // A new label can change which label identifies a vertex, and so which marks are needed.
     for (NewNames names = plan.newNames(); !names.isEmpty(); names = plan.newNames()) {
-      graph.createTokens(names.labels(), names.types(), names.properties());
+      names.createIn(graph);
       plan = under(graph.catalog());
       if (plan.newNames().equals(names)) {
         throw Misfits.refusal();
