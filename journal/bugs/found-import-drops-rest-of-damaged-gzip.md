@@ -17,6 +17,7 @@ position with its size would not have done, since the stream reads ahead.
 **A regression, since fixed.** Independent testing of the fix (a model) found that a file that was cut short was refused with "cannot read FILE:
 null", since the library's `EOFException` has no message. It now says that the file is cut short (`FileFormsTest.readsGzipAndNoticesIfItIsCutShort`).
 
-**What is left.** Independent testing of the fix (a model) saw a file that lacks only its last byte refused with the library's "Skip count must
-be non-negative", in 3 of about 35 tries. Nothing is loaded. The guess is that a second thread reads the stream after its first failure. No fix
-has been tried.
+**A second one, since fixed.** Independent testing of the fix (a model) saw a file that lacks only its last byte refused with the library's "Skip
+count must be non-negative", in 3 of about 35 tries. A second worker read on after the first had failed, and its failure was sometimes reported
+first. A file is now read no further once it has failed, and every failure to open, read or checksum an input goes through
+`InputFile.unreadable`, which names it (`FileQueueTest`).

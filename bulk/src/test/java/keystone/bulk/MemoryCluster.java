@@ -44,7 +44,7 @@ import keystone.wire.storage.ReadReply;
 import org.jspecify.annotations.Nullable;
 
 /** A catalog and real partitions, with no network: what an import leaves is read as queries do. */
-final class MemoryCluster implements ImportTarget {
+public final class MemoryCluster implements ImportTarget {
   private static final int PARTITIONS = 4;
   private static final int ANY = ReadSpec.ANY_LABEL;
 

@@ -127,6 +127,10 @@ final class FileQueue implements AutoCloseable {
       try {
         work = cut();
         return work;
+      } catch (RuntimeException e) {
+        // Another worker may be waiting to read on, and would report a failure of its own making.
+        closed = true;
+        throw e;
       } finally {
         roomChars.release(maxChunkChars - (work == null ? 0 : roomFor(work.chunk)));
       }

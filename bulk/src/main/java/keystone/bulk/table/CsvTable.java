@@ -145,14 +145,18 @@ final class CsvTable implements Table {
     try {
       RecordCutter.Piece piece = cutter.next();
       return piece == null ? null : new CsvChunk(name, format, options, piece);
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException e) {
       throw explain(e);
     }
   }
 
   @Override
-  public double fractionRead() throws IOException {
-    return (double) file.position() / Math.max(1, file.size());
+  public double fractionRead() {
+    try {
+      return (double) file.position() / Math.max(1, file.size());
+    } catch (IOException e) {
+      throw explain(e);
+    }
   }
 
   @Override
@@ -275,13 +279,9 @@ final class CsvTable implements Table {
     }
   }
 
-  private RuntimeException explain(Exception failure) {
-    return switch (failure) {
-      case RuntimeException unchecked -> unchecked;
-      case CharacterCodingException _ -> RecordCutter.wrongEncoding(name, line);
-      case EOFException _ ->
-          new BulkException("cannot read " + name + ": it is cut short", failure);
-      default -> new BulkException("cannot read " + name + ": " + failure.getMessage(), failure);
-    };
+  private BulkException explain(Exception failure) {
+    return failure instanceof CharacterCodingException
+        ? RecordCutter.wrongEncoding(name, line)
+        : InputFile.unreadable(name, failure);
   }
 }

@@ -1,5 +1,9 @@
 package keystone.bulk.table;
 
+import java.io.EOFException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.util.Objects;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -26,8 +30,7 @@ public final class InputFile {
   private final long estimatedBytes;
   private final long bufferBytes;
 
-  private InputFile(Path path, ReadOptions options, CsvTable.@Nullable Format inherited)
-      throws IOException {
+  private InputFile(Path path, ReadOptions options, CsvTable.@Nullable Format inherited) {
     if (!Files.isRegularFile(path) || !Files.isReadable(path)) {
       throw new BulkException(
           path + (Files.exists(path) ? " is not a file that can be read" : " does not exist"));
@@ -35,16 +38,18 @@ public final class InputFile {
     this.path = path;
     this.options = options;
     this.inherited = inherited;
-    this.estimatedBytes = Files.size(path) * (endsWith(".gz") || isTyped() ? EXPANSION : 1);
     try (Table table = open()) {
+      this.estimatedBytes = Files.size(path) * (endsWith(".gz") || isTyped() ? EXPANSION : 1);
       this.header = table.header();
       this.bufferBytes = table.bufferBytes();
       this.format = table instanceof CsvTable csv ? csv.format() : null;
+    } catch (IOException e) {
+      throw unreadable(path, e);
     }
   }
 
   /** Reads the headers of a list. A file without one of its own takes the first file's. */
-  public static List<InputFile> of(List<Path> paths, ReadOptions options) throws IOException {
+  public static List<InputFile> of(List<Path> paths, ReadOptions options) {
     List<InputFile> files = new ArrayList<>();
     for (Path path : paths) {
       files.add(new InputFile(path, options, files.isEmpty() ? null : files.getFirst().format));
@@ -74,13 +79,34 @@ public final class InputFile {
     return options.maxRowChars();
   }
 
-  /** Reads the whole file, for its CRC-32C. */
-  public long checksum() throws IOException {
+  public long checksum() {
+    return checksumOf(path);
+  }
+
+  /** Reads a whole file, for its CRC-32C. */
+  public static long checksumOf(Path path) {
     CRC32C crc = new CRC32C();
     try (InputStream in = new CheckedInputStream(Files.newInputStream(path), crc)) {
       in.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException e) {
+      throw unreadable(path, e);
     }
     return crc.getValue();
+  }
+
+  /** Names the file in whatever went wrong while it was read, unless that does so already. */
+  public static BulkException unreadable(Object file, Exception failure) {
+    return switch (failure) {
+      case BulkException explained -> explained;
+      case UncheckedIOException wrapped -> unreadable(file, Objects.requireNonNull(wrapped.getCause()));
+      case EOFException _ -> new BulkException("cannot read " + file + ": it is cut short", failure);
+      // Such a message may be nothing but the file's name.
+      case FileSystemException _ -> new BulkException("cannot read " + file + ": " + failure, failure);
+      default ->
+          new BulkException(
+              "cannot read %s: %s".formatted(file, Objects.requireNonNullElse(failure.getMessage(), "it is damaged")),
+              failure);
+    };
   }
 
   /** Whether its columns have types of their own. */
@@ -88,10 +114,14 @@ public final class InputFile {
     return endsWith(".parquet");
   }
 
-  public Table open() throws IOException {
+  public Table open() {
+    try {
     return isTyped()
         ? new ParquetTable(path)
         : new CsvTable(path, endsWith(".gz"), options, inherited);
+    } catch (IOException e) {
+      throw unreadable(path, e);
+    }
   }
 
   private boolean endsWith(String ending) {

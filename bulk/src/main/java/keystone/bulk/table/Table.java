@@ -22,8 +22,11 @@ public interface Table extends AutoCloseable {
   /** The columns' names. */
   List<String> header();
 
-  /** Cuts off the next chunk, or returns null at the end. One thread at a time calls. */
-  @Nullable Chunk next() throws IOException;
+  /**
+   * Cuts off the next chunk, or returns null at the end. One thread at a time calls, and none after
+   * a failure, which names the file.
+   */
+  @Nullable Chunk next();
 
   /** About the most heap that it takes while it is read, beside its chunks. */
   default long bufferBytes() {
@@ -31,7 +34,7 @@ public interface Table extends AutoCloseable {
   }
 
   /** About how much of the file has been cut off. */
-  double fractionRead() throws IOException;
+  double fractionRead();
 
   @Override
   void close() throws IOException;
