@@ -1,5 +1,8 @@
 package keystone.bulk.export;
 
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +15,7 @@ import keystone.bulk.BulkException;
 /** The folder that an export fills. It only ever deletes files that it named. Any thread. */
 final class ExportFolder {
   private static final int MAX_NAME_CHARS = 40;
+  private static final Pattern FILE_NAME = Pattern.compile("(?:nodes|edges)-\\w*-(\\d{1,10})\\.csv");
 
   private final Path folder;
   private final List<Path> created = new ArrayList<>();
@@ -28,6 +32,21 @@ final class ExportFolder {
   static String plain(String name) {
     String safe = name.replaceAll("[^A-Za-z0-9_]", "_");
     return safe.substring(0, Math.min(MAX_NAME_CHARS, safe.length()));
+  }
+
+  /**
+   * Whether these can be all the files of the export in a folder. An export numbers its files from
+   * 0, so one that is not among them shows as a gap, or lies beside them.
+   */
+  static boolean areAll(List<String> names, Path folder) throws IOException {
+    Set<String> listed = Set.copyOf(names);
+    try (Stream<Path> files = Files.list(folder)) {
+      return Stream.concat(names.stream(), files.map(file -> file.getFileName().toString()))
+          .map(FILE_NAME::matcher)
+          .filter(Matcher::matches)
+          .allMatch(
+              name -> listed.contains(name.group()) && Long.parseLong(name.group(1)) < listed.size());
+    }
   }
 
   synchronized Path newFile(boolean edges, String name) {

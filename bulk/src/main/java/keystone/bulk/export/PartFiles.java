@@ -1,5 +1,8 @@
 package keystone.bulk.export;
 
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
+import java.io.OutputStreamWriter;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import de.siegmar.fastcsv.writer.QuoteStrategies;
@@ -34,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class PartFiles {
   private record Column(int property, CellParser type) {}
 
-  private record OpenFile(Path path, FileChannel channel, CsvWriter csv) {}
+  private record OpenFile(Path path, FileChannel channel, CsvWriter csv, CRC32C checksum) {}
 
   private final ExportFolder folder;
   private final Catalog catalog;
@@ -87,12 +90,13 @@ final class PartFiles {
       Path path = folder.newFile(edges, name);
       FileChannel channel =
           FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+      CRC32C checksum = new CRC32C();
       CsvWriter csv =
           CsvWriter.builder()
               .quoteStrategy(QuoteStrategies.EMPTY)
               .lineDelimiter(LineDelimiter.LF)
-              .build(Channels.newWriter(channel, StandardCharsets.UTF_8));
-      file = new OpenFile(path, channel, csv.writeRecord(header));
+              .build(new OutputStreamWriter(new CheckedOutputStream(Channels.newOutputStream(channel), checksum), StandardCharsets.UTF_8.newEncoder()));
+      file = new OpenFile(path, channel, csv.writeRecord(header), checksum);
     }
     return file.csv;
   }
@@ -104,7 +108,7 @@ final class PartFiles {
       file.channel.force(true);
       folder.finished(
           new ExportManifest.Entry(
-              edges, name, file.path.getFileName().toString(), Files.size(file.path)));
+              edges, name, file.path.getFileName().toString(), Files.size(file.path), file.checksum.getValue()));
       abandon();
     }
   }

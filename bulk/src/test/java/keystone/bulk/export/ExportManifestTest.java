@@ -1,0 +1,80 @@
+package keystone.bulk.export;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import keystone.bulk.BulkException;
+import keystone.model.PropertyMap;
+import keystone.model.catalog.Catalog;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An export that is no longer whole is refused. */
+final class ExportManifestTest {
+  @TempDir private Path folder;
+  private Path manifest;
+
+  @BeforeEach
+  void export() throws IOException {
+    ExportFolder export = new ExportFolder(folder);
+    for (String label : List.of("B", "C", "A")) {
+      PartFiles files = new PartFiles(export, Catalog.EMPTY, false, label, List.of(":ID"));
+      files.write(PropertyMap.EMPTY, "Zoë");
+      files.finish();
+    }
+    export.complete();
+    manifest = folder.resolve("manifest.csv");
+    assertThat(ExportManifest.read(folder).vertices()).hasSize(3);
+  }
+
+  @Test
+  void aManifestThatIsCutAnywhereIsRefused() throws IOException {
+    String whole = Files.readString(manifest).strip();
+    for (int length = 0; length < whole.length(); length++) {
+      Files.writeString(manifest, whole.substring(0, length));
+      assertRefused("manifest.csv");
+    }
+  }
+
+  @Test
+  void aChangedRowOrFileIsRefusedButNotOtherLineEnds() throws IOException {
+    String whole = Files.readString(manifest);
+    Files.writeString(manifest, whole.replace("nodes,A,", "nodes,D,"));
+    assertRefused("manifest.csv is cut short or has been changed");
+
+    Files.writeString(manifest, whole.replace("\r\n", "\n"));
+    assertThat(ExportManifest.read(folder).vertices()).hasSize(3);
+
+    Files.writeString(folder.resolve("nodes-C-1.csv"), ":ID\nZoé\n");
+    assertRefused("nodes-C-1.csv is missing, or is not the 9 bytes");
+  }
+
+  @Test
+  void anEarlierReleasesManifestMustListEveryFile() throws IOException {
+    List<String> lines = new ArrayList<>(List.of("keystone-export,1,,"));
+    lines.addAll(
+        List.of("nodes,A,nodes-A-2.csv,9", "nodes,B,nodes-B-0.csv,9", "nodes,C,nodes-C-1.csv,9"));
+    Files.write(manifest, lines);
+    Files.writeString(folder.resolve("notes.csv"), "Not the export's.");
+    assertThat(ExportManifest.read(folder).vertices()).hasSize(3);
+
+    for (int kept = 1; kept < lines.size(); kept++) {
+      Files.write(manifest, lines.subList(0, kept));
+      assertRefused("cut short");
+    }
+    Files.delete(folder.resolve("nodes-C-1.csv"));
+    assertRefused("cut short");
+  }
+
+  private void assertRefused(String message) {
+    assertThatThrownBy(() -> ExportManifest.read(folder))
+        .isInstanceOf(BulkException.class)
+        .hasMessageContaining(message);
+  }
+}
