@@ -9,8 +9,7 @@ The second removed the first's only backup and its objects, and exited with 0.
 
 **Fix.** A backup records a mark of the directory's history: a version, and the random id of the term of office that wrote it. Before it copies
 anything, a run asks the directory whether its history passed through the mark of the folder's latest backup of this tenure, and is refused
-otherwise. `restore --from FOLDER` asks for a file if an earlier tenure has written after a later one, as when a copy and its original share a
-folder.
+otherwise. `restore --from FOLDER` [asks for a file](found-restore-picks-a-copys-backup.md) if a copy and its original share a folder.
 
 **What was tried.** A random id for each tenure, or the directory's addresses, would tell these two apart, but not a copy that keeps its ports
 on another machine, nor a cluster that was put back to a snapshot. Every start of the directory is a new office, so marks tell all three. A

@@ -31,9 +31,7 @@ record Series(
     Map<String, Copy> copies,
     Map<String, Copy> vetted,
     List<String> unreadable) {
-  private static final Comparator<Entry> AGE =
-      Comparator.comparingInt((Entry entry) -> entry.source.tenure())
-          .thenComparingLong(Entry::version);
+  private static final Comparator<Entry> AGE = Comparator.comparingLong(Entry::version);
 
   record Entry(Path file, Source source, long version, @Nullable Mark mark) {}
 
@@ -57,7 +55,7 @@ record Series(
     return series;
   }
 
-  /** The backup that a path means: itself, or the latest in a folder of one cluster's backups. */
+  /** The backup that a path means: itself, or the latest in a folder that has only one source. */
   static Path find(Path path) throws IOException {
     if (Files.isRegularFile(path)) {
       return path;
@@ -67,22 +65,19 @@ record Series(
     if (backups.isEmpty()) {
       throw new BulkException("there is no finished backup in " + path + ".");
     }
-    Map<Long, Path> latest = new LinkedHashMap<>();
+    Map<Source, Path> latest = new LinkedHashMap<>();
     Series series = read(folder);
-    series.entries.forEach(entry -> latest.put(entry.source.clusterId(), entry.file));
+    series.entries.forEach(entry -> latest.put(entry.source, entry.file));
     // Release 0.1.0 let any cluster add to a folder. An empty backup of its names no cluster.
-    Path ofNoCluster = latest.get(Source.UNKNOWN.clusterId());
+    Path ofNoCluster = latest.get(Source.UNKNOWN);
     if (ofNoCluster != null && !ofNoCluster.equals(backups.getLast())) {
-      latest.remove(Source.UNKNOWN.clusterId());
+      latest.remove(Source.UNKNOWN);
     }
+    // Nothing in a backup tells a copy that has replaced its original from one that runs beside it.
     if (latest.size() > 1) {
       throw new BulkException(
-          "%s may hold backups of several clusters. Name the one to use. The latest of each are %s."
+          "%s may hold backups of several clusters, or of several copies of one. Name the one to use. The latest of each are %s."
               .formatted(path, latest.values()));
-    }
-    if (series.hasRivals()) {
-      throw new BulkException(
-          path + " holds backups of several copies of one cluster. Name the one to use.");
     }
     List<Path> read = series.entries.stream().map(Entry::file).toList();
     for (Path file : backups) {
@@ -102,7 +97,7 @@ record Series(
     }
     for (Entry entry : entries) {
       if (!BackupFolder.isNumbered(entry.file)
-          && entry.source.clusterId() == latest.source.clusterId()
+          && entry.source.equals(latest.source)
           && AGE.compare(entry, latest) > 0) {
         latest = entry;
       }
@@ -147,16 +142,6 @@ record Series(
           "%s is the backup of a copy of this cluster that has gone another way. Give this cluster a folder of its own."
               .formatted(latest.file));
     }
-  }
-
-  /** Whether a copy that was handed the bucket, and the one that it left, have both written. */
-  private boolean hasRivals() {
-    List<Integer> tenures =
-        entries.stream()
-            .filter(entry -> BackupFolder.isNumbered(entry.file))
-            .map(entry -> entry.source.tenure())
-            .toList();
-    return !tenures.equals(tenures.stream().sorted().toList());
   }
 
   /** The numbered backups of this cluster, but for the latest few. */

@@ -123,9 +123,12 @@ final class BackupSeriesTest {
 
   @Test
   void aFolderThatACopyAndItsOriginalShareHasNoLatest() throws IOException {
-    backUp(segment("a", "first"));
+    Path first = backUp(segment("a", "first")).file();
     source = new Source(CLUSTER.clusterId(), 1);
-    assertThat(backUp(segment("b", "second")).file()).isEqualTo(check(folder));
+    Path ofCopy = backUp(segment("b", "second")).file();
+    assertThatThrownBy(() -> check(folder))
+        .hasMessageContainingAll("Name the one to use", first.toString(), ofCopy.toString());
+    assertThat(check(ofCopy)).isEqualTo(ofCopy);
     source = CLUSTER;
     backUp(segment("c", "third"));
 
