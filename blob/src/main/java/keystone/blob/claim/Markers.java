@@ -1,5 +1,7 @@
 package keystone.blob.claim;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +23,9 @@ public final class Markers {
   /** Under half of a node's proof, which so outlasts two readings that wait for one endpoint. */
   private static final Urgency PROMPT = new Urgency(Priority.DURABILITY, 4000);
 
+  private static final Pattern DEED_OR_STAMP =
+      Pattern.compile(".*/claim-\\d+-(?:tenure-)?(\\d{1,9})(?:-\\d+)?");
+
   private final List<Endpoint> endpoints;
   private final String folder;
 
@@ -32,6 +37,22 @@ public final class Markers {
   /** Each endpoint's marker, unless it is missing or damaged. */
   public CompletableFuture<List<Optional<Marker>>> read() {
     return onEach(position -> read(position));
+  }
+
+  /**
+   * The latest tenure that has left a deed or a stamp on any endpoint. A marker that is lost, or
+   * that a late write has set back, does not show it.
+   */
+  public CompletableFuture<Integer> latestTenure() {
+    return onEach(position -> store(position).list(markerName(position) + "-"))
+        .thenApply(listings ->
+            listings.stream()
+                .flatMap(List::stream)
+                .map(object -> DEED_OR_STAMP.matcher(object.name()))
+                .filter(Matcher::matches)
+                .mapToInt(name -> Integer.parseInt(name.group(1)))
+                .max()
+                .orElse(0));
   }
 
   /**

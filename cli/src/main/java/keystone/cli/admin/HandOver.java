@@ -1,5 +1,6 @@
 package keystone.cli.admin;
 
+import java.util.function.Consumer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -19,17 +20,24 @@ public final class HandOver {
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_ATTEMPTS = 5;
 
-  private final AdminClient admin;
+  private final Consumer<AdminCommand> directory;
   private final BlobStore blobs;
   private final BucketClaim claim;
   private final Markers markers;
 
   public HandOver(AdminClient admin, BlobStore blobs) {
-    ClusterImage image = admin.status(REPLY_TIMEOUT).join().image();
-    this.admin = admin;
+    this(admin.status(REPLY_TIMEOUT).join().image(), admin, blobs);
+  }
+
+  private HandOver(ClusterImage image, AdminClient admin, BlobStore blobs) {
+    this(image.clusterId(), image.claim(), command -> admin.call(command, REPLY_TIMEOUT).join(), blobs);
+  }
+
+  HandOver(long clusterId, BucketClaim claim, Consumer<AdminCommand> directory, BlobStore blobs) {
+    this.directory = directory;
     this.blobs = blobs;
-    this.claim = image.claim();
-    this.markers = new Markers(blobs, image.clusterId());
+    this.claim = claim;
+    this.markers = new Markers(blobs, clusterId);
   }
 
   /** Whether the bucket would be the cluster's, but that its directory has other addresses now. */
@@ -48,7 +56,7 @@ public final class HandOver {
    */
   public void run(boolean unmarkedToo, Duration notice) throws InterruptedException {
     List<Optional<Marker>> found = markers.read().join();
-    int tenure = claim.tenure();
+    int tenure = Math.max(claim.tenure(), markers.latestTenure().join());
     for (int position = 0; position < found.size(); position++) {
       Optional<Marker> marker = found.get(position);
       if (!unmarkedToo && marker.filter(one -> one.endpoints() == found.size()).isEmpty()) {
@@ -61,7 +69,7 @@ public final class HandOver {
     }
     BucketClaim next = claim.takenOver(tenure + 1, ThreadLocalRandom.current().nextLong());
     mark(next, notice);
-    admin.call(new AdminCommand.TakeBucket(next.tenure(), next.token()), REPLY_TIMEOUT).join();
+    directory.accept(new AdminCommand.TakeBucket(next.tenure(), next.token()));
   }
 
   /** The other copy may be in the middle of a renewal, and write its own marker once more. */

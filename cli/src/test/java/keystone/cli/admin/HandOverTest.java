@@ -1,0 +1,59 @@
+package keystone.cli.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import keystone.blob.MemoryBlobStore;
+import keystone.blob.claim.Markers;
+import keystone.blob.claim.Standing;
+import keystone.wire.Address;
+import keystone.wire.directory.BucketClaim;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A hand-over stops the copy that has the bucket, though no marker says which that is (B5). */
+final class HandOverTest {
+  private final MemoryBlobStore bucket = new MemoryBlobStore(Runnable::run);
+  private final Markers markers = new Markers(bucket, 7);
+  private final BucketClaim original = at("original", BucketClaim.NONE).renewed(0, 1);
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void ifTheMarkerIsLost(int tenures) throws InterruptedException {
+    BucketClaim holder = handedOver(tenures);
+    bucket.delete("0000000000000007/claim-0").join();
+
+    assertIsStoppedByAnotherCopy(holder, true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void ifALateWriteHasSetTheMarkerBack(int tenures) throws InterruptedException {
+    BucketClaim holder = handedOver(tenures);
+    markers.write(original).join();
+
+    assertIsStoppedByAnotherCopy(holder, false);
+  }
+
+  private BucketClaim handedOver(int tenures) {
+    BucketClaim holder = at("holder", original);
+    for (int tenure = 1; tenure <= tenures; tenure++) {
+      holder = holder.takenOver(tenure, tenure);
+      markers.write(holder).join();
+    }
+    return holder;
+  }
+
+  private void assertIsStoppedByAnotherCopy(BucketClaim holder, boolean unmarked)
+      throws InterruptedException {
+    new HandOver(7, at("taker", original), _ -> {}, bucket).run(unmarked, Duration.ZERO);
+
+    assertThat(markers.judge(() -> holder, Runnable::run).join().kind())
+        .isEqualTo(Standing.Kind.HANDED_OVER);
+  }
+
+  private static BucketClaim at(String host, BucketClaim claim) {
+    return claim.locatedAt(List.of(new Address(host, 1)));
+  }
+}
