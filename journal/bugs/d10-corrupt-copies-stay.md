@@ -10,13 +10,14 @@ where they were used, and the failure went nowhere. Where the cache was told, it
 
 **Fix.** Every reader gets its pages through two methods of `StoredObject`. `residentPage` gives nothing for a page that is corrupt in memory, so
 the reader fetches it as a cold one. `checked` has the disk cache drop only the blocks that hold the bad bytes, and asks the store once more. A
-segment with a corrupt block now stays resident without its hash table, where it used to be loaded again every second. A dropped block comes
-back only after several misses, which paces reloads without a timer.
+segment with a corrupt block now stays resident without its hash table, where it used to be loaded again every second. A dropped block of a
+kept object is fetched again after half a second, which paces reloads while the bucket's own bytes are bad.
 
-**What was tried.** Writing the good page into the resident copy was dropped: readers take no lock, and the fallback already gives the right
+**What was tried.** At first a dropped block came back only after four misses, and `DiskCacheTest` was loosened to match. That left a hole in
+a copy that the node meant to keep through an outage of the bucket, so the test is back as it was. Writing the good page into the resident copy was dropped: readers take no lock, and the fallback already gives the right
 answer.
 
 **Cost.** A page that is corrupt in memory costs its checksum and a cached or cold read each time, until the segment is merged or reloaded.
 Jobs copy each cold page once more. Not measured.
 
-**Tests.** `CorruptCopiesTest`, and `onlyAnInvalidatedBlockIsFetchedAnew` in `DiskCacheTest`.
+**Tests.** `CorruptCopiesTest`, and `anInvalidatedObjectIsFetchedAnew` and `onlyAnInvalidatedBlockIsFetchedAnew` in `DiskCacheTest`.

@@ -29,6 +29,9 @@ final class CachedObject {
   /** See {@link CachingBlobStore#keepEssential}. */
   boolean essential;
 
+  /** A block was found corrupt, and is about to be fetched anew. */
+  boolean awaitsRefill;
+
   boolean forgotten;
 
   CachedObject(String name, long sizeBytes) {

@@ -1,5 +1,6 @@
 package keystone.blob.cache;
 
+import java.util.concurrent.TimeUnit;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -40,6 +41,7 @@ public final class DiskCache extends ForwardingBlobStore implements CachingBlobS
   private static final Logger LOG = LoggerFactory.getLogger(DiskCache.class);
   private static final int MAX_WRITE_THROUGH_BYTES = 16 << 20;
   private static final int MISSES_BETWEEN_AGEINGS = 1 << 16;
+  private static final long REFILL_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /**
    * Beyond this many of one priority, reads go to the store, whose scheduler can order and refuse
@@ -258,8 +260,24 @@ public final class DiskCache extends ForwardingBlobStore implements CachingBlobS
     for (int block = (int) (offset / BLOCK_BYTES); block < end; block++) {
       Copy copy = object.hide(block);
       if (copy != null) {
-        loop.execute(() -> CachedObject.release(copy));
+        loop.execute(() -> {
+          CachedObject.release(copy);
+          refillSoon(object);
+        });
       }
+    }
+  }
+
+  /** Not at once: if the store's own bytes are corrupt, every read would fetch the block again. */
+  private void refillSoon(CachedObject object) {
+    if (!object.awaitsRefill) {
+      object.awaitsRefill = true;
+      loop.schedule(
+          REFILL_PAUSE_NANOS,
+          () -> {
+            object.awaitsRefill = false;
+            filler.add(object);
+          });
     }
   }
 

@@ -128,6 +128,18 @@ class DiskCacheTest {
   }
 
   @Test
+  void anInvalidatedObjectIsFetchedAnew() {
+    await(keep("a", 5000));
+    contents.put("a", new byte[5000]);
+    objects.put("a", ByteBuffer.allocate(5000), Priority.BACKGROUND);
+    cache.invalidate("a", 0, 5000);
+    checkRead("a", 0, 5000);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(cache.cachedBytes("a")).isEqualTo(5000);
+    checkRead("a", 0, 5000);
+  }
+
+  @Test
   void onlyAnInvalidatedBlockIsFetchedAnew() {
     int size = CachingBlobStore.BLOCK_BYTES + 5000;
     await(keep("a", size));
@@ -135,10 +147,9 @@ class DiskCacheTest {
     objects.put("a", ByteBuffer.allocate(size), Priority.BACKGROUND);
     cache.invalidate("a", size - 10, 10);
     assertThat(cache.cachedBytes("a")).isEqualTo(size - 5000);
-    for (int miss = 0; miss < 4; miss++) {
-      checkRead("a", size - 5000, 5000);
-    }
+    link.bytes = 0;
     simulation.runFor(Duration.ofSeconds(1));
+    assertThat(link.bytes).isEqualTo(5000);
     assertThat(cache.cachedBytes("a")).isEqualTo(size);
     checkRead("a", size - 5000, 5000);
   }
