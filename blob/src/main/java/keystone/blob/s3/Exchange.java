@@ -23,10 +23,19 @@ final class Exchange {
   private static final Pattern ERROR_CODE = Pattern.compile("<Code>(\\w+)</Code>");
   private static final int MAX_ERROR_BYTES = 4096;
 
+  /** A request's body. Its digest is taken once, by the thread that asks and not by the loop. */
+  private record Content(ByteBuffer bytes, String digest) {
+    static final Content NONE = of(ByteBuffer.allocate(0));
+
+    static Content of(ByteBuffer bytes) {
+      return new Content(bytes, Signature.payloadOf(bytes));
+    }
+  }
+
   final String name;
   final CompletableFuture<byte[]> result = new CompletableFuture<>();
   private final HttpMethod method;
-  private final ByteBuffer content;
+  private final Content content;
   private final long offset;
   private final int length;
   private int status;
@@ -34,7 +43,7 @@ final class Exchange {
   private byte[] body = new byte[0];
   private int receivedBytes;
 
-  private Exchange(HttpMethod method, String name, ByteBuffer content, long offset, int length) {
+  private Exchange(HttpMethod method, String name, Content content, long offset, int length) {
     this.method = method;
     this.name = name;
     this.content = content;
@@ -48,32 +57,33 @@ final class Exchange {
   }
 
   static Exchange get(String name, long offset, int length) {
-    return new Exchange(HttpMethod.GET, name, ByteBuffer.allocate(0), offset, length);
+    return new Exchange(HttpMethod.GET, name, Content.NONE, offset, length);
   }
 
   static Exchange put(String name, ByteBuffer content) {
-    return new Exchange(HttpMethod.PUT, name, content, 0, 0);
+    return new Exchange(HttpMethod.PUT, name, Content.of(content), 0, 0);
   }
 
   static Exchange delete(String name) {
-    return new Exchange(HttpMethod.DELETE, name, ByteBuffer.allocate(0), 0, 0);
+    return new Exchange(HttpMethod.DELETE, name, Content.NONE, 0, 0);
   }
 
   HttpRequest request(String path) {
     HttpRequest request =
         new DefaultFullHttpRequest(
-            HttpVersion.HTTP_1_1, method, path, Unpooled.wrappedBuffer(content));
+            HttpVersion.HTTP_1_1, method, path, Unpooled.wrappedBuffer(content.bytes));
+ request.headers().add(Signature.PAYLOAD_HEADER, content.digest);
     if (method.equals(HttpMethod.GET)) {
       request.headers().add(HttpHeaderNames.RANGE, "bytes=" + offset + "-" + (offset + length - 1));
     } else if (method.equals(HttpMethod.PUT)) {
-      request.headers().add(HttpHeaderNames.CONTENT_LENGTH, content.remaining());
-      request.headers().add(Signer.CHECKSUM_HEADER, Signer.checksumOf(content));
+      request.headers().add(HttpHeaderNames.CONTENT_LENGTH, content.bytes.remaining());
+      request.headers().add(Signer.CHECKSUM_HEADER, Signer.checksumOf(content.bytes));
     }
     return request;
   }
 
   boolean hasContent() {
-    return content.hasRemaining();
+    return content.bytes.hasRemaining();
   }
 
   boolean isUnanswered() {

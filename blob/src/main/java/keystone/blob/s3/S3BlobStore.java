@@ -76,10 +76,11 @@ public final class S3BlobStore implements BlobStore {
 
   @Override
   public CompletableFuture<Void> put(String name, ByteBuffer content, Priority priority) {
-    ByteBuffer body = content.slice();
+    Exchange put = Exchange.put(name, content.slice());
+ long timeoutMillis = timeoutMillisFor(content.remaining());
     return Retries.of(() ->
         guardedFor(name)
-            .put(name, () -> send(Exchange.put(name, body), timeoutMillisFor(body.remaining()), 0))
+            .put(name, () -> send(put.again(), timeoutMillis, 0))
             .thenRun(() -> {}));
   }
 

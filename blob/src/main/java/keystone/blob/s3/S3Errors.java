@@ -18,6 +18,7 @@ record S3Errors(Route route, Credentials credentials) {
       Set.of(
           "RequestTimeout",
           "BadDigest",
+"XAmzContentSHA256Mismatch",
           "IncompleteBody",
           "OperationAborted",
           "ConditionalRequestConflict");

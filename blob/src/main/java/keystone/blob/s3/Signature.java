@@ -1,5 +1,6 @@
 package keystone.blob.s3;
 
+import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.HttpRequest;
@@ -25,19 +26,39 @@ public final class Signature {
   public static final DateTimeFormatter TIMESTAMP =
       DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss'Z'").withZone(ZoneOffset.UTC);
 
+  private static final String EMPTY_DIGEST = digestOf(ByteBuffer.allocate(0));
+
   private final String secretKey;
-  private final MessageDigest sha256;
+  private final MessageDigest sha256 = newDigest();
   private final Mac hmac;
   private String keyScope = "";
 
   public Signature(String secretKey) {
     this.secretKey = secretKey;
     try {
-      sha256 = MessageDigest.getInstance("SHA-256");
       hmac = Mac.getInstance("HmacSHA256");
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("every JDK has SHA-256", e);
     }
+  }
+
+  public static MessageDigest newDigest() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+
+  /** The payload header of a request with this body. */
+  static String payloadOf(ByteBuffer body) {
+    return body.hasRemaining() ? digestOf(body) : EMPTY_DIGEST;
+  }
+
+  private static String digestOf(ByteBuffer body) {
+    MessageDigest digest = newDigest();
+    digest.update(body.duplicate());
+    return HexFormat.of().formatHex(digest.digest());
   }
 
   /**

@@ -9,7 +9,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.zip.CRC32;
 
-/** Signs requests, and leaves their bodies to a checksum. For one thread. */
+/** Signs requests, and with them the digests of their bodies. For one thread. */
 final class Signer {
   static final String CHECKSUM_HEADER = "x-amz-checksum-crc32";
 
@@ -39,7 +39,7 @@ final class Signer {
         .encodeToString(ByteBuffer.allocate(4).putInt((int) crc.getValue()).array());
   }
 
-  /** Adds the host, the time and the signature. */
+  /** Adds the host, the time and the signature to a request that has its body's digest. */
   void sign(HttpRequest request, String host, Keys keys, long epochMillis) {
     if (!keys.secretKey().equals(secretKey)) {
       secretKey = keys.secretKey();
@@ -53,7 +53,6 @@ final class Signer {
     HttpHeaders headers = request.headers();
     headers
         .add("host", host)
-        .add(Signature.PAYLOAD_HEADER, "UNSIGNED-PAYLOAD")
         .add(Signature.DATE_HEADER, timestamp);
     if (keys.sessionToken() != null) {
       headers.add(TOKEN_HEADER, keys.sessionToken());

@@ -1,5 +1,9 @@
 package keystone.blob.service;
 
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import java.util.regex.Pattern;
+import keystone.blob.s3.Signature;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
@@ -18,20 +22,27 @@ import org.jspecify.annotations.Nullable;
  */
 final class IncomingBody implements AutoCloseable {
   private static final long MAX_BYTES = 5L << 30;
+  private static final Pattern SHA_256 = Pattern.compile("\\p{XDigit}{64}");
 
   private final Path path;
   private final FileChannel file;
   private final HttpHeaders headers;
   private final @Nullable AwsChunkedDecoder chunks;
   private final CRC32 checksum = new CRC32();
+  private final MessageDigest digest = Signature.newDigest();
+
+  /** What the request's signature covers. A trailer, which it does not cover, cannot replace it. */
+  private final String payload;
+
   private long sizeBytes;
 
   IncomingBody(Path path, HttpHeaders headers) throws IOException {
     this.path = path;
     this.file = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
     this.headers = headers;
+    this.payload = headers.get(Signature.PAYLOAD_HEADER, "");
     boolean chunked =
-        headers.get("x-amz-content-sha256", "").startsWith("STREAMING-")
+        payload.startsWith("STREAMING-")
             || headers.containsValue("content-encoding", "aws-chunked", true);
     this.chunks = chunked ? new AwsChunkedDecoder(this::store, headers) : null;
   }
@@ -57,6 +68,10 @@ final class IncomingBody implements AutoCloseable {
         && !declaredChecksum.equals(Base64.getEncoder().encodeToString(actual))) {
       throw new S3Error(400, "BadDigest", "The body does not match its CRC32");
     }
+    if (SHA_256.matcher(payload).matches()
+        && !payload.equalsIgnoreCase(HexFormat.of().formatHex(digest.digest()))) {
+      throw new S3Error(400, "XAmzContentSHA256Mismatch", "The body is not the one that was signed");
+    }
     return path;
   }
 
@@ -78,6 +93,7 @@ final class IncomingBody implements AutoCloseable {
     }
     ByteBuffer buffer = bytes.nioBuffer();
     checksum.update(buffer.duplicate());
+    digest.update(buffer.duplicate());
     while (buffer.hasRemaining()) {
       file.write(buffer);
     }
