@@ -72,7 +72,7 @@ final class Exchange {
     HttpRequest request =
         new DefaultFullHttpRequest(
             HttpVersion.HTTP_1_1, method, path, Unpooled.wrappedBuffer(content.bytes));
- request.headers().add(Signature.PAYLOAD_HEADER, content.digest);
+    request.headers().add(Signature.PAYLOAD_HEADER, content.digest);
     if (method.equals(HttpMethod.GET)) {
       request.headers().add(HttpHeaderNames.RANGE, "bytes=" + offset + "-" + (offset + length - 1));
     } else if (method.equals(HttpMethod.PUT)) {

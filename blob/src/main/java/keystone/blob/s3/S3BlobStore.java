@@ -77,11 +77,9 @@ public final class S3BlobStore implements BlobStore {
   @Override
   public CompletableFuture<Void> put(String name, ByteBuffer content, Priority priority) {
     Exchange put = Exchange.put(name, content.slice());
- long timeoutMillis = timeoutMillisFor(content.remaining());
+    long timeoutMillis = timeoutMillisFor(content.remaining());
     return Retries.of(() ->
-        guardedFor(name)
-            .put(name, () -> send(put.again(), timeoutMillis, 0))
-            .thenRun(() -> {}));
+        guardedFor(name).put(name, () -> send(put.again(), timeoutMillis, 0)).thenRun(() -> {}));
   }
 
   @Override

@@ -18,7 +18,7 @@ record S3Errors(Route route, Credentials credentials) {
       Set.of(
           "RequestTimeout",
           "BadDigest",
-"XAmzContentSHA256Mismatch",
+          "XAmzContentSHA256Mismatch",
           "IncompleteBody",
           "OperationAborted",
           "ConditionalRequestConflict");

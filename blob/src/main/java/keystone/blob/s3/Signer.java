@@ -51,9 +51,7 @@ final class Signer {
       scope = String.join("/", timestamp.substring(0, 8), region, "s3", "aws4_request");
     }
     HttpHeaders headers = request.headers();
-    headers
-        .add("host", host)
-        .add(Signature.DATE_HEADER, timestamp);
+    headers.add("host", host).add(Signature.DATE_HEADER, timestamp);
     if (keys.sessionToken() != null) {
       headers.add(TOKEN_HEADER, keys.sessionToken());
     }

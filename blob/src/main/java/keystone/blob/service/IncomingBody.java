@@ -1,9 +1,5 @@
 package keystone.blob.service;
 
-import java.security.MessageDigest;
-import java.util.HexFormat;
-import java.util.regex.Pattern;
-import keystone.blob.s3.Signature;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
@@ -12,8 +8,12 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.security.MessageDigest;
 import java.util.Base64;
+import java.util.HexFormat;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32;
+import keystone.blob.s3.Signature;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,7 +70,8 @@ final class IncomingBody implements AutoCloseable {
     }
     if (SHA_256.matcher(payload).matches()
         && !payload.equalsIgnoreCase(HexFormat.of().formatHex(digest.digest()))) {
-      throw new S3Error(400, "XAmzContentSHA256Mismatch", "The body is not the one that was signed");
+      throw new S3Error(
+          400, "XAmzContentSHA256Mismatch", "The body is not the one that was signed");
     }
     return path;
   }

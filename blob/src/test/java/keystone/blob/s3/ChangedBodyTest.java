@@ -124,7 +124,8 @@ final class ChangedBodyTest {
 
   /** With its headers as they were signed, which an HTTP client would not keep. */
   private Answer pass(Request request, byte[] body) {
-    StringBuilder head = new StringBuilder(request.method() + " " + request.uri() + " HTTP/1.1\r\n");
+    StringBuilder head =
+        new StringBuilder(request.method() + " " + request.uri() + " HTTP/1.1\r\n");
     request.headers().keySet().stream()
         .filter(name -> !name.equalsIgnoreCase("connection"))
         .forEach(name -> head.append(name + ": " + request.header(name) + "\r\n"));

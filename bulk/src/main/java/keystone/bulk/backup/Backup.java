@@ -128,7 +128,8 @@ public final class Backup {
     long others = left.entries().stream().filter(entry -> !entry.source().equals(source)).count();
     if (others > 0) {
       progress.note(
-          others + " backups are not known to be this cluster's. --keep never removes them, and while they are there, restore needs a file's name.");
+          others
+              + " backups are not known to be this cluster's. --keep never removes them, and while they are there, restore needs a file's name.");
     }
     if (left.unreadable().isEmpty()) {
       folder.removeCopiesExcept(left.copies().keySet());

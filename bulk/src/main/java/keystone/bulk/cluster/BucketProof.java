@@ -1,7 +1,9 @@
 package keystone.bulk.cluster;
 
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import keystone.blob.BlobStore;
 import keystone.blob.claim.Markers;
 import keystone.blob.claim.Standing;
@@ -23,20 +25,34 @@ public final class BucketProof {
 
   /** Returns once every endpoint has shown the cluster's marker, and otherwise throws. */
   public static void require(ClusterSession session, BlobStore blobs) {
-    Markers markers = new Markers(blobs, session.call(Administration::clusterId));
+    require(new Markers(blobs, session.call(Administration::clusterId)), session::claim);
+  }
+
+  static void require(Markers markers, Supplier<BucketClaim> claims) {
     long startNanos = System.nanoTime();
+    OptionalLong inUseSinceNanos = OptionalLong.empty();
     while (true) {
-      BucketClaim claim = session.claim();
+      long askedNanos = System.nanoTime();
+      BucketClaim claim = claims.get();
       Standing found = markers.judge(() -> claim, Runnable::run).join();
       if (found.permitsWrites()) {
         return;
       }
-      Duration patience =
+      boolean inUse = found.kind() == Standing.Kind.IN_USE;
+      if (inUse && inUseSinceNanos.isEmpty()) {
+        inUseSinceNanos = OptionalLong.of(System.nanoTime());
+      }
+      // A slow reading can span the cluster's own renewal, which then looks like a rival's.
+      boolean doubtful =
           found.isProvisional()
-              ? PATIENCE
-              : found.kind() == Standing.Kind.IN_USE ? PATIENCE_IF_IN_USE : Duration.ZERO;
-      if (System.nanoTime() - startNanos >= patience.toNanos()) {
+              || (inUse
+                  && (askedNanos - inUseSinceNanos.getAsLong() < PATIENCE_IF_IN_USE.toNanos()
+                      || !claim.equals(claims.get())));
+      if (!doubtful) {
         throw new BulkException(found.reason() + ".");
+      }
+      if (System.nanoTime() - startNanos >= PATIENCE.toNanos()) {
+        throw new BulkException((inUse ? "the bucket answers too slowly" : found.reason()) + ".");
       }
       LockSupport.parkNanos(GAP.toNanos());
     }

@@ -1,21 +1,22 @@
 package keystone.bulk.export;
 
-import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import keystone.bulk.BulkException;
 
 /** The folder that an export fills. It only ever deletes files that it named. Any thread. */
 final class ExportFolder {
   private static final int MAX_NAME_CHARS = 40;
-  private static final Pattern FILE_NAME = Pattern.compile("(?:nodes|edges)-\\w*-(\\d{1,10})\\.csv");
+  private static final Pattern FILE_NAME =
+      Pattern.compile("(?:nodes|edges)-\\w*-(\\d{1,10})\\.csv");
 
   private final Path folder;
   private final List<Path> created = new ArrayList<>();
@@ -44,8 +45,8 @@ final class ExportFolder {
       return Stream.concat(names.stream(), files.map(file -> file.getFileName().toString()))
           .map(FILE_NAME::matcher)
           .filter(Matcher::matches)
-          .allMatch(
-              name -> listed.contains(name.group()) && Long.parseLong(name.group(1)) < listed.size());
+          .allMatch(name ->
+              listed.contains(name.group()) && Long.parseLong(name.group(1)) < listed.size());
     }
   }
 

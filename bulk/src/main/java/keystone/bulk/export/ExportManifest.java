@@ -40,7 +40,8 @@ public record ExportManifest(List<VertexFiles> vertices, List<EdgeFiles> edges) 
   private static final String FILE_NAME = "manifest.csv";
   private static final List<String> FORMAT_1 = List.of("keystone-export", "1", "", "");
   private static final List<String> FORMAT = List.of("keystone-export", "2", "", "", "");
-  private static final String IF_EDITED = " To load edited files, name them with --nodes and --edges.";
+  private static final String IF_EDITED =
+      " To load edited files, name them with --nodes and --edges.";
 
   /** One finished file, of vertices with a label or edges with a type. */
   record Entry(boolean edges, String name, String file, long sizeBytes, long checksum) {}

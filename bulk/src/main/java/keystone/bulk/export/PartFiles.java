@@ -1,12 +1,10 @@
 package keystone.bulk.export;
 
-import java.util.zip.CRC32C;
-import java.util.zip.CheckedOutputStream;
-import java.io.OutputStreamWriter;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import de.siegmar.fastcsv.writer.QuoteStrategies;
 import java.io.IOException;
+import java.io.OutputStreamWriter;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -19,6 +17,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import keystone.bulk.BulkException;
 import keystone.bulk.cell.BadCell;
 import keystone.bulk.cell.CellParser;
@@ -95,7 +95,10 @@ final class PartFiles {
           CsvWriter.builder()
               .quoteStrategy(QuoteStrategies.EMPTY)
               .lineDelimiter(LineDelimiter.LF)
-              .build(new OutputStreamWriter(new CheckedOutputStream(Channels.newOutputStream(channel), checksum), StandardCharsets.UTF_8.newEncoder()));
+              .build(
+                  new OutputStreamWriter(
+                      new CheckedOutputStream(Channels.newOutputStream(channel), checksum),
+                      StandardCharsets.UTF_8.newEncoder()));
       file = new OpenFile(path, channel, csv.writeRecord(header), checksum);
     }
     return file.csv;
@@ -108,7 +111,11 @@ final class PartFiles {
       file.channel.force(true);
       folder.finished(
           new ExportManifest.Entry(
-              edges, name, file.path.getFileName().toString(), Files.size(file.path), file.checksum.getValue()));
+              edges,
+              name,
+              file.path.getFileName().toString(),
+              Files.size(file.path),
+              file.checksum.getValue()));
       abandon();
     }
   }

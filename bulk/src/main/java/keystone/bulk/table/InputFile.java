@@ -1,17 +1,17 @@
 package keystone.bulk.table;
 
 import java.io.EOFException;
-import java.io.UncheckedIOException;
-import java.nio.file.FileSystemException;
-import java.util.Objects;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import keystone.bulk.BulkException;
@@ -98,13 +98,18 @@ public final class InputFile {
   public static BulkException unreadable(Object file, Exception failure) {
     return switch (failure) {
       case BulkException explained -> explained;
-      case UncheckedIOException wrapped -> unreadable(file, Objects.requireNonNull(wrapped.getCause()));
-      case EOFException _ -> new BulkException("cannot read " + file + ": it is cut short", failure);
+      case UncheckedIOException wrapped ->
+          unreadable(file, Objects.requireNonNull(wrapped.getCause()));
+      case EOFException _ ->
+          new BulkException("cannot read " + file + ": it is cut short", failure);
       // Such a message may be nothing but the file's name.
-      case FileSystemException _ -> new BulkException("cannot read " + file + ": " + failure, failure);
+      case FileSystemException _ ->
+          new BulkException("cannot read " + file + ": " + failure, failure);
       default ->
           new BulkException(
-              "cannot read %s: %s".formatted(file, Objects.requireNonNullElse(failure.getMessage(), "it is damaged")),
+              "cannot read %s: %s"
+                  .formatted(
+                      file, Objects.requireNonNullElse(failure.getMessage(), "it is damaged")),
               failure);
     };
   }
@@ -116,9 +121,9 @@ public final class InputFile {
 
   public Table open() {
     try {
-    return isTyped()
-        ? new ParquetTable(path)
-        : new CsvTable(path, endsWith(".gz"), options, inherited);
+      return isTyped()
+          ? new ParquetTable(path)
+          : new CsvTable(path, endsWith(".gz"), options, inherited);
     } catch (IOException e) {
       throw unreadable(path, e);
     }

@@ -1,10 +1,10 @@
 package keystone.cli.admin;
 
-import java.util.function.Consumer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import keystone.blob.BlobStore;
 import keystone.blob.claim.Marker;
 import keystone.blob.claim.Markers;
@@ -30,7 +30,11 @@ public final class HandOver {
   }
 
   private HandOver(ClusterImage image, AdminClient admin, BlobStore blobs) {
-    this(image.clusterId(), image.claim(), command -> admin.call(command, REPLY_TIMEOUT).join(), blobs);
+    this(
+        image.clusterId(),
+        image.claim(),
+        command -> admin.call(command, REPLY_TIMEOUT).join(),
+        blobs);
   }
 
   HandOver(long clusterId, BucketClaim claim, Consumer<AdminCommand> directory, BlobStore blobs) {
