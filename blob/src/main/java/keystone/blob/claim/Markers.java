@@ -31,7 +31,7 @@ public final class Markers {
 
   public Markers(BlobStore blobs, long clusterId) {
     this.endpoints = blobs.endpoints();
-    this.folder = "%016x/".formatted(clusterId);
+    this.folder = folderOf(clusterId);
   }
 
   /** Each endpoint's marker, unless it is missing or damaged. */
@@ -153,7 +153,19 @@ public final class Markers {
     return onEach(position -> store(position).delete(voteName(process, position)));
   }
 
-  /** Whether a name is a marker's, a stamp's, a deed's or a vote's, and so not that of any data. */
+  /** The name of an object by which a node tries whether it can upload. Nobody reads it. */
+  public static String trialName(long clusterId, int node, int number) {
+    return folderOf(clusterId) + "claim-trial-" + node + "-" + number;
+  }
+
+  private static String folderOf(long clusterId) {
+    return "%016x/".formatted(clusterId);
+  }
+
+  /**
+   * Whether a name is a marker's, a stamp's, a deed's, a trial's or a vote's, and so not that of
+   * any data.
+   */
   public static boolean isMarkerOrVote(String name) {
     return name.matches("[0-9a-f]{16}/(claim|vote)-[^/]*");
   }

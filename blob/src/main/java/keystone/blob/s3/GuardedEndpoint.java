@@ -72,7 +72,7 @@ final class GuardedEndpoint {
 
   private <T> CompletableFuture<T> watch(CompletableFuture<T> request) {
     return request.whenComplete((_, failure) -> {
-      if (isSilence(failure)) {
+      if (failure != null && BlobException.of(failure).retryable()) {
         failures.incrementAndGet();
       }
     });

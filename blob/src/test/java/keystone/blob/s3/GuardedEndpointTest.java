@@ -36,6 +36,18 @@ final class GuardedEndpointTest {
     assertThat(looks).hasSize(2);
   }
 
+  /** The proof under which the first attempt began may have run out since. */
+  @Test
+  void norIsAChangeThatWasThrottledSentAgain() {
+    endpoint.setGuard(_ -> new CompletableFuture<>());
+    BlobException busy = new BlobException(BlobException.Kind.THROTTLED, "slow down");
+    assertThat(endpoint.change(() -> CompletableFuture.failedFuture(busy)))
+        .isCompletedExceptionally();
+
+    assertThat(send()).isNotDone();
+    assertThat(sent).isZero();
+  }
+
   private CompletableFuture<Integer> send() {
     return endpoint.change(() -> CompletableFuture.completedFuture(++sent));
   }

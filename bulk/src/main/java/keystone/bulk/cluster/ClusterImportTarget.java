@@ -39,8 +39,11 @@ public final class ClusterImportTarget implements ImportTarget {
 
   private final ClusterSession session;
   private final int partitionCount;
-  private final BucketLayout layout;
   private final long nonce = new SecureRandom().nextLong();
+
+  /** It is read again behind each fence, which alone shields uploads of an earlier tenure (C6). */
+  private volatile BucketLayout layout;
+
   private volatile Catalog.@Nullable Fence fence;
   private volatile Catalog.@Nullable Fence enlistment;
 
@@ -79,6 +82,7 @@ public final class ClusterImportTarget implements ImportTarget {
   public long enlist() {
     Catalog.Fence taken = session.call(cluster -> cluster.closeNames(NOTHING, NOTHING));
     enlistment = taken;
+    layout = session.bucketLayout();
     return taken.session();
   }
 
@@ -159,6 +163,7 @@ public final class ClusterImportTarget implements ImportTarget {
       boolean wasHeld = isHeld(labels, types);
       try {
         fence = session.call(cluster -> cluster.closeNames(labels, types));
+        layout = session.bucketLayout();
         return catalog();
       } catch (KeystoneException e) {
         // Another import may hold them for hours, and its fence ends if it dies.
