@@ -64,6 +64,21 @@ public final class Main implements Callable<Integer> {
       description = "Only restart gracefully and move, route as neo4j:// does, and allow no error.")
   boolean planned;
 
+  @Option(
+      names = "--calm-every",
+      paramLabel = "ROUNDS",
+      description = "How often to wait and see that a healed cluster serves promptly. Default: 4.")
+  int calmEvery = 4;
+
+  // Checks that a healed cluster refuses no team for its share. It is off because a cluster without
+  // users is the one that people try first. Turn it on after a change to sign-in or admission, and
+  // before a release. What it adds was not measured. See journal/verification.md.
+  @Option(
+      names = "--teams",
+      paramLabel = "N",
+      description = "Send the requests as users of this many teams. Default: 0, without sign-in.")
+  int teams;
+
   @Option(names = "--clients", paramLabel = "N", description = "Default: 16.")
   int clients = 16;
 
@@ -145,11 +160,13 @@ public final class Main implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     if (saved != null) {
       RecordFile.replay(saved, this::take);
-    } else if (seconds < 1 || rate < 1 || clients < Math.max(2, attach.size())) {
+    } else if (seconds < 1 || rate < 1 || calmEvery < 1 || clients < Math.max(2, attach.size())) {
       throw new IllegalArgumentException(
-          "--seconds and --rate must be positive, and each proxy needs one of the --clients");
-    } else if (copies && !attach.isEmpty()) {
-      throw new IllegalArgumentException("--copies needs a cluster of its own, not --attach");
+          "--seconds, --rate and --calm-every must be positive, and each proxy needs one of the --clients");
+    } else if (teams < 0) {
+      throw new IllegalArgumentException("--teams cannot be negative");
+    } else if ((copies || teams > 0) && !attach.isEmpty()) {
+      throw new IllegalArgumentException("--copies and --teams need a cluster of their own, not --attach");
     } else if (importFlags.isEmpty() == (imports && !attach.isEmpty())) {
       throw new IllegalArgumentException("--import-flag goes with --attach and --imports together");
     } else {
@@ -202,7 +219,7 @@ public final class Main implements Callable<Integer> {
               workload.startCopies(new Copier(cluster, shape::forCopy, copied, recorder));
             }
             startImports(workload, cluster.commands(), data.resolveSibling("import"));
-            new Nemesis(cluster, workload, recorder, oldDisks, patience()).run(faults(), seed, end);
+            new Nemesis(cluster, workload, recorder, oldDisks, patience()).run(faults(), seed, calmEvery, end);
           });
     }
     if (verdict.broken().isEmpty()) {
@@ -228,7 +245,7 @@ public final class Main implements Callable<Integer> {
 
   private void drive(Recorder recorder, List<String> addresses, Phase underLoad)
       throws IOException, InterruptedException {
-    try (Proxies proxies = new Proxies(addresses, planned, recorder)) {
+    try (Proxies proxies = new Proxies(addresses, planned, teams, recorder)) {
       Workload workload = new Workload(proxies, recorder, seed, clients);
       workload.start(rate, !noIndexes, planned);
       try {

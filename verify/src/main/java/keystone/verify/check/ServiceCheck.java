@@ -7,13 +7,16 @@ import static keystone.verify.record.Promise.AVAILABLE;
 import static keystone.verify.record.Promise.ERRORS;
 import static keystone.verify.record.Promise.SEAMLESS;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import keystone.verify.record.Badge;
 import keystone.verify.record.Claim;
 import keystone.verify.record.Event;
 import keystone.verify.record.Operation;
 import keystone.verify.record.Write;
+import org.jspecify.annotations.Nullable;
 
 /** Which errors a request may get, and how long it may take while the cluster is calm. */
 final class ServiceCheck {
@@ -22,21 +25,35 @@ final class ServiceCheck {
 
   private static final String CONFLICT = "Neo.TransientError.Transaction.Outdated";
 
+  /** What writes compete for. */
+  private record Subject(Kind kind, long number) {
+    enum Kind {
+      GROUP,
+      DESK
+    }
+  }
+
   private static final class Open {
     final Operation operation;
+    final @Nullable Subject subject;
     boolean calmThroughout;
+
+    /** Whether a write to its subject was under way at some time during it. */
+    boolean rivalled;
 
     /** The marks of the current spell that have found it unanswered. */
     int calmMarks;
 
     Open(Operation operation, boolean calm) {
       this.operation = operation;
+      subject = subjectOf(operation);
       calmThroughout = calm;
     }
   }
 
   private final Verdict verdict;
   private final Map<Long, Open> open = new LinkedHashMap<>();
+  private final Set<Integer> dropped = new HashSet<>();
   private boolean onlyPlanned;
   private boolean calm;
 
@@ -49,7 +66,17 @@ final class ServiceCheck {
   }
 
   void sent(long id, Operation operation) {
-    open.put(id, new Open(operation, calm));
+    Open request = new Open(operation, calm);
+    for (Open other : open.values()) {
+      if (request.subject != null && request.subject.equals(other.subject)) {
+        request.rivalled = true;
+        other.rivalled = true;
+      }
+    }
+    open.put(id, request);
+    if (operation instanceof Operation.DropLot drop) {
+      dropped.add(drop.lot());
+    }
   }
 
   /** A request from before the spell may still fail, but it may not hang either. */
@@ -85,11 +112,13 @@ final class ServiceCheck {
     boolean served =
         error.isEmpty()
             || constrained
-            || (mayConflict(operation) && (code.equals(CONFLICT) || code.equals(ALREADY_APPLIED)));
-    if (onlyPlanned && !(operation instanceof Operation.Import)) {
+            || (code.equals(CONFLICT) && request.rivalled && hasSeveralStatements(operation))
+            || (code.equals(ALREADY_APPLIED) && operation instanceof Operation.Repeat)
+            || (operation instanceof Operation.Import load && (load.killAfterMillis() > 0 || dropped.contains(load.lot())));
+    if (onlyPlanned) {
       verdict.require(SEAMLESS, served, () -> operation + ": " + error);
     }
-    if (request.calmThroughout && !(operation instanceof Operation.Import)) {
+    if (request.calmThroughout) {
       verdict.require(AVAILABLE, served, () -> operation + ": " + error);
     }
     if (!error.isEmpty()) {
@@ -104,26 +133,29 @@ final class ServiceCheck {
     }
   }
 
-  private static boolean mayConflict(Operation operation) {
-    return operation instanceof Write
-        || operation instanceof Claim
-        || operation instanceof Badge.IssueBadge
-        || operation instanceof Badge.RetireBadge
-        || operation instanceof Badge.ThinBadges
-        || operation instanceof Operation.Repeat
-        || operation instanceof Operation.Turn;
+  private static @Nullable Subject subjectOf(Operation operation) {
+    return switch (operation) {
+      case Write write -> new Subject(Subject.Kind.GROUP, write.group());
+      case Operation.Repeat repeat -> subjectOf(repeat.write());
+      case Claim claim -> new Subject(Subject.Kind.DESK, claim.book() % Claim.DESKS);
+      default -> null;
+    };
   }
 
-  /** Commands start a JVM, and scans grow with the run, so neither has a limit. */
+  /** A lone statement has shown its client nothing when it loses a conflict, so it is replayed. */
+  private static boolean hasSeveralStatements(Operation operation) {
+    return switch (operation) {
+      case Write write ->
+          write.mode() != Write.Mode.AUTO_COMMIT && write.mode() != Write.Mode.KEYED;
+      case Claim claim -> claim.order() != Claim.Order.ONE_STATEMENT;
+      default -> false;
+    };
+  }
+
+  /** Commands start a JVM, and have only the limit at which they are killed. */
   private static int allowedSeconds(Operation operation) {
     return switch (operation) {
-      case Operation.Import _,
-          Operation.Census _,
-          Operation.Lookup _,
-          Badge.InspectBadges _,
-          Badge.ConstrainBadges _,
-          Badge.ThinBadges _ ->
-          Integer.MAX_VALUE;
+      case Operation.Import _ -> Integer.MAX_VALUE;
       case Operation.Audit audit ->
           switch (audit.way()) {
             case AT_ONCE, HELD -> ANSWER_SECONDS + audit.seconds();

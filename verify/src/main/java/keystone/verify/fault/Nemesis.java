@@ -17,11 +17,6 @@ import keystone.verify.record.Recorder;
 
 /** Draws rounds of faults from a seed, and after each demands a whole, serving cluster. */
 public final class Nemesis {
-  /**
-   * The other rounds follow at once, so that their faults meet a cluster that is still settling.
-   */
-  private static final int ROUNDS_PER_CALM_SPELL = 4;
-
   private final LocalCluster cluster;
   private final Workload workload;
   private final Recorder recorder;
@@ -45,9 +40,10 @@ public final class Nemesis {
 
   /**
    * Runs rounds until the end, or until the cluster fails to recover from one. The waits for calm
-   * spells put the end off, so that they take no faults away.
+   * spells put the end off, so that they take no faults away. The other rounds follow at once, so
+   * that their faults meet a cluster that is still settling.
    */
-  public void run(List<Fault> faults, long seed, Instant plannedEnd)
+  public void run(List<Fault> faults, long seed, int roundsPerCalmSpell, Instant plannedEnd)
       throws IOException, InterruptedException {
     Random schedule = new Random(seed);
     Deque<Fault> deck = new ArrayDeque<>();
@@ -84,7 +80,7 @@ public final class Nemesis {
           calm.awaitJudgement();
           return;
         }
-        if (number % ROUNDS_PER_CALM_SPELL == 0) {
+        if (number % roundsPerCalmSpell == 0) {
           calm.awaitJudgement();
           end = end.plus(Duration.between(recovered, Instant.now()));
         }

@@ -19,9 +19,8 @@ import keystone.verify.record.Promise;
 import keystone.verify.record.Recorder;
 import org.neo4j.driver.Config;
 import org.neo4j.driver.Driver;
-import org.neo4j.driver.GraphDatabase;
 
-/** A driver for each proxy. Records all that passes through it. Any thread may call. */
+/** A driver for each proxy and team. Records all that passes through it. Any thread may call. */
 public final class Proxies implements AutoCloseable {
   /** A cut network answers nothing, so a request is abandoned, as unknown, after this long. */
   private static final Duration PATIENCE = Duration.ofSeconds(40);
@@ -38,7 +37,8 @@ public final class Proxies implements AutoCloseable {
         throws IOException, InterruptedException;
   }
 
-  private final List<Driver> drivers;
+  private final Teams teams;
+  private final List<List<Driver>> drivers;
   private final CountDownLatch hurry = new CountDownLatch(1);
   private final Recorder recorder;
   private final String suffix = "_" + Long.toString(System.currentTimeMillis(), 36);
@@ -46,7 +46,7 @@ public final class Proxies implements AutoCloseable {
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
 
   /** A routed driver only begins at its proxy, and then uses all. */
-  public Proxies(List<String> addresses, boolean routed, Recorder recorder) {
+  public Proxies(List<String> addresses, boolean routed, int teamCount, Recorder recorder) {
     Config config =
         Config.builder()
             .withAutoCommitRetriesDisabled(true)
@@ -55,7 +55,8 @@ public final class Proxies implements AutoCloseable {
             .withEventLoopThreads(2)
             .build();
     String scheme = routed ? "neo4j://" : "bolt://";
-    this.drivers = addresses.stream().map(a -> GraphDatabase.driver(scheme + a, config)).toList();
+    this.teams = new Teams(teamCount);
+    this.drivers = addresses.stream().map(a -> teams.drivers(scheme + a, config)).toList();
     this.recorder = recorder;
   }
 
@@ -67,19 +68,20 @@ public final class Proxies implements AutoCloseable {
   void setUp() {
     recorder.note("labels and types end in " + suffix);
     Stream.of(
+            teams.setUp(),
             Statements.SET_UP,
             ClaimStatements.SET_UP,
             LeaseStatements.SET_UP,
             BadgeStatements.SET_UP)
         .flatMap(List::stream)
         .map(statement -> statement.replace("#", suffix))
-        .forEach(statement -> drivers.getFirst().executableQuery(statement).execute());
+        .forEach(statement -> drivers.getFirst().getFirst().executableQuery(statement).execute());
   }
 
   Event.Reply send(int proxy, Operation operation) throws InterruptedException {
     long id = recorder.request(proxy, operation);
     Future<Event.Reply> exchange =
-        exchanges.submit(() -> new Exchange(suffix, hurry).run(id, drivers.get(proxy), operation));
+        exchanges.submit(() -> exchange(drivers.get(proxy), id, operation));
     int held = operation instanceof Operation.Audit audit ? audit.seconds() : 0;
     Event.Reply reply;
     try {
@@ -110,20 +112,27 @@ public final class Proxies implements AutoCloseable {
             id,
             audit.way(),
             address -> {
-              try (Driver driver = GraphDatabase.driver("bolt://" + address)) {
-                Event.Reply audited = new Exchange(suffix, hurry).run(id, driver, audit);
+              List<Driver> ofCopy = teams.drivers("bolt://" + address, Config.defaultConfig());
+              try {
+                Event.Reply audited = exchange(ofCopy, id, audit);
                 for (Operation other : others) {
                   long request = recorder.request(0, other);
-                  Event.Reply answer = new Exchange(suffix, hurry).run(request, driver, other);
+                  Event.Reply answer = exchange(ofCopy, request, other);
                   recorder.add(answer);
                   recorder.observe(
                       Promise.COPY, answered(other, answer), other + ": " + answer.error());
                 }
                 return audited;
+              } finally {
+                ofCopy.forEach(Driver::close);
               }
             });
     recorder.add(reply);
     return reply;
+  }
+
+  private Event.Reply exchange(List<Driver> byTeam, long id, Operation operation) {
+    return new Exchange(suffix, hurry).run(id, Teams.pick(byTeam, id, operation), operation);
   }
 
   private static boolean answered(Operation operation, Event.Reply reply) {
@@ -140,6 +149,6 @@ public final class Proxies implements AutoCloseable {
   @Override
   public void close() {
     exchanges.shutdownNow();
-    drivers.forEach(Driver::closeAsync);
+    drivers.stream().flatMap(List::stream).forEach(Driver::closeAsync);
   }
 }

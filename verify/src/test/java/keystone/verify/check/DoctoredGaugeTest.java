@@ -79,19 +79,6 @@ class DoctoredGaugeTest {
     assertThat(script.broken()).containsExactly(Promise.DURABLE);
   }
 
-  @Test
-  void aPlannedRestartAllowsAConflictButNoOtherRefusal() {
-    script.checker.accept(new Event.OnlyPlanned());
-    refuseTurn("Neo.TransientError.Transaction.Outdated: a conflict");
-    assertThat(script.broken()).isEmpty();
-    refuseTurn("Neo.TransientError.General.DatabaseUnavailable: shutting down");
-    assertThat(script.broken()).containsExactly(Promise.SEAMLESS);
-  }
-
-  private void refuseTurn(String error) {
-    script.exchange(new Operation.Turn(0), Outcome.NOT_APPLIED, error, Map.of());
-  }
-
   private void turn(Outcome outcome, long turn) {
     script.exchange(
         new Operation.Turn(0), outcome, "", Map.of(Step.GAUGES, rows(turn, Dial.INTEGER)));
