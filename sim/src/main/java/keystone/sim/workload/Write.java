@@ -64,6 +64,12 @@ public record Write(
             + "WITH a, b, [b.balance, COUNT { (a)-[:PAID]->(b) }] AS saw CREATE (a)-[:PAID {op: $op, touches: 0}]->(b)"
             + RECORDED
             + " RETURN saw"),
+    /** Reads only the pair's edges, so that nothing else keeps it from being short (W11). */
+    COUNT_AND_PAY(
+        BOTH
+            + "WITH a, b, COUNT { (a)-[:PAID]->(b) } AS saw CREATE (a)-[:PAID {op: $op, touches: 0}]->(b)"
+            + RECORDED
+            + " RETURN saw"),
     MARK("MATCH (a:Account {id: $a}) SET a.mark = $op" + RECORDED),
     FLAG(
         "MATCH (a:Account {id: $a}) SET a.flag = [false, false, true, null][$amount % 4]"
@@ -111,11 +117,12 @@ public record Write(
   }
 
   /**
-   * Draws a write. One that changes an edge aims at a recent payment, whose number is its amount.
+   * Draws a write. One that changes or counts edges aims at a recent payment, whose number is its
+   * amount.
    */
   static Write draw(long number, List<Write> payments, RandomGenerator random) {
     Kind kind = Kind.values()[random.nextInt(1, Kind.CLAIM.ordinal())];
-    if ((kind == Kind.TOUCH || kind == Kind.UNPAY) && !payments.isEmpty()) {
+    if ((kind == Kind.TOUCH || kind == Kind.UNPAY || kind == Kind.COUNT_AND_PAY) && !payments.isEmpty()) {
       Write payment =
           payments.get(random.nextInt(Math.max(0, payments.size() - 4), payments.size()));
       return new Write(kind, number, payment.a, payment.b, "", payment.number, null);
@@ -136,7 +143,8 @@ public record Write(
     return kind == Kind.TRANSFER
         || kind == Kind.TRANSFER_IN_STEPS
         || kind == Kind.PAY
-        || kind == Kind.LOOK_AND_PAY;
+        || kind == Kind.LOOK_AND_PAY
+        || kind == Kind.COUNT_AND_PAY;
   }
 
   List<String> statements() {
@@ -166,7 +174,7 @@ public record Write(
             b, new Account(graph.account(b).balance() + amount, graph.account(b).mark()));
         graph.add(new Edge("PAID", a, b, number, 0));
       }
-      case PAY, LOOK_AND_PAY -> graph.add(new Edge("PAID", a, b, number, 0));
+      case PAY, LOOK_AND_PAY, COUNT_AND_PAY -> graph.add(new Edge("PAID", a, b, number, 0));
       case MARK -> graph.accounts.put(a, new Account(graph.account(a).balance(), number));
       case FLAG -> graph.flags.put(a, amount % 4 == 3 ? null : amount % 4 == 2);
       case TOUCH -> {
@@ -223,6 +231,7 @@ public record Write(
     return switch (kind) {
       case LOOK_AND_PAY ->
           saw.equals(List.of(graph.account(b).balance(), edges(graph, "PAID", b)).toString());
+      case COUNT_AND_PAY -> saw.equals(Integer.toString(edges(graph, "PAID", b)));
       case TOUCH, UNPAY -> changed == graph.edges.containsKey(amount);
       case ARRIVE -> changed != guestIsIn;
       case TIP, LEAVE, SEAT, ENROL -> changed == guestIsIn;
