@@ -51,7 +51,7 @@ The simulator holds a connection up for 200 ms after half of its losses. At firs
 
 At 500 writes a second, an innocent peer was still benched in three ways: two losses on one link passed for a lasting fault, one link passed for two
 witnesses, and a node's own complaints made its case a lasting one. With those mended, only the lossy node was benched in twelve seeds. Eleven had a worst
-second of 19 to 59 ms. One had 111, which misses the aim of 100, so `TrialTest` has no lossy case. A lossy node's complaints are lost too,
+second of 19 to 59 ms. One had 111, which misses the aim of 100, so `TrialTest` [bounds a lossy node more loosely](bugs/f-lossy-trial.md). A lossy node's complaints are lost too,
 and a set that has parted with one backup cannot spare the other.
 
 Parting had a flaw of its own: the backup caught up at once, was waited for again, and was added just as it was benched. A joiner is now waited for

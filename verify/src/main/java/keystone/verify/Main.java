@@ -166,7 +166,8 @@ public final class Main implements Callable<Integer> {
     } else if (teams < 0) {
       throw new IllegalArgumentException("--teams cannot be negative");
     } else if ((copies || teams > 0) && !attach.isEmpty()) {
-      throw new IllegalArgumentException("--copies and --teams need a cluster of their own, not --attach");
+      throw new IllegalArgumentException(
+          "--copies and --teams need a cluster of their own, not --attach");
     } else if (importFlags.isEmpty() == (imports && !attach.isEmpty())) {
       throw new IllegalArgumentException("--import-flag goes with --attach and --imports together");
     } else {
@@ -219,7 +220,8 @@ public final class Main implements Callable<Integer> {
               workload.startCopies(new Copier(cluster, shape::forCopy, copied, recorder));
             }
             startImports(workload, cluster.commands(), data.resolveSibling("import"));
-            new Nemesis(cluster, workload, recorder, oldDisks, patience()).run(faults(), seed, calmEvery, end);
+            new Nemesis(cluster, workload, recorder, oldDisks, patience())
+                .run(faults(), seed, calmEvery, end);
           });
     }
     if (verdict.broken().isEmpty()) {

@@ -122,7 +122,8 @@ public record Write(
    */
   static Write draw(long number, List<Write> payments, RandomGenerator random) {
     Kind kind = Kind.values()[random.nextInt(1, Kind.CLAIM.ordinal())];
-    if ((kind == Kind.TOUCH || kind == Kind.UNPAY || kind == Kind.COUNT_AND_PAY) && !payments.isEmpty()) {
+    if ((kind == Kind.TOUCH || kind == Kind.UNPAY || kind == Kind.COUNT_AND_PAY)
+        && !payments.isEmpty()) {
       Write payment =
           payments.get(random.nextInt(Math.max(0, payments.size() - 4), payments.size()));
       return new Write(kind, number, payment.a, payment.b, "", payment.number, null);

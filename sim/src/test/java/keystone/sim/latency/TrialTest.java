@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Bounds on the latency of writes beside a slow node. The clock is simulated, so they are exact.
@@ -33,6 +34,20 @@ final class TrialTest {
         .isLessThan(Math.min(50, 1.3 * result.quiet().p99Millis()));
     assertThat(result.after().worstSecondMillis()).isLessThan(50);
     assertThat(result.mostBenched()).isLessThanOrEqualTo(trouble == Trouble.ZONE_CUT ? 8 : 1);
+  }
+
+  /** Two losses in a row can cost a few writes over 100 ms, so one second may miss that bound. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void noWriteFailsBesideALossyNode(long seed) {
+    Trial.Plan plan =
+        new Trial.Plan(seed, PLAN.nodes(), PLAN.partitions(), PLAN.writesASecond(), PLAN.seconds());
+    Trial.Result result = Trial.of(plan, Trouble.LOSSY);
+
+    assertThat(result.troubled().failures() + result.after().failures()).isZero();
+    assertThat(result.troubled().worstSecondMillis()).isLessThan(250);
+    assertThat(result.after().worstSecondMillis()).isLessThan(50);
+    assertThat(result.mostBenched()).isLessThanOrEqualTo(PLAN.nodes() / 8);
   }
 
   @Test

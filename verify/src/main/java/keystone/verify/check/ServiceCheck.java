@@ -114,7 +114,8 @@ final class ServiceCheck {
             || constrained
             || (code.equals(CONFLICT) && request.rivalled && hasSeveralStatements(operation))
             || (code.equals(ALREADY_APPLIED) && operation instanceof Operation.Repeat)
-            || (operation instanceof Operation.Import load && (load.killAfterMillis() > 0 || dropped.contains(load.lot())));
+            || (operation instanceof Operation.Import load
+                && (load.killAfterMillis() > 0 || dropped.contains(load.lot())));
     if (onlyPlanned) {
       verdict.require(SEAMLESS, served, () -> operation + ": " + error);
     }

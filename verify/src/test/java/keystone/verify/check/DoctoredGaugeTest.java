@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import keystone.verify.record.Event;
 import keystone.verify.record.Event.Outcome;
 import keystone.verify.record.Event.Step;
 import keystone.verify.record.Gauges;
