@@ -21,8 +21,11 @@ final class Teams {
 
   /** Returns the statements that make the users. The first team's driver can send them. */
   List<String> setUp() {
-    String call = "CALL keystone.setUser('%1$s', {team: '%1$s', role: 'admin', password: '%2$s'})";
-    return names.stream().map(name -> call.formatted(name, password)).toList();
+    return names.stream()
+        .map(name ->
+            "CALL keystone.setUser('%1$s', {team: '%1$s', role: 'admin', password: '%2$s'})"
+                .formatted(name, password))
+        .toList();
   }
 
   /** Returns a new driver for each team, or one if there are no teams. */
