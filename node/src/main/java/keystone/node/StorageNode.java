@@ -56,6 +56,7 @@ import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.LogPosition;
 import keystone.wire.directory.LogRun;
+import keystone.wire.directory.NewObject;
 import keystone.wire.directory.NodeProfile;
 import keystone.wire.directory.SessionCensus;
 import keystone.wire.directory.Verdict;
@@ -67,6 +68,7 @@ import keystone.wire.storage.NodeStatus;
 import keystone.wire.storage.Outcome;
 import keystone.wire.storage.PinnedManifests;
 import keystone.wire.storage.StorageTags;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -390,6 +392,11 @@ public final class StorageNode {
     @Override
     public Heartbeat.Bucket bucket() {
       return bucket.usability();
+    }
+
+    @Override
+    public @Nullable List<NewObject> newestObjects() {
+      return bucket.newestObjects();
     }
 
     @Override

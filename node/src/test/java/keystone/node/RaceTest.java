@@ -257,6 +257,7 @@ final class RaceTest {
             image.version(),
             0,
             Heartbeat.Bucket.USABLE,
+            null,
             false,
             List.of(),
             List.of(),

@@ -1,46 +1,130 @@
 package keystone.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import keystone.blob.BlobInfo;
 import keystone.blob.MemoryBlobStore;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
-import org.junit.jupiter.api.Tag;
+import keystone.model.PropertyMap;
+import keystone.model.VertexId;
+import keystone.model.change.Change;
+import keystone.node.replica.NodeSettings;
+import keystone.wire.directory.Placement;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Nodes start beside a copy of the bucket that is too recent to lack anything (B2). */
-@Tag("known-issue")
+/**
+ * The endpoint gets a copy of the bucket that has a good marker, and lacks only the latest flush of
+ * one partition. The nodes that do not hold that partition must refuse it too (B2).
+ */
 final class RecentBucketCopyTest {
-  private static final int PARTITIONS = 4;
+  private static final int PARTITIONS = 8;
 
-  private final SimCluster cluster = new SimCluster(1, 3, PARTITIONS);
-  private final Ledger ledger = new Ledger(cluster);
+  /** Small logs, with the usual times. */
+  private static final NodeSettings SETTINGS =
+      new NodeSettings(
+          16 << 20,
+          1 << 10,
+          4 << 10,
+          256,
+          Duration.ofMillis(500),
+          Duration.ofSeconds(30),
+          Duration.ofSeconds(30));
+
+  private final SimCluster cluster = new SimCluster(1, 8, PARTITIONS, SETTINGS);
+  private final TestClient client = cluster.newClient();
+  private final Placement flushed = cluster.image().placement(1);
+  private final Placement other =
+      cluster.image().placements().stream()
+          .filter(at -> at.targets().stream().noneMatch(flushed::involves))
+          .findFirst()
+          .orElseThrow();
+  private long nextKey;
 
   @Test
-  void nothingIsFlushedIntoTheCopy() {
-    ledger.write(200);
-    cluster.runFor(5_000);
+  void runningNodesFlushNothingIntoIt() {
+    MemoryBlobStore copy = copyThenFlush();
+    MemoryBlobStore real = copyOf(cluster.blobs);
+    replace(copy);
+    fillLog(other);
+    cluster.runFor(30_000);
+
+    replace(real);
+    assertTheRealBucketIsWholeAndInUse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 15_000})
+  void norDoNodesThatStartBesideItEvenLongBeforeThatPartitions(int headStartMillis) {
+    MemoryBlobStore copy = copyThenFlush();
+    MemoryBlobStore real = copyOf(cluster.blobs);
+    List<SimCluster.Machine> holders = flushed.inSync().stream().map(cluster::machineOf).toList();
     cluster.machines.forEach(SimCluster.Machine::losePower);
-    assertThat(cluster.objects()).isNotEmpty().containsAll(neededObjects());
+    replace(copy);
+    cluster.runFor(1_000);
+    cluster.machines.stream().filter(at -> !holders.contains(at)).forEach(SimCluster.Machine::restart);
+    fillLog(other);
+    cluster.runFor(headStartMillis);
+    holders.forEach(SimCluster.Machine::restart);
+    cluster.runFor(30_000);
+
+    replace(real);
+    assertTheRealBucketIsWholeAndInUse();
+  }
+
+  /** Nothing tells such a copy from the bucket, so the cluster moves there, and only once. */
+  @Test
+  void aCopyThatLacksNothingBecomesTheBucket() {
+    copyThenFlush();
+    MemoryBlobStore former = copyOf(cluster.blobs);
+    fillLog(other);
+    cluster.runFor(1_000);
+    MemoryBlobStore adopted = copyOf(cluster.blobs);
+
+    replace(former);
+    fillLog(flushed);
+    cluster.runFor(30_000);
+
+    replace(adopted);
+    assertTheRealBucketIsWholeAndInUse();
+  }
+
+  private MemoryBlobStore copyThenFlush() {
+    cluster.runFor(1_000);
     MemoryBlobStore copy = copyOf(cluster.blobs);
-    for (SimCluster.Machine machine : cluster.machines) {
-      machine.bucket = copy;
-      machine.restart();
-    }
-    cluster.settle();
+    fillLog(flushed);
+    cluster.simulation.runUntil(() -> !neededObjects().isEmpty(), SimCluster.PATIENCE);
+    cluster.runFor(400);
+    return copy;
+  }
 
-    ledger.keepWriting(16);
-    cluster.runFor(3_000);
+  private void assertTheRealBucketIsWholeAndInUse() {
+    assertThat(cluster.objects()).containsAll(neededObjects());
+    Set<String> before = Set.copyOf(neededObjects());
+    cluster.runFor(10_000);
+    assertThat(neededObjects()).as("flushes go on").anyMatch(name -> !before.contains(name));
+  }
 
-    boolean whole = cluster.objects().containsAll(neededObjects());
-    assertThat(whole ? cluster.objects() : copy.names()).containsAll(neededObjects());
-    assumeTrue(
-        whole, "Known issue: nodes flush into a recent copy, and the real bucket lacks that");
+  /** One transaction, which is enough for a flush. */
+  private void fillLog(Placement placement) {
+    List<Change> changes =
+        LongStream.iterate(nextKey, key -> key + 1)
+            .mapToObj(key -> VertexId.of(1, key))
+            .filter(vertex -> vertex.partition(PARTITIONS) == placement.partition())
+            .limit(500)
+            .<Change>map(vertex -> new Change.PutVertex(vertex, PropertyMap.EMPTY))
+            .toList();
+    nextKey += 1_000_000;
+    assertThat(client.await(client.write(Map.of(placement.partition(), changes)))).isPositive();
   }
 
   private List<String> neededObjects() {
@@ -50,13 +134,22 @@ final class RecentBucketCopyTest {
         .toList();
   }
 
+  private void replace(MemoryBlobStore contents) {
+    List.copyOf(cluster.blobs.names()).forEach(cluster.blobs::delete);
+    copy(contents, cluster.blobs);
+  }
+
   private static MemoryBlobStore copyOf(MemoryBlobStore bucket) {
     MemoryBlobStore copy = new MemoryBlobStore(Runnable::run);
-    for (BlobInfo object : bucket.list("").join()) {
-      byte[] bytes =
-          bucket.get(object.name(), 0, (int) object.sizeBytes(), Urgency.BACKGROUND).join();
-      copy.put(object.name(), ByteBuffer.wrap(bytes), Priority.BACKGROUND).join();
-    }
+    copy(bucket, copy);
     return copy;
+  }
+
+  private static void copy(MemoryBlobStore from, MemoryBlobStore to) {
+    for (BlobInfo object : from.list("").join()) {
+      byte[] bytes =
+          from.get(object.name(), 0, (int) object.sizeBytes(), Urgency.BACKGROUND).join();
+      to.put(object.name(), ByteBuffer.wrap(bytes), Priority.BACKGROUND).join();
+    }
   }
 }

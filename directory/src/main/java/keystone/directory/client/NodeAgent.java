@@ -25,6 +25,8 @@ import keystone.wire.directory.LogPosition;
 import keystone.wire.directory.LogRun;
 import keystone.wire.directory.Mark;
 import keystone.wire.directory.NewLeader;
+import keystone.wire.directory.NewObject;
+import keystone.wire.directory.NewestOfAll;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.directory.NodeProfile;
 import keystone.wire.directory.NodeUpdate;
@@ -106,6 +108,11 @@ public final class NodeAgent {
       return Heartbeat.Bucket.UNSURE;
     }
 
+    /** For {@link Heartbeat#newest}. */
+    default @Nullable List<NewObject> newestObjects() {
+      return null;
+    }
+
     /** Answers {@link NodeAgent#askForCensus}. */
     default void census(SessionCensus census) {}
 
@@ -144,6 +151,7 @@ public final class NodeAgent {
   private long version;
   private Mark mark = Mark.NONE;
   private long dataVersion;
+  private NewestOfAll newest = NewestOfAll.UNKNOWN;
   private Heartbeat.Phase phase = Heartbeat.Phase.READY;
   private long heardAtNanos;
   private long beats;
@@ -212,6 +220,11 @@ public final class NodeAgent {
     return loop.nowNanos() - heardAtNanos;
   }
 
+  /** As the leader's latest answer gave them. */
+  public NewestOfAll newestOfAll() {
+    return newest;
+  }
+
   /** Sets what heartbeats say from now on. There is no way back from leaving. */
   public void setPhase(Heartbeat.Phase next) {
     phase = phase == Heartbeat.Phase.LEAVING ? phase : next;
@@ -278,6 +291,7 @@ public final class NodeAgent {
               image.version(),
               MILLISECONDS.toSeconds(loop.epochMillis()),
               listener.bucket(),
+              listener.newestObjects(),
               censusWanted,
               listener.logRuns(),
               requests.isEmpty() ? List.of() : listener.peerPositions(),
@@ -334,6 +348,7 @@ public final class NodeAgent {
       follow(ImageDelta.decode(update.delta()));
       if (incarnation != 0 && !closed) {
         mark = mark.orLater(update.mark());
+        newest = update.newest();
         update.verdicts().forEach(listener::verdict);
         moveHorizon(update);
       }

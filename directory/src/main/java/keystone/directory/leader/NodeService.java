@@ -44,6 +44,7 @@ final class NodeService {
   private final CopyReports reports;
   private final LogNotes logNotes;
   private final BucketReach bucketReach;
+  private final NewestReports newestReports;
   private final ExpiredSessions expired;
   private final IndexBuilds indexBuilds;
   private final Set<Long> registering = new HashSet<>();
@@ -71,6 +72,7 @@ final class NodeService {
 
     logNotes = new LogNotes(loop, state, rounds);
     bucketReach = new BucketReach(state, rounds);
+    newestReports = new NewestReports(state);
     expired = new ExpiredSessions(state, rounds);
     indexBuilds = new IndexBuilds(loop, state, rounds);
     state.image().nodes().forEach(node -> follower(node.id()));
@@ -105,6 +107,9 @@ final class NodeService {
     detector.heard(node, heartbeat.phase());
     logNotes.heard(heartbeat);
     bucketReach.heard(node, heartbeat.bucket());
+    if (heartbeat.newest() != null) {
+      newestReports.heard(node, heartbeat.newest());
+    }
     heartbeat.complaints().forEach(complaint -> slowNodes.heard(node, complaint));
     Follower follower = follower(node.id());
     follower.heard(from, heartbeat, loop.nowNanos());
@@ -225,7 +230,7 @@ final class NodeService {
 
   private NodeUpdate update(byte[] delta, List<Verdict> verdicts) {
     return new NodeUpdate(
-        state.mark(), ticks.oldestSnapshot(), leader, ticks.pins(), delta, verdicts);
+        state.mark(), ticks.oldestSnapshot(), leader, ticks.pins(), newestReports.newest(), delta, verdicts);
   }
 
   void disconnected(Peer peer) {
@@ -240,6 +245,7 @@ final class NodeService {
     slowNodes.check();
     logNotes.check();
     bucketReach.check();
+    newestReports.check();
     reports.check();
     expired.check();
     indexBuilds.check();

@@ -18,6 +18,7 @@ import keystone.node.replica.NodeParts;
 import keystone.runtime.Loop;
 import keystone.wire.directory.BucketClaim;
 import keystone.wire.directory.Heartbeat;
+import keystone.wire.directory.NewObject;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +46,11 @@ public final class BucketWatch {
   private static final Standing DISPUTED =
       new Standing(Kind.UNKNOWN, "the directory has yet to confirm the bucket's marker");
 
+  private static final Standing UNWITNESSED =
+      new Standing(
+          Kind.UNKNOWN,
+          "it waits for a node of each partition, without which it cannot tell the bucket from an old copy");
+
   private static final Logger LOG = LoggerFactory.getLogger(BucketWatch.class);
 
   private final NodeParts node;
@@ -56,6 +62,7 @@ public final class BucketWatch {
   private final long leaseNanos;
   private List<EndpointCheck> endpoints = List.of();
   private @Nullable Steward steward;
+  private @Nullable List<NewObject> newestObjects;
   private Standing standing = new Standing(Kind.UNKNOWN, "it has yet to read the bucket's marker");
   private BucketClaim checkedClaim = BucketClaim.NONE;
   private @Nullable BucketClaim disputedClaim;
@@ -107,6 +114,11 @@ public final class BucketWatch {
 
   private boolean isUnusable(long nowNanos) {
     return steward != null && nowNanos - provenAtNanos > UNUSABLE_AFTER_NANOS;
+  }
+
+  /** For {@link Heartbeat#newest}. */
+  public @Nullable List<NewObject> newestObjects() {
+    return newestObjects;
   }
 
   /** What operators are told: a fault, or an outage of any endpoint that has lasted. */
@@ -162,6 +174,11 @@ public final class BucketWatch {
       checkedClaim = claim;
       check(steward);
     }
+    newestObjects =
+        IntStream.range(0, endpoints.size())
+            .boxed()
+            .flatMap(at -> endpoints.get(at).newest().report(at))
+            .toList();
   }
 
   /** For {@link WriteGuard#confirm}. Any thread may call, once there has been a proof. */
@@ -210,6 +227,7 @@ public final class BucketWatch {
   private void check(Steward steward) {
     long startNanos = loop.nowNanos();
     checking = true;
+    boolean witnessed = everProven || agent.newestOfAll().complete();
     endpoints.forEach(endpoint -> endpoint.newest().review());
     List<CompletableFuture<Standing>> each = endpoints.stream().map(EndpointCheck::read).toList();
     CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new))
@@ -218,8 +236,9 @@ public final class BucketWatch {
           if (found.kind() != Kind.UNKNOWN && found.kind() != Kind.MOSTLY_OURS) {
             allAnsweredAtNanos = loop.nowNanos();
           }
-          take(weigh(found), startNanos);
-          return steward.act(found);
+          Standing weighed = found.permitsWrites() && !witnessed ? UNWITNESSED : weigh(found);
+          take(weighed, startNanos);
+          return steward.act(weighed);
         })
         .whenCompleteAsync((_, _) -> checking = false, loop);
   }

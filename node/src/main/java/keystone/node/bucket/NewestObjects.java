@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -20,11 +21,12 @@ import keystone.node.replica.Replica;
 import keystone.store.manifest.BucketLayout;
 import keystone.store.manifest.SegmentRef;
 import keystone.wire.directory.BucketClaim;
+import keystone.wire.directory.NewObject;
 
 /**
  * A copy of the bucket that was made within the last two renewals has a good marker, and nobody
  * renews it while the nodes are stopped. It shows only by lacking the newest objects, which this
- * looks for on one endpoint (B2). Call it on the node's loop only.
+ * looks for on one endpoint: those of this node, and those of the whole cluster (B2). Call it on the node's loop only.
  */
 final class NewestObjects {
   /** A copy that lacks an object which was known so many renewals ago shows by its marker. */
@@ -97,16 +99,52 @@ final class NewestObjects {
     if (reviewedImage != agent.image().version()) {
       review();
     }
+    List<String> own = byName.keySet().stream().filter(this::isEvidence).toList();
+    Set<String> lacking = new TreeSet<>();
     return CompletableFuture.allOf(
-            byName.keySet().stream()
-                .filter(this::isEvidence)
-                .map(this::probe)
+            Stream.concat(
+                    own.stream().map(this::probe),
+                    ofOthers().filter(name -> !own.contains(name)).map(name -> probe(name, lacking)))
                 .toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> byName.keySet().stream().filter(this::isMissing).findFirst());
+        .thenApply(_ ->
+            Stream.concat(
+                    byName.keySet().stream().filter(this::isMissing),
+                    ofOthers().filter(lacking::contains))
+                .findFirst());
   }
 
-  private void add(int partition, String name) {
-    byName.putIfAbsent(name, new Witness(partition, agent.image().claim().serial()));
+  /** What the other nodes are to look for, if it is among the cluster's newest. */
+  Stream<NewObject> report(int endpoint) {
+    return byName.keySet().stream()
+        .filter(this::isEvidence)
+        .flatMap(name ->
+            segmentWith(name).stream()
+                .map(segment ->
+                    new NewObject(
+                        endpoint,
+                        name,
+                        segment.version(),
+                        segment.contents().writtenMillis(),
+                        isMissing(name))));
+  }
+
+  /** A list that is older than a proof may name what has since been replaced and deleted. */
+  private Stream<String> ofOthers() {
+    return agent.silenceNanos() > node.settings().bucketLease().toNanos()
+        ? Stream.empty()
+        : agent.newestOfAll().names().stream().filter(isOnEndpoint).filter(this::isOfThisTenure);
+  }
+
+  private CompletableFuture<Void> probe(String name, Set<String> lacking) {
+    return audit
+        .hasByte(name, 0)
+        .thenAcceptAsync(
+            has -> {
+              if (!has) {
+                lacking.add(name);
+              }
+            },
+            node.loop());
   }
 
   private CompletableFuture<Void> probe(String name) {
@@ -121,18 +159,32 @@ final class NewestObjects {
             node.loop());
   }
 
+  private void add(int partition, String name) {
+    byName.putIfAbsent(name, new Witness(partition, agent.image().claim().serial()));
+  }
+
   private boolean isMissing(String name) {
     Witness witness = byName.get(name);
     return witness != null && witness.missing && isEvidence(name);
   }
 
-  /** A hand-over accepts the bucket as it is. */
   private boolean isEvidence(String name) {
     Witness witness = requireNonNull(byName.get(name));
     BucketClaim claim = agent.image().claim();
-    return BucketLayout.tenureOf(name) == claim.tenure()
+    return isOfThisTenure(name)
         && (witness.missing || claim.serial() <= witness.knownSinceSerial + RENEWALS)
-        && segmentsOf(witness.partition).stream().anyMatch(at -> at.objectNames().contains(name));
+        && segmentWith(name).isPresent();
+  }
+
+  /** A hand-over accepts the bucket as it is. */
+  private boolean isOfThisTenure(String name) {
+    return BucketLayout.tenureOf(name) == agent.image().claim().tenure();
+  }
+
+  private Optional<SegmentRef> segmentWith(String name) {
+    return segmentsOf(requireNonNull(byName.get(name)).partition).stream()
+        .filter(segment -> segment.objectNames().contains(name))
+        .findAny();
   }
 
   /** Nothing is deleted behind a member's back, even while the set names an earlier process. */

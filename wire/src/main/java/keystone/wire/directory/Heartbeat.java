@@ -4,6 +4,7 @@ import java.util.List;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.wire.Message;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A storage node's sign of life, with the requests and complaints that have gathered since its
@@ -11,6 +12,7 @@ import keystone.wire.Message;
  *
  * @param incarnation 0 from a process that is not registered yet, and only wants the image
  * @param clockSeconds its time of day, since 1970, which vouches for the members' (E2)
+ * @param newest null until it has looked through its manifests
  * @param wantsCensus whether it asks for a {@link SessionCensus}
  * @param runs its own, as far as that is durable, and those before it that a set may still name
  * @param peers where its backups and joiners have reached, on which its requests may rely (P7)
@@ -23,6 +25,7 @@ public record Heartbeat(
     long imageVersion,
     long clockSeconds,
     Bucket bucket,
+    @Nullable List<NewObject> newest,
     boolean wantsCensus,
     List<LogRun> runs,
     List<LogPosition> peers,
@@ -61,6 +64,7 @@ public record Heartbeat(
         in.readVarLong(),
         in.readSignedVarLong(),
         in.readEnum(Bucket.values()),
+        in.readOptional(from -> from.readList(NewObject::read)),
         in.readBoolean(),
         in.readList(LogRun::read),
         in.readList(LogPosition::read),
@@ -77,6 +81,7 @@ public record Heartbeat(
     out.writeVarLong(imageVersion);
     out.writeSignedVarLong(clockSeconds);
     out.writeEnum(bucket);
+    out.writeOptional(newest, (list, to) -> to.writeList(list, NewObject::write));
     out.writeBoolean(wantsCensus);
     out.writeList(runs, LogRun::write);
     out.writeList(peers, LogPosition::write);

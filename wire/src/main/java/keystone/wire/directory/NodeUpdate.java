@@ -19,6 +19,7 @@ public record NodeUpdate(
     long oldestSnapshot,
     long leader,
     List<Long> pins,
+    NewestOfAll newest,
     byte[] delta,
     List<Verdict> verdicts)
     implements Message {
@@ -35,6 +36,7 @@ public record NodeUpdate(
         in.readVarLong(),
         in.readLong(),
         in.readList(ByteReader::readVarLong),
+        NewestOfAll.read(in),
         in.readBytes(),
         in.readList(Verdict::read));
   }
@@ -45,6 +47,7 @@ public record NodeUpdate(
     out.writeVarLong(oldestSnapshot);
     out.writeLong(leader);
     out.writeList(pins, (pin, to) -> to.writeVarLong(pin));
+    newest.write(out);
     out.writeBytes(delta);
     out.writeList(verdicts, Verdict::write);
   }

@@ -1,0 +1,102 @@
+package keystone.directory.leader;
+
+import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingLong;
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import keystone.directory.state.DirectoryState;
+import keystone.wire.directory.ClusterImage;
+import keystone.wire.directory.NewObject;
+import keystone.wire.directory.NewestOfAll;
+import keystone.wire.directory.NodeInfo;
+
+/**
+ * Picks the newest of the objects that the live nodes report. A recent copy of the bucket may lack
+ * nothing of one node's own, and that node must not flush there while the others refuse to (B2).
+ */
+final class NewestReports {
+  /** An object, with the number of the report that first named it. */
+  private record Heard(NewObject object, long since) {}
+
+  private record Report(int incarnation, List<Heard> objects) {}
+
+  /** The order of arrival shows the latest upload, but says nothing after a start. */
+  private static final List<Comparator<Heard>> ORDERS =
+      List.of(
+          comparing((Heard at) -> at.object.missing()).thenComparingLong(Heard::since),
+          comparingLong(at -> at.object.version()),
+          comparingLong(at -> at.object.writtenMillis()));
+
+  private final DirectoryState state;
+  private final Map<Integer, Report> byNode = new TreeMap<>();
+  private long reports;
+  private NewestOfAll newest = NewestOfAll.UNKNOWN;
+  private BitSet countedNodes = new BitSet();
+  private long countedImage;
+
+  NewestReports(DirectoryState state) {
+    this.state = state;
+  }
+
+  NewestOfAll newest() {
+    return newest;
+  }
+
+  void heard(NodeInfo node, List<NewObject> objects) {
+    Report last = byNode.get(node.id());
+    List<Heard> known = last == null ? List.of() : last.objects;
+    reports++;
+    byNode.put(
+        node.id(),
+        new Report(
+            node.incarnation(),
+            objects.stream().map(object -> new Heard(object, since(object, known))).toList()));
+  }
+
+  /** What a process that is down has named may since have been replaced and deleted. */
+  void check() {
+    ClusterImage image = state.image();
+    byNode
+        .entrySet()
+        .removeIf(entry ->
+            !image.node(entry.getKey()).alive()
+                || image.node(entry.getKey()).incarnation() != entry.getValue().incarnation);
+    List<String> names =
+        byNode.values().stream()
+            .flatMap(report -> report.objects.stream())
+            .collect(groupingBy(heard -> heard.object.endpoint()))
+            .values()
+            .stream()
+            .flatMap(all -> ORDERS.stream().map(order -> Collections.max(all, order).object.name()))
+            .distinct()
+            .toList();
+    newest = new NewestOfAll(names, isComplete(image));
+  }
+
+  private long since(NewObject object, List<Heard> known) {
+    return known.stream()
+        .filter(heard -> heard.object.name().equals(object.name()))
+        .mapToLong(Heard::since)
+        .findAny()
+        .orElse(reports);
+  }
+
+  private boolean isComplete(ClusterImage image) {
+    BitSet nodes = new BitSet();
+    byNode.keySet().forEach(nodes::set);
+    if (nodes.equals(countedNodes) && image.version() == countedImage) {
+      return newest.complete();
+    }
+    countedNodes = nodes;
+    countedImage = image.version();
+    return !nodes.isEmpty()
+        && image.placements().stream()
+            .allMatch(at -> at.inSync().stream().anyMatch(copy -> nodes.get(copy.node())));
+  }
+}

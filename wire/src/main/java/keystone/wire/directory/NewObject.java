@@ -1,0 +1,26 @@
+package keystone.wire.directory;
+
+import keystone.model.io.ByteReader;
+import keystone.model.io.ByteWriter;
+
+/**
+ * One of the newest objects that a node's manifests name. An old copy of the bucket lacks it (B2).
+ *
+ * @param endpoint the position of the one that holds it
+ * @param version that of its segment, as is the time
+ * @param missing whether the node has looked for it in vain
+ */
+public record NewObject(int endpoint, String name, long version, long writtenMillis, boolean missing) {
+  public static NewObject read(ByteReader in) {
+    return new NewObject(
+        in.readVarInt(), in.readString(), in.readVarLong(), in.readSignedVarLong(), in.readBoolean());
+  }
+
+  public void write(ByteWriter out) {
+    out.writeVarInt(endpoint);
+    out.writeString(name);
+    out.writeVarLong(version);
+    out.writeSignedVarLong(writtenMillis);
+    out.writeBoolean(missing);
+  }
+}
