@@ -1,45 +1,115 @@
 package keystone.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import keystone.blob.BlobException;
+import keystone.blob.BlobStore;
 import keystone.blob.ForwardingBlobStore;
 import keystone.blob.Priority;
-import org.junit.jupiter.api.Tag;
+import keystone.blob.claim.Markers;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A primary reads the bucket's marker, but its uploads never end, or are refused (P16). */
-@Tag("known-issue")
 final class HangingUploadsTest {
+  private final SimCluster cluster = new SimCluster(1, 3, 1);
+  private final SimCluster.Machine unfit = cluster.primaryOf(0);
+  private final Set<SimCluster.Machine> afflicted = new HashSet<>();
+
+  private enum Fault {
+    HANGS,
+    THROTTLED,
+    DENIED,
+    /** Only its jobs hang, as far as anyone can tell. */
+    SLOW_JOBS
+  }
+
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void itGivesUpTheLead(boolean refused) {
-    SimCluster cluster = new SimCluster(1, 3, 1);
-    SimCluster.Machine unfit = cluster.primaryOf(0);
-    unfit.blobLayers =
-        (store, _) ->
-            new ForwardingBlobStore(store) {
-              @Override
-              public CompletableFuture<Void> put(
-                  String name, ByteBuffer content, Priority priority) {
-                return refused
-                    ? CompletableFuture.failedFuture(
-                        new BlobException(BlobException.Kind.THROTTLED, "slow down"))
-                    : new CompletableFuture<>();
-              }
-            };
-    unfit.restart();
-    cluster.runFor(1_000);
+  @EnumSource(names = "SLOW_JOBS", mode = EnumSource.Mode.EXCLUDE)
+  void itSaysSoAndLeadsAgainOnlyOnceItCanUpload(Fault fault) {
+    afflict(List.of(unfit), fault);
+    cluster.runFor(20_000);
+    for (int second = 0; second < 60; second++) {
+      assertThat(cluster.primaryOf(0)).isNotEqualTo(unfit);
+      cluster.runFor(1_000);
+    }
+    assertThat(cluster.objects()).isNotEmpty();
+    assertThat(troubleOf(unfit).orElse("")).contains("uploads");
+
+    afflicted.clear();
     cluster.simulation.runUntil(() -> cluster.primaryOf(0).equals(unfit), SimCluster.PATIENCE);
-    new Ledger(cluster).write(30);
+    assertThat(troubleOf(unfit)).isEmpty();
+  }
+
+  @Test
+  void whenNobodyCanUploadTheLeadComesToRest() {
+    afflict(cluster.machines, Fault.THROTTLED);
+    cluster.runFor(60_000);
+    long term = cluster.image().placement(0).term();
+    cluster.runFor(60_000);
+    assertThat(cluster.image().placement(0).term()).isEqualTo(term);
+
+    afflicted.clear();
+    cluster.runFor(5_000);
+    assertThat(cluster.objects()).isNotEmpty();
+  }
+
+  @Test
+  void aLongJobCostsNobodyTheLead() {
+    afflict(List.of(unfit), Fault.SLOW_JOBS);
+    long term = cluster.image().placement(0).term();
     cluster.runFor(60_000);
 
-    boolean gaveUp = !cluster.primaryOf(0).equals(unfit);
-    assertThat(cluster.objects().isEmpty()).as("nothing is flushed").isEqualTo(!gaveUp);
-    assumeTrue(gaveUp, "Known issue: it keeps the lead, and nobody flushes its partition");
+    assertThat(cluster.image().placement(0).term()).isEqualTo(term);
+    assertThat(troubleOf(unfit)).isEmpty();
+  }
+
+  private Optional<String> troubleOf(SimCluster.Machine machine) {
+    return cluster.bucketOf(machine.node).trouble();
+  }
+
+  /** It also writes enough for a flush. */
+  private void afflict(List<SimCluster.Machine> machines, Fault fault) {
+    for (SimCluster.Machine machine : machines) {
+      machine.blobLayers =
+          (store, _) ->
+              new ForwardingBlobStore(store) {
+                @Override
+                public BlobStore origin() {
+                  return this;
+                }
+
+                @Override
+                public CompletableFuture<Void> put(String name, ByteBuffer content, Priority priority) {
+                  boolean spared = fault == Fault.SLOW_JOBS && Markers.isMarkerOrVote(name);
+                  return afflicted.contains(machine) && !spared
+                      ? answer(fault)
+                      : super.put(name, content, priority);
+                }
+              };
+      machine.restart();
+      cluster.settle();
+    }
+    cluster.runFor(1_000);
+    cluster.simulation.runUntil(() -> cluster.primaryOf(0).equals(unfit), SimCluster.PATIENCE);
+    afflicted.addAll(machines);
+    new Ledger(cluster).write(30);
+  }
+
+  private static CompletableFuture<Void> answer(Fault fault) {
+    return switch (fault) {
+      case HANGS, SLOW_JOBS -> new CompletableFuture<>();
+      case THROTTLED ->
+          CompletableFuture.failedFuture(new BlobException(BlobException.Kind.THROTTLED, "slow down"));
+      case DENIED ->
+          CompletableFuture.failedFuture(new BlobException(BlobException.Kind.REJECTED, "read only"));
+    };
   }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The bucket's half of a cluster's claim (B1): the object {@code <cluster>/claim-<position>} on
- * each endpoint. It is the one object that is ever overwritten. It holds a {@link Checked} frame,
+ * each endpoint. Unlike data, it is overwritten. It holds a {@link Checked} frame,
  * and then zeros up to 4 KiB, so that one ranged read fetches it.
  *
  * <pre>

@@ -2,6 +2,7 @@ package keystone.node.bucket;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -10,12 +11,14 @@ import java.util.stream.IntStream;
 import keystone.blob.BlobException;
 import keystone.blob.BlobStore;
 import keystone.blob.Endpoint;
+import keystone.blob.Priority;
 import keystone.blob.claim.Markers;
 import keystone.blob.claim.Standing;
 import keystone.blob.claim.Standing.Kind;
 import keystone.directory.client.NodeAgent;
 import keystone.node.replica.NodeParts;
 import keystone.runtime.Loop;
+import keystone.store.manifest.ManifestEdit;
 import keystone.wire.directory.BucketClaim;
 import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.NewObject;
@@ -40,8 +43,13 @@ public final class BucketWatch {
   /** Longer than a proof lasts, so that in an outage every node has lost its own by then. */
   private static final long UNUSABLE_AFTER_NANOS = SECONDS.toNanos(15);
 
+  private static final long REPORT_UPLOADS_AFTER_NANOS = SECONDS.toNanos(10);
+
   /** Longer than a reading may wait, so that after an outage every node has a proof by then. */
   private static final long USABLE_AFTER_NANOS = SECONDS.toNanos(5);
+
+  /** Several packets, since a broken path may pass only small ones. */
+  private static final int TRIAL_BYTES = 16 << 10;
 
   private static final Standing DISPUTED =
       new Standing(Kind.UNKNOWN, "the directory has yet to confirm the bucket's marker");
@@ -60,6 +68,7 @@ public final class BucketWatch {
   private final ObjectAudit audit;
   private final Consumer<String> stop;
   private final long leaseNanos;
+  private final UploadCheck uploads;
   private List<EndpointCheck> endpoints = List.of();
   private @Nullable Steward steward;
   private @Nullable List<NewObject> newestObjects;
@@ -92,6 +101,7 @@ public final class BucketWatch {
     leaseNanos = node.settings().bucketLease().toNanos();
     nextCheckNanos = loop.nowNanos();
     leaseEndNanos = loop.nowNanos();
+    uploads = new UploadCheck(loop, this::tryUpload);
   }
 
   public boolean permitsWrites() {
@@ -113,7 +123,7 @@ public final class BucketWatch {
   }
 
   private boolean isUnusable(long nowNanos) {
-    return steward != null && nowNanos - provenAtNanos > UNUSABLE_AFTER_NANOS;
+    return steward != null && Math.max(nowNanos - provenAtNanos, uploads.failingNanos()) > UNUSABLE_AFTER_NANOS;
   }
 
   /** For {@link Heartbeat#newest}. */
@@ -121,7 +131,7 @@ public final class BucketWatch {
     return newestObjects;
   }
 
-  /** What operators are told: a fault, or an outage of any endpoint that has lasted. */
+  /** What operators are told: a fault, or an outage of any endpoint or of uploads that has lasted. */
   public Optional<String> trouble() {
     boolean outage = steward != null && loop.nowNanos() - allAnsweredAtNanos > leaseNanos;
     String reason =
@@ -130,7 +140,8 @@ public final class BucketWatch {
             : "";
     return fault()
         .or(() ->
-            outage ? Optional.of("the blob store does not answer" + reason) : Optional.empty());
+            outage ? Optional.of("the blob store does not answer" + reason) : Optional.empty())
+        .or(() -> uploads.failingNanos() > REPORT_UPLOADS_AFTER_NANOS ? Optional.of("the blob store refuses its uploads, or does not answer them") : Optional.empty());
   }
 
   /** What an operator must put right. An outage of the store is not such a thing. */
@@ -174,6 +185,7 @@ public final class BucketWatch {
       checkedClaim = claim;
       check(steward);
     }
+    uploads.tick(permitsWrites());
     newestObjects =
         IntStream.range(0, endpoints.size())
             .boxed()
@@ -203,8 +215,22 @@ public final class BucketWatch {
             loop);
   }
 
-  /** Succeeds, on the loop, once a job's objects are known to be in the cluster's bucket (B7). */
-  public CompletableFuture<Void> confirmUploads(int partition, List<String> names) {
+  /** Follows a job, and succeeds once its objects are known to be in the cluster's bucket (B7). */
+  public CompletableFuture<ManifestEdit> confirmJob(int partition, CompletableFuture<ManifestEdit> job) {
+    uploads.jobStarted();
+    return job.whenCompleteAsync(
+            (edit, failure) -> uploads.jobEnded(failure == null && !edit.objectNames().isEmpty()), loop)
+        .thenCompose(edit -> confirmUploads(partition, edit.objectNames()).thenApply(_ -> edit));
+  }
+
+  /** Jobs spread their objects over the endpoints too, and get through if some take them. */
+  private CompletableFuture<?> tryUpload() {
+    int number = loop.random().nextInt(endpoints.size());
+    String name = Markers.trialName(agent.image().clusterId(), agent.node(), number);
+    return blobs.origin().put(name, ByteBuffer.allocate(TRIAL_BYTES), Priority.DURABILITY);
+  }
+
+  private CompletableFuture<Void> confirmUploads(int partition, List<String> names) {
     return CompletableFuture.allOf(
             names.stream()
                 .map(name ->

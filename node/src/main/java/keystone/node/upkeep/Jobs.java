@@ -355,11 +355,7 @@ public final class Jobs {
     long number = running.start();
     long nonce = node.loop().random().nextLong();
     String prefix = sweeps.layout().jobPrefix(primary.partition(), primary.term(), number, nonce);
-    job.apply(prefix)
-        .thenComposeAsync(
-            edit ->
-                bucket.confirmUploads(primary.partition(), edit.objectNames()).thenApply(_ -> edit),
-            node.loop())
+    bucket.confirmJob(primary.partition(), job.apply(prefix))
         .whenComplete((edit, failure) ->
             node.loop()
                 .execute(() -> {
