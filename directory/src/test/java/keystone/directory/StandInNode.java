@@ -1,5 +1,7 @@
 package keystone.directory;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import keystone.directory.client.NodeAgent;
@@ -9,6 +11,7 @@ import keystone.wire.Address;
 import keystone.wire.Network;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
+import keystone.wire.directory.LogRun;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.directory.NodeProfile;
 import keystone.wire.directory.PartitionRequest;
@@ -18,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A storage node with no data. It speaks the directory's protocol, and joins succeed at once. */
 final class StandInNode implements NodeAgent.Listener {
+  private static final String RUN = "run-";
+
   final NodeAgent agent;
   final List<Verdict> verdicts = new ArrayList<>();
   @Nullable String failure;
@@ -35,8 +40,11 @@ final class StandInNode implements NodeAgent.Listener {
   boolean reports = true;
   boolean warm = true;
 
+  private final Disk disk;
+
   StandInNode(
       Loop loop, Network network, Disk disk, List<Address> members, String name, String zone) {
+    this.disk = disk;
     agent =
         new NodeAgent(
             loop,
@@ -51,8 +59,32 @@ final class StandInNode implements NodeAgent.Listener {
 
   @Override
   public void imageChanged(ClusterImage previous, ClusterImage image, int[] changedPartitions) {
+    if (previous.version() == 0) {
+      beginRun();
+    }
     for (int partition : changedPartitions) {
       act(image, image.placement(partition));
+    }
+  }
+
+  /** An empty file stands for each process that has run on the disk. */
+  private void beginRun() {
+    try {
+      disk.open(RUN + agent.incarnation()).close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public List<LogRun> logRuns() {
+    try {
+      return disk.list().stream()
+          .filter(name -> name.startsWith(RUN))
+          .map(name -> new LogRun(Integer.parseInt(name.substring(RUN.length())), 1, false))
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

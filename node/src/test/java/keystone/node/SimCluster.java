@@ -176,6 +176,11 @@ final class SimCluster {
     return directory.state().image();
   }
 
+  /** As in the directory of an earlier release. */
+  void forgetLogPositions() {
+    directory.state().logPositions().prune(List.of(), List.of());
+  }
+
   Machine machineOf(CopyId copy) {
     String name = image().node(copy.node()).name();
     return machines.stream().filter(machine -> machine.name.equals(name)).findFirst().orElseThrow();

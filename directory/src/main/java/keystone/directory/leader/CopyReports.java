@@ -8,7 +8,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import keystone.directory.state.Command;
@@ -26,9 +25,8 @@ import org.slf4j.LoggerFactory;
  * Brings back partitions that have no live in-sync copy, from what their restarted nodes report.
  *
  * <p>Every member of the last set held every replicated record. A folder that lacks a committed
- * write is known to be old, and vouches for nothing. One that has dropped its last frame does not
- * by itself. Of two others that have a copy, the higher holds every record, even if one is old in
- * what no entry relied on, or was written by an earlier release.
+ * write is known to be old, and vouches for nothing. A doubtful one does not by itself. Of two
+ * others that have a copy, the higher holds every record, even if one lacks its last manifest.
  */
 final class CopyReports {
   private static final Logger LOG = LoggerFactory.getLogger(CopyReports.class);
@@ -44,7 +42,8 @@ final class CopyReports {
   /** What a node's folder holds of the process that the set names. */
   private enum Folder {
     WHOLE,
-    TORN,
+    /** It has dropped its last frame, or nothing is known of that process. */
+    DOUBTFUL,
     /** It has less than that process is known to have written, or is another folder. */
     OLD
   }
@@ -141,19 +140,21 @@ final class CopyReports {
     return true;
   }
 
-  /** "No copy" means "never written" only from a disk that would know. */
+  /**
+   * "No copy" means "never written" only from a disk that would know. An earlier release noted no
+   * positions, and its log may have lost a file unnoticed.
+   */
   private Folder folderOf(PartitionRequest.ReportCopy report, Placement placement, Reports all) {
     CopyId named = requireNonNull(placement.copyOn(report.copy().node()));
     long reached = state.logPositions().of(named.incarnation());
-    Optional<LogRun> run =
-        all.runsByNode.getOrDefault(named.node(), List.of()).stream()
-            .filter(each -> each.incarnation() == named.incarnation())
-            .findAny();
-    boolean kept =
-        reached > 0
-            ? run.filter(found -> found.end() >= reached).isPresent()
-            : report.hasCopy() || state.nodes().keptFolderOf(named);
-    return !kept ? Folder.OLD : run.filter(LogRun::torn).isPresent() ? Folder.TORN : Folder.WHOLE;
+    if (reached == 0) {
+      return report.hasCopy() ? Folder.DOUBTFUL : Folder.OLD;
+    }
+    return all.runsByNode.getOrDefault(named.node(), List.of()).stream()
+        .filter(run -> run.incarnation() == named.incarnation() && run.end() >= reached)
+        .map(run -> run.torn() ? Folder.DOUBTFUL : Folder.WHOLE)
+        .findAny()
+        .orElse(Folder.OLD);
   }
 
   /** Many partitions share a fate, so only the first is named. */

@@ -40,7 +40,8 @@ final class LogNotes {
         add(new LogPosition(run.incarnation(), run.end()));
       }
     }
-    if (!heartbeat.requests().isEmpty()) {
+    // The first goes before any set can name the process.
+    if (!heartbeat.requests().isEmpty() || state.logPositions().of(heartbeat.incarnation()) == 0) {
       logNow(heartbeat.peers());
     }
   }

@@ -32,7 +32,7 @@ public final class LogPositions {
   }
 
   /** Forgets the processes that have been replaced, unless an in-sync set still names them. */
-  void prune(List<NodeInfo> nodes, List<Placement> placements) {
+  public void prune(List<NodeInfo> nodes, List<Placement> placements) {
     BitSet needed = new BitSet();
     nodes.forEach(node -> needed.set(node.incarnation()));
     for (Placement placement : placements) {

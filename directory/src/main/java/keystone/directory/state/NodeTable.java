@@ -27,11 +27,6 @@ public final class NodeTable {
     lastIncarnation = nodes.stream().mapToInt(NodeInfo::incarnation).max().orElse(0);
   }
 
-  /** Whether the copy's node still runs on the folder that held it. */
-  public boolean keptFolderOf(CopyId copy) {
-    return folders.get(copy.node()).sinceIncarnation <= copy.incarnation();
-  }
-
   /** As they stand within the entry that is being applied. */
   List<NodeInfo> all() {
     return nodes;

@@ -1,10 +1,12 @@
 package keystone.node.log;
 
+import java.util.BitSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
+import keystone.node.wal.CorruptLogException;
 import keystone.node.wal.WalRecovery;
 import keystone.node.wal.WriteAheadLog;
 
@@ -21,7 +23,8 @@ import keystone.node.wal.WriteAheadLog;
  * </pre>
  *
  * <p>A copy exists from its image on. So a partition needs no file older than the one with its
- * latest image, and entries for a partition with no image yet are left over and ignored.
+ * latest image, and entries for a partition with no image yet are left over and ignored. An image
+ * or a drop must follow them, or else the oldest file is missing.
  */
 public final class LogEntries {
   private static final int IMAGE = 0;
@@ -82,6 +85,7 @@ public final class LogEntries {
   /** Rebuilds the partitions' logs from the entries. */
   public static final class Replay implements WalRecovery.Visitor {
     private final SortedMap<Integer, Saved> copies = new TreeMap<>();
+    private final BitSet leftOver = new BitSet();
     private int partitionCount;
 
     /** The number of partitions in the cluster, or 0 if the log has held none. */
@@ -98,6 +102,7 @@ public final class LogEntries {
       while (in.remaining() > 0) {
         int kind = in.readByte();
         int partition = in.readVarInt();
+        leftOver.set(partition, kind != IMAGE && kind != DROP && !copies.containsKey(partition));
         switch (kind) {
           case IMAGE -> {
             partitionCount = in.readVarInt();
@@ -124,6 +129,14 @@ public final class LogEntries {
           }
           default -> throw new FormatException("unknown kind of log entry: " + kind);
         }
+      }
+    }
+
+    @Override
+    public void ended() throws CorruptLogException {
+      if (!leftOver.isEmpty()) {
+        throw new CorruptLogException(
+            "the file in which partition %d begins is missing".formatted(leftOver.nextSetBit(0)));
       }
     }
 

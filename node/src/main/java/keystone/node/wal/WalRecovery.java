@@ -25,6 +25,9 @@ public final class WalRecovery {
   /** Takes the entries of one frame. */
   public interface Visitor {
     void frame(long fileNumber, ByteReader entries);
+
+    /** Is called after the last frame, before the folder is changed. */
+    default void ended() throws CorruptLogException {}
   }
 
   private WalRecovery() {}
@@ -67,6 +70,7 @@ public final class WalRecovery {
         lastEnd = end;
       }
     }
+    visitor.ended();
     long logEnd = WalIndex.position(lastEnd == 0 ? next : next - 1, lastEnd);
     index.recovered(next, logEnd, torn);
     for (long number : numbers.reversed()) {

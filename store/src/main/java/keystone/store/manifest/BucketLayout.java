@@ -59,6 +59,11 @@ public record BucketLayout(long clusterId, int tenure) {
     return List.of("%x/".formatted(partition % 16) + folder, folder);
   }
 
+  /** Whether a name is in one of a cluster's folders. */
+  public static boolean isOfCluster(String name, long clusterId) {
+    return name.contains("%016x/".formatted(clusterId));
+  }
+
   /** The session of a name in an import's folder, or -1. */
   public static long sessionOf(String name) {
     return isImported(name) ? leadingNumber(name.substring(0, name.lastIndexOf('/'))) : -1;

@@ -1,0 +1,34 @@
+package keystone.node;
+
+import java.util.Optional;
+import keystone.node.replica.Copy;
+import keystone.node.replica.Replica;
+import keystone.node.replica.Replicas;
+import keystone.store.manifest.BucketLayout;
+import keystone.wire.directory.ClusterImage;
+
+/**
+ * An earlier release tied its log to no folder, so only the log's contents can show that it is
+ * another cluster's. It would otherwise replace the good copies wherever it is ahead of them (P7).
+ */
+final class InheritedLog {
+  private InheritedLog() {}
+
+  /** Why these copies cannot be those of the cluster that has just registered their node. */
+  static Optional<String> objection(Replicas replicas, ClusterImage image) {
+    return replicas.all().stream()
+        .filter(replica -> isForeign(replica, replicas, image))
+        .findFirst()
+        .map(replica ->
+            "the log in the node's folder is another cluster's, as partition %d shows. Start the node with its own folder, or with an empty one"
+                .formatted(replica.partition()));
+  }
+
+  private static boolean isForeign(Replica replica, Replicas replicas, ClusterImage image) {
+    Copy copy = replica.heldCopy();
+    return replicas.count() != image.partitionCount()
+        || replica.promisedEpoch() > image.placement(replica.partition()).epoch()
+        || copy.latestManifest().objectNames().stream()
+            .anyMatch(name -> !BucketLayout.isOfCluster(name, image.clusterId()));
+  }
+}
