@@ -1,23 +1,23 @@
 package keystone.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** An earlier release let a cluster be founded on one node. */
-@Tag("known-issue")
 final class LoneCopyTest {
   @Test
-  void noWriteIsAcknowledgedWithOneCopy() {
+  void noWriteIsAcknowledgedUntilASecondNodeHasACopy() {
     SimCluster cluster = new SimCluster(1, 1, 1);
-    CompletableFuture<Long> write = new Ledger(cluster).startWrite();
-    cluster.runFor(2_000);
+    Ledger ledger = new Ledger(cluster);
+    assertThat(ledger.client.await(ledger.startWrite())).isZero();
+    assertThat(ledger.check()).as("reads that were refused").isZero();
 
-    assertThat(cluster.image().placement(0).inSync()).hasSize(1);
-    assertThat(write).isNotCompletedExceptionally();
-    assumeTrue(write.getNow(0L) == 0, "Known issue: the write is acknowledged");
+    cluster.addMachine();
+    cluster.simulation.runUntil(
+        () -> cluster.image().placement(0).inSync().size() == 2, SimCluster.PATIENCE);
+    cluster.runFor(100);
+    ledger.write(5);
+    assertThat(ledger.check()).isZero();
   }
 }

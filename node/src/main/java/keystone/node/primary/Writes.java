@@ -185,6 +185,9 @@ public final class Writes {
     if (prepare.part().number() < loggedParts || primary.hasCommitted(id, snapshot)) {
       return Status.PREPARED;
     }
+    if (primary.backups().isEmpty()) {
+      return Status.LONE_COPY;
+    }
     if (snapshot < primary.floorVersion()) {
       return Status.TOO_OLD;
     }

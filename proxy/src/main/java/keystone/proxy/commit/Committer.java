@@ -319,6 +319,11 @@ public final class Committer {
       case ROW_TOO_LARGE -> commit.refusal = RowLimit.exceeded();
       case UNCONFIRMED -> commit.refusal = new Unconfirmed();
       case MISFIT -> commit.refusal = Misfits.refusal();
+      case LONE_COPY ->
+          commit.refusal =
+              new KeystoneException(
+                  ErrorCode.UNAVAILABLE,
+                  "A write needs two copies, and a partition has one. Nothing was applied; start more storage nodes");
       case TOO_LARGE -> commit.refusal = Rounds.tooLarge();
       case FILLS_NODE ->
           commit.refusal =

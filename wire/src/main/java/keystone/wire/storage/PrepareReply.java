@@ -48,7 +48,9 @@ public record PrepareReply(
     /** A premise is false, or could not be checked. Run again at a version that is up to date. */
     UNCONFIRMED,
     /** A change is one of the {@link keystone.model.change.Misfits}. Give up. */
-    MISFIT
+    MISFIT,
+    /** The partition has one copy, as an earlier release allowed. Give up until it has more. */
+    LONE_COPY
   }
 
   public PrepareReply(Prepare answered, Status status, int coldReads, List<LogPosition> positions) {
