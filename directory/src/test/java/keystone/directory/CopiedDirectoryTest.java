@@ -10,6 +10,7 @@ import keystone.directory.consensus.Confirmations;
 import keystone.directory.consensus.Departure;
 import keystone.directory.consensus.RollCall;
 import keystone.simkit.SimProcess;
+import keystone.wire.Address;
 import org.junit.jupiter.api.Test;
 
 /** A log that was copied from a running cluster names that cluster's processes as alive (W15). */
@@ -28,6 +29,20 @@ final class CopiedDirectoryTest {
     ReadVersion first = cluster.ask(proxy::nextVersion);
 
     assertThat(first.image().nodes()).noneMatch(at -> at.alive() && at.incarnation() == original);
+  }
+
+  @Test
+  void norAProxyToWhichItWouldSendItsDrivers() {
+    SimulatedCluster cluster = SimulatedCluster.ofNodes(4, 3);
+    ReadVersion _ = cluster.ask(cluster.startProxy("original", () -> Long.MAX_VALUE)::nextVersion);
+    cluster.process("original").pause();
+    List.of("d0", "d1", "d2").forEach(name -> cluster.process(name).kill());
+    IntStream.range(0, 3).forEach(cluster::startMember);
+    ProxySession proxy = cluster.startProxy("proxy", () -> Long.MAX_VALUE);
+
+    ReadVersion first = cluster.ask(proxy::nextVersion);
+
+    assertThat(first.image().proxies()).containsExactly(new Address("proxy", 7687));
   }
 
   @Test

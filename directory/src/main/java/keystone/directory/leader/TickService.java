@@ -14,6 +14,7 @@ import keystone.model.io.ByteWriter;
 import keystone.runtime.Loop;
 import keystone.wire.Peer;
 import keystone.wire.directory.Decisions;
+import keystone.wire.directory.KnownProxy;
 import keystone.wire.directory.RecentOutliers;
 import keystone.wire.directory.Seat;
 import keystone.wire.directory.Tick;
@@ -35,6 +36,7 @@ final class TickService {
   private static final class Watch {
     final Patience patience;
     @Nullable Peer peer;
+    boolean heard;
     long oldestSnapshot;
 
     Watch(Patience patience) {
@@ -85,6 +87,9 @@ final class TickService {
     if (state.image().partitionCount() == 0 || clock.time().membersSeconds() == 0) {
       return;
     }
+    if (tick.boltAddress() != null && mayBeOfferedAStranger(tick)) {
+      return;
+    }
     logNotes.logNow(tick.replicated());
     if (tick.session() == 0) {
       rounds.propose(new Command.OpenSession(tick.nonce(), tick.boltAddress()));
@@ -110,6 +115,23 @@ final class TickService {
     }
   }
 
+  /**
+   * In a copy of a running cluster's disks, the log names the original's proxies as live, and a new
+   * one would send its drivers there. So it waits until each has been heard or has expired (W15).
+   */
+  private boolean mayBeOfferedAStranger(Tick opening) {
+    if (state.sessions().withNonce(opening.nonce()) != null) {
+      return false;
+    }
+    for (Session session : state.sessions().current()) {
+      KnownProxy proxy = session.isLive() ? session.asProxy() : null;
+      if (proxy != null && !proxy.address().equals(opening.boltAddress()) && !watch(session).heard) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private void heard(Peer from, Tick tick, @Nullable Session session) {
     if (session != null) {
       pins.heard(session.id(), tick.pins(), loop.nowNanos());
@@ -117,6 +139,7 @@ final class TickService {
     if (session != null && session.isLive()) {
       Watch watch = watch(session);
       watch.peer = from;
+      watch.heard = true;
       watch.patience.heard(loop.nowNanos());
       watch.oldestSnapshot = Math.max(watch.oldestSnapshot, tick.oldestSnapshot());
     }
