@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import keystone.directory.admission.Admission;
+import keystone.directory.consensus.ClusterIds;
 import keystone.directory.consensus.Confirmations;
 import keystone.directory.consensus.Departure;
 import keystone.directory.consensus.ElectionTimeout;
@@ -31,6 +32,7 @@ import keystone.wire.directory.ClusterStatus;
 import keystone.wire.directory.ForwardedTick;
 import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.NewLeader;
+import keystone.wire.directory.Refusal;
 import keystone.wire.directory.Seat;
 import keystone.wire.directory.Standstill;
 import keystone.wire.directory.TermReply;
@@ -218,6 +220,8 @@ public final class DirectoryCore implements Receiver {
       unheardNodes.hear(heartbeat, state.image());
       if (admission.phase() != Admission.Phase.RUNNING) {
         admission.hear(heartbeat.witness());
+      } else if (!ClusterIds.mayBeSame(heartbeat.witness().clusterId(), ownCluster())) {
+        from.send(Refusal.OTHER_CLUSTER);
       }
     } else if (tag == AdminRequest.TAG && standstill != null) {
       from.send(standstill);

@@ -6,7 +6,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import keystone.model.io.ByteReader;
@@ -55,8 +57,6 @@ public final class NodeAgent {
 
   /** Followers hear one heartbeat in this many, so that one that wins can say so at once (T6). */
   private static final int BEATS_PER_BROADCAST = 20;
-
-  private static final int BEATS_BEFORE_GIVING_UP = 7;
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeAgent.class);
 
@@ -137,6 +137,8 @@ public final class NodeAgent {
   private final NodeProfile profile;
   private final Listener listener;
   private final LeaderLink link;
+  private final int addressCount;
+  private final Set<Peer> refusers = new HashSet<>();
   private final MarkFile markFile;
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
   private List<PartitionRequest> requests = new ArrayList<>();
@@ -156,7 +158,6 @@ public final class NodeAgent {
   private long heardAtNanos;
   private long beats;
   private boolean censusWanted;
-  private boolean refusalLogged;
   private boolean answered;
   private boolean closed;
 
@@ -177,6 +178,7 @@ public final class NodeAgent {
     this.markFile = new MarkFile(loop, disk, diskExecutor);
     this.profile = profile;
     this.listener = listener;
+    this.addressCount = members.size();
     this.link = new LeaderLink(network, members, new Replies());
   }
 
@@ -328,12 +330,12 @@ public final class NodeAgent {
             known == null ? 0 : known.incarnation()));
   }
 
-  private void take(int tag, ByteReader body) {
+  private void take(Peer from, int tag, ByteReader body) {
     if (closed) {
       return;
     }
     if (tag == Refusal.TAG) {
-      refused(Refusal.read(body));
+      refused(from, Refusal.read(body));
       return;
     }
     answered = true;
@@ -356,16 +358,17 @@ public final class NodeAgent {
   }
 
   /**
-   * Another cluster's directory may have taken one of the addresses. So a refusal counts only if no
-   * member of this node's own has ever answered, though they have had the time.
+   * Another cluster's directory may have taken some of the addresses while the node's own is down.
+   * So it stops only if it is refused at all of them, and has never been answered.
    */
-  private void refused(Refusal refusal) {
+  private void refused(Peer by, Refusal refusal) {
     link.doubtLeader();
-    if (image.clusterId() == 0 && beats > BEATS_BEFORE_GIVING_UP) {
+    if (refusers.isEmpty()) {
+      LOG.warn("A directory of another cluster than this node's folder answers at an address in --directory");
+    }
+    refusers.add(by);
+    if (image.clusterId() == 0 && refusers.size() >= addressCount) {
       fail(refusal.reason());
-    } else if (incarnation != 0 && !refusalLogged) {
-      refusalLogged = true;
-      LOG.warn("A directory of another cluster answers at one of the addresses in --directory");
     }
   }
 
@@ -425,7 +428,7 @@ public final class NodeAgent {
   private final class Replies implements Receiver {
     @Override
     public void receive(Peer from, int tag, ByteReader body) {
-      take(tag, body);
+      take(from, tag, body);
     }
 
     /** The leader takes a broken connection for a death, unless it hears otherwise at once. */

@@ -188,7 +188,7 @@ public final class Leader implements Receiver {
   private boolean belongs(Peer from, long clusterId) {
     boolean belongs = clusterId == 0 || clusterId == state.image().clusterId();
     if (!belongs) {
-      from.send(new Refusal("it belongs to another cluster than this directory"));
+      from.send(Refusal.OTHER_CLUSTER);
     }
     return belongs;
   }

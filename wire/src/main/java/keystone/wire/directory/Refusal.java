@@ -8,6 +8,9 @@ import keystone.wire.Message;
 public record Refusal(String reason) implements Message {
   public static final int TAG = 6;
 
+  public static final Refusal OTHER_CLUSTER =
+      new Refusal("it belongs to another cluster than this directory");
+
   @Override
   public int tag() {
     return TAG;
