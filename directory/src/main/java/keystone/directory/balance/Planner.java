@@ -237,6 +237,8 @@ public final class Planner {
         weights.isBusy(loads.heaviestFirst().size())
             ? Math.max(LEAST_BUSY_MOVING, BUSY_MOVING_SHARE * image.partitionCount())
             : Double.POSITIVE_INFINITY;
+    // Churn unsettles the loads, and the moves that mend them count towards its share.
+    mostMoving = churnCount() > 0 ? Math.min(mostMoving, churnCount()) : mostMoving;
     while (!heaviest.isEmpty() && moving < mostMoving) {
       NodeLoads.Tally source = heaviest.remove();
       if (shedOne(source, requireNonNull(candidates.get(source.node)), near)) {
@@ -266,8 +268,12 @@ public final class Planner {
     return from - to > weight + 0.5 + TOLERANCE * to;
   }
 
+  private int churnCount() {
+    return (int) Math.ceil(image.partitionCount() * orders.churnPercent() / 100);
+  }
+
   private void churn() {
-    int wanted = (int) Math.ceil(image.partitionCount() * orders.churnPercent() / 100);
+    int wanted = churnCount();
     for (int tries = 4 * (wanted - moving); tries > 0 && moving < wanted; tries--) {
       Placement placement = image.placement(random.nextInt(image.partitionCount()));
       int from = placement.targets().get(random.nextInt(placement.targets().size()));
