@@ -441,6 +441,11 @@ public final class StorageNode {
     }
 
     @Override
+    public void doubted(int node) {
+      primaries.probeNow(node);
+    }
+
+    @Override
     public void failed(String reason) {
       fail(new IOException(reason));
     }

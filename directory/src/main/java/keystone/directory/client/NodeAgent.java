@@ -94,6 +94,9 @@ public final class NodeAgent {
 
     void verdict(Verdict verdict);
 
+    /** The leader wants a second opinion of a node (P10). */
+    default void doubted(int node) {}
+
     /** The highest version in the node's data, which the directory must have reached (T8). */
     default long dataVersion() {
       return 0;
@@ -351,6 +354,7 @@ public final class NodeAgent {
       if (incarnation != 0 && !closed) {
         mark = mark.orLater(update.mark());
         newest = update.newest();
+        update.doubted().forEach(listener::doubted);
         update.verdicts().forEach(listener::verdict);
         moveHorizon(update);
       }

@@ -67,7 +67,7 @@ final class NodeService {
     this.leader = loop.random().nextLong();
     this.balancer = balancer;
     this.detector = detector;
-    slowNodes = new SlowNodes(loop, state, rounds, detector::isWarming);
+    slowNodes = new SlowNodes(loop, state, rounds, detector::isWarming, this::askForSecondOpinions);
     reports = new CopyReports(loop, state, rounds);
 
     logNotes = new LogNotes(loop, state, rounds);
@@ -206,6 +206,19 @@ final class NodeService {
     touched.stream().forEach(node -> send(follower(node), List.of()));
   }
 
+  /** Writes that wait for a slow primary reach no other node, which so has nothing to time. */
+  private void askForSecondOpinions(NodeInfo doubted) {
+    BitSet peers = new BitSet();
+    for (Placement placement : state.image().placements()) {
+      if (placement.involves(doubted.id())) {
+        addInvolved(placement, peers);
+      }
+    }
+    peers.clear(doubted.id());
+    peers.stream()
+        .forEach(node -> follower(node).send(deltas, loop.nowNanos(), delta -> update(delta, List.of(doubted.id()), List.of())));
+  }
+
   private static void addInvolved(Placement placement, BitSet nodes) {
     for (int target : placement.targets()) {
       nodes.set(target);
@@ -220,17 +233,17 @@ final class NodeService {
   }
 
   private void send(Follower follower, List<Verdict> verdicts) {
-    follower.send(deltas, loop.nowNanos(), delta -> update(delta, verdicts));
+    follower.send(deltas, loop.nowNanos(), delta -> update(delta, List.of(), verdicts));
   }
 
   /** A process that is not registered yet follows every partition. */
   private void sendEverything(Peer to, long imageVersion) {
-    to.send(update(deltas.pacedSince(imageVersion), List.of()));
+    to.send(update(deltas.pacedSince(imageVersion), List.of(), List.of()));
   }
 
-  private NodeUpdate update(byte[] delta, List<Verdict> verdicts) {
+  private NodeUpdate update(byte[] delta, List<Integer> doubted, List<Verdict> verdicts) {
     return new NodeUpdate(
-        state.mark(), ticks.oldestSnapshot(), leader, ticks.pins(), newestReports.newest(), delta, verdicts);
+        state.mark(), ticks.oldestSnapshot(), leader, ticks.pins(), newestReports.newest(), doubted, delta, verdicts);
   }
 
   void disconnected(Peer peer) {

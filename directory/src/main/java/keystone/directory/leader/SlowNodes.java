@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import keystone.directory.client.NodeAgent;
 import keystone.directory.state.Command;
@@ -141,6 +142,7 @@ final class SlowNodes {
   private final DirectoryState state;
   private final Rounds rounds;
   private final Predicate<NodeInfo> isWarming;
+  private final Consumer<NodeInfo> askOthers;
   private final Map<Integer, Case> cases = new HashMap<>();
   private final Lapses lapses = new Lapses();
 
@@ -152,7 +154,8 @@ final class SlowNodes {
   /** The median node's noise, as of the last check. */
   private double usualWeight;
 
-  SlowNodes(Loop loop, DirectoryState state, Rounds rounds, Predicate<NodeInfo> isWarming) {
+  SlowNodes(Loop loop, DirectoryState state, Rounds rounds, Predicate<NodeInfo> isWarming, Consumer<NodeInfo> askOthers) {
+    this.askOthers = askOthers;
     this.isWarming = isWarming;
     this.loop = loop;
     this.state = state;
@@ -179,9 +182,13 @@ final class SlowNodes {
     // A stall is reported when it is over, so it only explains what others have seen.
     boolean proven = false;
     if (complaint.slowness() != Slowness.STALLS) {
+      boolean isNews = now - known.accusedAtNanos >= BREAK_NANOS;
       proven =
           known.accuse(witness.name(), now) || own || (!known.isBenched() && isInFailingZone(node));
       known.noise += known.isBenched() ? 0 : 1;
+      if (isNews && !proven && !known.isBenched() && !isLikeTheRest(node)) {
+        askOthers.accept(node);
+      }
     }
     judge(node, proven);
     if (!own

@@ -123,6 +123,14 @@ public final class Primaries {
     }
   }
 
+  /** Times another node at once, unless it owes an answer already. */
+  public void probeNow(int node) {
+    if (node < peers.all().size() && image().node(node).alive() && !peers.ofNode(node).health().owesAnswer()) {
+      peers.ofNode(node).probeNow();
+      requestRound();
+    }
+  }
+
   /** Resends, starts joins and probes peers. The timer that calls it was this late. */
   public void tick(long lateNanos) {
     complaints.tick(lateNanos);
