@@ -71,6 +71,7 @@ final class SlowNodes {
     // The ends of the latest unbroken run of complaints.
     long firstNanos;
     long accusedAtNanos;
+    long secondedAtNanos;
 
     long lastNanos;
     double weight;
@@ -91,6 +92,7 @@ final class SlowNodes {
       lastNanos = nowNanos;
       accusedAtNanos = nowNanos - BREAK_NANOS;
       firstNanos = accusedAtNanos;
+      secondedAtNanos = accusedAtNanos;
       if (node.isBenched()) {
         hold.extend(nowNanos);
       }
@@ -120,7 +122,14 @@ final class SlowNodes {
     boolean accuse(String witness, long nowNanos) {
       firstNanos = nowNanos - accusedAtNanos < BREAK_NANOS ? firstNanos : nowNanos;
       accusedAtNanos = nowNanos;
-      return add(witness, nowNanos) || hasLasted();
+      boolean seconded = add(witness, nowNanos);
+      secondedAtNanos = seconded ? nowNanos : secondedAtNanos;
+      return seconded || hasLasted();
+    }
+
+    /** Whether the run of complaints has lasted, and has more than one other node's word. */
+    boolean isBeyondDoubt(long nowNanos) {
+      return hasLasted() && (secondedAtNanos - firstNanos > 0 || cause(nowNanos) == Slowness.DISK);
     }
 
     boolean hasLasted() {
@@ -230,16 +239,18 @@ final class SlowNodes {
     if (proven && !known.isBenched() && !isInFailingZone(node)) {
       lapses.add(node.id(), known.firstNanos);
     }
-    if (standsOut(known)
-        && (known.isBenched()
-            || (proven
-                && !isLikeTheRest(node)
-                && hasRoomFor(node)
-                && (known.hasLasted() || !hasColdSuccessor(node))))) {
+    if (known.isBenched() ? standsOut(known) : proven && !isLikeTheRest(node) && mayBench(node)) {
       known.hold.extend(now);
       known.noise = known.accusedAtNanos - known.firstNanos < RECENT_NANOS ? known.noise : 0;
       propose(node, known, known.cause(now));
     }
+  }
+
+  /** One that is in no set costs nothing to bench, and would otherwise go on attracting copies. */
+  private boolean mayBench(NodeInfo node) {
+    Case known = caseOf(node);
+    return (known.hasLasted() && !state.image().isInSync(node))
+        || (standsOut(known) && hasRoomFor(node) && (known.hasLasted() || !hasColdSuccessor(node)));
   }
 
   private boolean isLikeTheRest(NodeInfo node) {
@@ -307,8 +318,12 @@ final class SlowNodes {
     usualWeight = weights.length == 0 ? 0 : weights[(weights.length - 1) / 2];
   }
 
+  /** The limit guards against mistakes, so it must not shield a node that is plainly slow. */
   private boolean hasRoomFor(NodeInfo candidate) {
-    return Hold.hasRoom(candidate.profile().zone(), zonesOfBenched(), state.image().nodes().size());
+    List<String> benched = zonesOfBenched();
+    int nodes = state.image().nodes().size();
+    return Hold.hasRoom(candidate.profile().zone(), benched, nodes)
+        || (caseOf(candidate).isBeyondDoubt(loop.nowNanos()) && benched.size() < nodes / 2);
   }
 
   private List<String> zonesOfBenched() {
