@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import keystone.blob.BlobStore;
 import keystone.blob.ForwardingBlobStore;
 import keystone.blob.Priority;
@@ -15,7 +16,10 @@ import keystone.node.upkeep.ErasurePoll;
 import keystone.runtime.Fiber;
 import keystone.store.manifest.BucketLayout;
 import keystone.wire.directory.AdminCommand;
+import keystone.wire.directory.SessionCommand;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Erasure deletes the objects that nothing will ever name, and only those (C6, F4). */
 final class OrphanTest {
@@ -43,8 +47,7 @@ final class OrphanTest {
   void whatTheFormerHolderOfTheBucketWroteLaterGoes() {
     put(layout.jobPrefix(0, 99, 1, 7) + "0.seg");
     put(layout.uploadPrefix(1_000, 1, 7) + "0.seg");
-    new Markers(cluster.blobs, layout.clusterId()).write(cluster.image().claim().takenOver(1, 9));
-    cluster.admin(new AdminCommand.TakeBucket(1, 9));
+    takeBucket();
     String successors =
         put(new BucketLayout(layout.clusterId(), 1).jobPrefix(0, 99, 1, 7) + "0.seg");
 
@@ -55,6 +58,90 @@ final class OrphanTest {
 
   @Test
   void anObjectThatAnUnansweredUploadBringsBackIsDeletedAgain() {
+    List<WriteGuard> guards = restartWithGuards();
+    String name = put(layout.jobPrefix(0, 1, 1, 7) + "0.seg");
+    guards.forEach(guard -> guard.unanswered(name));
+    assertThat(erase().mayReturn()).isEqualTo(1);
+    assertThat(cluster.objects()).isEmpty();
+
+    // No sweep is still under way by then.
+    cluster.runFor(10_000);
+    put(name);
+    cluster.runFor(3_000);
+
+    assertThat(cluster.objects()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soItIsAfterItsNodeHasRestartedOrLostTheLead(boolean restarted) {
+    List<WriteGuard> guards = restartWithGuards();
+    cluster.settle();
+    String name = put(layout.jobPrefix(0, 1, 1, 7) + "0.seg");
+    SimCluster.Machine uploader = cluster.primaryOf(0);
+    guards.get(cluster.machines.indexOf(uploader)).unanswered(name);
+    cluster.runFor(1_000);
+    if (restarted) {
+      cluster.machines.forEach(SimCluster.Machine::restart);
+    } else {
+      cluster.addMachine();
+      cluster.runFor(1_000);
+      cluster.admin(new AdminCommand.Drain(uploader.name, true));
+      cluster.simulation.runUntil(() -> !cluster.primaryOf(0).equals(uploader), SimCluster.PATIENCE);
+    }
+    cluster.settle();
+    assertThat(erase().youngTerms()).isPositive();
+    assertThat(cluster.objects()).isEmpty();
+
+    cluster.runFor(10_000);
+    put(name);
+    cluster.runFor(10_000);
+
+    assertThat(cluster.objects()).isEmpty();
+  }
+
+  @Test
+  void ifItsNodeRestartsAfterTheErasureItGoesOnceNoneCanArriveAnyMore() {
+    erase();
+    cluster.machines.forEach(SimCluster.Machine::restart);
+    cluster.runFor(50_000);
+    put(layout.jobPrefix(0, 1, 1, 7) + "0.seg");
+    cluster.runFor(20_000);
+
+    assertThat(cluster.objects()).isEmpty();
+    cluster.runFor(60_000);
+    assertThat(erase().youngTerms()).isZero();
+  }
+
+  @Test
+  void aFormerHoldersImportGoesThoughItsSessionsNumberIsLiveHere() {
+    put(layout.uploadPrefix(client.await(client.version()).session(), 1, 7) + "0.seg");
+    takeBucket();
+
+    erase();
+
+    assertThat(cluster.objects()).isEmpty();
+  }
+
+  @Test
+  void anImportThatBeganBeforeTheHandOverKeepsItsUploadsUntilItEnds() {
+    TestClient importer = cluster.newClient();
+    importer.submit(new SessionCommand.CloseFence(new int[0], new int[0]));
+    String name = put(layout.uploadPrefix(importer.await(importer.version()).session(), 1, 7) + "0.seg");
+    takeBucket();
+
+    CompletableFuture<ErasurePoll> erasure = startErasure();
+    cluster.runFor(20_000);
+    assertThat(cluster.objects()).containsExactly(name);
+    assertThat(erasure).isNotDone();
+
+    importer.close();
+    client.await(erasure);
+    assertThat(cluster.objects()).isEmpty();
+  }
+
+  /** Returns, by machine, what its store would tell of an upload that got no answer. */
+  private List<WriteGuard> restartWithGuards() {
     List<WriteGuard> guards = new ArrayList<>();
     for (SimCluster.Machine machine : cluster.machines) {
       machine.blobLayers =
@@ -72,17 +159,12 @@ final class OrphanTest {
               };
       machine.restart();
     }
-    String name = put(layout.jobPrefix(0, 1, 1, 7) + "0.seg");
-    List.copyOf(guards).forEach(guard -> guard.unanswered(name));
-    assertThat(erase()).isEqualTo(1);
-    assertThat(cluster.objects()).isEmpty();
+    return List.copyOf(guards);
+  }
 
-    // No sweep is still under way by then.
-    cluster.runFor(10_000);
-    put(name);
-    cluster.runFor(3_000);
-
-    assertThat(cluster.objects()).isEmpty();
+  private void takeBucket() {
+    new Markers(cluster.blobs, layout.clusterId()).write(cluster.image().claim().takenOver(1, 9));
+    cluster.admin(new AdminCommand.TakeBucket(1, 9));
   }
 
   private String put(String name) {
@@ -90,16 +172,19 @@ final class OrphanTest {
     return name;
   }
 
-  private int erase() {
+  private ErasurePoll erase() {
+    return client.await(startErasure());
+  }
+
+  private CompletableFuture<ErasurePoll> startErasure() {
     ErasurePoll poll =
         new ErasurePoll(
             client.process, cluster::image, client.await(client.version()).version(), Set.of());
-    return client.await(
-        Fiber.submit(
+    return Fiber.submit(
             client.process,
             () -> {
               poll.run(_ -> {});
-              return poll.mayReturn();
-            }));
+              return poll;
+            });
   }
 }

@@ -24,6 +24,8 @@ import keystone.wire.Address;
 import keystone.wire.Message;
 import keystone.wire.Peer;
 import keystone.wire.directory.ClusterImage;
+import keystone.wire.directory.CommandResult;
+import keystone.wire.directory.SessionCommand;
 import keystone.wire.storage.Outcome;
 import keystone.wire.storage.OutcomeReply;
 import keystone.wire.storage.Prepare;
@@ -73,6 +75,12 @@ final class TestClient {
   /** Has its session expire at once. */
   void close() {
     session.close();
+  }
+
+  CommandResult submit(SessionCommand command) {
+    CompletableFuture<CommandResult> result = new CompletableFuture<>();
+    session.submit(command, result::complete);
+    return await(result).orThrow();
   }
 
   void pin(List<Long> versions) {

@@ -57,21 +57,28 @@ final class EraseCommand implements Callable<Integer> {
     reportedNanos = startNanos;
     try (ClusterSession session = new ClusterSession(target.directory())) {
       long version = session.call(cluster -> cluster.readPinned(pinned -> pinned.version()));
-      int mayReturn =
+      ErasurePoll done =
           session.call(cluster -> {
             // An entry after the version, which an idle cluster needs to pass it.
             cluster.leaseIds(0);
             skipped.forEach(name -> requireDown(name, cluster.image().nodeNamed(name)));
             ErasurePoll poll = new ErasurePoll(session.network(), cluster::image, version, skipped);
             poll.run(this::waiting);
-            return poll.mayReturn();
+            return poll;
           });
-      if (mayReturn > 0) {
+      if (done.mayReturn() > 0) {
         spec.commandLine()
             .getOut()
             .printf(
                 "%d uploads of objects that are now deleted were never answered, and may still arrive. The nodes go on deleting them for 15 minutes.%n",
-                mayReturn);
+                done.mayReturn());
+      }
+      if (done.youngTerms() > 0) {
+        spec.commandLine()
+            .getOut()
+            .printf(
+                "%d partitions got a new primary in the last 15 minutes. If an earlier one left an upload unanswered, it may still arrive. The nodes go on looking for those until then.%n",
+                done.youngTerms());
       }
       spec.commandLine()
           .getOut()

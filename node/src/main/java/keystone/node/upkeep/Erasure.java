@@ -110,7 +110,7 @@ public final class Erasure {
 
   public ErasureReport answer(ErasureReport.Request request) {
     if (agent.incarnation() == 0 || request.process() != node.replicas().process()) {
-      return new ErasureReport(request.version(), -1, "is starting", false, new int[0], 0);
+      return new ErasureReport(request.version(), -1, "is starting", false, new int[0], 0, 0);
     }
     List<Expiry> cutoffs = laterOf(progress.cutoffs, request.cutoffs());
     if (request.version() > progress.version
@@ -135,7 +135,8 @@ public final class Erasure {
         obstacle,
         asked.scrubbed,
         asked.swept.stream().toArray(),
-        garbage.mayReturn());
+        garbage.mayReturn(),
+        jobs.sweeps().watchedCount());
   }
 
   /** A poll that has taken over a later one's version still sends its own cutoffs. */
@@ -220,6 +221,7 @@ public final class Erasure {
             asked.swept.set(partition, done);
           });
       jobs.sweeps().now(primary, own::complete);
+      jobs.sweeps().watch(primary);
       imports.request(primary, imported::complete);
     }
   }

@@ -89,6 +89,11 @@ public final class ErasurePoll {
     return reports.values().stream().mapToInt(ErasureReport::mayReturn).sum();
   }
 
+  /** In how many partitions an earlier primary may have left such an upload, unknown to all. */
+  public int youngTerms() {
+    return reports.values().stream().mapToInt(ErasureReport::youngTerms).sum();
+  }
+
   private Optional<String> remaining(ClusterImage image, List<NodeInfo> nodes) {
     for (NodeInfo node : nodes) {
       ErasureReport report = reports.get(node.id());

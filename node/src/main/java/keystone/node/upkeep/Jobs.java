@@ -210,6 +210,9 @@ public final class Jobs {
     Term known = terms[partition];
     if (primary == null || known == null || !known.primary.equals(primary)) {
       terms[partition] = primary == null ? null : new Term(primary, now);
+      if (primary != null) {
+        sweeps.termBegan(primary);
+      }
     }
     return terms[partition];
   }

@@ -12,7 +12,7 @@ import java.util.Map;
  */
 final class LateUploads {
   /** With the usual grace this is 15 minutes, after which S3 refuses a request's signature. */
-  private static final int ROUNDS = 30;
+  static final int ROUNDS = 30;
 
   /** An outage leaves many. The sweeps of the next round of erasure find any that are forgotten. */
   private static final int MAX_NAMES = 1024;

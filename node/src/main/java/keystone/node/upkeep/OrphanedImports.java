@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import keystone.directory.client.NodeAgent;
+import keystone.model.catalog.Catalog;
 import keystone.node.primary.Primary;
 import keystone.store.manifest.BucketLayout;
 import keystone.wire.directory.SessionCensus;
@@ -66,6 +67,9 @@ final class OrphanedImports {
     listing = true;
     BucketLayout layout = new BucketLayout(agent.image().clusterId(), known.tenure());
     Set<Long> unretired = Set.copyOf(known.unretired());
+    // An import reads the tenure once it has its fence, and uploads only while it keeps that.
+    Set<Long> fencing =
+        agent.image().catalog().fences().stream().map(Catalog.Fence::session).collect(Collectors.toSet());
     garbage.list(
         requests.stream()
             .flatMap(request -> layout.importRoots(request.primary.partition()).stream())
@@ -75,13 +79,13 @@ final class OrphanedImports {
           listing = false;
           Map<Long, List<String>> byPartition =
               found.stream()
-                  .filter(name -> !unretired.contains(BucketLayout.sessionOf(name)))
+                  .filter(name -> isOfEarlierTenure(name, known) || !unretired.contains(BucketLayout.sessionOf(name)))
                   .filter(name -> isFromThePast(name, known))
                   .collect(Collectors.groupingBy(BucketLayout::leadingNumber));
           requests.forEach(request ->
               delete(
                   request,
-                  byPartition.getOrDefault((long) request.primary.partition(), List.of())));
+                  byPartition.getOrDefault((long) request.primary.partition(), List.of()), fencing));
         },
         () -> {
           listing = false;
@@ -96,18 +100,25 @@ final class OrphanedImports {
     return session >= 0
         && madeIn >= 0
         && madeIn <= census.tenure()
-        && (session <= census.lastId() || madeIn < census.tenure());
+        && (session <= census.lastId() || isOfEarlierTenure(name, census));
   }
 
-  private void delete(Request request, List<String> candidates) {
+  /** The former holder's sessions had the same numbers as those here. */
+  private static boolean isOfEarlierTenure(String name, SessionCensus census) {
+    return BucketLayout.tenureOf(name) < census.tenure();
+  }
+
+  /** What may belong to an import that began before a hand-over is left for another try. */
+  private void delete(Request request, List<String> candidates, Set<Long> fencing) {
     Primary primary = request.primary;
     if (!primary.isInOffice() || !primary.isEstablished() || primary.copy().hasUnsettledImport()) {
       request.ended.accept(false);
       return;
     }
     Set<String> needed = Garbage.namedBy(primary.copy());
-    garbage.add(
-        candidates.stream().filter(name -> !needed.contains(name)).toList(),
-        () -> request.ended.accept(true));
+    List<String> unnamed = candidates.stream().filter(name -> !needed.contains(name)).toList();
+    List<String> doomed =
+        unnamed.stream().filter(name -> !fencing.contains(BucketLayout.sessionOf(name))).toList();
+    garbage.add(doomed, () -> request.ended.accept(doomed.size() == unnamed.size()));
   }
 }

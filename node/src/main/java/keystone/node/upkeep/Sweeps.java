@@ -1,7 +1,9 @@
 package keystone.node.upkeep;
 
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -21,11 +23,22 @@ final class Sweeps {
   private final Garbage garbage;
   private final RunningJobs jobs;
   private final ArrayDeque<Due> unhurried = new ArrayDeque<>();
+  private final Map<Primary, YoungTerm> youngTerms = new LinkedHashMap<>();
 
   private int tenure;
   private long firstJobOfTenure;
 
   private record Due(Primary primary, long atNanos) {}
+
+  /** An upload of an earlier primary, of which this one cannot know, may arrive until it ends. */
+  private static final class YoungTerm {
+    final long endNanos;
+    boolean watched;
+
+    YoungTerm(long endNanos) {
+      this.endNanos = endNanos;
+    }
+  }
 
   Sweeps(NodeParts node, NodeAgent agent, Garbage garbage, RunningJobs jobs) {
     this.node = node;
@@ -50,12 +63,51 @@ final class Sweeps {
         new Due(primary, node.loop().nowNanos() + node.settings().deletionGrace().toNanos()));
   }
 
+  /** Has the partition swept once no upload of an earlier primary can arrive any more. */
+  void termBegan(Primary primary) {
+    if (primary.term() > 1) {
+      long nanos = LateUploads.ROUNDS * node.settings().deletionGrace().toNanos();
+      youngTerms.put(primary, new YoungTerm(node.loop().nowNanos() + nanos));
+    }
+  }
+
+  /** Has it swept again and again until then, for an erasure that cannot wait so long. */
+  void watch(Primary primary) {
+    YoungTerm term = youngTerms.get(primary);
+    if (term != null && !term.watched) {
+      term.watched = true;
+      later(primary);
+    }
+  }
+
+  int watchedCount() {
+    return (int) youngTerms.values().stream().filter(term -> term.watched).count();
+  }
+
   void tick() {
+    youngTerms
+        .entrySet()
+        .removeIf(entry -> {
+          boolean over = node.loop().nowNanos() - entry.getValue().endNanos > 0;
+          if (over && !entry.getValue().watched) {
+            later(entry.getKey());
+          }
+          return over || !entry.getKey().isInOffice();
+        });
     while (!unhurried.isEmpty() && !unhurried.peek().primary.isInOffice()) {
       unhurried.remove();
     }
     if (!unhurried.isEmpty() && node.loop().nowNanos() - unhurried.peek().atNanos > 0) {
-      now(unhurried.remove().primary, _ -> {});
+      Primary primary = unhurried.remove().primary;
+      YoungTerm term = youngTerms.get(primary);
+      boolean again = term != null && term.watched;
+      now(
+          primary,
+          done -> {
+            if (again || !done) {
+              later(primary);
+            }
+          });
     }
   }
 

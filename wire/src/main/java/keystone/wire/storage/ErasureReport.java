@@ -15,9 +15,11 @@ import keystone.wire.Message;
  * @param scrubbed whether its log and disk cache hold nothing from before that
  * @param swept the partitions whose folders it has swept since, whether or not it still leads them
  * @param mayReturn how many objects that it has deleted had an upload that was never answered
+ * @param youngTerms how many of its swept partitions had another primary so lately that such an
+ *     upload of that one may still arrive
  */
 public record ErasureReport(
-    long version, int node, String obstacle, boolean scrubbed, int[] swept, int mayReturn)
+    long version, int node, String obstacle, boolean scrubbed, int[] swept, int mayReturn, int youngTerms)
     implements Message {
   /**
    * Asks a node, at its core address, to hurry and to report. It is repeated until all is done.
@@ -61,6 +63,7 @@ public record ErasureReport(
         in.readString(),
         in.readBoolean(),
         in.readIntArray(),
+        in.readVarInt(),
         in.readVarInt());
   }
 
@@ -77,5 +80,6 @@ public record ErasureReport(
     out.writeBoolean(scrubbed);
     out.writeIntArray(swept);
     out.writeVarInt(mayReturn);
+    out.writeVarInt(youngTerms);
   }
 }
