@@ -86,7 +86,8 @@ final class Joins {
 
   /**
    * The node to bring in next, or -1. A benched one comes last, and gives way to any other: it
-   * cannot be added, so it would keep them waiting for as long as it is slow.
+   * cannot be added, so it would keep them waiting for as long as it is slow. A silent one is only
+   * probed, or its joins would use up the bounds again and again.
    */
   private int joiner(Primary primary) {
     Join join = primary.join();
@@ -117,6 +118,7 @@ final class Joins {
       if (target != placement.primary().node()
           && target != except
           && image.node(target).alive()
+          && !node.peers().ofNode(target).isSilent()
           && (held == null || !image.isAlive(held))
           && image.node(target).isBenched() == benched) {
         // At random, so that one node that cannot be reached does not keep the others out.

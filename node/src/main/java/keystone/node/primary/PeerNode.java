@@ -27,6 +27,9 @@ final class PeerNode {
   /** A process that leaves its first batches unanswered for this many polls is timed even so. */
   private static final int FIRST_ANSWER_POLLS = 20;
 
+  /** Less than a join waits for an answer, so that one which has failed so is not begun again. */
+  private static final int SILENT_POLLS = 20;
+
   private final Loop loop;
   private final Network.Link link;
   private final PeerHealth health;
@@ -45,6 +48,7 @@ final class PeerNode {
   private long logEnd;
   private boolean inTouch;
   private int pollsSinceFirstBatch = -1;
+  private int unansweredPolls;
   private boolean probeWanted;
   private boolean timedSincePoll;
   private int flushAboveBytes = AppendReply.NO_PRESSURE;
@@ -91,6 +95,7 @@ final class PeerNode {
   void presumeDead() {
     inTouch = false;
     pollsSinceFirstBatch = -1;
+    unansweredPolls = 0;
     health.broke();
   }
 
@@ -105,6 +110,11 @@ final class PeerNode {
   /** Has the next batch ask the node to flush, and so draws a fresh answer about its room. */
   void wantRoom() {
     roomWanted = true;
+  }
+
+  /** Whether it has long owed an answer, and given none. */
+  boolean isSilent() {
+    return unansweredPolls > SILENT_POLLS;
   }
 
   boolean isCongested() {
@@ -155,6 +165,9 @@ final class PeerNode {
 
   /** Asks for an answer if one is owed or wanted, or if the last may be keeping writes out. */
   void poll() {
+    boolean asked = inTouch ? health.owesAnswer() : pollsSinceFirstBatch >= 0;
+    unansweredPolls += asked && !isSilent() ? 1 : 0;
+    probeWanted |= isSilent();
     if (!inTouch && pollsSinceFirstBatch >= 0) {
       inTouch = ++pollsSinceFirstBatch > FIRST_ANSWER_POLLS;
       probeWanted = true;
@@ -172,6 +185,7 @@ final class PeerNode {
 
   void heard(AppendReply reply) {
     inTouch = true;
+    unansweredPolls = 0;
     long nowNanos = loop.nowNanos();
     health.answered(reply.number(), nowNanos);
     credit.taken(reply.number(), nowNanos);
