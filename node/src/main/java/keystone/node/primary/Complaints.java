@@ -46,6 +46,12 @@ final class Complaints {
     if (self.isBenched() && lateNanos > MARGIN_NANOS) {
       node.agent().complain(self, Slowness.STALLS);
     }
+    // If most peers cannot be reached, none is late beside the others.
+    for (NodeInfo peer : node.image().nodes()) {
+      if (node.peers().ofNode(peer.id()).isSilent() && !node.image().isInSync(peer)) {
+        complain(peer.id(), Slowness.LATE);
+      }
+    }
   }
 
   private void review() {
