@@ -374,7 +374,9 @@ public final class StorageNode {
     /** The log remembers the earlier processes that an in-sync set still names (P7). */
     private boolean beginRun(ClusterImage image) {
       Optional<String> foreign =
-          parts.wal().runs().isEmpty() ? InheritedLog.objection(parts.replicas(), image) : Optional.empty();
+          parts.wal().runs().isEmpty()
+              ? InheritedLog.objection(parts.replicas(), image)
+              : Optional.empty();
       if (foreign.isPresent()) {
         failed(foreign.get());
         return false;

@@ -151,6 +151,7 @@ final class EarlierReleaseFolderTest {
   }
 
   private boolean isDown() {
-    return cluster.image().placements().stream().allMatch(at -> cluster.image().liveCopies(at) == 0);
+    return cluster.image().placements().stream()
+        .allMatch(at -> cluster.image().liveCopies(at) == 0);
   }
 }

@@ -49,6 +49,9 @@ final class FullBenchTest {
   }
 
   private static List<String> benched(SimCluster cluster) {
-    return cluster.image().nodes().stream().filter(NodeInfo::isBenched).map(NodeInfo::name).toList();
+    return cluster.image().nodes().stream()
+        .filter(NodeInfo::isBenched)
+        .map(NodeInfo::name)
+        .toList();
   }
 }

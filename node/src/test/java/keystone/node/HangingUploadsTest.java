@@ -87,7 +87,8 @@ final class HangingUploadsTest {
                 }
 
                 @Override
-                public CompletableFuture<Void> put(String name, ByteBuffer content, Priority priority) {
+                public CompletableFuture<Void> put(
+                    String name, ByteBuffer content, Priority priority) {
                   boolean spared = fault == Fault.SLOW_JOBS && Markers.isMarkerOrVote(name);
                   return afflicted.contains(machine) && !spared
                       ? answer(fault)
@@ -107,9 +108,11 @@ final class HangingUploadsTest {
     return switch (fault) {
       case HANGS, SLOW_JOBS -> new CompletableFuture<>();
       case THROTTLED ->
-          CompletableFuture.failedFuture(new BlobException(BlobException.Kind.THROTTLED, "slow down"));
+          CompletableFuture.failedFuture(
+              new BlobException(BlobException.Kind.THROTTLED, "slow down"));
       case DENIED ->
-          CompletableFuture.failedFuture(new BlobException(BlobException.Kind.REJECTED, "read only"));
+          CompletableFuture.failedFuture(
+              new BlobException(BlobException.Kind.REJECTED, "read only"));
     };
   }
 }

@@ -16,7 +16,8 @@ import org.junit.jupiter.api.Test;
 final class JoinBudgetTest {
   private static final int PARTITIONS = 24;
 
-  private final SimCluster cluster = new SimCluster(1, 4, PARTITIONS, NodeSettings.withMemory(32L << 30));
+  private final SimCluster cluster =
+      new SimCluster(1, 4, PARTITIONS, NodeSettings.withMemory(32L << 30));
 
   @Test
   void aLongLogThatCannotBeSentHoldsUpNoOtherJoin() {
@@ -24,7 +25,8 @@ final class JoinBudgetTest {
     SimCluster.Machine deaf = cluster.backupOf(0, 0);
     Placement other =
         cluster.image().placements().stream()
-            .filter(at -> at.primary().equals(stuck.primary()) && !at.involves(stuck.inSync().get(1).node()))
+            .filter(at ->
+                at.primary().equals(stuck.primary()) && !at.involves(stuck.inSync().get(1).node()))
             .findFirst()
             .orElseThrow();
     fillLog(0);
@@ -41,7 +43,8 @@ final class JoinBudgetTest {
         .forEach(copy -> cluster.machineOf(copy).restart());
     cluster.runFor(5_000);
 
-    assertThat(cluster.image().liveCopies(cluster.image().placement(other.partition()))).isEqualTo(3);
+    assertThat(cluster.image().liveCopies(cluster.image().placement(other.partition())))
+        .isEqualTo(3);
   }
 
   private void fillLog(int partition) {
@@ -52,6 +55,7 @@ final class JoinBudgetTest {
         .filter(vertex -> vertex.partition(PARTITIONS) == partition)
         .limit(17)
         .map(vertex -> List.<Change>of(new Change.PutVertex(vertex, row)))
-        .forEach(changes -> assertThat(client.await(client.write(Map.of(partition, changes)))).isPositive());
+        .forEach(changes ->
+            assertThat(client.await(client.write(Map.of(partition, changes)))).isPositive());
   }
 }

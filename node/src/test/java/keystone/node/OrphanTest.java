@@ -87,7 +87,8 @@ final class OrphanTest {
       cluster.addMachine();
       cluster.runFor(1_000);
       cluster.admin(new AdminCommand.Drain(uploader.name, true));
-      cluster.simulation.runUntil(() -> !cluster.primaryOf(0).equals(uploader), SimCluster.PATIENCE);
+      cluster.simulation.runUntil(
+          () -> !cluster.primaryOf(0).equals(uploader), SimCluster.PATIENCE);
     }
     cluster.settle();
     assertThat(erase().youngTerms()).isPositive();
@@ -127,7 +128,8 @@ final class OrphanTest {
   void anImportThatBeganBeforeTheHandOverKeepsItsUploadsUntilItEnds() {
     TestClient importer = cluster.newClient();
     importer.submit(new SessionCommand.CloseFence(new int[0], new int[0]));
-    String name = put(layout.uploadPrefix(importer.await(importer.version()).session(), 1, 7) + "0.seg");
+    String name =
+        put(layout.uploadPrefix(importer.await(importer.version()).session(), 1, 7) + "0.seg");
     takeBucket();
 
     CompletableFuture<ErasurePoll> erasure = startErasure();
@@ -181,10 +183,10 @@ final class OrphanTest {
         new ErasurePoll(
             client.process, cluster::image, client.await(client.version()).version(), Set.of());
     return Fiber.submit(
-            client.process,
-            () -> {
-              poll.run(_ -> {});
-              return poll;
-            });
+        client.process,
+        () -> {
+          poll.run(_ -> {});
+          return poll;
+        });
   }
 }

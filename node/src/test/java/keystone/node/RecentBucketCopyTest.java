@@ -71,7 +71,9 @@ final class RecentBucketCopyTest {
     cluster.machines.forEach(SimCluster.Machine::losePower);
     replace(copy);
     cluster.runFor(1_000);
-    cluster.machines.stream().filter(at -> !holders.contains(at)).forEach(SimCluster.Machine::restart);
+    cluster.machines.stream()
+        .filter(at -> !holders.contains(at))
+        .forEach(SimCluster.Machine::restart);
     fillLog(other);
     cluster.runFor(headStartMillis);
     holders.forEach(SimCluster.Machine::restart);

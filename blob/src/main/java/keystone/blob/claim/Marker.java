@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The bucket's half of a cluster's claim (B1): the object {@code <cluster>/claim-<position>} on
- * each endpoint. Unlike data, it is overwritten. It holds a {@link Checked} frame,
- * and then zeros up to 4 KiB, so that one ranged read fetches it.
+ * each endpoint. Unlike data, it is overwritten. It holds a {@link Checked} frame, and then zeros
+ * up to 4 KiB, so that one ranged read fetches it.
  *
  * <pre>
  * byte format, string bucket name, varint number of endpoints, {@link BucketClaim}

@@ -368,7 +368,8 @@ public final class NodeAgent {
   private void refused(Peer by, Refusal refusal) {
     link.doubtLeader();
     if (refusers.isEmpty()) {
-      LOG.warn("A directory of another cluster than this node's folder answers at an address in --directory");
+      LOG.warn(
+          "A directory of another cluster than this node's folder answers at an address in --directory");
     }
     refusers.add(by);
     if (image.clusterId() == 0 && refusers.size() >= addressCount) {

@@ -216,7 +216,12 @@ final class NodeService {
     }
     peers.clear(doubted.id());
     peers.stream()
-        .forEach(node -> follower(node).send(deltas, loop.nowNanos(), delta -> update(delta, List.of(doubted.id()), List.of())));
+        .forEach(node ->
+            follower(node)
+                .send(
+                    deltas,
+                    loop.nowNanos(),
+                    delta -> update(delta, List.of(doubted.id()), List.of())));
   }
 
   private static void addInvolved(Placement placement, BitSet nodes) {
@@ -243,7 +248,14 @@ final class NodeService {
 
   private NodeUpdate update(byte[] delta, List<Integer> doubted, List<Verdict> verdicts) {
     return new NodeUpdate(
-        state.mark(), ticks.oldestSnapshot(), leader, ticks.pins(), newestReports.newest(), doubted, delta, verdicts);
+        state.mark(),
+        ticks.oldestSnapshot(),
+        leader,
+        ticks.pins(),
+        newestReports.newest(),
+        doubted,
+        delta,
+        verdicts);
   }
 
   void disconnected(Peer peer) {

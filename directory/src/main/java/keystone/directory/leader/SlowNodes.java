@@ -163,7 +163,12 @@ final class SlowNodes {
   /** The median node's noise, as of the last check. */
   private double usualWeight;
 
-  SlowNodes(Loop loop, DirectoryState state, Rounds rounds, Predicate<NodeInfo> isWarming, Consumer<NodeInfo> askOthers) {
+  SlowNodes(
+      Loop loop,
+      DirectoryState state,
+      Rounds rounds,
+      Predicate<NodeInfo> isWarming,
+      Consumer<NodeInfo> askOthers) {
     this.askOthers = askOthers;
     this.isWarming = isWarming;
     this.loop = loop;

@@ -125,7 +125,9 @@ final class TickService {
     }
     for (Session session : state.sessions().current()) {
       KnownProxy proxy = session.isLive() ? session.asProxy() : null;
-      if (proxy != null && !proxy.address().equals(opening.boltAddress()) && !watch(session).heard) {
+      if (proxy != null
+          && !proxy.address().equals(opening.boltAddress())
+          && !watch(session).heard) {
         return true;
       }
     }

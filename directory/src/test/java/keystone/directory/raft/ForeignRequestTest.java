@@ -25,7 +25,9 @@ import keystone.wire.netty.NettyNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A member of another cluster sends Raft's requests to an address that this one has taken (W15). */
+/**
+ * A member of another cluster sends Raft's requests to an address that this one has taken (W15).
+ */
 final class ForeignRequestTest {
   @TempDir Path root;
 
@@ -36,20 +38,24 @@ final class ForeignRequestTest {
       address = Address.loopback(socket.getLocalPort());
     }
     DirectorySettings settings =
-        new DirectorySettings(root.resolve("member"), address, List.of(address), new ClusterShape(8, 3));
+        new DirectorySettings(
+            root.resolve("member"), address, List.of(address), new ClusterShape(8, 3));
     try (DirectoryServer _ = DirectoryServer.start(settings);
         NettyLoop loop = new NettyLoop("clients")) {
       NettyNetwork network = new NettyNetwork(loop);
       Registered node = new Registered(new CompletableFuture<>());
       NodeProfile profile = new NodeProfile("node", "", address, address);
       FileDisk disk = new FileDisk(root.resolve("node"));
-      loop.execute(() -> new NodeAgent(loop, network, disk, loop, List.of(address), profile, node).start());
+      loop.execute(
+          () -> new NodeAgent(loop, network, disk, loop, List.of(address), profile, node).start());
       long own = node.clusterId.get(60, SECONDS);
 
       CompletableFuture<Long> firstAnswered = new CompletableFuture<>();
       loop.execute(() -> {
         Peer member =
-            network.connect(address, (_, tag, body) -> firstAnswered.complete(RaftCall.read(tag, body).number()));
+            network.connect(
+                address,
+                (_, tag, body) -> firstAnswered.complete(RaftCall.read(tag, body).number()));
         member.send(append(1).from(own + 1));
         member.send(append(2).from(own));
       });

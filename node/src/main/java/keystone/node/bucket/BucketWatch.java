@@ -123,7 +123,8 @@ public final class BucketWatch {
   }
 
   private boolean isUnusable(long nowNanos) {
-    return steward != null && Math.max(nowNanos - provenAtNanos, uploads.failingNanos()) > UNUSABLE_AFTER_NANOS;
+    return steward != null
+        && Math.max(nowNanos - provenAtNanos, uploads.failingNanos()) > UNUSABLE_AFTER_NANOS;
   }
 
   /** For {@link Heartbeat#newest}. */
@@ -131,7 +132,9 @@ public final class BucketWatch {
     return newestObjects;
   }
 
-  /** What operators are told: a fault, or an outage of any endpoint or of uploads that has lasted. */
+  /**
+   * What operators are told: a fault, or an outage of any endpoint or of uploads that has lasted.
+   */
   public Optional<String> trouble() {
     boolean outage = steward != null && loop.nowNanos() - allAnsweredAtNanos > leaseNanos;
     String reason =
@@ -141,7 +144,10 @@ public final class BucketWatch {
     return fault()
         .or(() ->
             outage ? Optional.of("the blob store does not answer" + reason) : Optional.empty())
-        .or(() -> uploads.failingNanos() > REPORT_UPLOADS_AFTER_NANOS ? Optional.of("the blob store refuses its uploads, or does not answer them") : Optional.empty());
+        .or(() ->
+            uploads.failingNanos() > REPORT_UPLOADS_AFTER_NANOS
+                ? Optional.of("the blob store refuses its uploads, or does not answer them")
+                : Optional.empty());
   }
 
   /** What an operator must put right. An outage of the store is not such a thing. */
@@ -216,10 +222,12 @@ public final class BucketWatch {
   }
 
   /** Follows a job, and succeeds once its objects are known to be in the cluster's bucket (B7). */
-  public CompletableFuture<ManifestEdit> confirmJob(int partition, CompletableFuture<ManifestEdit> job) {
+  public CompletableFuture<ManifestEdit> confirmJob(
+      int partition, CompletableFuture<ManifestEdit> job) {
     uploads.jobStarted();
     return job.whenCompleteAsync(
-            (edit, failure) -> uploads.jobEnded(failure == null && !edit.objectNames().isEmpty()), loop)
+            (edit, failure) -> uploads.jobEnded(failure == null && !edit.objectNames().isEmpty()),
+            loop)
         .thenCompose(edit -> confirmUploads(partition, edit.objectNames()).thenApply(_ -> edit));
   }
 

@@ -26,7 +26,8 @@ import keystone.wire.directory.NewObject;
 /**
  * A copy of the bucket that was made within the last two renewals has a good marker, and nobody
  * renews it while the nodes are stopped. It shows only by lacking the newest objects, which this
- * looks for on one endpoint: those of this node, and those of the whole cluster (B2). Call it on the node's loop only.
+ * looks for on one endpoint: those of this node, and those of the whole cluster (B2). Call it on
+ * the node's loop only.
  */
 final class NewestObjects {
   /** A copy that lacks an object which was known so many renewals ago shows by its marker. */
@@ -104,7 +105,9 @@ final class NewestObjects {
     return CompletableFuture.allOf(
             Stream.concat(
                     own.stream().map(this::probe),
-                    ofOthers().filter(name -> !own.contains(name)).map(name -> probe(name, lacking)))
+                    ofOthers()
+                        .filter(name -> !own.contains(name))
+                        .map(name -> probe(name, lacking)))
                 .toArray(CompletableFuture<?>[]::new))
         .thenApply(_ ->
             Stream.concat(

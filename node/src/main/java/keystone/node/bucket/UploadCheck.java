@@ -60,7 +60,10 @@ final class UploadCheck {
       trial.cancel(false);
       trial = null;
     }
-    if (trial == null && permitted && ageNanos >= TRIAL_GAP_NANOS && failingNanos() > TRIAL_AFTER_NANOS) {
+    if (trial == null
+        && permitted
+        && ageNanos >= TRIAL_GAP_NANOS
+        && failingNanos() > TRIAL_AFTER_NANOS) {
       trialAtNanos = loop.nowNanos();
       trial = trials.get();
       trial.thenRunAsync(this::succeeded, loop);

@@ -125,7 +125,9 @@ public final class Primaries {
 
   /** Times another node at once, unless it owes an answer already. */
   public void probeNow(int node) {
-    if (node < peers.all().size() && image().node(node).alive() && !peers.ofNode(node).health().owesAnswer()) {
+    if (node < peers.all().size()
+        && image().node(node).alive()
+        && !peers.ofNode(node).health().owesAnswer()) {
       peers.ofNode(node).probeNow();
       requestRound();
     }

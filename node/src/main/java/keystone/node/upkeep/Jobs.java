@@ -358,7 +358,8 @@ public final class Jobs {
     long number = running.start();
     long nonce = node.loop().random().nextLong();
     String prefix = sweeps.layout().jobPrefix(primary.partition(), primary.term(), number, nonce);
-    bucket.confirmJob(primary.partition(), job.apply(prefix))
+    bucket
+        .confirmJob(primary.partition(), job.apply(prefix))
         .whenComplete((edit, failure) ->
             node.loop()
                 .execute(() -> {

@@ -69,7 +69,9 @@ final class OrphanedImports {
     Set<Long> unretired = Set.copyOf(known.unretired());
     // An import reads the tenure once it has its fence, and uploads only while it keeps that.
     Set<Long> fencing =
-        agent.image().catalog().fences().stream().map(Catalog.Fence::session).collect(Collectors.toSet());
+        agent.image().catalog().fences().stream()
+            .map(Catalog.Fence::session)
+            .collect(Collectors.toSet());
     garbage.list(
         requests.stream()
             .flatMap(request -> layout.importRoots(request.primary.partition()).stream())
@@ -79,13 +81,16 @@ final class OrphanedImports {
           listing = false;
           Map<Long, List<String>> byPartition =
               found.stream()
-                  .filter(name -> isOfEarlierTenure(name, known) || !unretired.contains(BucketLayout.sessionOf(name)))
+                  .filter(name ->
+                      isOfEarlierTenure(name, known)
+                          || !unretired.contains(BucketLayout.sessionOf(name)))
                   .filter(name -> isFromThePast(name, known))
                   .collect(Collectors.groupingBy(BucketLayout::leadingNumber));
           requests.forEach(request ->
               delete(
                   request,
-                  byPartition.getOrDefault((long) request.primary.partition(), List.of()), fencing));
+                  byPartition.getOrDefault((long) request.primary.partition(), List.of()),
+                  fencing));
         },
         () -> {
           listing = false;

@@ -10,10 +10,15 @@ import keystone.model.io.ByteWriter;
  * @param version that of its segment, as is the time
  * @param missing whether the node has looked for it in vain
  */
-public record NewObject(int endpoint, String name, long version, long writtenMillis, boolean missing) {
+public record NewObject(
+    int endpoint, String name, long version, long writtenMillis, boolean missing) {
   public static NewObject read(ByteReader in) {
     return new NewObject(
-        in.readVarInt(), in.readString(), in.readVarLong(), in.readSignedVarLong(), in.readBoolean());
+        in.readVarInt(),
+        in.readString(),
+        in.readVarLong(),
+        in.readSignedVarLong(),
+        in.readBoolean());
   }
 
   public void write(ByteWriter out) {

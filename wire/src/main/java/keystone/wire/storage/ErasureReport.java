@@ -19,7 +19,13 @@ import keystone.wire.Message;
  *     upload of that one may still arrive
  */
 public record ErasureReport(
-    long version, int node, String obstacle, boolean scrubbed, int[] swept, int mayReturn, int youngTerms)
+    long version,
+    int node,
+    String obstacle,
+    boolean scrubbed,
+    int[] swept,
+    int mayReturn,
+    int youngTerms)
     implements Message {
   /**
    * Asks a node, at its core address, to hurry and to report. It is repeated until all is done.
