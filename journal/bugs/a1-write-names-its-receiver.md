@@ -32,8 +32,8 @@ carried cutoffs, by which the original would have dropped live edges. They now a
 **Cost.** Eight bytes a message. A start of the whole cluster waits up to 750 ms longer, until the old processes are suspected. A node that
 is cut off from the directory alone no longer keeps a two-member partition writable. Not measured.
 
-**Tests.** `ReceiverTest`, `DownPrimaryTest` and `CopiedDirectoryTest`, with the broken variants W15a to W15f. The check in Raft's requests
-has no test of its own.
+**Tests.** `ReceiverTest`, `DownPrimaryTest` and `CopiedDirectoryTest`, with the broken variants W15a to W15f. `ForeignRequestTest` and W15h
+cover Raft's requests.
 
 **On the way.** The cluster's id first went at the start of `RaftCall`. `DirectoryServerTest` then hung, because its `SnapshotGate` reads
 that message's first fields, so the id goes last.

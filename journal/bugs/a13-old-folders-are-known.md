@@ -18,10 +18,24 @@ enough. A frame's checksum now includes its file's salt, so that a frame whose m
 the wrong disks, and the operator then mounts the right ones: nothing would be left to recognise them by. And an old folder, once it runs,
 soon writes past the recorded position. Positions are therefore kept for each process, and nothing is ever reset.
 
-**What is left.** A folder that is older than its log by less than about 0.3 s passes for whole. A last frame of that age whose mark and
-payload are both destroyed goes unnoticed. The third node is missed only if that happens to two nodes at once.
+**The last 0.3 s.** Heartbeats lag, so with that fix alone two folders that were under about 0.3 s old still passed for whole. Now each answer
+to an append says how far the backup's log is durable, the answers to prepares and outcomes pass that on for all replicas, and the tick that
+commits or finishes a transaction carries it. The leader logs the positions in the same entry as the work, or an earlier one. So the
+directory knows of every committed write where each replica's log must reach. No stored format changed.
 
-**Cost.** Up to seven more entries a second in the directory's log under writes, and none when idle. After a power loss that tears two logs,
-their partitions wait for the third node. If all three folders are old, the partition stays down. Not measured.
+The outcome matters as much as the prepare: a folder that has the write as pending asks a directory that has forgotten the decision, and
+aborts it. A retired session's decisions are forgotten without any tick, and a joiner enters a set without one, so a heartbeat that brings
+requests also brings the positions of the primary's peers.
 
-**Tests.** `OldFoldersTest` and `LogFolderTest`, with the broken variants P7c and P7d.
+Waiting for the third node whenever no copy has run throughout would have been simpler. But a power cut that destroys one machine would then
+leave its partitions down until someone starts an empty node under its name, and an empty folder proves nothing about the other two. Waiting
+only if something had committed since the last note comes to the same, under any load.
+
+**What is left.** Nothing that was committed. Two such folders may lack a manifest of the last 0.3 s, whose predecessor's objects are kept
+for 30 s.
+
+**Cost.** About 8 bytes for each replica in an answer, and for each node in a tick of work and in its entry. Up to seven more entries a second
+under writes, and none when idle. After a power loss that tears two logs, their partitions wait for the third node. If all three folders are
+old, the partition stays down. Not measured.
+
+**Tests.** `OldFoldersTest`, `BarelyOldFoldersTest`, `OldSnapshotsTest` and `LogFolderTest`, with the broken variants P7c, P7d and P7g to P7i.

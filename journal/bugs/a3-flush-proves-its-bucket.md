@@ -21,14 +21,30 @@ outdated marker for a paused steward's late write.
   Without one it is an old copy, and nobody mends it.
 - A copy under 20 s old has a good marker, so each reading also looks for the node's newest upload, while that is so young (`EndpointCheck`).
 
-**What is left.** A node none of whose partitions has been flushed since a copy under 20 s old was made cannot tell it from the bucket.
-[A later find](found-restarted-nodes-adopt-a-recent-bucket-copy.md) showed that remembering only its own uploads was not enough. 
+[A later find](found-restarted-nodes-adopt-a-recent-bucket-copy.md) showed that a node must go by its manifests, and not only by its own
+uploads. Even then, a node none of whose partitions had been flushed since the copy was made flushed into it, while the others refused, and
+neither bucket was whole. D4's change of lead even sent it more partitions. So heartbeats now name each node's newest objects, the leader
+passes the newest of them on to all (`NewestReports`), and every reading looks for those too. A process has its first proof only once a member
+of each partition has reported, or it could start and flush before the only nodes that know better.
+
+A delete or an upload that was answered with 503 was retried with no look at the marker, for up to 5 s past the proof. The guard now counts
+every retryable failure.
+
+**What cannot be fixed.** A copy that lacks nothing gives the same answer to every request as the bucket. The cluster then moves there, which
+loses nothing, and the former bucket is refused as the old copy. The first test of this issue demanded that such a copy be refused.
+
+**What is left.** The news of an upload takes up to 0.4 s to reach every node. If the bucket is swapped within that time, with no outage as
+long, and another node flushes at once, each bucket lacks one's objects. Putting both buckets' objects together mends it. Three ways to close
+it were worked through, and none was built. Asking the leader before each proof is exact only if a node checks every upload that is in flight
+in the cluster. Having each flush wait for two renewals of the claim is exact, but takes six writes in a row, one of them to a single hot
+object. A fixed wait before each proof would hold every flush's memory for several times as long.
 
 **Cost.** Each job ends two round trips later, and costs a 1-byte read for each object and a share of a marker's read. A renewal costs one
-more write and a delete. A primary that is cut off from the directory logs no manifest. A node whose newest upload is lost within 30 s stops
-flushing until it is back, or until `take-bucket`. Not measured.
+more write and a delete. A primary that is cut off from the directory logs no manifest. A reading looks for up to three more objects. If one
+of the newest objects is really lost, all nodes stop flushing until it is back, or until `take-bucket`. A node that starts while some
+partition has no running node is not ready, and does not flush. Not measured.
 
-**Tests.** `SwappedBucketTest` and `GuardedEndpointTest`, with the broken variants B3a, B7a and B7b.
+**Tests.** `SwappedBucketTest`, `RecentBucketCopyTest` and `GuardedEndpointTest`, with the broken variants B2c, B2d, B3a, B7a and B7b.
 
 Three tests had to change. `BucketTest` counted the bucket's objects after a late write, and now checks the marker's serial. `StallTest`
 took a deposed primary's late upload from its manifest, which it no longer logs, and now takes it from the bucket. `MoveTest` assumed that no

@@ -22,11 +22,20 @@ demand more than its primary purges, for ever. Withdrawing a common text in each
 for every member's log to be cut, and a proxy could declare it again meanwhile. A flush that absorbs a segment keeps that segment's age,
 since it drops no expired edge, and a trickle of writes would otherwise put the purge off.
 
-**What is left.** A node forgets its unanswered uploads when it restarts, and does not learn that another node has deleted one. Those go with
-the next round. An object of the former holder whose session has the id of one that is live here stays until that ends.
+**Two gaps** were closed later.
+
+- A node forgot its unanswered uploads when it restarted, and never learnt that a new primary had deleted one. Writing them down would not
+  survive a crash in mid-request, or a lost machine. So every term but the first assumes that there are some: it sweeps once after 15 minutes,
+  and every 30 s until then if an erasure has asked. The command says in how many partitions that is so.
+- An import of the bucket's former holder was spared while a session with its number was live here, and the command's own session is a likely
+  one. Only a session with a fence can attach anything, so only that now shields an object of an earlier tenure, and the command waits for it.
+  An import reads the tenure again behind each fence, or one that took its fence just after the sweep's look would lose its uploads.
+
+No node can recall a request, so such an object can still come back for a minute, or for 15 if its partition's primary changes after the
+command.
 
 **Cost.** Version 3 of the segment reference has a time. Partitions with expiring edges are rewritten about every four days, once after an
 import, and once after the upgrade. Traversals that read a nearly constant string lose their shortcut. Each node makes up to 17 more
-listings in a round. Not measured.
+listings in a round, and a term costs two. Not measured.
 
-**Tests.** Three in `TimeLayoutTest`, `OrphanTest`, and `CommonValueTest`, with the broken variants C6 and F4c.
+**Tests.** Three in `TimeLayoutTest`, `OrphanTest`, and `CommonValueTest`, with the broken variants C6, C6a, F4c and X3a.

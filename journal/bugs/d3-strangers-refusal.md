@@ -7,12 +7,13 @@ cluster's directory started there, and within two seconds all nodes had exited.
 
 **Cause.** A node sends every twentieth heartbeat to all addresses, and stopped at the first refusal, whoever gave it.
 
-**Fix.** A refusal stops a node only if no directory has ever sent it an image, after 0.7 s of asking all addresses. Otherwise it logs one
-warning, and does not take the stranger for its leader. An image of another cluster is ignored. A folder that is put into the wrong cluster
-is still refused, since all addresses then refuse it.
+**Fix.** A node stops only if no directory has ever sent it an image, and every address has refused it. Followers refuse too, so a folder that
+is put into the wrong cluster is still refused at once. Otherwise the node logs one warning, and does not take the stranger for its leader. An
+image of another cluster is ignored.
 
-**What is left.** A node that starts while its own directory has no leader and the stranger does still exits, and must be started again.
+The first fix stopped a node at any refusal after 0.7 s without an image. One that started while its own directory was down still exited.
 
-**Cost.** A running node whose directory has been replaced by another cluster's stays up, unready. Nothing else.
+**Cost.** A node with a foreign folder stays up, unready, while one of the members is down. So does a running node whose directory has been
+replaced by another cluster's.
 
 **Tests.** `StrangerTest`. `FailoverTest` still covers the foreign folder.

@@ -17,11 +17,13 @@ its first batch unanswered for 2 s is timed from then on, and so is benched.
 **What failed.** The times first followed the proof's length, which is under a second in tests, and two tests that hold a primary's upload
 back lost their primary. The balancer first distrusted such a node for 30 s, which kept it from leading as soon as it was warm again.
 
-**What is left.** A node that can read the marker while its uploads only time out keeps the lead, and its logs are not bounded.
-Independent testing of the fix (a model) showed the same on real processes with uploads that are refused with 503 or 403: after 11 to 31 MB,
-large writes timed out in five runs of five, and `status` said "Serving". `BucketWatch` goes only by reading the marker. Not yet tried: time
-a node's failing uploads too. `HangingUploadsTest` is expected to fail for both.
+**Uploads.** Independent testing of that fix (a model) gave one node of four a bucket that it could read, while its uploads got 503 or 403.
+After 11 to 31 MB, large writes timed out in five runs of five, and `status` said "Serving". Now `UploadCheck` times how long a node has had
+something to upload with no success. That is reported after 10 s, and counts as having no proof after 15 s. Jobs alone would not do as the
+measure: a long merge is not a fault, and a node that has lost its partitions has no job with which to recover. So after 3 s it tries a
+16 KiB upload, by the same client as its jobs.
 
-**Cost.** One byte in each heartbeat.
+**Cost.** One byte in each heartbeat, and a small upload every 3 s while a node's only jobs are long. When no node can upload, the lead
+passes to each backup once, since a node finds out only by trying.
 
-**Tests.** `UnfitPrimaryTest`, with the broken variant P16.
+**Tests.** `UnfitPrimaryTest` and `HangingUploadsTest`, with the broken variants P16 and P16a.

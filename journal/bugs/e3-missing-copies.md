@@ -14,8 +14,9 @@ Timing from when it was last in sync, as proposed, would not do: a small node re
 would refill it whenever it was up. Only nodes that ought to hold something count towards a zone's outage. `--expect-nodes` must be at least
 3, and a partition with fewer than three live copies is under-replicated.
 
-**What is left.** A cluster that was founded on one node still acknowledges with one copy, until nodes are added.
+A cluster that an earlier release founded on one node refuses writes, and says why, until a second node has a copy. No release's docs offered
+such a cluster, and both promised two copies of every acknowledged write.
 
-**Cost.** None that was measured.
+**Cost.** Such a cluster only answers reads until it is given another node.
 
-**Tests.** `RepairTest`.
+**Tests.** `RepairTest` and `LoneCopyTest`.

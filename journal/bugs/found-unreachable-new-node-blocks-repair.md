@@ -11,9 +11,10 @@ not have been enough, since a benched node keeps its targets for five minutes.
 **Fix.** A primary probes a node that leaves an offer unanswered, and a peer that has never answered is timed after 2 s, so it is benched and
 shown as slow. A node that is benched before it has held any copy loses its targets after 8 s.
 
-**What is left.** It holds a place on the bench for as long as it runs. If there is no room there, as with two such nodes among fewer than
-sixteen, the other still attracts copies.
+That left two such nodes in a small cluster, where the bench had one place. A node that is in no set now needs no place. With five beside
+three sound ones there was another cause: most of a primary's peers were silent, so none was late beside the median. A silent node that is in
+no set is now complained of whatever the others do.
 
 **Cost.** None that was measured.
 
-**Tests.** `UnfitPrimaryTest.aNewNodeThatNobodyCanReachHoldsUpNoRepair`.
+**Tests.** `UnfitPrimaryTest.aNewNodeThatNobodyCanReachHoldsUpNoRepair` and `FullBenchTest`.

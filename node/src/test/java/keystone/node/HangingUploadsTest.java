@@ -23,7 +23,7 @@ final class HangingUploadsTest {
   private final SimCluster.Machine unfit = cluster.primaryOf(0);
   private final Set<SimCluster.Machine> afflicted = new HashSet<>();
 
-  private enum Fault {
+  enum Fault {
     HANGS,
     THROTTLED,
     DENIED,

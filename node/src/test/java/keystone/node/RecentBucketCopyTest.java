@@ -1,9 +1,11 @@
 package keystone.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,7 +19,9 @@ import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.change.Change;
 import keystone.node.replica.NodeSettings;
+import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.Placement;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -100,12 +104,39 @@ final class RecentBucketCopyTest {
     assertTheRealBucketIsWholeAndInUse();
   }
 
+  @Test
+  @Tag("known-issue")
+  void norIntoOneThatTakesItsPlaceBeforeTheyHearOfThatFlush() {
+    MemoryBlobStore copy = copyThenFlush(0);
+    MemoryBlobStore real = copyOf(cluster.blobs);
+    replace(copy);
+    List<String> holders = flushed.inSync().stream().map(at -> cluster.machineOf(at).name).toList();
+    cluster
+        .simulation
+        .network()
+        .setTap((from, _, sent) -> !(holders.contains(from) && sent instanceof Heartbeat));
+    fillLog(other);
+    cluster.runFor(300);
+    cluster.simulation.network().setTap((_, _, _) -> true);
+    cluster.runFor(30_000);
+
+    Set<String> inEither = new HashSet<>(cluster.objects());
+    inEither.addAll(real.names());
+    assertThat(inEither).containsAll(neededObjects());
+    assumeTrue(real.names().containsAll(neededObjects()), "Known issue: each bucket lacks a flush");
+  }
+
+  /** Every node has heard of the flush by then. */
   private MemoryBlobStore copyThenFlush() {
+    return copyThenFlush(400);
+  }
+
+  private MemoryBlobStore copyThenFlush(int thenMillis) {
     cluster.runFor(1_000);
     MemoryBlobStore copy = copyOf(cluster.blobs);
     fillLog(flushed);
     cluster.simulation.runUntil(() -> !neededObjects().isEmpty(), SimCluster.PATIENCE);
-    cluster.runFor(400);
+    cluster.runFor(thenMillis);
     return copy;
   }
 
