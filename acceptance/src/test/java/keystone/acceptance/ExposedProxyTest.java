@@ -44,14 +44,7 @@ final class ExposedProxyTest {
   }
 
   private Process start(String boltHost, String pageHost) throws IOException {
-    String directory =
-        CLUSTER
-            .status()
-            .get("processes")
-            .valueStream()
-            .filter(process -> process.get("role").asText().equals("directory"))
-            .map(process -> process.get("address").asText())
-            .collect(Collectors.joining(","));
+    String directory = CLUSTER.addresses("directory");
     return Keystone.start(
         "proxy",
         "--insecure",

@@ -165,14 +165,7 @@ class SignInTest {
     Keystone.run("certificates", "--out", files).succeeded();
     Path authority = files.resolve(Security.AUTHORITY_FILE);
     Address address = Address.loopback(TestCluster.freePort());
-    List<Address> directory =
-        cluster
-            .status()
-            .get("processes")
-            .valueStream()
-            .filter(process -> process.get("role").asText().equals("directory"))
-            .map(process -> Address.parse(process.get("address").asText()))
-            .toList();
+    List<Address> directory = cluster.addressesOf("directory");
     // Nothing is routed to it: it advertises the cluster's own proxy.
     ProxySettings settings =
         new ProxySettings(

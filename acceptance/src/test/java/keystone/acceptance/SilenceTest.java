@@ -69,14 +69,7 @@ final class SilenceTest {
   }
 
   private Process startProxy(String address) throws IOException {
-    String directory =
-        cluster
-            .status()
-            .path("processes")
-            .valueStream()
-            .filter(process -> process.path("role").asText().equals("directory"))
-            .map(process -> process.path("address").asText())
-            .collect(Collectors.joining(","));
+    String directory = cluster.addresses("directory");
     ProcessBuilder builder =
         new ProcessBuilder(
                 Keystone.HOME.resolve("keystone").toString(),

@@ -1,5 +1,7 @@
 package keystone.acceptance;
 
+import keystone.wire.Address;
+import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -142,6 +144,21 @@ public final class TestCluster implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Where the processes of a role listen. */
+  public List<Address> addressesOf(String role) {
+    return status()
+        .path("processes")
+        .valueStream()
+        .filter(process -> process.path("role").asText().equals(role))
+        .map(process -> Address.parse(process.path("address").asText()))
+        .toList();
+  }
+
+  /** The same with commas between, as a flag takes them. */
+  public String addresses(String role) {
+    return addressesOf(role).stream().map(Address::toString).collect(Collectors.joining(","));
   }
 
   /** Kills the running processes whose names pass, as in a crash, and waits until they are gone. */

@@ -60,19 +60,9 @@ final class GeneratedGraphTest {
 
   private String addresses() {
     return " --directory "
-        + addressesOf("directory")
+        + cluster.addresses("directory")
         + " --blob-endpoint http://"
-        + addressesOf("blob");
-  }
-
-  private String addressesOf(String role) {
-    return cluster
-        .status()
-        .path("processes")
-        .valueStream()
-        .filter(process -> process.path("role").asText().equals(role))
-        .map(process -> process.path("address").asText())
-        .collect(Collectors.joining(","));
+        + cluster.addresses("blob");
   }
 
   private static Keystone.Outcome bench(String words) {

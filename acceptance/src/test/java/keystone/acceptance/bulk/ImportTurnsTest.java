@@ -38,8 +38,8 @@ final class ImportTurnsTest {
 
   @Test
   void anImportWaitsForAsLongAsAnotherHoldsItsLabel() throws Exception {
-    try (ClusterSession one = new ClusterSession(directory());
-        ClusterSession other = new ClusterSession(directory())) {
+    try (ClusterSession one = new ClusterSession(CLUSTER.addressesOf("directory"));
+        ClusterSession other = new ClusterSession(CLUSTER.addressesOf("directory"))) {
       ClusterImportTarget first = new ClusterImportTarget(one);
       ClusterImportTarget second = new ClusterImportTarget(other);
       int[] label = {first.defineNames(List.of("A"), List.of(), List.of()).labels().token("A")};
@@ -55,13 +55,4 @@ final class ImportTurnsTest {
     }
   }
 
-  private static List<Address> directory() {
-    return CLUSTER
-        .status()
-        .path("processes")
-        .valueStream()
-        .filter(process -> process.path("role").asText().equals("directory"))
-        .map(process -> Address.parse(process.path("address").asText()))
-        .toList();
-  }
 }

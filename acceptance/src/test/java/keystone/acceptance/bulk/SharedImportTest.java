@@ -143,12 +143,7 @@ class SharedImportTest {
   private BlobStore openBlobs() {
     return S3BlobStore.open(
         S3Settings.local(
-            cluster
-                .status()
-                .path("processes")
-                .valueStream()
-                .filter(process -> process.path("role").asText().equals("blob"))
-                .map(process -> URI.create("http://" + process.path("address").asText()))
+cluster.addressesOf("blob").stream().map(blob -> URI.create("http://" + blob))
                 .toList()));
   }
 

@@ -53,17 +53,7 @@ final class PrivacyTest {
   }
 
   private static String listing(String headers) throws IOException {
-    String address =
-        CLUSTER
-            .status()
-            .path("processes")
-            .valueStream()
-            .filter(process -> process.path("name").asText().equals("blob-0"))
-            .findFirst()
-            .orElseThrow()
-            .path("address")
-            .asText();
-    URI blob = URI.create("http://" + address);
+    URI blob = URI.create("http://" + CLUSTER.addresses("blob"));
     try (Socket socket = new Socket(blob.getHost(), blob.getPort())) {
       String request = "GET /keystone?list-type=2 HTTP/1.1\r\n" + headers + "\r\n\r\n";
       socket.getOutputStream().write(request.getBytes(US_ASCII));

@@ -76,19 +76,11 @@ final class RollingRestartTest {
   @Test
   void aProxyFinishesAnOpenTransactionBeforeItEnds() throws InterruptedException {
     ProcessHandle proxy;
-    JsonNode first =
-        CLUSTER
-            .status()
-            .path("processes")
-            .valueStream()
-            .filter(process -> process.path("role").asText().equals("proxy"))
-            .findFirst()
-            .orElseThrow();
     try (Driver direct = GraphDatabase.driver("bolt://127.0.0.1:" + CLUSTER.port());
         Session session = direct.session();
         Transaction open = session.beginTransaction()) {
       open.run(PAY, Map.of("id", 50, "to", 51)).consume();
-      proxy = stop(first);
+      proxy = CLUSTER.stop("proxy-0");
       assertThat(awaitRefusal(direct)).hasMessageContaining("shutting down");
       open.commit();
     }

@@ -79,7 +79,7 @@ final class BucketTest {
     assertRefused(cluster.run("backup", "--to", backups, "--blob-bucket=typo"), reason);
     assertRefused(cluster.run("admin take-bucket", "--blob-bucket=typo"), reason);
     cluster.kill("storage-0"::equals);
-    List<Object> node = storage(cluster.folder(), 0, addresses(cluster, "directory"), cluster);
+    List<Object> node = storage(cluster.folder(), 0, cluster.addresses("directory"), cluster);
     node.add("--blob-bucket=typo");
     assertRefused(Keystone.run(node.toArray()), reason);
     assertThat(objects(cluster)).noneMatch(file -> file.toString().contains("typo"));
@@ -148,17 +148,7 @@ final class BucketTest {
   }
 
   private static String endpoint(TestCluster cluster) {
-    return "--blob-endpoint=http://" + addresses(cluster, "blob");
-  }
-
-  private static String addresses(TestCluster cluster, String role) {
-    return cluster
-        .status()
-        .path("processes")
-        .valueStream()
-        .filter(process -> process.path("role").asText().equals(role))
-        .map(process -> process.path("address").asText())
-        .collect(Collectors.joining(","));
+    return "--blob-endpoint=http://" + cluster.addresses("blob");
   }
 
   private static String unusedAddress() {
