@@ -1,5 +1,11 @@
 package keystone.sim.workload;
 
+import org.junit.jupiter.params.provider.MethodSource;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.LongStream;
+import java.util.regex.Pattern;
+import java.util.SplittableRandom;
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -21,7 +27,8 @@ import org.junit.jupiter.params.provider.CsvSource;
  * the forbidden parts. One that names only permitted labels and types is never refused.
  *
  * <p>Everyone may count a vertex's edges wherever they end. So the second graph keeps each edge of
- * a permitted type at a permitted vertex, but without its properties, and ending at a stand-in.
+ * a permitted type at a permitted vertex, but without its properties, and ending at a stand-in of
+ * its own. {@code -Drights.seeds=N} runs more users and graphs.
  */
 final class LimitedUserTest {
   private static final List<String> LABELS = List.of("Account", "Device", "Person");
@@ -34,36 +41,78 @@ final class LimitedUserTest {
   private final CalmCluster whole = new CalmCluster(2);
   private final CalmCluster stripped = new CalmCluster(2);
 
+  /** A user's limits. Null is none, which permits more than a list of all that there are. */
+  private record Limits(@Nullable List<String> labels, @Nullable List<String> types) {
+    static Limits draw(Random random) {
+      List<String> labels = random.nextInt(6) == 0 ? null : someOf(LABELS, random);
+      return new Limits(labels, labels != null && random.nextInt(4) == 0 ? null : someOf(TYPES, random));
+    }
+
+    private static List<String> someOf(List<String> names, Random random) {
+      List<String> shuffled = new ArrayList<>(names);
+      Collections.shuffle(shuffled, random);
+      return shuffled.subList(0, 1 + random.nextInt(2));
+    }
+  }
+
+  static LongStream seeds() {
+    // A higher -Drights.seeds tries more users and graphs. It is low to keep the suite short; raise
+    // it after a change to rights or plans. See journal/bugs/c2-rights-from-physical-reads.md.
+    return LongStream.rangeClosed(4, 3 + Long.getLong("rights.seeds", 3));
+  }
+
   @ParameterizedTest
   @CsvSource({"1, Account, PAID", "2, Account Device, PAID USED", "3, Device Person, USED"})
-  void isRefusedOrSeesNothingForbidden(int seed, String labelNames, String typeNames) {
-    List<String> labels = List.of(labelNames.split(" "));
-    List<String> types = List.of(typeNames.split(" "));
+  void isRefusedOrSeesNothingForbidden(int seed, String labels, String types) {
+    compare(seed, new Limits(List.of(labels.split(" ")), List.of(types.split(" "))), false);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soIsAnyOtherUserWithMoreKindsOfStatement(long seed) {
+    compare(seed, Limits.draw(new Random(new SplittableRandom(seed).nextLong())), true);
+  }
+
+  private void compare(long seed, Limits limits, boolean probing) {
+    List<String> labels = Objects.requireNonNullElse(limits.labels(), LABELS);
+    List<String> types = Objects.requireNonNullElse(limits.types(), TYPES);
     load(whole, seed, labels, types, true);
     load(stripped, seed, labels, types, false);
+    Random random = new Random(seed);
+    RandomProbes probes = new RandomProbes(random, LABELS, labels, TYPES, types, forbiddenIds());
     whole.run(0, "CALL keystone.setUser('root', {password: 'root-secret', role: 'admin'})");
     whole.run(
         0,
         whole.identityOf("root"),
         "CALL keystone.setUser('ana', {password: 'ana-secret', role: 'write', labels: %s, types: %s})"
-            .formatted(quoted(labels), quoted(types)));
+            .formatted(quoted(limits.labels()), quoted(limits.types())));
     Identity ana = whole.identityOf("ana");
-    Random random = new Random(seed);
     RandomStatements permitted = new RandomStatements(random, labels, types, true);
     RandomStatements any = new RandomStatements(random, LABELS, TYPES, false);
-    String permittedPart =
-        "MATCH (a:%1$s)-[e:%2$s]->(b:%1$s) RETURN labels(a), properties(a), type(e), e.w, labels(b), properties(b)"
-            .formatted(String.join("|", labels), String.join("|", types));
+    List<String> permittedPart =
+        List.of(
+            "MATCH (a:%1$s)-[e:%2$s]->(b:%1$s) RETURN labels(a), properties(a), type(e), e.w, labels(b), properties(b)"
+                .formatted(String.join("|", labels), String.join("|", types)),
+            "MATCH (a:%s) RETURN labels(a), properties(a)".formatted(String.join("|", labels)));
 
+    int answered = 0;
     for (int i = 0; i < STATEMENTS; i++) {
       RandomStatements source = i % 3 == 0 ? permitted : any;
-      String text = i % 5 == 0 ? source.write() : source.read();
-      List<String> check = i % 5 == 0 ? List.of(text, permittedPart) : List.of(text);
+      boolean writes = i % 5 == 0;
+      boolean isProbe = probing && source.equals(any);
+      String text =
+          isProbe ? writes ? probes.write() : probes.read() : writes ? source.write() : source.read();
+      List<String> check = new ArrayList<>(List.of(text));
+      check.addAll(writes ? permittedPart : List.of());
       List<String> seen = rollingBack(whole, ana, check);
       if (source.equals(permitted) || !seen.equals(REFUSED)) {
-        assertThat(seen).as(text).isEqualTo(rollingBack(stripped, Identity.ANONYMOUS, check));
+        answered++;
+        assertThat(seen)
+            .as("%s: %s", limits, text)
+            .isEqualTo(rollingBack(stripped, Identity.ANONYMOUS, check));
       }
     }
+    assertThat(answered).as("beyond the permitted third").isGreaterThan(STATEMENTS / 3 + 10);
 
     String degree = "MATCH (a:%s) RETURN a.id, ".formatted(labels.getFirst());
     for (String hop : List.of("(a)-[:%s]->()", "(a)<-[:%s]-()", "(a)-[:%s]-()")) {
@@ -76,22 +125,33 @@ final class LimitedUserTest {
     }
   }
 
+  /** The element ids of some forbidden vertices and edges, which a user may have come by. */
+  private List<String> forbiddenIds() {
+    String ids =
+        whole.run(0, "MATCH (a)-[e {w: 99}]->() RETURN elementId(e) LIMIT 20")
+            + whole.run(0, "MATCH (a {secret: true}) RETURN elementId(a)");
+    return Pattern.compile("\\[(.*?)]").matcher(ids).results().map(id -> id.group(1)).toList();
+  }
+
   /** A forbidden edge has the weight 99, on which one of the statements' tests fails. */
   private static void load(
-      CalmCluster cluster, int seed, List<String> labels, List<String> types, boolean all) {
+      CalmCluster cluster, long seed, List<String> labels, List<String> types, boolean all) {
     Random random = new Random(seed);
     cluster.run(0, "CREATE CONSTRAINT FOR (n:Account) REQUIRE n.id IS UNIQUE");
     cluster.run(0, "CREATE CONSTRAINT FOR (n:Person) REQUIRE n.id IS UNIQUE");
+    cluster.run(0, "CREATE CONSTRAINT FOR (n:Person) REQUIRE n.mail IS UNIQUE");
     cluster.run(0, "CREATE INDEX FOR ()-[e:PAID]-() ON (e.w)");
+    cluster.run(0, "CREATE INDEX FOR (n:Device) ON (n.v)");
     List<String> parts = new ArrayList<>();
     for (String label : LABELS) {
       for (int id = 0; id < VERTICES_PER_LABEL; id++) {
         String flag = random.nextInt(3) == 0 ? ":Flagged" : "";
         int value = random.nextInt(4);
-        parts.add(
-            all || labels.contains(label)
-                ? "(%1$s%2$d:%1$s%3$s {id: %2$d, v: %4$d})".formatted(label, id, flag, value)
-                : "(%s%d:StandIn)".formatted(label, id));
+        if (all || labels.contains(label)) {
+          parts.add(
+              "(%1$s%2$d:%1$s%3$s {id: %2$d, v: %4$d, mail: %2$d, secret: %5$b})"
+                  .formatted(label, id, flag, value, !labels.contains(label)));
+        }
       }
     }
     for (int i = 0; i < EDGES; i++) {
@@ -103,8 +163,14 @@ final class LimitedUserTest {
       int weight = random.nextInt(8);
       boolean permitted = labels.contains(from) && labels.contains(to) && types.contains(type);
       String properties = permitted ? " {w: " + weight + "}" : all ? " {w: 99}" : "";
-      if (all || types.contains(type)) {
-        parts.add("(%s%d)-[:%s%s]->(%s%d)".formatted(from, start, type, properties, to, end));
+      if (all || (types.contains(type) && (labels.contains(from) || labels.contains(to)))) {
+        parts.add(
+            "(%s)-[:%s%s]->(%s)"
+                .formatted(
+                    all || labels.contains(from) ? from + start : ":StandIn",
+                    type,
+                    properties,
+                    all || labels.contains(to) ? to + end : ":StandIn"));
       }
     }
     cluster.run(0, "CREATE " + String.join(", ", parts));
@@ -135,7 +201,7 @@ final class LimitedUserTest {
     return rows;
   }
 
-  private static String quoted(List<String> names) {
-    return names.stream().collect(Collectors.joining("', '", "['", "']"));
+  private static String quoted(@Nullable List<String> names) {
+    return names == null ? "null" : names.stream().collect(Collectors.joining("', '", "['", "']"));
   }
 }
