@@ -36,6 +36,9 @@ final class ConcurrencyLimit {
   /** Halving the limit has helped if the waits fell to this part. */
   private static final double HELPED = 0.75;
 
+  /** The least limit leaves no cut to judge, so this often it is doubled, and halved again. */
+  private static final int REVIEWS_PER_TRIAL = 20;
+
   private static final double CUT = 0.9;
   private static final double RISE = 1.25;
   private static final double OVERLOADED_RISE = 1.02;
@@ -49,6 +52,9 @@ final class ConcurrencyLimit {
   // Where the cuts that have yet to be judged began. The limit is 0 if there are none.
   private double limitBeforeCuts;
   private long waitBeforeCutsNanos;
+
+  private long reviewsAtLeast;
+  private boolean onTrial;
 
   private boolean queued;
   private boolean refused;
@@ -86,6 +92,7 @@ final class ConcurrencyLimit {
     naturalNanos = Math.min(naturalNanos, waitNanos);
     if (waitNanos <= Math.max(SLOW_NANOS, (long) (NATURAL_MARGIN * (double) naturalNanos))) {
       limitBeforeCuts = 0;
+      onTrial = false;
       scale(refused ? OVERLOADED_RISE : queued ? RISE : 1);
     } else if (refused) {
       cutOrUndo(waitNanos);
@@ -99,15 +106,16 @@ final class ConcurrencyLimit {
       limit = limitBeforeCuts;
       limitBeforeCuts = 0;
     } else if (limit <= LEAST) {
-      // No cut is left to try. If the waits then grow with the limit, it soon stops rising.
-      naturalNanos = waitNanos;
       limitBeforeCuts = 0;
+      onTrial = ++reviewsAtLeast % REVIEWS_PER_TRIAL == 0;
+      scale(onTrial ? 2 : 1);
     } else {
       if (halved || limitBeforeCuts == 0) {
         limitBeforeCuts = limit;
         waitBeforeCutsNanos = waitNanos;
       }
-      scale(CUT);
+      scale(onTrial ? 0.5 : CUT);
+      onTrial = false;
     }
   }
 

@@ -1,5 +1,6 @@
 package keystone.proxy.admission;
 
+import java.util.List;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,8 +23,14 @@ class ConcurrencyLimitTest {
   void anOverloadThatIsServedSlowlyLowersItHoweverHighItWas() {
     serve(20, limit::noteQueued);
     saturate();
-    // Slow even at the least limit, 8, so it tries up to half as many more.
-    assertThat(limit.limit()).isBetween(8, 12);
+    assertThat(limit.limit()).isEqualTo(8);
+
+    int stepsAbove = 0;
+    for (int step = 0; step < 100_000; step++) {
+      stepSaturated();
+      stepsAbove += limit.limit() > 8 ? 1 : 0;
+    }
+    assertThat(stepsAbove).as("trials of a higher limit").isLessThanOrEqualTo(5000);
   }
 
   @Test
@@ -75,12 +82,36 @@ class ConcurrencyLimitTest {
     assertThat(limit.limit()).isGreaterThan(64);
   }
 
+  /** Both have 700 connections, and the nodes finish ten statements a millisecond. */
+  @Test
+  void aLoopWithRoomForAllItsConnectionsDoesNotCrowdOutAnother() {
+    serve(20, limit::noteQueued);
+    ConcurrencyLimit other = new ConcurrencyLimit(1024);
+    for (int trip = 0; trip < 1000; trip++) {
+      int running = Math.min(700, limit.limit()) + Math.min(700, other.limit());
+      for (ConcurrencyLimit each : List.of(limit, other)) {
+        for (int step = Math.min(700, each.limit()); step > 0; step--) {
+          if (each.limit() < 700) {
+            each.noteRefusal();
+          }
+          each.noteStep(MILLISECONDS.toNanos(running) / 10);
+        }
+      }
+    }
+
+    assertThat(Math.min(limit.limit(), other.limit())).isGreaterThan(120);
+  }
+
   /** An overload in which each running statement adds 5 ms to the wait of all. */
   private void saturate() {
     for (int step = 0; step < 40_000; step++) {
-      limit.noteRefusal();
-      limit.noteStep(MILLISECONDS.toNanos(5L * limit.limit()));
+      stepSaturated();
     }
+  }
+
+  private void stepSaturated() {
+    limit.noteRefusal();
+    limit.noteStep(MILLISECONDS.toNanos(5L * limit.limit()));
   }
 
   private void serve(long millisEach, Runnable beforeEach) {
