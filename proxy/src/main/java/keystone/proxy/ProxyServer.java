@@ -1,5 +1,7 @@
 package keystone.proxy;
 
+import keystone.proxy.access.SignInQueue;
+import java.time.Duration;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslContext;
@@ -62,11 +64,12 @@ public final class ProxyServer implements Server, Monitored {
   private final ExecutorService planners =
       Executors.newFixedThreadPool(2, new DefaultThreadFactory("planner", true));
   private final ExecutorService hashers =
-      Executors.newFixedThreadPool(2, new DefaultThreadFactory("hasher", true));
+      Executors.newFixedThreadPool(SignInQueue.HASHERS, new DefaultThreadFactory("hasher", true));
   private final AtomicInteger connections = new AtomicInteger();
   private final @Nullable SslContext clientTls;
   private final ProxyCore core;
   private final ActiveLoops activeLoops;
+  private Duration absence = Duration.ZERO;
 
   private ProxyServer(ProxySettings settings, @Nullable SslContext clientTls) {
     this.clientTls = clientTls;
@@ -135,7 +138,6 @@ public final class ProxyServer implements Server, Monitored {
       throw e;
     }
     server.lanes.getLast().startJanitor();
-    server.lanes.getLast().startRouteUpkeep();
     server.lanes.getLast().startUniqueUpkeep();
     server.lanes.getLast().startOutlierUpkeep();
     server.planners.execute(() -> new QueryEngine().prepare(WARM_UP, Catalog.EMPTY));
@@ -183,6 +185,7 @@ public final class ProxyServer implements Server, Monitored {
     if (!core.handOver(this::hasClients).join()) {
       LOG.warn("Stopping although some transactions have not ended");
     }
+    absence = core.absence(hasClients());
   }
 
   @Override
@@ -194,6 +197,18 @@ public final class ProxyServer implements Server, Monitored {
     hashers.shutdownNow();
     LOG.info(
         "Stopped, after {}", ReadCounts.describe(lanes.stream().map(Lane::readCounts).toList()));
+    stayAway();
+  }
+
+  private void stayAway() {
+    if (absence.isPositive()) {
+      LOG.info("Ending in {} s, when drivers have dropped this proxy", absence.toSeconds());
+      try {
+        Thread.sleep(absence);
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+      }
+    }
   }
 
   /** Once it has found none, it admits none: the proxy is about to end under them. */

@@ -1,5 +1,9 @@
 package keystone.acceptance.cluster;
 
+import java.net.InetAddress;
+import java.net.Socket;
+import java.io.IOException;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -25,6 +29,7 @@ import org.neo4j.driver.net.ServerAddress;
 @Timeout(300)
 final class ProxyRoutesTest {
   private static final SessionConfig NAMED = SessionConfig.forDatabase("keystone");
+  private static final Duration TABLE_LIFE = Duration.ofSeconds(5);
   private static final int OTHER_CLIENTS = 6;
 
   @AutoClose private final TestCluster cluster = TestCluster.start(16, "--proxies", 2);
@@ -74,6 +79,31 @@ final class ProxyRoutesTest {
       assertThat(session.run("RETURN 1").consume().server().address())
           .isEqualTo("127.0.0.1:" + cluster.port());
     }
+  }
+
+  /** A driver may have fetched a table, and not yet have dialled this proxy. */
+  @Test
+  void aProxyWithoutConnectionsServesWhileTablesNameIt() {
+    ProcessHandle proxy = cluster.processes("proxy-1"::equals).getFirst();
+    long startNanos = System.nanoTime();
+    assertThat(proxy.destroy()).isTrue();
+    proxy.onExit().join();
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(TABLE_LIFE);
+  }
+
+  /** Python's driver drops its idle connections only to a proxy that a table lacks. */
+  @Test
+  void aProxyWithConnectionsIsMissingFromATableBeforeItEnds() throws IOException {
+    ProcessHandle proxy = cluster.processes("proxy-0"::equals).getFirst();
+    long startNanos = System.nanoTime();
+    try (Socket client = new Socket(InetAddress.getLoopbackAddress(), cluster.port())) {
+      assertThat(proxy.destroy()).isTrue();
+      assertThat(client.getInputStream().read()).isNegative();
+      assertThat(proxy.isAlive()).as("when it has hung up").isTrue();
+    }
+    proxy.onExit().join();
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(TABLE_LIFE.multipliedBy(2));
   }
 
   private void askUntil(AtomicBoolean done) {

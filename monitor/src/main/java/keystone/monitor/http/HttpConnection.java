@@ -1,5 +1,6 @@
 package keystone.monitor.http;
 
+import java.net.InetSocketAddress;
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.INTERNAL_SERVER_ERROR;
 import static io.netty.handler.codec.http.HttpResponseStatus.MISDIRECTED_REQUEST;
@@ -99,6 +100,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   private void answer(ChannelHandlerContext context, FullHttpRequest message) {
     Site.Request request =
         new Site.Request(
+context.channel().remoteAddress() instanceof InetSocketAddress far ? far.getHostString() : "",
             message.method(),
             new QueryStringDecoder(message.uri()).rawPath(),
             message.headers(),

@@ -12,6 +12,7 @@ public interface Site {
    * @param abandoned completes if the client goes away before it is answered
    */
   record Request(
+      String clientHost,
       HttpMethod method,
       String path,
       HttpHeaders headers,

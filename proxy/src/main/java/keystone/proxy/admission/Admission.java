@@ -23,6 +23,9 @@ public final class Admission {
   private static final long OVERLOADED_WAIT_NANOS = MILLISECONDS.toNanos(10);
   private static final long SWEEP_NANOS = MILLISECONDS.toNanos(5);
 
+  /** A change of a team is promised to reach running transactions within 200 ms. */
+  private static final long NEWS_NANOS = MILLISECONDS.toNanos(100);
+
   /**
    * A team may run this many even when others, whose statements may be long, hold every place. As
    * many spare places as ordinary ones are kept for that.
@@ -38,6 +41,7 @@ public final class Admission {
   private final Loop loop;
   private final TeamLedger ledger;
   private final int maxRunning;
+  private final Runnable askForNews;
   private final Map<String, Team> teams = new HashMap<>();
   private final FairQueue<Waiter> queue = new FairQueue<>(QUANTUM_NANOS);
   private final QueueTrend trend = new QueueTrend();
@@ -51,8 +55,16 @@ public final class Admission {
   private boolean crowded;
   private int running;
   private long everQueued;
+  private long newsAskedNanos;
 
-  public Admission(Loop loop, TeamLedger ledger, int maxRunning) {
+  /**
+   * Admits to one loop.
+   *
+   * @param askForNews has the ledger's settings fetched soon, and does not wait
+   */
+  public Admission(Loop loop, TeamLedger ledger, int maxRunning, Runnable askForNews) {
+    this.askForNews = askForNews;
+    this.newsAskedNanos = loop.nowNanos();
     this.loop = loop;
     this.ledger = ledger;
     this.maxRunning = maxRunning;
@@ -84,6 +96,17 @@ public final class Admission {
   /** How many statements have had to wait for a place. Other threads may read a stale count. */
   public long everQueued() {
     return everQueued;
+  }
+
+  /** Transactions that wait to pay cause no ticks, and no reviews. */
+  private void reviewLimits() {
+    long nowNanos = loop.nowNanos();
+    if (nowNanos - newsAskedNanos >= NEWS_NANOS) {
+      newsAskedNanos = nowNanos;
+      askForNews.run();
+    }
+    ledger.refresh();
+    ledger.reviewIfDue(nowNanos);
   }
 
   private boolean sweep() {
@@ -142,7 +165,7 @@ public final class Admission {
 
     private Team(TeamAccount account) {
       this.account = account;
-      this.debtQueue = new DebtQueue(loop, account, backoff);
+      this.debtQueue = new DebtQueue(loop, account, backoff, Admission.this::reviewLimits);
     }
 
     void noteStep(long waitedNanos) {

@@ -13,6 +13,9 @@ import keystone.runtime.Loop;
  * Where one team's transactions wait, on one loop, while the team is in debt. Only the first in
  * line watches the account. Work under way has a line of its own, and is never refused. It pays
  * from what new work leaves, so one long statement does not keep its team's short ones waiting.
+ *
+ * <p>A refusal keeps the line from growing without end. A team of few clients cannot make it grow,
+ * so for its share, which falls whenever others are late for any reason, it is only delayed.
  */
 final class DebtQueue {
   private static final long MIN_NAP_NANOS = MICROSECONDS.toNanos(500);
@@ -23,14 +26,19 @@ final class DebtQueue {
   /** While this many wait in mid-course, holding their memory, no more may start. */
   private static final int MAX_UNDER_WAY = 2;
 
+  /** With more in line, a team's share has met a flood. */
+  private static final int MAX_SHORT_LINE = 64;
+
   private final Loop loop;
   private final TeamAccount account;
   private final OverloadDetector overload;
   private final RefusalBackoff backoff;
+  private final Runnable reviewLimits;
   private final ArrayDeque<Lifeline> underWay = new ArrayDeque<>(1);
   private final ArrayDeque<Lifeline> fresh = new ArrayDeque<>(1);
 
-  DebtQueue(Loop loop, TeamAccount account, RefusalBackoff backoff) {
+  DebtQueue(Loop loop, TeamAccount account, RefusalBackoff backoff, Runnable reviewLimits) {
+    this.reviewLimits = reviewLimits;
     this.backoff = backoff;
     this.loop = loop;
     this.account = account;
@@ -50,7 +58,7 @@ final class DebtQueue {
     ArrayDeque<Lifeline> line = isNew ? fresh : underWay;
     if (isNew && fresh.isEmpty()) {
       overload.began(sinceNanos);
-    } else if (isNew && overload.isOverload(sinceNanos)) {
+    } else if (isNew && overload.isOverload(sinceNanos) && mayRefuse(sinceNanos)) {
       throw refusal();
     }
     line.add(lifeline);
@@ -66,10 +74,14 @@ final class DebtQueue {
           return;
         }
         account.waits.increment();
-        if (isNew && nowNanos - sinceNanos >= OverloadDetector.STANDING_NANOS) {
+        long waitedNanos = nowNanos - sinceNanos;
+        if (isNew
+            && waitedNanos >= OverloadDetector.STANDING_NANOS
+            && (mayRefuse(nowNanos) || waitedNanos >= Lifeline.PATIENCE_NANOS)) {
           throw refusal();
         }
         lifeline.sleep(Math.clamp(waitNanos, MIN_NAP_NANOS, MAX_NAP_NANOS));
+        reviewLimits.run();
       }
     } finally {
       line.remove(lifeline);
@@ -77,6 +89,12 @@ final class DebtQueue {
         line.getFirst().wake();
       }
     }
+  }
+
+  private boolean mayRefuse(long nowNanos) {
+    return fresh.size() > MAX_SHORT_LINE
+        || overload.hasJustRefused(nowNanos)
+        || account.isHeldByQuota(nowNanos);
   }
 
   private KeystoneException refusal() {

@@ -30,6 +30,10 @@ final class OverloadDetector {
 
   /** Only of a queue that is not empty. */
   boolean isOverload(long nowNanos) {
-    return nowNanos - sinceNanos >= STANDING_NANOS || nowNanos - lastRefusalNanos < CALM_NANOS;
+    return nowNanos - sinceNanos >= STANDING_NANOS || hasJustRefused(nowNanos);
+  }
+
+  boolean hasJustRefused(long nowNanos) {
+    return nowNanos - lastRefusalNanos < CALM_NANOS;
   }
 }

@@ -13,6 +13,7 @@ public final class TeamAccount {
   private static final long COLD_READ_NANOS = 250_000;
 
   private static final double SHARE_BURST_SECONDS = 0.1;
+  private static final double SURPLUS_SECONDS = SHARE_BURST_SECONDS / 2;
   private static final double QUOTA_BURST_SECONDS = 1;
 
   final LongAdder statements = new LongAdder();
@@ -94,7 +95,7 @@ public final class TeamAccount {
    * @param fromSurplus leave enough for the team's other statements to start without waiting
    */
   synchronized long tryToPay(double nanos, double reads, boolean fromSurplus, long nowNanos) {
-    double savedSeconds = fromSurplus ? SHARE_BURST_SECONDS / 2 : 0;
+    double savedSeconds = fromSurplus ? SURPLUS_SECONDS : 0;
     long waitNanos =
         Math.max(
             share.waitNanos(nowNanos, savedSeconds),
@@ -105,6 +106,12 @@ public final class TeamAccount {
       pay(nanos, reads, nowNanos);
     }
     return waitNanos;
+  }
+
+  /** Whether a quota has no surplus left, which is when some of the team's work waits for it. */
+  synchronized boolean isHeldByQuota(long nowNanos) {
+    return cpuQuota.waitNanos(nowNanos, SURPLUS_SECONDS) > 0
+        || coldQuota.waitNanos(nowNanos, SURPLUS_SECONDS) > 0;
   }
 
   /** Names what holds the team back. */

@@ -115,7 +115,7 @@ public final class TeamLedger {
   }
 
   /** Takes up the teams' settings if they have changed, which is cheap to ask. */
-  void refresh() {
+  public void refresh() {
     Settings latest = source.get();
     if (latest.catalog.version() > catalog.version() || Math.max(1, latest.proxies) != proxies) {
       reconfigure(latest.catalog, Math.max(1, latest.proxies));

@@ -57,7 +57,6 @@ final class BoltSession {
   private Warnings warnings;
   private Loop.Timer signInDeadline;
   private long beganNanos;
-  private boolean keepsDeadConnections;
 
   /** A failure that came while no request was waiting for a summary. The next one gets it. */
   private @Nullable KeystoneException unreported;
@@ -208,7 +207,6 @@ final class BoltSession {
         signInWith(hello.extra());
       }
       warnings = warnings.with(hello.extra());
-      keepsDeadConnections = RoutingTable.keepsDeadConnections(hello.extra());
       // Bolt 5.0 has no LOGON. Without the hint, a driver asks for a route before every query.
       state = minorVersion == 0 ? State.READY : State.AWAITING_LOGON;
       client.success(
@@ -229,7 +227,7 @@ final class BoltSession {
   }
 
   private void signInWith(Map<String, @Nullable Object> credentials) {
-    identity = database.signIn(credentials, client::hasLeft);
+    identity = database.signIn(credentials, client.host(), client::hasLeft);
     signInDeadline.cancel();
     TeamAccount team = database.teamOf(identity);
     memory.moveTo(team);
@@ -308,7 +306,7 @@ final class BoltSession {
   private void route(Request.Route route) {
     List<Map<String, Object>> servers =
         RoutingTable.servers(
-            database.proxies(keepsDeadConnections), route.context().get("address"));
+            database.proxies(), route.context().get("address"));
     String name = Extras.database(route.extra());
     client.success(
         Map.of("rt", Map.of("ttl", Database.ROUTE_TTL_SECONDS, "db", name, "servers", servers)));

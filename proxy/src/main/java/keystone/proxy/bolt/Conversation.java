@@ -1,5 +1,6 @@
 package keystone.proxy.bolt;
 
+import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import keystone.model.ErrorCode;
@@ -130,6 +131,12 @@ final class Conversation {
   /** Any thread may ask. */
   boolean hasLeft() {
     return !responses.channel().isActive();
+  }
+
+  String host() {
+    return responses.channel().remoteAddress() instanceof InetSocketAddress far
+        ? far.getHostString()
+        : "";
   }
 
   private void failIfInterrupted() {

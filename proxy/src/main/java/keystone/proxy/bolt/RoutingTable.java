@@ -34,19 +34,6 @@ final class RoutingTable {
         Map.of("role", "WRITE", "addresses", serving));
   }
 
-  /**
-   * Whether a HELLO is from Python's driver, which must miss a restarted proxy in one table. No
-   * other is made to, since that leaves it a router short. A program may replace the user's agent,
-   * but not Bolt's, which is sent from 5.3 on.
-   */
-  static boolean keepsDeadConnections(Map<String, @Nullable Object> hello) {
-    Object agent =
-        hello.get("bolt_agent") instanceof Map<?, ?> bolt
-            ? bolt.get("product")
-            : hello.get("user_agent");
-    return agent instanceof String name && name.startsWith("neo4j-python/");
-  }
-
   private static List<String> named(List<KnownProxy> proxies, Standing standing) {
     return KnownProxy.addresses(proxies, standing).stream().map(Address::toString).toList();
   }

@@ -63,7 +63,7 @@ public final class DirectoryHub {
   }
 
   /** As of the latest tick, whether or not anyone asked for its version. Any thread may call. */
-  ClusterImage latestImage() {
+  public ClusterImage latestImage() {
     return session.latest().image();
   }
 

@@ -17,8 +17,10 @@ public interface Database {
   /**
    * Checks Bolt's credentials, blocking the calling fiber. Any thread may ask if the client has
    * left.
+   *
+   * @param host where the client connects from
    */
-  Identity signIn(Map<String, @Nullable Object> credentials, BooleanSupplier hasLeft);
+  Identity signIn(Map<String, @Nullable Object> credentials, String host, BooleanSupplier hasLeft);
 
   /** The team that a connection's buffers count against, if any. */
   default @Nullable TeamAccount teamOf(Identity identity) {
@@ -38,10 +40,6 @@ public interface Database {
   /** How long to leave a client unanswered after telling it of an overload. */
   long restAfterRefusalNanos();
 
-  /**
-   * The cluster's proxies, or nothing if there has only ever been this one.
-   *
-   * @param holdBack whether one that has only just returned counts as gone
-   */
-  List<KnownProxy> proxies(boolean holdBack);
+  /** The cluster's proxies, or nothing if there has only ever been this one. */
+  List<KnownProxy> proxies();
 }

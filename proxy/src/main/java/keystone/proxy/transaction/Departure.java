@@ -10,10 +10,7 @@ import java.util.function.BooleanSupplier;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.runtime.Fiber;
-import keystone.wire.Address;
-import keystone.wire.directory.KnownProxy;
 import keystone.wire.directory.SessionCommand;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A proxy's planned end. Bolt has no way to tell a client to go elsewhere, so the proxy leaves the
@@ -21,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * refuse new transactions, and wait for those under way.
  */
 final class Departure {
+  /** By then every driver that is in use has fetched a new table. */
+  static final long TABLES_EXPIRE_NANOS = SECONDS.toNanos(Database.ROUTE_TTL_SECONDS + 2);
+
   /** Long enough for a peer to start. With all the rest it stays under a minute. */
   private static final long SUCCESSOR_NANOS = SECONDS.toNanos(20);
 
@@ -34,13 +34,8 @@ final class Departure {
   private static final long LINGER_NANOS = MILLISECONDS.toNanos(50);
 
   private final List<Lane> lanes = new CopyOnWriteArrayList<>();
-  private final @Nullable Address address;
   private volatile boolean refusing;
   private volatile boolean ending;
-
-  Departure(@Nullable Address address) {
-    this.address = address;
-  }
 
   void add(Lane lane) {
     lanes.add(lane);
@@ -71,14 +66,11 @@ final class Departure {
     awaitSuccessor(lane, hasClients);
     CompletableFuture<Boolean> withdrawn = new CompletableFuture<>();
     lane.directory.submit(new SessionCommand.Withdraw(), _ -> withdrawn.complete(true));
-    Fiber.pollUntil(() -> withdrawn.isDone() || !hasClients.getAsBoolean(), WITHDRAW_NANOS);
-    Fiber.pollUntil(
-        () -> {
-          lane.directory.refresh();
-          boolean alone = withdrawn.isDone() && !lane.shared.hub().hasPeers();
-          return alone || !hasClients.getAsBoolean();
-        },
-        ProxyRoutes.TABLES_EXPIRE_NANOS);
+    // A driver may hold a table that names this proxy, and have no connection to it yet.
+    BooleanSupplier unneeded =
+        () -> !hasPeers(lane) && (withdrawn.isDone() || !hasClients.getAsBoolean());
+    Fiber.pollUntil(() -> withdrawn.isDone() || unneeded.getAsBoolean(), WITHDRAW_NANOS);
+    Fiber.pollUntil(unneeded, TABLES_EXPIRE_NANOS);
     refusing = true;
     BooleanSupplier idle = () -> lanes.stream().allMatch(Departure::isIdle);
     Fiber.pollUntil(idle, FINISH_NANOS - LAST_BATCH_NANOS);
@@ -91,14 +83,14 @@ final class Departure {
   /** In a rolling restart its only peer may still be starting, and clients have nowhere to go. */
   private void awaitSuccessor(Lane lane, BooleanSupplier hasClients) {
     // This list is fresh, and empty if there has never been a peer.
-    if (hasClients.getAsBoolean() && !lane.proxies(false).isEmpty()) {
-      Fiber.pollUntil(() -> !hasClients.getAsBoolean() || hasSuccessor(lane), SUCCESSOR_NANOS);
+    if (!lane.proxies().isEmpty()) {
+      Fiber.pollUntil(() -> hasPeers(lane) || !hasClients.getAsBoolean(), SUCCESSOR_NANOS);
     }
   }
 
-  private boolean hasSuccessor(Lane lane) {
-    return KnownProxy.addresses(lane.settledProxies(), KnownProxy.Standing.SERVING).stream()
-        .anyMatch(other -> !other.equals(address));
+  private static boolean hasPeers(Lane lane) {
+    lane.directory.refresh();
+    return lane.shared.hub().hasPeers();
   }
 
   private static boolean isIdle(Lane lane) {

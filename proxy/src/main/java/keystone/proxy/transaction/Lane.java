@@ -1,9 +1,9 @@
 package keystone.proxy.transaction;
 
+import keystone.proxy.access.SignInQueue;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -42,7 +42,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Lane implements Database {
   private static final long ROUTE_WAIT_MILLIS = 500;
-  private static final long ROUTE_UPKEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long HASH_WAIT_MILLIS = 20_000;
 
   final Loop loop;
@@ -71,10 +70,10 @@ public final class Lane implements Database {
       MemoryBudget memory,
       TeamLedger teams,
       Roster roster,
-      ProxyRoutes routes,
       Departure departure,
       Workers hashers,
       Doorkeeper doorkeeper,
+      SignInQueue signIns,
       TransactionLimits limits) {}
 
   Lane(Loop loop, Network network, Shared shared) {
@@ -85,14 +84,15 @@ public final class Lane implements Database {
     this.committer = new Committer(loop, network, directory, shared.limits().roundBytes());
     this.ids = new IdLeases(directory);
     this.watchdog = new Watchdog(loop);
-    this.admission = new Admission(loop, shared.teams(), shared.limits().runningPerLoop());
+    this.admission = new Admission(loop, shared.teams(), shared.limits().runningPerLoop(), directory::refresh);
     this.transactions = shared.roster().newPage(loop);
     this.slowLog = new SlowLog(loop);
     this.newsAskedNanos = loop.nowNanos();
   }
 
   @Override
-  public Identity signIn(Map<String, @Nullable Object> credentials, BooleanSupplier hasLeft) {
+  public Identity signIn(Map<String, @Nullable Object> credentials, String host, BooleanSupplier hasLeft) {
+    Workers hashers = shared.signIns().placeOf(host, String.valueOf(credentials.get("principal")));
     try (Administration administration = administer()) {
       return shared
           .doorkeeper()
@@ -100,14 +100,14 @@ public final class Lane implements Database {
               credentials,
               latestCatalog(),
               administration::catalog,
-              test -> awaitHasher(() -> !hasLeft.getAsBoolean() && test.getAsBoolean()));
+              test -> awaitHasher(hashers, () -> !hasLeft.getAsBoolean() && test.getAsBoolean()));
     }
   }
 
-  private boolean awaitHasher(Supplier<Boolean> test) {
+  private boolean awaitHasher(Workers hashers, Supplier<Boolean> test) {
     Lifeline lifeline = watchdog.watch(HASH_WAIT_MILLIS, () -> {});
     try {
-      return shared.hashers().call(test, lifeline);
+      return hashers.call(test, lifeline);
     } catch (KeystoneException e) {
       throw new KeystoneException(
           ErrorCode.OVERLOADED, "Too many clients are signing in at once; retry", e);
@@ -138,7 +138,7 @@ public final class Lane implements Database {
   }
 
   @Override
-  public List<KnownProxy> proxies(boolean holdBack) {
+  public List<KnownProxy> proxies() {
     // An idle proxy's image may lack a proxy that has just started.
     Lifeline lifeline = watchdog.watch(ROUTE_WAIT_MILLIS, () -> {});
     try {
@@ -148,25 +148,7 @@ public final class Lane implements Database {
     } finally {
       watchdog.forget(lifeline);
     }
-    if (!shared.hub().hasHadPeers()) {
-      return List.of();
-    }
-    List<KnownProxy> known = directory.latestImage().knownProxies();
-    return holdBack ? shared.routes().forDrivers(known, loop.nowNanos()) : known;
-  }
-
-  /** Has this lane notice the proxies that come and go. Any thread may call, once. */
-  public void startRouteUpkeep() {
-    loop.execute(this::watchProxies);
-  }
-
-  private void watchProxies() {
-    settledProxies();
-    loop.schedule(ROUTE_UPKEEP_NANOS, this::watchProxies);
-  }
-
-  List<KnownProxy> settledProxies() {
-    return shared.routes().settled(directory.latestImage().knownProxies(), loop.nowNanos());
+    return shared.hub().hasHadPeers() ? directory.latestImage().knownProxies() : List.of();
   }
 
   /** Starts work on the catalog or on whole labels, for one fiber at a time. */

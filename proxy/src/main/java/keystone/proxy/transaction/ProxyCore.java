@@ -1,5 +1,7 @@
 package keystone.proxy.transaction;
 
+import keystone.proxy.access.SignInQueue;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -71,12 +73,12 @@ public final class ProxyCore {
             outliers,
             new RelayChoice(hub::sessionId, home.nowNanos()),
             new MemoryBudget(limits.memoryBytes()),
-            new TeamLedger(home, () -> teamSettings(hub.routing().image())),
+            new TeamLedger(home, () -> teamSettings(hub.latestImage())),
             new Roster(),
-            new ProxyRoutes(),
-            new Departure(boltAddress),
+            new Departure(),
             hashers,
             new Doorkeeper(exposed),
+new SignInQueue(hashers),
             limits);
   }
 
@@ -115,6 +117,16 @@ public final class ProxyCore {
    */
   public CompletableFuture<Boolean> handOver(BooleanSupplier hasClients) {
     return shared.departure().start(hasClients);
+  }
+
+  /**
+   * How long the process should wait once it has handed over and closed, so that it cannot be
+   * started again before drivers have had a table without it. Only such a table makes Python's drop
+   * its dead connections. Any thread may call.
+   */
+  public Duration absence(boolean hasClients) {
+    return Duration.ofNanos(
+        hasClients && shared.hub().hasPeers() ? Departure.TABLES_EXPIRE_NANOS : 0);
   }
 
   /** Ends the session, so that the cluster need not wait for it to expire. Call it at home. */

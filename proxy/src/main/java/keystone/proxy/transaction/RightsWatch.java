@@ -13,7 +13,7 @@ import keystone.wire.directory.SessionCommand;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps an open transaction's {@link Clearance} up to date. It goes by how old the proxy's news is,
+ * Keeps an open transaction's {@link Clearance} and quotas up to date. It goes by how old the proxy's news is,
  * and not by its ticks, since a proxy that was paused or is cut off has heard none.
  */
 final class RightsWatch {
@@ -49,6 +49,7 @@ final class RightsWatch {
       if (!changedOwnUser || !Objects.equals(latest.user(identity.user()), userAsLeft)) {
         clearance.renew(Rights.of(identity, latest), latest);
       }
+      lane.shared.teams().refresh();
       catalogVersion = latest.version();
     }
   }

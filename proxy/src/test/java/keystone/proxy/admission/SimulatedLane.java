@@ -33,7 +33,7 @@ final class SimulatedLane {
   final List<Refusal> refusals = new ArrayList<>();
 
   private final Watchdog watchdog = new Watchdog(loop);
-  private final Admission admission = new Admission(loop, ledger, 10);
+  private final Admission admission = new Admission(loop, ledger, 10, () -> {});
   private long version;
 
   private TeamLedger.Settings settings = new TeamLedger.Settings(Catalog.EMPTY, 1);

@@ -219,25 +219,6 @@ class BoltSessionTest {
   }
 
   @Test
-  void aRestartedProxyIsHeldBackOnlyFromPythonsDriver() {
-    String restarted = "127.0.0.1:2";
-    assertThat(routesFor(Map.of("user_agent", "neo4j-javascript/5.28"))).contains(restarted);
-    assertThat(routesFor(Map.of("user_agent", "neo4j-python/5.8"))).doesNotContain(restarted);
-    Map<String, String> python = Map.of("product", "neo4j-python/5.28");
-    assertThat(routesFor(Map.of("user_agent", "shop", "bolt_agent", python)))
-        .doesNotContain(restarted);
-  }
-
-  private static String routesFor(Map<String, Object> hello) {
-    RawClient driver = new RawClient();
-    driver.handshake("00000805" + "00".repeat(12));
-    driver.add(RawClient.HELLO, hello).add(RawClient.LOGON, Map.of()).exchange();
-    String routes = driver.add(ROUTE, Map.of(), List.of(), Map.of()).exchange().toString();
-    assertThat(routes).contains("127.0.0.1:1");
-    return routes;
-  }
-
-  @Test
   void theRoutingTableNamesEveryProxy() {
     List<RawClient.Reply> replies =
         client.add(ROUTE, Map.of(), List.of(), Map.of("db", "system")).exchange();

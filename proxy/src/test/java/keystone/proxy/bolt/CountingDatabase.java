@@ -44,7 +44,7 @@ final class CountingDatabase implements Database {
   }
 
   @Override
-  public Identity signIn(Map<String, @Nullable Object> credentials, BooleanSupplier hasLeft) {
+  public Identity signIn(Map<String, @Nullable Object> credentials, String host, BooleanSupplier hasLeft) {
     if (credentials.get("principal") instanceof String name) {
       if (!credentials.containsKey("credentials")) {
         throw new KeystoneException(ErrorCode.UNAUTHORIZED, "there is no password");
@@ -68,10 +68,10 @@ final class CountingDatabase implements Database {
   }
 
   @Override
-  public List<KnownProxy> proxies(boolean holdBack) {
+  public List<KnownProxy> proxies() {
     return List.of(
         new KnownProxy(Address.loopback(1), Standing.SERVING),
-        new KnownProxy(Address.loopback(2), holdBack ? Standing.GONE : Standing.SERVING));
+        new KnownProxy(Address.loopback(2), Standing.SERVING));
   }
 
   private record Named(String text) implements PreparedStatement {

@@ -1,7 +1,7 @@
 package keystone.sim.workload;
 
+import java.util.function.IntFunction;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -18,13 +18,12 @@ import keystone.proxy.waiting.Workers;
 import keystone.runtime.Fiber;
 import keystone.simkit.SimProcess;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** A known issue, expected to fail: it is reported as skipped for as long as the issue shows. */
-@Tag("known-issue")
+/** A first sign-in comes while many wrong passwords wait for their hashes. */
 final class DelayedSignInTest {
   private static final int WRONG_PASSWORDS = 8;
+  private static final String HOST = "here";
   private static final Duration STEP = Duration.ofMillis(200);
 
   private final CalmCluster cluster = new CalmCluster(2);
@@ -34,17 +33,28 @@ final class DelayedSignInTest {
   private final Queue<Runnable> hashes = new ArrayDeque<>();
 
   @Test
-  void aFirstSignInDoesNotWaitForAllOfAnotherNamesWrongPasswords() {
+  void itDoesNotWaitForAnotherNamesPasswords() {
+    assertThat(hashesUntilSignIn(_ -> "bo", HOST)).isLessThanOrEqualTo(2);
+  }
+
+  @Test
+  void norForAnotherHostsWhateverNamesItTries() {
+    assertThat(hashesUntilSignIn(i -> i % 2 == 0 ? "ana" : "user" + i, "elsewhere"))
+        .isLessThanOrEqualTo(3);
+  }
+
+  /** Counts its own hash too. */
+  private int hashesUntilSignIn(IntFunction<String> wrongName, String wrongHost) {
     cluster.run(0, "CALL keystone.setUser('ana', {password: 'ana-secret', role: 'admin'})");
     Lane lane = newLane();
     List<CompletableFuture<Identity>> wrong =
         IntStream.range(0, WRONG_PASSWORDS)
-            .mapToObj(i -> signIn(lane, "bo", "wrong-" + i))
+            .mapToObj(i -> signIn(lane, wrongHost, wrongName.apply(i), "wrong-" + i))
             .toList();
     cluster.runUntil(() -> !hashes.isEmpty());
     cluster.simulation.runFor(STEP);
 
-    CompletableFuture<Identity> right = signIn(lane, "ana", "ana-secret");
+    CompletableFuture<Identity> right = signIn(lane, HOST, "ana", "ana-secret");
     cluster.simulation.runFor(STEP);
     int hashed = 0;
     for (; !right.isDone(); hashed++) {
@@ -53,11 +63,12 @@ final class DelayedSignInTest {
     }
 
     assertThat(right).isCompletedWithValue(cluster.identityOf("ana"));
-    assertThat(wrong).allMatch(attempt -> !attempt.isDone() || attempt.isCompletedExceptionally());
-    assertThat(hashed).isLessThanOrEqualTo(WRONG_PASSWORDS + 1);
-    assumeTrue(
-        hashed <= WRONG_PASSWORDS,
-        "Known issue: a first sign-in waits behind every new wrong password");
+    while (!hashes.isEmpty()) {
+      hashes.remove().run();
+    }
+    cluster.simulation.runFor(STEP);
+    assertThat(wrong).allMatch(CompletableFuture::isCompletedExceptionally);
+    return hashed;
   }
 
   private Lane newLane() {
@@ -73,9 +84,9 @@ final class DelayedSignInTest {
         .newLane(proxy, proxy);
   }
 
-  private CompletableFuture<Identity> signIn(Lane lane, String name, String password) {
+  private CompletableFuture<Identity> signIn(Lane lane, String host, String name, String password) {
     Map<String, @Nullable Object> credentials =
         Map.of("scheme", "basic", "principal", name, "credentials", password);
-    return Fiber.submit(proxy, () -> lane.signIn(credentials, () -> false));
+    return Fiber.submit(proxy, () -> lane.signIn(credentials, host, () -> false));
   }
 }
