@@ -56,14 +56,7 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
   private int coldReads;
   private int postponed;
   private boolean closed;
-
-  /**
-   * A read's own hedges can crowd a cold node. So each that it sent before it met an overload lets
-   * it ask once more, where another read would be shed.
-   */
-  private int spareAsks;
-
-  private boolean metOverload;
+  private @Nullable Long firstShedNanos;
 
   /** The next chunk is asked for only when this one is taken, which is the back-pressure. */
   private record Chunk(Rows rows, long chargedBytes, @Nullable Part rest) {}
@@ -309,10 +302,7 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
 
   /** A long read asks afresh in a while. Its patience ends a wait that gets nowhere. */
   private void waitOrFail(int[] targets, byte[] within, Reason reason) {
-    metOverload |= reason == Reason.OVERLOADED;
-    if (reason == Reason.OVERLOADED && spareAsks > 0) {
-      spareAsks--;
-    } else if (!view.waitsOut(reason)) {
+    if (!view.waitsOut(reason) && !(reason == Reason.OVERLOADED && mayWaitForRoom())) {
       fail(giveUp(reason));
       return;
     }
@@ -328,6 +318,14 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
         });
   }
 
+  private boolean mayWaitForRoom() {
+    long nowNanos = router.nowNanos();
+    if (firstShedNanos == null && router.overloadWaits().admit(nowNanos)) {
+      firstShedNanos = nowNanos;
+    }
+    return firstShedNanos != null && nowNanos - firstShedNanos < OverloadWaits.WAIT_NANOS;
+  }
+
   private void sendAll(
       List<Share> shares,
       int firstTarget,
@@ -338,7 +336,6 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
     for (Share share : shares) {
       byte[] start = share.targets[0] == firstTarget ? within : Part.FROM_THE_START;
       Part part = new Part(this, share, start, failedNodes, parent, patienceNanos);
-      spareAsks += parent == null || metOverload ? 0 : 1;
       part.early = parent == null ? !view.hasVersion() : parent.early;
       send(part);
     }

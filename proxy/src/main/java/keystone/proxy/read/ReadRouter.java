@@ -42,6 +42,7 @@ public final class ReadRouter {
   private final ReadCounts counts = new ReadCounts();
   private final StandbyLimit standbys = new StandbyLimit();
   private final HedgeBudget hedgeBudget = new HedgeBudget();
+  private final OverloadWaits overloadWaits = new OverloadWaits();
   private boolean hedgingPlanned;
 
   public ReadRouter(Loop loop, Network network, Supplier<Routing> routing, RelayChoice relays) {
@@ -96,6 +97,10 @@ public final class ReadRouter {
 
   Loop.Timer schedule(long delayNanos, Runnable task) {
     return loop.schedule(delayNanos, task);
+  }
+
+  OverloadWaits overloadWaits() {
+    return overloadWaits;
   }
 
   long newRequestId() {

@@ -279,6 +279,31 @@ class ReadRouterTest {
   }
 
   @Test
+  void aFewReadsWaitForABurstAtANodeToPass() {
+    Cluster cluster = new Cluster(1, 3);
+    cluster.keysOfFirstNodeWhenCold();
+    for (int burst = 0; burst < 3; burst++) {
+      shedFor(cluster, 500);
+      cluster.streamAndCheck(10, 30);
+    }
+  }
+
+  @Test
+  void manyDoNot() {
+    Cluster cluster = new Cluster(1, 3);
+    cluster.keysOfFirstNodeWhenCold();
+    shedFor(cluster, 500);
+    assertThatThrownBy(() -> cluster.streamAndCheck(100, 30)).hasMessageContaining("answer in time");
+  }
+
+  private static void shedFor(Cluster cluster, int millis) {
+    ScriptedReplica crowded = cluster.replicas.getFirst();
+    crowded.reason = ReadReply.Reason.OVERLOADED;
+    crowded.refuses = _ -> true;
+    cluster.simulation.schedule(MILLISECONDS.toNanos(millis), () -> crowded.refuses = _ -> false);
+  }
+
+  @Test
   void aReadWithAVeryLongListIsRepeatedOnlyAfterSeconds() {
     Cluster cluster = new Cluster(1, 3);
     cluster.keysOfFirstNodeWhenCold();

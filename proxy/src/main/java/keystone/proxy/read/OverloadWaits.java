@@ -1,0 +1,27 @@
+package keystone.proxy.read;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Which of a loop's reads ask again after a node has shed them. A node sheds its newest reads
+ * whenever its queue for the blob store has stood for a moment, which one wide read can cause, or a
+ * read's own hedges. While few are shed, they wait for that to pass. In an overload many are, and
+ * asking again would only add to it.
+ */
+final class OverloadWaits {
+  /** How long a read goes on asking. Soon after that its version is pinned, or it is shed. */
+  static final long WAIT_NANOS = MILLISECONDS.toNanos(700);
+
+  private static final int MAX_WAITS_AT_ONCE = 32;
+
+  private final Queue<Long> beganNanos = new ArrayDeque<>();
+
+  /** Whether a read that has been shed for the first time may begin its wait. */
+  boolean admit(long nowNanos) {
+    beganNanos.removeIf(began -> nowNanos - began >= WAIT_NANOS);
+    return beganNanos.size() < MAX_WAITS_AT_ONCE && beganNanos.add(nowNanos);
+  }
+}
