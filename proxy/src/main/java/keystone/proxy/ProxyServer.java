@@ -1,13 +1,12 @@
 package keystone.proxy;
 
-import keystone.proxy.access.SignInQueue;
-import java.time.Duration;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -19,6 +18,7 @@ import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
+import keystone.proxy.access.SignInQueue;
 import keystone.proxy.admission.TeamUsage;
 import keystone.proxy.bolt.ActiveLoops;
 import keystone.proxy.bolt.BoltConnection;

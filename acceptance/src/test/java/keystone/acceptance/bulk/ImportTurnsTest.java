@@ -10,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import keystone.acceptance.TestCluster;
 import keystone.bulk.cluster.ClusterImportTarget;
 import keystone.bulk.cluster.ClusterSession;
-import keystone.wire.Address;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -54,5 +53,4 @@ final class ImportTurnsTest {
       turn.get();
     }
   }
-
 }

@@ -143,7 +143,8 @@ class SharedImportTest {
   private BlobStore openBlobs() {
     return S3BlobStore.open(
         S3Settings.local(
-cluster.addressesOf("blob").stream().map(blob -> URI.create("http://" + blob))
+            cluster.addressesOf("blob").stream()
+                .map(blob -> URI.create("http://" + blob))
                 .toList()));
   }
 

@@ -1,11 +1,11 @@
 package keystone.acceptance.cluster;
 
-import java.net.InetAddress;
-import java.net.Socket;
-import java.io.IOException;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

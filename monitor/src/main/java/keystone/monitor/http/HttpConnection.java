@@ -1,6 +1,5 @@
 package keystone.monitor.http;
 
-import java.net.InetSocketAddress;
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.INTERNAL_SERVER_ERROR;
 import static io.netty.handler.codec.http.HttpResponseStatus.MISDIRECTED_REQUEST;
@@ -22,6 +21,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
+import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -100,7 +100,9 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   private void answer(ChannelHandlerContext context, FullHttpRequest message) {
     Site.Request request =
         new Site.Request(
-context.channel().remoteAddress() instanceof InetSocketAddress far ? far.getHostString() : "",
+            context.channel().remoteAddress() instanceof InetSocketAddress far
+                ? far.getHostString()
+                : "",
             message.method(),
             new QueryStringDecoder(message.uri()).rawPath(),
             message.headers(),

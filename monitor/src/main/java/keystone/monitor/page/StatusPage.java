@@ -92,7 +92,9 @@ public final class StatusPage implements Site {
               return onFiber.apply(
                   lane,
                   visitors.signIn(
-                      request.headers(), given -> lane.signIn(given, request.clientHost(), request.abandoned()::isDone)));
+                      request.headers(),
+                      given ->
+                          lane.signIn(given, request.clientHost(), request.abandoned()::isDone)));
             })
         .thenApplyAsync(Json::reply, loop)
         .exceptionallyAsync(StatusPage::refusal, loop);

@@ -5,8 +5,8 @@ import keystone.proxy.waiting.Workers;
 
 /**
  * The order in which sign-ins get their slow hashes. Hosts take turns, and so do the names that one
- * host tries. However many passwords a client tries, it costs other names one hash, and other
- * hosts two. Thread-safe.
+ * host tries. However many passwords a client tries, it costs other names one hash, and other hosts
+ * two. Thread-safe.
  */
 public final class SignInQueue {
   /** The threads that hash. One host may use them all while no other waits. */

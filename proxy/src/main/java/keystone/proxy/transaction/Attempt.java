@@ -425,6 +425,10 @@ final class Attempt implements Graph {
     }
   }
 
+  Inputs inputs() {
+    return inputs;
+  }
+
   private void requireFit(List<Change> changes, long maxBytes, String what) {
     // No change takes more than twice as much in a message as on the heap.
     if (2 * writes.sizeBytes() > maxBytes

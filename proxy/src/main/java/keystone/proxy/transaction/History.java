@@ -28,6 +28,7 @@ final class History {
       PreparedStatement statement,
       Map<String, @Nullable Object> parameters,
       long startMillis,
+      Inputs.Draws draws,
       List<@Nullable Object[]> rows,
       Map<Counter, Long> counters,
       Position callsFrom,
@@ -76,6 +77,7 @@ final class History {
       PreparedStatement statement,
       Map<String, @Nullable Object> parameters,
       long startMillis,
+      Inputs.Draws draws,
       Summary summary) {
     calls.requireNoneLeftOut();
     if (!lost) {
@@ -84,6 +86,7 @@ final class History {
               statement,
               parameters,
               startMillis,
+              draws,
               unfinishedRows,
               summary.counters(),
               calls.settled(),
@@ -122,8 +125,18 @@ final class History {
 
   /** Runs every statement again, and throws a retryable error if any comes out differently. */
   void replay(Attempt attempt) {
+    Inputs.Draws current = attempt.inputs().draws();
+    try {
+      replaySteps(attempt);
+    } finally {
+      attempt.inputs().drawFrom(current);
+    }
+  }
+
+  private void replaySteps(Attempt attempt) {
     for (Step step : replayPostponed ? List.<Step>of() : steps) {
       Iterator<@Nullable Object[]> seen = step.rows().iterator();
+      attempt.inputs().drawFrom(step.draws());
       calls.seek(step.callsFrom(), step.callsTo());
       Summary summary;
       try {

@@ -20,8 +20,13 @@ final class Inputs {
   private final long startMillis;
   private final LongArrayList ids = new LongArrayList();
   private int usedIds;
-  private byte @Nullable [] seed;
+  private Draws draws = new Draws();
   private @Nullable RandomGenerator random;
+
+  /** One statement's random numbers, which do not depend on what else a replay runs. */
+  static final class Draws {
+    private byte @Nullable [] seed;
+  }
 
   Inputs(Lane lane) {
     this.lane = lane;
@@ -30,6 +35,17 @@ final class Inputs {
 
   void rewind() {
     usedIds = 0;
+    random = null;
+  }
+
+  /** Those of the statement that is running. */
+  Draws draws() {
+    return draws;
+  }
+
+  /** A statement begins, or begins again. */
+  void drawFrom(Draws statement) {
+    draws = statement;
     random = null;
   }
 
@@ -45,10 +61,10 @@ final class Inputs {
   }
 
   RandomGenerator random() {
-    if (seed == null) {
+    if (draws.seed == null) {
       // Wide, and tied to the session and the time, so that random UUIDs don't repeat.
       RandomGenerator source = lane.loop.random();
-      seed =
+      draws.seed =
           ByteBuffer.allocate(4 * Long.BYTES)
               .putLong(source.nextLong() + (lane.directory.sessionId() << 1))
               .putLong(source.nextLong() + startMillis)
@@ -57,7 +73,7 @@ final class Inputs {
               .array();
     }
     if (random == null) {
-      random = GENERATORS.create(seed);
+      random = GENERATORS.create(draws.seed);
     }
     return random;
   }

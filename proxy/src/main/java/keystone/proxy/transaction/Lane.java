@@ -1,6 +1,5 @@
 package keystone.proxy.transaction;
 
-import keystone.proxy.access.SignInQueue;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +11,7 @@ import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.proxy.access.Doorkeeper;
 import keystone.proxy.access.Identity;
+import keystone.proxy.access.SignInQueue;
 import keystone.proxy.admission.Admission;
 import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.admission.TeamAccount;
@@ -84,14 +84,16 @@ public final class Lane implements Database {
     this.committer = new Committer(loop, network, directory, shared.limits().roundBytes());
     this.ids = new IdLeases(directory);
     this.watchdog = new Watchdog(loop);
-    this.admission = new Admission(loop, shared.teams(), shared.limits().runningPerLoop(), directory::refresh);
+    this.admission =
+        new Admission(loop, shared.teams(), shared.limits().runningPerLoop(), directory::refresh);
     this.transactions = shared.roster().newPage(loop);
     this.slowLog = new SlowLog(loop);
     this.newsAskedNanos = loop.nowNanos();
   }
 
   @Override
-  public Identity signIn(Map<String, @Nullable Object> credentials, String host, BooleanSupplier hasLeft) {
+  public Identity signIn(
+      Map<String, @Nullable Object> credentials, String host, BooleanSupplier hasLeft) {
     Workers hashers = shared.signIns().placeOf(host, String.valueOf(credentials.get("principal")));
     try (Administration administration = administer()) {
       return shared

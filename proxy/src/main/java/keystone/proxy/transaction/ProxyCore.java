@@ -1,11 +1,11 @@
 package keystone.proxy.transaction;
 
-import keystone.proxy.access.SignInQueue;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import keystone.proxy.access.Doorkeeper;
+import keystone.proxy.access.SignInQueue;
 import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.admission.TeamLedger;
 import keystone.proxy.cluster.DirectoryHub;
@@ -78,7 +78,7 @@ public final class ProxyCore {
             new Departure(),
             hashers,
             new Doorkeeper(exposed),
-new SignInQueue(hashers),
+            new SignInQueue(hashers),
             limits);
   }
 

@@ -93,6 +93,8 @@ final class ProxyTransaction implements Transaction {
     }
     boolean alone = earlyStart.beginStatement(text, statement.kind(), false);
     long startMillis = lane.loop.epochMillis();
+    Inputs.Draws draws = new Inputs.Draws();
+    attempts.inputs.drawFrom(draws);
     RowSink recording =
         row -> {
           history.addRow(row);
@@ -137,7 +139,7 @@ final class ProxyTransaction implements Transaction {
       attempts.dropAttempt();
       history.addSchemaCommand();
     } else {
-      history.addStatement(statement, parameters, startMillis, summary);
+      history.addStatement(statement, parameters, startMillis, draws, summary);
     }
     return summary;
   }

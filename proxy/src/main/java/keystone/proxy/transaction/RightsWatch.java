@@ -13,8 +13,9 @@ import keystone.wire.directory.SessionCommand;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps an open transaction's {@link Clearance} and quotas up to date. It goes by how old the proxy's news is,
- * and not by its ticks, since a proxy that was paused or is cut off has heard none.
+ * Keeps an open transaction's {@link Clearance} and quotas up to date. It goes by how old the
+ * proxy's news is, and not by its ticks, since a proxy that was paused or is cut off has heard
+ * none.
  */
 final class RightsWatch {
   /** A change of a user is promised to reach open transactions within 200 ms. */

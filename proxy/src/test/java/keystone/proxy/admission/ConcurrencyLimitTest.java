@@ -1,9 +1,9 @@
 package keystone.proxy.admission;
 
-import java.util.List;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ConcurrencyLimitTest {

@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.function.BiConsumer;
-import keystone.proxy.waiting.Lifeline;
 import keystone.proxy.admission.SimulatedLane.Refusal;
+import keystone.proxy.waiting.Lifeline;
 import org.junit.jupiter.api.Test;
 
 /**

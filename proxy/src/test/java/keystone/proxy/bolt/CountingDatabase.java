@@ -44,7 +44,8 @@ final class CountingDatabase implements Database {
   }
 
   @Override
-  public Identity signIn(Map<String, @Nullable Object> credentials, String host, BooleanSupplier hasLeft) {
+  public Identity signIn(
+      Map<String, @Nullable Object> credentials, String host, BooleanSupplier hasLeft) {
     if (credentials.get("principal") instanceof String name) {
       if (!credentials.containsKey("credentials")) {
         throw new KeystoneException(ErrorCode.UNAUTHORIZED, "there is no password");

@@ -293,7 +293,8 @@ class ReadRouterTest {
     Cluster cluster = new Cluster(1, 3);
     cluster.keysOfFirstNodeWhenCold();
     shedFor(cluster, 500);
-    assertThatThrownBy(() -> cluster.streamAndCheck(100, 30)).hasMessageContaining("answer in time");
+    assertThatThrownBy(() -> cluster.streamAndCheck(100, 30))
+        .hasMessageContaining("answer in time");
   }
 
   private static void shedFor(Cluster cluster, int millis) {

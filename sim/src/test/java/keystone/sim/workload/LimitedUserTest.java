@@ -1,11 +1,5 @@
 package keystone.sim.workload;
 
-import org.junit.jupiter.params.provider.MethodSource;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.LongStream;
-import java.util.regex.Pattern;
-import java.util.SplittableRandom;
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -13,14 +7,20 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import keystone.model.KeystoneException;
 import keystone.proxy.access.Identity;
 import keystone.proxy.transaction.Transaction;
 import keystone.proxy.transaction.TransactionOptions;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * A limited user's statement is refused, or else answers and writes as it does on a graph without
@@ -45,7 +45,8 @@ final class LimitedUserTest {
   private record Limits(@Nullable List<String> labels, @Nullable List<String> types) {
     static Limits draw(Random random) {
       List<String> labels = random.nextInt(6) == 0 ? null : someOf(LABELS, random);
-      return new Limits(labels, labels != null && random.nextInt(4) == 0 ? null : someOf(TYPES, random));
+      return new Limits(
+          labels, labels != null && random.nextInt(4) == 0 ? null : someOf(TYPES, random));
     }
 
     private static List<String> someOf(List<String> names, Random random) {
@@ -101,7 +102,9 @@ final class LimitedUserTest {
       boolean writes = i % 5 == 0;
       boolean isProbe = probing && source.equals(any);
       String text =
-          isProbe ? writes ? probes.write() : probes.read() : writes ? source.write() : source.read();
+          isProbe
+              ? writes ? probes.write() : probes.read()
+              : writes ? source.write() : source.read();
       List<String> check = new ArrayList<>(List.of(text));
       check.addAll(writes ? permittedPart : List.of());
       List<String> seen = rollingBack(whole, ana, check);

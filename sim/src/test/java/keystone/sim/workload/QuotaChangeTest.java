@@ -40,7 +40,8 @@ final class QuotaChangeTest {
   @ParameterizedTest
   @ValueSource(ints = {200, 300})
   void theNextStatementHasTheNewQuotaOfMemory(int pauseMillis) {
-    String large = "UNWIND range(1, 200000) AS i WITH collect(toString(i)) AS texts RETURN size(texts)";
+    String large =
+        "UNWIND range(1, 200000) AS i WITH collect(toString(i)) AS texts RETURN size(texts)";
     administer("setTeam('fraud', {memoryBytes: 1048576})");
     cluster.simulation.runFor(Duration.ofSeconds(1));
     CompletableFuture<String> refused = start(large);

@@ -137,7 +137,10 @@ final class RandomProbes {
       case "K" -> String.valueOf(random.nextInt(6));
       case "I" -> "'" + pick(forbiddenIds) + "'";
       default ->
-          fill(pick(List.of("", "", ":~L", ":~L", ":~L|~L", ":!~L", ":Flagged", ":~L&!Flagged", ":%")));
+          fill(
+              pick(
+                  List.of(
+                      "", "", ":~L", ":~L", ":~L|~L", ":!~L", ":Flagged", ":~L&!Flagged", ":%")));
     };
   }
 
