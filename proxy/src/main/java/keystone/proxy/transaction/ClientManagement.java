@@ -31,13 +31,17 @@ record ClientManagement(Lane lane, Attempt attempt, Caller caller)
     try (Administration administration = lane.administer()) {
       // A build may take hours, and the attempt reads nothing more.
       attempt.view().close();
-      boolean changed =
+      SchemaChanges changes =
           new SchemaChanges(
-                  administration, new UniqueChanges(administration, lane.loop, attempt.lifeline()))
-              .apply(command);
+              administration, new UniqueChanges(administration, lane.loop, attempt.lifeline()));
+      boolean changed =
+          Audit.recording(
+              caller.identity(),
+              List.of("ran " + command),
+              () -> changes.apply(command),
+              made -> made);
       if (changed) {
         caller.effects().note(Extent.SCHEMA_COMMAND);
-        Audit.record(caller.identity(), "ran " + command);
       }
       return changed;
     }
@@ -59,8 +63,7 @@ record ClientManagement(Lane lane, Attempt attempt, Caller caller)
     changeAtOnce(
         List.of(change),
         "ran " + change,
-        administration ->
-            new ExpiryChanges(administration, lane.loop, attempt.lifeline()).apply(change));
+        administration -> new ExpiryChanges(administration, attempt.lifeline()).apply(change));
   }
 
   @Override

@@ -19,7 +19,6 @@ import keystone.model.read.Rows;
 import keystone.proxy.waiting.Lifeline;
 import keystone.query.graph.ExpiryChange;
 import keystone.query.graph.Read;
-import keystone.runtime.Loop;
 import keystone.wire.directory.ClusterTime;
 import keystone.wire.directory.SessionCommand;
 
@@ -27,10 +26,11 @@ import keystone.wire.directory.SessionCommand;
  * Declares retentions and raises cutoffs. Neither can be undone, so it refuses what looks like a
  * mistaken unit.
  */
-record ExpiryChanges(Administration administration, Loop loop, Lifeline lifeline) {
+record ExpiryChanges(Administration administration, Lifeline lifeline) {
   private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
   private static final int POLLS = 60;
   private static final int MAX_LAG_SECONDS = 2;
+  private static final int DISAGREEMENT_SECONDS = 10;
   private static final Limit ONE = new Limit(1, Limit.ANY_ORDER, false);
   private static final Projection IDS = new Projection(false, true, new int[0], false, false);
 
@@ -70,18 +70,14 @@ record ExpiryChanges(Administration administration, Loop loop, Lifeline lifeline
   private long pastSeconds(ZonedDateTime time) {
     for (int i = 0; ; i++) {
       ClusterTime now = administration.time();
-      // The members ignore a step ahead until they restart, so two other witnesses will do.
-      long ownSeconds = MILLISECONDS.toSeconds(loop.epochMillis());
-      long nowSeconds = Math.max(now.agreedSeconds(), Math.min(now.nodesSeconds(), ownSeconds));
-      long aheadSeconds = time.toEpochSecond() - nowSeconds;
+      long aheadSeconds = time.toEpochSecond() - now.agreedSeconds();
       if (aheadSeconds <= 0) {
         return time.toEpochSecond();
       }
       if (aheadSeconds > MAX_LAG_SECONDS || i == POLLS) {
         throw new KeystoneException(
             ErrorCode.ARGUMENT,
-            "A cutoff cannot lie in the future, since new edges would expire. The cluster's time is "
-                + Instant.ofEpochSecond(nowSeconds));
+            "A cutoff cannot lie in the future, since new edges would expire. " + describe(now));
       }
       lifeline.sleep(POLL_NANOS);
     }
@@ -89,6 +85,12 @@ record ExpiryChanges(Administration administration, Loop loop, Lifeline lifeline
 
   private Retention retain(ExpiryChange.Retain retain, int type, int property, boolean floats) {
     ClusterTime now = administration.time();
+    if (now.doubtSeconds() > Retention.MAX_GAP_SECONDS) {
+      // Putting them right would be a leap that the retention never makes up for.
+      throw new KeystoneException(
+          ErrorCode.ARGUMENT,
+          "A retention needs clocks that agree to within a day. " + describe(now));
+    }
     Retention retention =
         Retention.declared(retain.seconds(), retain.unit(), now.agreedSeconds()).withFloats(floats);
     Expiry atMost = retention.movedAt(now.membersSeconds()).expiry(type, property);
@@ -100,6 +102,17 @@ record ExpiryChanges(Administration administration, Loop loop, Lifeline lifeline
     }
     set(new SessionCommand.SetRetention(type, property, retention));
     return retention;
+  }
+
+  private static String describe(ClusterTime now) {
+    String agreed = "The cluster's time is " + Instant.ofEpochSecond(now.agreedSeconds());
+    return now.doubtSeconds() <= DISAGREEMENT_SECONDS
+        ? agreed
+        : agreed
+            + ", though the directory's members say %s and the storage nodes %s. Put the clocks right. The members follow a step ahead only when they are restarted"
+                .formatted(
+                    Instant.ofEpochSecond(now.membersSeconds()),
+                    Instant.ofEpochSecond(now.nodesSeconds()));
   }
 
   /** It comes from the directory's clock, usually within a tenth of a second. */

@@ -3,7 +3,6 @@ package keystone.sim.workload;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
@@ -11,14 +10,11 @@ import java.lang.reflect.Field;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.proxy.access.Audit;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
-/** A known issue, expected to fail: it is reported as skipped for as long as the issue shows. */
-@Tag("known-issue")
 final class UnauditedSchemaChangeTest {
   private final CalmCluster cluster = new CalmCluster(2);
 
@@ -34,6 +30,7 @@ final class UnauditedSchemaChangeTest {
     String audit =
         auditOf(() -> {
           cluster.run(1, "CREATE INDEX confirmed FOR (a:A) ON (a.x)");
+          cluster.run(1, "CREATE INDEX needless IF NOT EXISTS FOR (a:A) ON (a.x)");
           assertThatThrownBy(() -> cluster.run(1, "CREATE INDEX unanswered FOR (a:A) ON (a.y)"))
               .cause()
               .isInstanceOfSatisfying(
@@ -42,10 +39,10 @@ final class UnauditedSchemaChangeTest {
         });
 
     assertThat(hasIndex("unanswered")).isTrue();
-    assertThat(audit).contains("confirmed");
-    assumeTrue(
-        audit.contains("unanswered"),
-        "Known issue: a schema command with an unknown outcome gets no audit line");
+    assertThat(audit)
+        .contains("confirmed")
+        .containsPattern("unanswered.*with an unknown outcome")
+        .doesNotContain("needless");
   }
 
   private boolean hasIndex(String name) {

@@ -22,6 +22,11 @@ public record ClusterTime(long membersSeconds, long agreedSeconds, long nodesSec
         : membersSeconds;
   }
 
+  /** How far the agreed time is behind the members' or the nodes', whichever is later. */
+  public long doubtSeconds() {
+    return Math.max(membersSeconds, nodesSeconds) - agreedSeconds;
+  }
+
   public static ClusterTime read(ByteReader in) {
     return new ClusterTime(in.readSignedVarLong(), in.readSignedVarLong(), in.readSignedVarLong());
   }
