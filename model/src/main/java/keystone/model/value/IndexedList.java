@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.RandomAccess;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 public final class IndexedList extends AbstractList<@Nullable Object> implements RandomAccess {
   /** A shorter list is as quick to walk. */
   private static final int MIN_INDEXED = 8;
+
+  private static final int ELEMENTS_BETWEEN_CHECKPOINTS = 16_384;
 
   private final List<?> elements;
   private volatile @Nullable Table table;
@@ -28,12 +31,15 @@ public final class IndexedList extends AbstractList<@Nullable Object> implements
    */
   private record Table(
       List<?> elements, int[] positions, boolean hasNull, List<Object> partlyNull) {
-    static Table of(List<?> list) {
+    static Table of(List<?> list, Runnable checkpoint) {
       List<?> elements = list instanceof RandomAccess ? list : new ArrayList<>(list);
       int[] positions = new int[4 * Integer.highestOneBit(elements.size())];
       List<Object> partlyNull = new ArrayList<>();
       boolean hasNull = false;
       for (int at = 0; at < elements.size(); at++) {
+        if (at % ELEMENTS_BETWEEN_CHECKPOINTS == ELEMENTS_BETWEEN_CHECKPOINTS - 1) {
+          checkpoint.run();
+        }
         Object element = elements.get(at);
         if (element == null) {
           hasNull = true;
@@ -69,6 +75,14 @@ public final class IndexedList extends AbstractList<@Nullable Object> implements
         : value;
   }
 
+  /** Makes the table now, unless it has been made. It is charged first, and can be stopped. */
+  public void prepare(LongConsumer charge, Runnable checkpoint) {
+    if (table == null) {
+      charge.accept(4L * Integer.BYTES * Integer.highestOneBit(elements.size()));
+      table = Table.of(elements, checkpoint);
+    }
+  }
+
   /** {@code value IN list}, for any list. */
   public static @Nullable Boolean isIn(@Nullable Object value, List<?> list) {
     if (value == null) {
@@ -82,7 +96,7 @@ public final class IndexedList extends AbstractList<@Nullable Object> implements
   private @Nullable Boolean lookUp(Object value) {
     Table made = table;
     if (made == null) {
-      made = Table.of(elements);
+      made = Table.of(elements, () -> {});
       table = made;
     }
     int position = made.positions[Table.slotOf(value, made.elements, made.positions)];

@@ -81,7 +81,10 @@ public final class Execution implements Environment, AutoCloseable {
       entities.checkKeysCanBeTested(spec);
     }
     graph.writes().noteRead(spec, input.vertices());
-    Read read = graph.open(spec, input, likely);
+    Read read =
+        ProxyFilteredRead.isNeededFor(spec)
+            ? new ProxyFilteredRead(this, spec, input, sent -> graph.open(sent, input, likely))
+            : graph.open(spec, input, likely);
     if (passTurn != null) {
       return new TurnTakingRead(read, passTurn);
     }

@@ -8,6 +8,7 @@ import keystone.query.batch.Batch;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Execution;
+import keystone.query.execution.Memory;
 import keystone.query.graph.Footprint;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param constantIndex where a run keeps the latest list
  */
 public record Membership(Evaluator item, Evaluator list, int constantIndex) implements Evaluator {
-  private record Latest(@Nullable Object list, @Nullable Object indexed) {}
+  private record Latest(
+      @Nullable Object list, @Nullable Object indexed, Memory.Reservation table) {}
 
   @Override
   public Column evaluate(Batch batch, Execution execution) {
@@ -38,11 +40,17 @@ public record Membership(Evaluator item, Evaluator list, int constantIndex) impl
 
   private @Nullable Object test(@Nullable Object[] values, Execution execution) {
     Object candidates = values[1];
-    if (execution.constant(constantIndex) instanceof Latest latest
-        && Footprint.isShared(latest.list, candidates)) {
+    Latest latest = execution.constant(constantIndex) instanceof Latest known ? known : null;
+    if (latest != null && Footprint.isShared(latest.list, candidates)) {
       candidates = latest.indexed;
+      if (candidates instanceof IndexedList indexed) {
+        indexed.prepare(latest.table::grow, execution::checkpoint);
+      }
     } else {
-      execution.setConstant(constantIndex, new Latest(candidates, IndexedList.of(candidates)));
+      Memory.Reservation table = latest == null ? execution.reserve() : latest.table;
+      table.release();
+      execution.setConstant(
+          constantIndex, new Latest(candidates, IndexedList.of(candidates), table));
     }
     return Operators.apply(BinaryOperator.IN, values[0], candidates, execution);
   }

@@ -1,0 +1,197 @@
+package keystone.query.execution;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import keystone.model.column.VertexColumn;
+import keystone.model.read.Comparison;
+import keystone.model.read.Filter;
+import keystone.model.read.Limit;
+import keystone.model.read.Projection;
+import keystone.model.read.ReadInput;
+import keystone.model.read.ReadSpec;
+import keystone.model.read.Rows;
+import keystone.model.value.IndexedList;
+import keystone.query.graph.Read;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A read whose longest lists stay in the proxy. A storage node decodes and hashes a request's lists
+ * in one turn of its loop, while all its other reads wait. So the nodes are asked for the values
+ * instead, and those are tested here, where the work is charged, takes turns and can be stopped.
+ */
+final class ProxyFilteredRead implements Read {
+  /** A node takes some milliseconds over this many. No index looks up even a tenth as many. */
+  private static final int MAX_SENT_ITEMS = 100_000;
+
+  private final Execution execution;
+  private final Projection wanted;
+  private final List<Filter> kept = new ArrayList<>();
+  private final @Nullable VertexColumn fetched;
+  private final Memory.Reservation tables;
+  private final Read read;
+
+  ProxyFilteredRead(
+      Execution execution, ReadSpec spec, ReadInput input, Function<ReadSpec, Read> open) {
+    this.execution = execution;
+    wanted = spec.projection();
+    fetched = spec instanceof ReadSpec.Fetch ? input.vertices() : null;
+    tables = execution.reserve();
+    List<Filter> sent = new ArrayList<>();
+    long room = MAX_SENT_ITEMS;
+    for (Filter filter : spec.filters()) {
+      long items = itemsIn(filter.operand());
+      if (items <= room) {
+        room -= items;
+        sent.add(filter);
+      } else {
+        kept.add(filter);
+        // No comparison with a list passes a null.
+        sent.add(new Filter(filter.property(), Comparison.IS_NOT_NULL, null));
+      }
+    }
+    read = open.apply(unlimited(spec, sent, withTestedValues()));
+  }
+
+  static boolean isNeededFor(ReadSpec spec) {
+    long items = 0;
+    for (Filter filter : spec.filters()) {
+      items += itemsIn(filter.operand());
+    }
+    return items > MAX_SENT_ITEMS;
+  }
+
+  /** It stops counting once there are too many. */
+  private static long itemsIn(@Nullable Object operand) {
+    if (!(operand instanceof List<?> list)) {
+      return 0;
+    }
+    long items = list.size();
+    for (var each = list.iterator(); items <= MAX_SENT_ITEMS && each.hasNext(); ) {
+      items += itemsIn(each.next());
+    }
+    return items;
+  }
+
+  /** After the wanted properties comes one for each kept filter that is not on the key. */
+  private Projection withTestedValues() {
+    int[] tested =
+        kept.stream().mapToInt(Filter::property).filter(at -> at != Filter.KEY).toArray();
+    return new Projection(
+        wanted.vertices() || (fetched == null && tested.length < kept.size()),
+        wanted.edgeIds(),
+        IntStream.concat(Arrays.stream(wanted.properties()), Arrays.stream(tested)).toArray(),
+        wanted.wholeRows(),
+        false);
+  }
+
+  /** A limit would be used up by rows that are dropped here. */
+  private static ReadSpec unlimited(ReadSpec spec, List<Filter> filters, Projection projection) {
+    return switch (spec) {
+      case ReadSpec.Fetch _ -> new ReadSpec.Fetch(filters, projection);
+      case ReadSpec.Scan scan -> new ReadSpec.Scan(scan.label(), filters, Limit.NONE, projection);
+      case ReadSpec.EdgeScan scan ->
+          new ReadSpec.EdgeScan(
+              scan.type(), scan.starts(), filters, Limit.NONE, projection, scan.expiries());
+      case ReadSpec.Expand hop ->
+          new ReadSpec.Expand(
+              hop.outgoing(),
+              hop.incoming(),
+              hop.types(),
+              hop.farLabel(),
+              filters,
+              hop.bound(),
+              hop.farEnds(),
+              Limit.NONE,
+              projection,
+              hop.expiries());
+    };
+  }
+
+  @Override
+  public @Nullable Rows next() {
+    for (Rows all = read.next(); all != null; all = read.next()) {
+      Rows passed = passing(all);
+      if (passed.groupCount() > 0) {
+        return passed;
+      }
+      execution.checkpoint();
+    }
+    return null;
+  }
+
+  private Rows passing(Rows all) {
+    for (Filter filter : kept) {
+      if (all.size() > 0 && filter.operand() instanceof IndexedList list) {
+        list.prepare(tables::grow, execution::checkpoint);
+      }
+    }
+    Rows passed = new Rows(wanted, 0);
+    for (int group = 0; group < all.groupCount(); group++) {
+      int count = 0;
+      for (int row = all.start(group); row < all.end(group); row++) {
+        if (passes(all, group, row)) {
+          copy(all, row, passed);
+          count++;
+        }
+      }
+      passed.endGroup(all.input(group), all.type(group), all.direction(group), count);
+    }
+    return passed;
+  }
+
+  private boolean passes(Rows all, int group, int row) {
+    int column = wanted.properties().length;
+    for (Filter filter : kept) {
+      Object value =
+          filter.property() != Filter.KEY
+              ? all.property(column++).get(row)
+              : (fetched == null ? all.vertices().get(row) : fetched.get(all.input(group)))
+                  .keyValue();
+      execution.checkpointIfLarge(value);
+      if (!filter.comparison().test(value, filter.operand())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void copy(Rows all, int row, Rows to) {
+    if (wanted.countOnly()) {
+      return;
+    }
+    if (wanted.vertices()) {
+      to.vertices().addFrom(all.vertices(), row);
+    }
+    if (wanted.edgeIds()) {
+      to.edgeIds().addFrom(all.edgeIds(), row);
+    }
+    for (int i = 0; i < wanted.properties().length; i++) {
+      to.property(i).addFrom(all.property(i), row);
+    }
+    if (wanted.wholeRows()) {
+      to.wholeRows().add(all.wholeRows().get(row));
+    }
+    if (all.hasStarts()) {
+      to.starts().addFrom(all.starts(), row);
+    }
+  }
+
+  @Override
+  public int nodesAsked() {
+    return read.nodesAsked();
+  }
+
+  @Override
+  public int coldReads() {
+    return read.coldReads();
+  }
+
+  @Override
+  public void close() {
+    read.close();
+    tables.release();
+  }
+}
