@@ -21,9 +21,6 @@ batches took a batch in doubt for a failed one.
   command so was dropped, since a far proxy would starve beside a near one that runs a migration.
 - A batch in doubt has its own message.
 
-A read through another proxy can still overtake a tick in flight, which nothing can prevent without a timer. The manual now advises an
-idempotency key.
-
 **Cost.** After an unknown outcome, that proxy's reads wait until the directory can log again. Not measured.
 
 **Tests.** `AbandonedWorkTest`, `SettingTest` and `BatchInDoubtTest`, with the broken rules W4a, W4b and C4.
@@ -37,3 +34,25 @@ Independent testing (a model) stalled one for 0.7 s, closed its connection, and 
 client that had gone, and edges expired. The statement's end is now checked before every sending, for time properties too
 (`AbandonedWorkTest.aSettingThatWasRefusedAsStaleIsNotSentAgainForAClientThatHasGone`). A call whose proxy has not yet learned that the client has
 gone still counts as running.
+
+**Through another proxy.** The first fix left a read through another proxy free to overtake a tick in flight. Work can land late in two ways: the
+tick is delayed on its way, or the leader has proposed it and the log is stalled, while versions, which need no disk, are still given.
+
+Each reply now grants a deadline, 5 s ahead on the leader's monotonic clock, and each tick repeats the latest. The leader ignores work whose deadline has
+passed or is another leader's, and gives no version while work that it took is undecided past its deadline. A proxy that gives up waits 5.5 s
+more before it says so. No clocks are compared, and only the rates of two monotonic clocks matter.
+
+Three other ways were thought through and dropped:
+
+- Letting the session expire, with versions withheld meanwhile. A new leader cannot know how long a session has been silent, so every
+  election beside a dead proxy would have stopped reads for 1.5 s.
+- Having a reader abort an old pending transaction that it meets. Replicas lose its age when they restart, and commands have nothing pending.
+- Ignoring only the overdue commit, and answering the tick. The proxy would take the reply for an abort, which the log does not hold.
+
+A client that loses its *connection* during a commit cannot be given this promise, since its own `COMMIT` may still be on its way. Only an
+idempotency key helps there.
+
+**Its cost.** An unknown outcome is reported after 25.5 s instead of 20. After an election, commits wait for one more round trip. Reads wait
+while the directory's log has been stalled for over 5 s with a client's work in it, where they used to go on. Not measured.
+
+**Its tests.** `LateCommitTest`, with the broken rules W16a to W16d.

@@ -1,5 +1,6 @@
 package keystone.directory.client;
 
+import keystone.wire.directory.WorkDeadline;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -71,6 +72,7 @@ public final class ProxySession {
   private volatile long answeredAtNanos;
   private Outbox outbox = new Outbox();
   private Mark mark = Mark.NONE;
+  private WorkDeadline deadline = WorkDeadline.NONE;
   private @Nullable OutlierListener outliers;
   private long session;
   private long nonce;
@@ -213,6 +215,10 @@ public final class ProxySession {
 
   private void sendWork() {
     if (!closed) {
+      // Its deadline may be past, or another leader's, and any reply brings a new one.
+      if (work.isLate() && !versions.inFlight()) {
+        versions.plan();
+      }
       link.send(tick(work, outbox.work()));
     }
   }
@@ -235,6 +241,7 @@ public final class ProxySession {
         new PinRequest(++ticksSent, closed ? List.of() : pins, boltAddress == null),
         closed,
         lane.equals(work) ? outbox.replicated() : List.of(),
+        deadline,
         carried);
   }
 
@@ -287,6 +294,8 @@ public final class ProxySession {
     if (otherSession || !lane.answer(number)) {
       return;
     }
+    boolean newLeader = reply.deadline().term() != deadline.term();
+    deadline = reply.deadline();
     Decisions decisions = Decisions.read(new ByteReader(reply.decisions()));
     if (reply.standing() == TickReply.Standing.LIVE) {
       advance(reply, number, decisions);
@@ -298,6 +307,8 @@ public final class ProxySession {
     }
     if ((outbox.waiting() > 0 || session == 0) && !work.inFlight()) {
       work.plan();
+    } else if (newLeader && work.inFlight()) {
+      sendWork();
     }
   }
 

@@ -84,6 +84,12 @@ public final class MemoryLogGroup {
     lossShares = shares;
   }
 
+  /** Holds the leader's next entries back for this long, as when every disk stalls. */
+  public void stallAppends(long nanos) {
+    Member current = requireNonNull(leader);
+    current.lastAppendNanos = current.loop.nowNanos() + nanos;
+  }
+
   /** The leader's position, or -1. */
   public int leader() {
     return leader == null ? ReplicatedLog.NOBODY : leader.position;

@@ -47,6 +47,7 @@ final class TickService {
   private final Loop loop;
   private final DirectoryState state;
   private final Rounds rounds;
+  private final WorkDeadlines deadlines;
   private final Deltas deltas;
   private final ClusterClock clock;
   private final LogNotes logNotes;
@@ -71,6 +72,7 @@ final class TickService {
     this.rounds = rounds;
     this.deltas = deltas;
     logNotes = new LogNotes(loop, state, rounds);
+    deadlines = new WorkDeadlines(loop, rounds);
   }
 
   /** No live proxy reads below this version. It is 0 until this leader has heard from them all. */
@@ -91,15 +93,19 @@ final class TickService {
       return;
     }
     logNotes.logNow(tick.replicated());
+    boolean inTime = true;
     if (tick.session() == 0) {
       rounds.propose(new Command.OpenSession(tick.nonce(), tick.boltAddress()));
     } else if (!tick.work().isEmpty()) {
-      rounds.propose(new Command.Work(tick.session(), tick.work()));
+      inTime = deadlines.propose(new Command.Work(tick.session(), tick.work()), tick.deadline());
     }
     if (tick.closing()) {
       rounds.propose(new Command.ExpireSession(tick.session()));
     }
     heard(from, tick, state.sessions().get(tick.session()));
+    if (!inTime) {
+      return;
+    }
     ReplicatedLog.Completion answer =
         succeeded -> {
           if (succeeded) {
@@ -148,6 +154,9 @@ final class TickService {
   }
 
   private void reply(Peer to, Tick tick, boolean confirmed) {
+    if (Tick.isForVersion(tick.number()) && deadlines.hasOverdue()) {
+      return;
+    }
     Seat seat =
         new Seat(state.image().clusterId(), position, state.image().claim().members().size());
     boolean opening = tick.session() == 0;
@@ -165,6 +174,7 @@ final class TickService {
               TickReply.Standing.FORGOTTEN,
               state.mark(),
               clock.time(),
+              deadlines.grant(),
               Deltas.NONE,
               0,
               List.of(),
@@ -199,6 +209,7 @@ final class TickService {
             live ? TickReply.Standing.LIVE : TickReply.Standing.EXPIRED,
             state.mark(),
             clock.time(),
+            deadlines.grant(),
             live ? deltas.since(tick.imageVersion()) : Deltas.NONE,
             session.firstResult(),
             session.results(),

@@ -1,5 +1,6 @@
 package keystone.directory.client;
 
+import keystone.wire.directory.WorkDeadline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -85,6 +86,7 @@ final class TickLinkTest implements TickLink.Listener {
         pins,
         false,
         List.of(),
+        WorkDeadline.NONE,
         SessionWork.NONE);
   }
 
@@ -99,6 +101,7 @@ final class TickLinkTest implements TickLink.Listener {
         TickReply.Standing.LIVE,
         Mark.NONE,
         ClusterTime.UNKNOWN,
+WorkDeadline.NONE,
         new byte[0],
         0,
         List.of(),

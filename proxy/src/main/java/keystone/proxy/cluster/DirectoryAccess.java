@@ -1,5 +1,6 @@
 package keystone.proxy.cluster;
 
+import keystone.wire.directory.WorkDeadline;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * One loop's way to the {@link DirectoryHub}. Use it only on that loop, where callbacks run too.
  */
 public final class DirectoryAccess {
+  /** With slack for a leader whose monotonic clock runs slower than this one. */
+  private static final long OUTLAST_NANOS = WorkDeadline.LIFE_NANOS * 11 / 10;
+
   private final Loop loop;
   private final DirectoryHub hub;
   private final Courier toHome;
@@ -149,6 +153,21 @@ public final class DirectoryAccess {
 
   public void abandon(TransactionId id) {
     toHome.send(() -> hub.session().abandon(id));
+  }
+
+  /**
+   * Waits until no tick that has left can change what a later read sees, through any proxy (W16).
+   * Call it between abandoning some work and saying that its outcome is unknown.
+   */
+  public void outlastTicks(Lifeline lifeline) {
+    boolean[] over = {false};
+    Runnable wake =
+        () -> {
+          over[0] = true;
+          lifeline.wake();
+        };
+    toHome.send(() -> hub.home().schedule(OUTLAST_NANOS, () -> fromHome.send(wake)));
+    lifeline.await(() -> over[0]);
   }
 
   public void finished(TransactionId id) {

@@ -224,7 +224,11 @@ public final class Committer {
         directory.abandon(commit.id);
       }
     }
-    return switch (commit.outcome) {
+    CommitOutcome outcome = commit.outcome;
+    if (outcome == null) {
+      directory.outlastTicks(commit.lifeline);
+    }
+    return switch (outcome) {
       case CommitOutcome.Committed committed -> committed.version();
       case CommitOutcome.Aborted aborted -> {
         commit.lifeline.setPastNoReturn(false);

@@ -286,6 +286,7 @@ public final class Administration implements Transactor, AutoCloseable {
     try {
       result = lane.directory.call(command, lifeline);
     } catch (KeystoneException e) {
+      lane.directory.outlastTicks(lifeline);
       throw new KeystoneException(
           ErrorCode.OUTCOME_UNKNOWN,
           "The directory did not answer. The change may or may not have been made",

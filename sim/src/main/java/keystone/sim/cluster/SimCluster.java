@@ -151,6 +151,10 @@ public final class SimCluster {
     return members;
   }
 
+  public MemoryLogGroup consensus() {
+    return consensus;
+  }
+
   public List<Machine> proxies() {
     return machines.subList(MEMBERS + storage.size(), machines.size());
   }

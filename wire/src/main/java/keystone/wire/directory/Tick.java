@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param decisionsHeld how many batches of decisions the proxy holds, as of its witness's mark
  * @param closing asks that the session expire now
  * @param replicated where the logs that hold its work's prepares and outcomes have reached (P7)
+ * @param deadline that of the latest reply, after which the work is ignored
  */
 public record Tick(
     Witness witness,
@@ -34,6 +35,7 @@ public record Tick(
     PinRequest pins,
     boolean closing,
     List<LogPosition> replicated,
+    WorkDeadline deadline,
     SessionWork work)
     implements Message {
   public static final int TAG = 1;
@@ -68,6 +70,7 @@ public record Tick(
         PinRequest.read(in),
         in.readBoolean(),
         in.readList(LogPosition::read),
+        WorkDeadline.read(in),
         SessionWork.read(in));
   }
 
@@ -86,6 +89,7 @@ public record Tick(
     pins.write(out);
     out.writeBoolean(closing);
     out.writeList(replicated, LogPosition::write);
+    deadline.write(out);
     work.write(out);
   }
 }

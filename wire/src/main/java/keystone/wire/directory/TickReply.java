@@ -27,6 +27,7 @@ public record TickReply(
     Standing standing,
     Mark mark,
     ClusterTime time,
+    WorkDeadline deadline,
     byte[] delta,
     long firstResult,
     List<CommandResult> results,
@@ -65,6 +66,7 @@ public record TickReply(
         in.readEnum(Standing.values()),
         Mark.read(in),
         ClusterTime.read(in),
+        WorkDeadline.read(in),
         in.readBytes(),
         in.readVarLong(),
         in.readList(CommandResult::read),
@@ -84,6 +86,7 @@ public record TickReply(
     out.writeEnum(standing);
     mark.write(out);
     time.write(out);
+    deadline.write(out);
     out.writeBytes(delta);
     out.writeVarLong(firstResult);
     out.writeList(results, CommandResult::write);
