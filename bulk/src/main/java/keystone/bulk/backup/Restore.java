@@ -77,6 +77,7 @@ public final class Restore {
   public BackupSummary into(
       ClusterSession session, BlobStore blobs, Instant now, boolean ignoreBackupTime) {
     requireFit(session);
+    RestoreClock.requireNoLongStep(session.call(Administration::time));
     Instant vouched =
         RestoreClock.vouch(now, RestoreClock.of(session), ignoreBackupTime ? now : backup.taken());
     BucketProof.require(session, blobs);

@@ -1,5 +1,6 @@
 package keystone.bulk.backup;
 
+import keystone.wire.directory.ClusterTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
@@ -11,6 +12,7 @@ import keystone.proxy.transaction.Administration;
 /** The time that ids resume from. One that is early would give out those of lost writes again. */
 public final class RestoreClock {
   private static final Duration TOLERANCE = Duration.ofMinutes(10);
+  private static final Duration LONGEST_STEP = Duration.ofDays(1);
 
   private RestoreClock() {}
 
@@ -25,6 +27,17 @@ public final class RestoreClock {
 
   static Instant of(ClusterSession session) {
     return Instant.ofEpochSecond(session.call(Administration::secondsNearestOwn));
+  }
+
+  /** One bad time source steps every clock but the members', which ignore it while they run. */
+  static void requireNoLongStep(ClusterTime time) {
+    if (time.doubtSeconds() > LONGEST_STEP.toSeconds()) {
+      throw new BulkException(
+          "the directory's members say %s, and the storage nodes %s. Ids resume from the time, so put the clocks right first, and restart the members."
+              .formatted(
+                  Instant.ofEpochSecond(time.membersSeconds()),
+                  Instant.ofEpochSecond(time.nodesSeconds())));
+    }
   }
 
   /** Returns the latest of the three, unless they show that a clock is wrong. */

@@ -1,5 +1,6 @@
 package keystone.bulk.backup;
 
+import keystone.wire.directory.ClusterTime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +11,15 @@ import org.junit.jupiter.api.Test;
 final class RestoreClockTest {
   private static final Instant NOW = Instant.parse("2030-01-01T00:00:00Z");
   private static final Instant TAKEN = NOW.minus(Duration.ofDays(1));
+
+  @Test
+  void aStepOfYearsIsRefusedButANightsSleepIsNot() {
+    long now = 1_800_000_000;
+    RestoreClock.requireNoLongStep(new ClusterTime(now, now, now + Duration.ofHours(9).toSeconds()));
+    ClusterTime stepped = new ClusterTime(now, now, now + Duration.ofDays(7_000).toSeconds());
+    assertThatThrownBy(() -> RestoreClock.requireNoLongStep(stepped))
+        .hasMessageContaining("put the clocks right");
+  }
 
   @Test
   void aClockThatTheDirectoryContradictsIsRefused() {
