@@ -14,8 +14,6 @@ faster than its monotonic clock, and jumps only to a time that most nodes with d
 of a retention, so nodes that fall behind delay expiry only by the length of outages. A restore refuses a clock that is over ten minutes
 from the directory's, or as much before the backup was taken, and resumes ids from the latest of the three.
 
-If most members *and* most nodes are ahead alike, nothing in the cluster can tell that from an outage. The stop at one day remains for that.
-
 **Cost.** Five bytes in each heartbeat. Expiry pauses while most nodes are unheard. Not measured.
 
 **Tests.** `RetentionTest.membersThatAllRestartAheadAreNotBelievedWithoutMostNodes`, with the broken rules E2c and E2d, and `RestoreClockTest`.
@@ -25,3 +23,25 @@ check.
 **A regression, since fixed.** Independent testing of the fix (a model) took a backup under a clock a day ahead, which could then not be
 restored for a day. A backup now takes the directory's time if its own is that far ahead. For older backups nothing can tell whose clock was
 wrong, so the refusal stays the default and names a flag that overrides it.
+
+**Every clock ahead alike.** The first fix still believed a leap of up to a day at once if members and nodes agreed on it, as they do on one machine.
+Each retention now has its own clock in the leader (`RetentionClock`). After a leap of over a minute it runs on from its last move by the
+monotonic clock, and catches up only when the leap has lasted for as long as it is long. A leap of over a day is never believed, but no longer halts
+the retention. A new log command moves one type's cutoff, so that `setRetention` on one type vouches for no other.
+
+What is left cannot be closed from inside. A cluster that was down for three hours and one that restarts three hours ahead have the same
+disks and clocks, for ever. Never catching up would make each outage add to the lag for good, so edges would outlive their retention with
+every clock right. The minute is there for the same reason: a healed cluster is promised to keep up with the clock.
+
+**The mirror.** A retention that was set under slow clocks halted once they were right. `setRetention` is now refused while members and nodes
+are over a day apart, which asks no proxy's clock. If all were behind alike, putting them right is a leap like any other, and the retention runs
+late until it is set again.
+
+**A step of every clock.** `expireBefore` took the word of its proxy and the nodes against the members', for the sake of machines that had slept. One bad
+time source steps all of those, and `datetime() - duration('PT1H')` then expired fresh edges. It now goes by the agreed time alone, and the refusal says to
+restart the members. A restore still takes the nodes' word, but not for a step of over a day, which could put ids beyond 2^53.
+
+**Cost.** After an outage of the directory of over a minute, edges expire late by its length, for as long again. Not measured.
+
+**Tests.** `AllClocksAheadTest` with the broken rule E2e, `RetentionTest.oneThatWasDeclaredUnderSlowClocksRunsOnOnceTheyAreRight`,
+`SteppedClocksTest` and `RestoreClockTest`. One case of `AllClocksAheadTest` is expected to fail, for clocks that stay ahead.

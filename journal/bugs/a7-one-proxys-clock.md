@@ -22,16 +22,17 @@ halted the retention. It is restarted only if that makes a cutoff rise.
 
 **Tests.** `ProxyClockTest`, and `RetentionTest.aRetentionThatWasStampedInTheFutureBecomesDue` and `clocksThatWereFarBehindForAMomentHaltNothing`.
 
-**A regression, still open.** Independent testing of the fix (a model) set a retention while the cluster's clocks were two days behind. It
+**A regression, since mended.** Independent testing of the fix (a model) set a retention while the cluster's clocks were two days behind. It
 was now stamped by those, so putting them right looked like a jump, and halted it. Refusing the call would have let one proxy's wrong clock
 decide again. So a retention also kept its proxy's time, and a jump to within a day of that was believed.
 
 That cure lost data, and was undone. Further independent testing (a model) stepped every clock 400 days ahead, which running members ignore,
 repeated `setRetention`, and restarted the members. The proxy had vouched for the wrong time, so the stop at one day did not act, and every edge
 expired. A proxy that is right before the rest cannot be told from one that is wrong before the rest, and a halt loses nothing: it is logged, and another
-`setRetention` ends it. `ProxyClockTest.aProxyThatIsAheadDoesNotMakeAJumpToItsTimeCredible` failed before the undoing, and
-`RetentionTest.oneThatWasDeclaredUnderSlowClocksRunsOnceTheyAreRight` shows the halt as a known issue.
+`setRetention` ends it. `ProxyClockTest.aProxyThatIsAheadDoesNotMakeAJumpToItsTimeCredible` failed before the undoing.
+[The later cure](a14-clocks-without-a-witness.md) asks no proxy.
 
 **Another, found by reading and since fixed** (a model). Members ignore a step of their clocks until they restart, so after a machine had slept, a recent
 `expireBefore` and every restore were refused with all clocks right. Both now also accept the nodes' time where their own clock agrees with
-it (`RetentionTest.aStepThatTheMembersIgnoreIsStillBorneOutByTheNodes`).
+it (`RetentionTest.aStepThatTheMembersIgnoreIsStillBorneOutByTheNodes`). For `expireBefore` that lost edges when every clock stepped, and
+[was undone](a14-clocks-without-a-witness.md).

@@ -92,7 +92,7 @@ public final class Leader implements Receiver {
     admin =
         new AdminService(
             position, loop.random().nextLong() | 1, state, rounds, balancer, detector, slowMembers);
-    retentions = new Retentions(state, rounds, clock);
+    retentions = new Retentions(loop, state, rounds, clock);
     // The ticks that waited out the election come first.
     long waitNanos = isLocated() ? CHECK_NANOS : 0;
     long dueNanos = loop.nowNanos() + waitNanos;

@@ -1,11 +1,13 @@
 package keystone.directory.leader;
 
-import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Retention;
 import keystone.model.catalog.TimeProperty;
+import keystone.runtime.Loop;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,12 +15,14 @@ import org.slf4j.LoggerFactory;
 final class Retentions {
   private static final Logger LOG = LoggerFactory.getLogger(Retentions.class);
 
+  private final Loop loop;
   private final DirectoryState state;
   private final Rounds rounds;
   private final ClusterClock clock;
-  private final BitSet haltedTypes = new BitSet();
+  private final Map<Integer, RetentionClock> clocksByType = new HashMap<>();
 
-  Retentions(DirectoryState state, Rounds rounds, ClusterClock clock) {
+  Retentions(Loop loop, DirectoryState state, Rounds rounds, ClusterClock clock) {
+    this.loop = loop;
     this.state = state;
     this.rounds = rounds;
     this.clock = clock;
@@ -26,27 +30,34 @@ final class Retentions {
 
   void check() {
     Catalog catalog = state.image().catalog();
-    long nowSeconds = clock.time().agreedSeconds();
-    if (nowSeconds == 0) {
+    long agreedSeconds = clock.time().agreedSeconds();
+    if (agreedSeconds == 0) {
       return;
     }
-    if (catalog.timeProperties().stream().anyMatch(time -> time.isHeldUp(nowSeconds))) {
-      rounds.propose(new Command.RestartRetentions(nowSeconds));
+    if (catalog.timeProperties().stream().anyMatch(time -> time.isHeldUp(agreedSeconds))) {
+      rounds.propose(new Command.RestartRetentions(agreedSeconds));
     }
-    boolean due = false;
     for (TimeProperty time : catalog.timeProperties()) {
       Retention retention = time.retention();
-      due |= retention != null && retention.isDue(nowSeconds);
-      boolean halted = retention != null && retention.disbelieves(nowSeconds);
-      if (halted && !haltedTypes.get(time.type())) {
-        LOG.warn(
-            "Edges of '{}' have stopped expiring, since the cluster's clocks are over a day past the last cutoff's. If they are right, call keystone.setRetention again",
-            catalog.types().name(time.type()));
+      if (retention != null) {
+        move(time.type(), retention, agreedSeconds);
       }
-      haltedTypes.set(time.type(), halted);
     }
-    if (due) {
-      rounds.propose(new Command.MoveCutoffs(nowSeconds));
+  }
+
+  private void move(int type, Retention retention, long agreedSeconds) {
+    RetentionClock own = clocksByType.computeIfAbsent(type, _ -> new RetentionClock());
+    long knownLeapSeconds = own.leapSeconds();
+    long nowSeconds = own.read(retention, agreedSeconds, loop.nowNanos());
+    if (own.leapSeconds() != 0 && own.leapSeconds() != knownLeapSeconds) {
+      LOG.warn(
+          "The cluster's clocks are {} s past the last move of the cutoff of '{}', so its edges expire that much late, {}. If the clocks are right, calling keystone.setRetention again ends that",
+          own.leapSeconds(),
+          state.image().catalog().types().name(type),
+          retention.disbelieves(agreedSeconds) ? "from now on" : "for as long again");
+    }
+    if (retention.isDue(nowSeconds)) {
+      rounds.propose(new Command.MoveCutoff(type, nowSeconds));
     }
   }
 }

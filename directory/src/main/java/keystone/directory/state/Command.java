@@ -81,7 +81,10 @@ public sealed interface Command {
   /** Every partition has confirmed that it holds nothing pending of this expired session. */
   record RetireSession(long session) implements Command {}
 
-  /** Moves the cutoff of each type whose retention is due by this time, since 1970 (E2). */
+  /** Moves a type's cutoff, if its retention is due by this time, since 1970 (E2). */
+  record MoveCutoff(int type, long nowSeconds) implements Command {}
+
+  /** The same for every type. Only the logs of earlier releases hold it. */
   record MoveCutoffs(long nowSeconds) implements Command {}
 
   /** Makes the retentions due that are held up by a time after this one. */

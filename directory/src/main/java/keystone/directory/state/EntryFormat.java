@@ -138,6 +138,11 @@ public final class EntryFormat {
         out.writeByte(21);
         out.writeSignedVarLong(nowSeconds);
       }
+      case Command.MoveCutoff(int type, long nowSeconds) -> {
+        out.writeByte(23);
+        out.writeVarInt(type);
+        out.writeSignedVarLong(nowSeconds);
+      }
       case Command.RestartRetentions(long nowSeconds) -> {
         out.writeByte(22);
         out.writeSignedVarLong(nowSeconds);
@@ -177,6 +182,7 @@ public final class EntryFormat {
           new Command.Bench(in.readVarInt(), in.readVarInt(), in.readEnum(Slowness.values()));
       case 21 -> new Command.MoveCutoffs(in.readSignedVarLong());
       case 22 -> new Command.RestartRetentions(in.readSignedVarLong());
+      case 23 -> new Command.MoveCutoff(in.readVarInt(), in.readSignedVarLong());
       case 20 -> new Command.TakeOffice(in.readLong());
       case 50 -> new Command.KeyIds(in.readLong());
       default -> throw new FormatException("unknown directory command: " + kind);

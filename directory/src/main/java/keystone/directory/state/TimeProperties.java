@@ -1,5 +1,6 @@
 package keystone.directory.state;
 
+import java.util.function.IntPredicate;
 import java.util.ArrayList;
 import java.util.List;
 import keystone.model.ErrorCode;
@@ -49,9 +50,9 @@ final class TimeProperties {
     put(time.with(time.retention(), time.cutoffs().raisedTo(expiry, version)));
   }
 
-  void moveCutoffs(long nowSeconds) {
+  void moveCutoffs(IntPredicate types, long nowSeconds) {
     times.replaceAll(time -> {
-      if (time.retention() == null || !time.retention().isDue(nowSeconds)) {
+      if (!types.test(time.type()) || time.retention() == null || !time.retention().isDue(nowSeconds)) {
         return time;
       }
       Retention moved = time.retention().movedAt(nowSeconds);

@@ -14,7 +14,7 @@ import keystone.model.io.ByteWriter;
  * @param floats as in {@link Expiry}
  */
 public record Retention(long seconds, Unit unit, long clockSeconds, boolean floats) {
-  /** A longer gap since the last move is taken for a clock that has jumped. */
+  /** A longer gap since the last move is closed only by an operator. */
   public static final long MAX_GAP_SECONDS = DAYS.toSeconds(1);
 
   /** A hundred years, which keeps every cutoff within a long in any unit. */
@@ -39,7 +39,16 @@ public record Retention(long seconds, Unit unit, long clockSeconds, boolean floa
 
   /** One whose first move is due at once, even by a clock that is a moment behind this one. */
   public static Retention declared(long seconds, Unit unit, long nowSeconds) {
-    return new Retention(seconds, unit, nowSeconds - 2 * stepSeconds(seconds), false);
+    return new Retention(seconds, unit, nowSeconds - usualLagSeconds(seconds), false);
+  }
+
+  /** How far {@link #clockSeconds} may be behind the clock while all is well. */
+  public long usualLagSeconds() {
+    return usualLagSeconds(seconds);
+  }
+
+  private static long usualLagSeconds(long seconds) {
+    return 2 * stepSeconds(seconds);
   }
 
   public Retention withFloats(boolean count) {

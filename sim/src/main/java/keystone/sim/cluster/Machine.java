@@ -118,6 +118,13 @@ public final class Machine {
     }
   }
 
+  /** Steps the running process's time of day. */
+  public void setClockError(long millis) {
+    if (process != null) {
+      process.setClockError(millis);
+    }
+  }
+
   /** Makes each write to the log take this much longer, one after another. */
   public void setSyncNanos(long nanos) {
     syncNanos = nanos;
