@@ -256,6 +256,10 @@ final class CatalogEditor {
     times.adopt(backup);
     indexes.addAll(backup.indexes());
     uniques.adopt(backup);
+    // Only a catalog of an earlier release lacks the secret, and its log must replay as it did.
+    if (backup.idSecret() == 0 && idSecret != 0) {
+      closures.inherit();
+    }
     idSecret = backup.idSecret() == 0 ? idSecret : backup.idSecret();
     closures.adopt(backup);
     if (!backup.users().isEmpty()) {
@@ -266,7 +270,11 @@ final class CatalogEditor {
     }
   }
 
+  /** The first leader of this release does it, before it opens any session. */
   void keyIds(long secret) {
+    if (idSecret == 0 && old.hasNames()) {
+      closures.inherit();
+    }
     idSecret = idSecret == 0 ? secret : idSecret;
   }
 

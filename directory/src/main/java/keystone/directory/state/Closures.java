@@ -54,7 +54,7 @@ final class Closures {
                 closure.ticket(),
                 closure.worker(),
                 closure.digests().stream().filter(digest -> !opened.contains(digest)).toList()));
-    all.removeIf(closure -> closure.digests().isEmpty());
+    all.removeIf(closure -> closure.ticket() == open.ticket() && closure.digests().isEmpty());
   }
 
   void take(SessionCommand.TakeClosure take, long session) {
@@ -81,6 +81,10 @@ final class Closures {
       throw new KeystoneException(
           ErrorCode.CONFLICT, "A vertex with one of these labels is being deleted");
     }
+  }
+
+  void inherit() {
+    all.add(Closure.INHERITED);
   }
 
   void adopt(Catalog backup) {

@@ -23,6 +23,12 @@ public record Closure(long ticket, long worker, List<Long> digests) {
   public static final long NO_TICKET = 0;
 
   /**
+   * Stands for the deletes that an earlier release may have listed, and closed nothing for. It keeps
+   * out every write and fence until a proxy has read the list. Other tickets are odd.
+   */
+  public static final Closure INHERITED = new Closure(2, NO_WORKER, List.of());
+
+  /**
    * The label and half of the hash. A key would stay in the directory's log after its erasure. A
    * vertex that shares the digest only has to wait.
    */
@@ -32,6 +38,10 @@ public record Closure(long ticket, long worker, List<Long> digests) {
 
   public static List<Long> digestsOf(Collection<VertexId> vertices) {
     return vertices.stream().map(Closure::digestOf).distinct().sorted().toList();
+  }
+
+  public boolean isInherited() {
+    return ticket == INHERITED.ticket;
   }
 
   public boolean closes(VertexId vertex) {
@@ -44,7 +54,7 @@ public record Closure(long ticket, long worker, List<Long> digests) {
 
   /** Whether the fence closes the label of any of its vertices. */
   public boolean meets(Catalog.Fence fence) {
-    return labels().anyMatch(fence::closes);
+    return isInherited() || labels().anyMatch(fence::closes);
   }
 
   public IntStream labels() {

@@ -59,7 +59,8 @@ final class OrphanedDeletes {
   }
 
   void review() {
-    if (orphans(transactor.latestCatalog()).isEmpty() && loop.nowNanos() - readListAtNanos < 0) {
+    Catalog known = transactor.latestCatalog();
+    if (orphans(known).isEmpty() && !canInherit(known) && loop.nowNanos() - readListAtNanos < 0) {
       return;
     }
     readListAtNanos = loop.nowNanos() + GRACE_NANOS;
@@ -79,13 +80,20 @@ final class OrphanedDeletes {
       start(
           ticket,
           new SessionCommand.CloseVertices(ticket, Closure.digestsOf(survey.listedButOpen())));
+    } else if (canInherit(survey.catalog)) {
+      transactor.submit(new SessionCommand.OpenVertices(Closure.INHERITED.ticket(), List.of()));
     }
+  }
+
+  /** Behind a restore's fence, the list is yet to come. */
+  private static boolean canInherit(Catalog catalog) {
+    return catalog.closure(Closure.INHERITED.ticket()) != null && catalog.fences().isEmpty();
   }
 
   /** Behind a fence nothing could be deleted, and a restore's list is yet to come. */
   private static List<Closure> orphans(Catalog catalog) {
     return catalog.closures().stream()
-        .filter(closure -> closure.worker() == Closure.NO_WORKER)
+        .filter(closure -> closure.worker() == Closure.NO_WORKER && !closure.isInherited())
         .filter(closure -> catalog.fences().stream().noneMatch(closure::meets))
         .toList();
   }

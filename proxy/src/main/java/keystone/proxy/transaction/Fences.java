@@ -28,6 +28,8 @@ record Fences(WriteSet writes, List<Change> changes, long ticket, boolean isStag
       "A label or type that the transaction writes is closed by an import or a schema change";
 
   private static final String DYING = "A vertex that the transaction writes is being deleted";
+  private static final String INHERITING =
+      "No proxy has yet been able to look for deletes that an earlier release left unfinished";
 
   /**
    * Returns if nothing is in the way. Otherwise it waits for the reopening and throws, since what
@@ -60,6 +62,9 @@ record Fences(WriteSet writes, List<Change> changes, long ticket, boolean isStag
       }
     }
     for (Closure closure : catalog.closures()) {
+      if (closure.isInherited()) {
+        return INHERITING;
+      }
       if (closure.ticket() != ticket && touches(closure)) {
         return DYING;
       }

@@ -1,36 +1,63 @@
 package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Duration;
+import java.util.List;
 import keystone.model.VertexId;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Closure;
 import keystone.proxy.records.StagedDelete;
-import org.junit.jupiter.api.Tag;
+import keystone.wire.directory.SessionCommand;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** An earlier release has listed a vertex for deletion, and no janitor has closed it yet. */
-@Tag("known-issue")
 final class InheritedDeleteTest {
   private final CalmCluster cluster = new CalmCluster(4);
 
-  @Test
-  void aWriteToItIsNotLost() {
+  @BeforeEach
+  void load() {
     cluster.run(0, "CREATE CONSTRAINT FOR (s:Shop) REQUIRE s.id IS UNIQUE");
     cluster.run(0, "CREATE (:Shop {id: 1})");
+  }
+
+  @Test
+  void aWriteToItIsNotLost() {
     VertexId shop = VertexId.of(cluster.catalog().labels().token("Shop"), 1);
     cluster.administer(administration ->
         administration.transact(graph -> {
           new StagedDelete(shop).begin(graph);
           return true;
         }));
+    upgrade();
 
     cluster.run(1, "MERGE (s:Shop {id: 1}) SET s.open = true");
     cluster.simulation.runFor(Duration.ofSeconds(10));
 
-    String left = cluster.run(1, "MATCH (s:Shop) RETURN s.open");
-    assertThat(left).isIn("[true]", "");
-    assumeTrue(
-        !left.isEmpty(), "Known issue: the vertex takes writes until a janitor has closed it");
+    assertThat(cluster.run(1, "MATCH (s:Shop) RETURN s.open")).isEqualTo("[true]");
+    assertThat(cluster.catalog().closures()).isEmpty();
+  }
+
+  @Test
+  void theListIsNotTrustedBehindARestoresFence() {
+    Catalog.Fence fence =
+        cluster.administer(each -> each.closeNames(new int[] {Catalog.UNLABELLED}, new int[0]));
+    upgrade();
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    assertThat(cluster.catalog().closures()).hasSize(1);
+
+    cluster.administer(administration -> {
+      administration.reopen(fence);
+      return true;
+    });
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.catalog().closures()).isEmpty();
+  }
+
+  /** Adds what the directory does on meeting such a release's state: see InheritedClosureTest. */
+  private void upgrade() {
+    SessionCommand close = new SessionCommand.CloseVertices(Closure.INHERITED.ticket(), List.of());
+    cluster.administer(administration -> administration.call(close).orThrow());
   }
 }
