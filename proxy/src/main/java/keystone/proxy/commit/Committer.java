@@ -211,11 +211,7 @@ public final class Committer {
   public long publish(Commit commit) {
     commit.phase = Phase.DECIDING;
     commit.lifeline.setPastNoReturn(true);
-    // Every tick that carries the commit carries these too, unless they have been applied.
-    for (Outliers outliers : commit.outliers) {
-      directory.submit(new SessionCommand.ListOutliers(outliers), _ -> {});
-    }
-    directory.commit(commit.id, commit.fenceVersion, outcome -> decided(commit, outcome));
+    askToCommit(commit);
     try {
       commit.lifeline.tryAwaitCluster(() -> commit.outcome != null);
     } finally {
@@ -242,6 +238,14 @@ public final class Committer {
     };
   }
 
+  /** All of this reaches the session together, so the entry that commits also lists (R11a). */
+  private void askToCommit(Commit commit) {
+    for (Outliers outliers : commit.outliers) {
+      directory.submit(new SessionCommand.ListOutliers(outliers), _ -> {});
+    }
+    directory.commit(commit.id, commit.fenceVersion, outcome -> decided(commit, outcome));
+  }
+
   private void decided(Commit commit, CommitOutcome outcome) {
     Catalog latest = directory.routing().image().catalog();
     if (outcome == CommitOutcome.Aborted.FENCE_CHANGED
@@ -249,7 +253,7 @@ public final class Committer {
         && commit.passes(latest.fenceHistory())) {
       // The directory has only declined it, so it is still prepared.
       commit.fenceVersion = latest.fenceVersion();
-      directory.commit(commit.id, commit.fenceVersion, next -> decided(commit, next));
+      askToCommit(commit);
       return;
     }
     commit.outcome = outcome;

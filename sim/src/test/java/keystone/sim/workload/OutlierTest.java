@@ -1,5 +1,7 @@
 package keystone.sim.workload;
 
+import keystone.wire.directory.ForwardedTick;
+import keystone.wire.directory.Tick;
 import static keystone.sim.workload.CalmCluster.step;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -150,6 +152,55 @@ class OutlierTest {
       cluster.floodOutlierLog();
     });
     assertThat(fetchedBeforeAnyBuild(FLAGS, "[7, 600, 600]")).isEqualTo(600);
+    learn(FLAGS);
+    assertThat(fetchedBy(FLAGS, "[7, 600, 600]")).isEqualTo(7);
+  }
+
+  /** The scan that fills the filter is at a version between the two, and comes after a flush. */
+  @Test
+  void aCommitThatIsSentAgainPastAFenceListsItsOutliersAgain() {
+    cluster.setCommonValue("flags", false);
+    CompletableFuture<?> release = new CompletableFuture<>();
+    CompletableFuture<?> write =
+        cluster.start(
+            0,
+            transaction -> {
+              step(transaction, "RETURN 1", Map.of());
+              step(transaction, "MATCH (a:Account {id: 1}) SET a.flagged = true", Map.of());
+              Fiber.await(release);
+              transaction.commit();
+              return true;
+            });
+    cluster.simulation.runFor(Duration.ofMillis(20));
+    cluster.run(1, "CREATE CONSTRAINT FOR (n:Other) REQUIRE n.id IS UNIQUE");
+    cluster.simulation.runFor(Duration.ofMillis(20));
+    long fenceVersion = cluster.catalog().fenceVersion();
+    boolean[] scanned = {false};
+    cluster
+        .simulation
+        .network()
+        .setTap((_, _, message) -> {
+          if (message instanceof Read read && read.spec() instanceof ReadSpec.Scan) {
+            scanned[0] = true;
+            return false;
+          }
+          return scanned[0]
+              || !((message instanceof ForwardedTick forwarded ? forwarded.tick() : message)
+                      instanceof Tick tick
+                  && tick.work().commits().stream()
+                      .anyMatch(commits -> commits.fenceVersion() == fenceVersion));
+        });
+    release.complete(null);
+    cluster.simulation.runFor(Duration.ofMillis(50));
+    assertThat(cluster.run(1, FLAGS)).isEqualTo("[6, 600, 600]");
+    cluster.runUntil(() -> scanned[0]);
+    cluster.await(write);
+    for (int i = 0; i < 20; i++) {
+      cluster.run(0, "UNWIND range(2, 50) AS i MATCH (a:Account {id: i}) SET a.seen = " + i);
+      cluster.simulation.runFor(Duration.ofMillis(200));
+    }
+
+    letScansPass(true);
     learn(FLAGS);
     assertThat(fetchedBy(FLAGS, "[7, 600, 600]")).isEqualTo(7);
   }
