@@ -100,12 +100,13 @@ final class StallTest {
     List<String> before = cluster.objects();
     assertThat(everUsed).as("some names have been freed").hasSizeGreaterThan(before.size());
 
+    Set<String> appeared = new HashSet<>();
+    cluster.simulation.afterEachStep(() -> appeared.addAll(cluster.objects()));
     primary.blobsReachable = true;
     cluster.runFor(1_000);
+    cluster.simulation.afterEachStep(() -> {});
     List<String> late =
-        cluster.objects().stream()
-            .filter(name -> BucketLayout.leadingNumber(name) == term)
-            .toList();
+        appeared.stream().filter(name -> BucketLayout.leadingNumber(name) == term).toList();
     assertThat(late).isNotEmpty().doesNotContainAnyElementsOf(everUsed);
     assertThat(cluster.objects()).containsAll(before).containsAll(late);
 

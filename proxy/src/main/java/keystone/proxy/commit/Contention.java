@@ -1,7 +1,6 @@
 package keystone.proxy.commit;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,17 +24,10 @@ public final class Contention {
   /** No element to queue at. */
   public static final long NONE = 0;
 
-  /** A turn that is still losing after this long lets the shared holds behind it pass. */
-  private static final long SLOW_NANOS = MILLISECONDS.toNanos(500);
-
-  /** One loss may be to a write that was already on its way. Two show a rival on another proxy. */
-  private static final int SLOW_LOSSES = 2;
-
-  /** Time for the writes that were let pass to commit, before the next replay reads. */
-  private static final long DRAIN_NANOS = MILLISECONDS.toNanos(200);
-
-  /** Half of a transaction's patience, so that a shared hold is never refused for waiting. */
-  private static final long SHARED_WAIT_NANOS = SECONDS.toNanos(10);
+  /**
+   * A replay may compute for seconds, and writes that conflict with nothing must not wait for it.
+   */
+  private static final long SHARED_WAIT_NANOS = MILLISECONDS.toNanos(500);
 
   private static final Comparator<Turn> OLDEST_FIRST =
       Comparator.<Turn>comparingLong(turn -> turn.lifeline.startNanos())
@@ -49,12 +41,10 @@ public final class Contention {
 
   private static final class Line {
     final TreeSet<Turn> waiting = new TreeSet<>(OLDEST_FIRST);
-    long sinceNanos;
-    int slowLosses;
+    long grantedAtNanos;
 
     void grant(Turn turn) {
-      sinceNanos = turn.loop.nowNanos();
-      slowLosses = 0;
+      grantedAtNanos = turn.loop.nowNanos();
       turn.granted = true;
     }
   }
@@ -67,9 +57,6 @@ public final class Contention {
     private long arrival;
     private volatile boolean granted;
 
-    /** Lets a shared hold go on without the turn. */
-    private volatile boolean excused;
-
     private Turn(long element, Loop loop, Lifeline lifeline) {
       this.element = element;
       this.loop = loop;
@@ -78,18 +65,6 @@ public final class Contention {
 
     public long element() {
       return element;
-    }
-
-    /** Its holder has lost again. Call it on that fiber, before the replay. */
-    public void noteLoss() {
-      if (excuseWaitersOf(this)) {
-        lifeline.sleep(DRAIN_NANOS);
-      }
-    }
-
-    private void excuse() {
-      excused = true;
-      loop.execute(lifeline::wake);
     }
 
     @Override
@@ -116,7 +91,7 @@ public final class Contention {
 
   /**
    * Keeps a newcomer from overtaking a line. A shared hold only waits for those before it, since
-   * their commits don't harm it, and for one slow replay at most.
+   * their commits don't harm it, and not for long.
    *
    * @throws Conflict if it holds a contended element exclusively, and so would lose anyway
    */
@@ -130,36 +105,37 @@ public final class Contention {
         if (isExclusive(change)) {
           throw new Conflict(element);
         }
-        awaitShared(new Turn(element, loop, lifeline));
+        waitBriefly(new Turn(element, loop, lifeline));
         return;
       }
     }
   }
 
-  private void awaitShared(Turn turn) {
-    Loop.Timer timer = turn.loop.schedule(SHARED_WAIT_NANOS, turn::excuse);
+  private void waitBriefly(Turn turn) {
+    long leftNanos = SHARED_WAIT_NANOS - heldNanos(turn);
+    if (leftNanos <= 0) {
+      return;
+    }
+    boolean[] due = {false};
+    Loop.Timer timer =
+        turn.loop.schedule(
+            leftNanos,
+            () -> {
+              due[0] = true;
+              turn.lifeline.wake();
+            });
     join(turn);
     try (turn) {
-      turn.lifeline.await(() -> turn.granted || turn.excused || isHopeless(turn.element));
+      turn.lifeline.await(() -> turn.granted || due[0]);
     } finally {
       timer.cancel();
     }
   }
 
-  private synchronized boolean isHopeless(long element) {
-    Line line = lines.get(element);
-    return line != null && line.slowLosses >= SLOW_LOSSES;
-  }
-
-  /** Returns whether the holder's next replay is still kept clear of shared holds. */
-  private synchronized boolean excuseWaitersOf(Turn holder) {
-    Line line = lines.get(holder.element);
-    if (line == null || holder.loop.nowNanos() - line.sinceNanos < SLOW_NANOS) {
-      return false;
-    }
-    line.sinceNanos = holder.loop.nowNanos();
-    line.waiting.forEach(Turn::excuse);
-    return ++line.slowLosses < SLOW_LOSSES;
+  /** For how long the element's present turn has lasted. */
+  private synchronized long heldNanos(Turn asker) {
+    Line line = lines.get(asker.element);
+    return line == null ? 0 : asker.loop.nowNanos() - line.grantedAtNanos;
   }
 
   /** The likeliest cause of a conflict among one partition's changes. */

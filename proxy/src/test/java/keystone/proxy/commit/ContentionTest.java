@@ -58,32 +58,18 @@ class ContentionTest {
   }
 
   @Test
-  void blindWritesStandBackForOneSlowReplayEachAndForTwoInAll() {
-    Contention.Turn turn = contention.awaitTurn(ELEMENT, loop, begin(0));
-    for (int replay = 0; replay < 2; replay++) {
-      Fiber writer = setBlindly();
-      simulation.runFor(Duration.ofSeconds(3));
-      assertThat(writer.isDone()).isFalse();
-
-      Fiber.start(loop, turn::noteLoss);
-      simulation.runFor(Duration.ofMillis(1));
-      assertThat(writer.isDone()).isTrue();
-    }
-    assertThat(setBlindly().isDone()).isTrue();
-  }
-
-  @Test
-  void aBlindWriteIsNotRefusedHoweverLongAReplayTakes() {
+  void aBlindWriteDoesNotWaitOutASlowReplay() {
     var _ = contention.awaitTurn(ELEMENT, loop, begin(0));
-    Fiber writer = setBlindly();
-    simulation.runFor(Duration.ofSeconds(11));
-    assertThat(writer.isDone()).isTrue();
+    assertThat(setsBlindlyWithin(Duration.ofMillis(600))).isTrue();
+    assertThat(setsBlindlyWithin(Duration.ofMillis(1))).isTrue();
   }
 
-  private Fiber setBlindly() {
+  private boolean setsBlindlyWithin(Duration limit) {
     List<Change> blind = List.of(new Change.PatchVertex(BUSY, PropertyMap.EMPTY, true));
     Lifeline lifeline = begin(0);
-    return Fiber.start(loop, () -> contention.giveWay(blind, loop, lifeline));
+    Fiber writer = Fiber.start(loop, () -> contention.giveWay(blind, loop, lifeline));
+    simulation.runFor(limit);
+    return writer.isDone();
   }
 
   private Lifeline begin(long timeoutMillis) {
