@@ -281,6 +281,7 @@ public final class DirectoryState {
       switch (command) {
         case SessionCommand.LeaseIds(long count) -> value = lease(count);
         case SessionCommand.Skip() -> {}
+        case SessionCommand.PassFences pass -> TiedCommits.decide(pass, sender, catalog, version);
         case SessionCommand.AbortIfUndecided(TransactionId id) -> sessions.abort(id);
         case SessionCommand.Setting(long seenVersion, SessionCommand setting) -> {
           if (earlierSettingVersion > seenVersion) {

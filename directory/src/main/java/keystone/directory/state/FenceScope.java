@@ -1,5 +1,7 @@
 package keystone.directory.state;
 
+import keystone.model.catalog.WriteScope;
+import keystone.model.catalog.Closure;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -9,8 +11,10 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.FenceHistory;
 import keystone.model.catalog.LabelMarks;
 
-/** Works out whose writes a rise of the fence version concerns (C5). When in doubt, everyone's. */
+/** Works out whose writes a rise of the fence version concerns (C5). */
 final class FenceScope {
+  private static final int MOST_DIGESTS = 16;
+
   private final Catalog old;
   private final Catalog next;
   private final Set<Integer> labels = new HashSet<>();
@@ -23,14 +27,7 @@ final class FenceScope {
 
   /** The history that follows one edit. */
   static FenceHistory after(Catalog old, Catalog next) {
-    // A plan for any label may rest on another's having a key, or on a mark's being absent.
-    boolean unbounded =
-        !next.keys().containsAll(old.keys())
-            || !next.properties().equals(old.properties())
-            || !next.indexes().equals(old.indexes());
-    return unbounded
-        ? FenceHistory.NONE
-        : old.fenceHistory().with(new FenceScope(old, next).rise());
+    return old.fenceHistory().with(new FenceScope(old, next).rise());
   }
 
   private FenceHistory.Rise rise() {
@@ -39,15 +36,33 @@ final class FenceScope {
           Arrays.stream(fence.labels()).forEach(labels::add);
           Arrays.stream(fence.types()).forEach(types::add);
         });
-    differing(old.closures(), next.closures())
-        .forEach(closure -> closure.labels().forEach(labels::add));
+    List<Long> digests = closed();
+    differing(old.indexes(), next.indexes()).forEach(index -> labels.add(index.labelOrType()));
+    LabelMarks.all(next.labels(), next.properties()).stream()
+        .filter(mark -> mark.property() >= old.properties().names().size())
+        .forEach(mark -> labels.add(mark.carrier()));
     differing(old.keys(), next.keys()).forEach(key -> addWithCarriers(key.label()));
     differing(old.uniques(), next.uniques())
         .forEach(unique -> {
           addWithCarriers(unique.label());
           labels.add(unique.entryLabel());
         });
-    return new FenceHistory.Rise(old.fenceVersion(), Set.copyOf(labels), Set.copyOf(types));
+    // A write of any label may be blind only because no vertex can gain a label that has a key.
+    boolean blind = !next.keys().containsAll(old.keys());
+    return new FenceHistory.Rise(
+        old.fenceVersion(), new WriteScope(Set.copyOf(labels), Set.copyOf(types), blind), digests);
+  }
+
+  /** What has been closed, unless that is so much that its labels stand for it. */
+  private List<Long> closed() {
+    List<Closure> changed = differing(old.closures(), next.closures()).toList();
+    List<Long> digests =
+        changed.stream().flatMap(closure -> closure.digests().stream()).distinct().sorted().toList();
+    if (digests.size() <= MOST_DIGESTS) {
+      return digests;
+    }
+    changed.forEach(closure -> closure.labels().forEach(labels::add));
+    return List.of();
   }
 
   private void addWithCarriers(int label) {

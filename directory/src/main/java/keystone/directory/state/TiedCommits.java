@@ -1,5 +1,9 @@
 package keystone.directory.state;
 
+import keystone.model.catalog.WriteScope;
+import keystone.model.catalog.Closure;
+import keystone.model.catalog.Catalog;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -9,7 +13,8 @@ import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.SessionWork;
 
 /**
- * Transactions that change users or teams and also write data, so that one command decides both.
+ * Transactions that a command decides: those that change users or teams and also write data, and
+ * those that are sent again past a fence.
  *
  * <p>The proxy sends the command, and then asks to commit as usual. So work that carries the commit
  * either carries the command too, or comes after it has been run, when the commit changes nothing.
@@ -59,6 +64,16 @@ final class TiedCommits {
       throw refused;
     }
     session.commit(own, version);
+  }
+
+  /** A closed vertex stands for its whole label here, since the command names no vertices. */
+  static void decide(SessionCommand.PassFences pass, Session session, Catalog catalog, long version) {
+    WriteScope writes = pass.writes();
+    LongPredicate mayWrite = digest -> writes.labels().contains(Closure.labelOf(digest));
+    if (pass.id().session() == session.id()
+        && catalog.fenceHistory().letsPass(pass.fenceVersion(), writes, mayWrite)) {
+      session.commit(SequenceSet.of(pass.id().sequence()), version);
+    }
   }
 
   private static KeystoneException aborted() {

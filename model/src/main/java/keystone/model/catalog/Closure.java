@@ -9,12 +9,13 @@ import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 
 /**
- * Vertices that are being deleted, and that no other statement may write (I3). Unlike a fence it
- * outlives its session, since the delete may already have been committed.
+ * Vertices that are being deleted (I3), or rows and edges that a slow update has reserved (I4),
+ * which no other statement may write. Unlike a fence it outlives its session, since the delete may
+ * already have been committed.
  *
  * @param ticket random, and new whenever the work changes hands
  * @param worker the session that does the work, or {@link #NO_WORKER}
- * @param digests of the vertices, in ascending order
+ * @param digests of what it closes, in ascending order
  */
 public record Closure(long ticket, long worker, List<Long> digests) {
   public static final long NO_WORKER = 0;
@@ -33,7 +34,15 @@ public record Closure(long ticket, long worker, List<Long> digests) {
    * vertex that shares the digest only has to wait.
    */
   public static long digestOf(VertexId vertex) {
-    return (long) vertex.label() << Integer.SIZE | vertex.hash() >>> Integer.SIZE;
+    return digestOf(vertex.label(), vertex.hash());
+  }
+
+  public static long digestOf(int label, long hash) {
+    return (long) label << Integer.SIZE | hash >>> Integer.SIZE;
+  }
+
+  public static int labelOf(long digest) {
+    return (int) (digest >>> Integer.SIZE);
   }
 
   public static List<Long> digestsOf(Collection<VertexId> vertices) {
@@ -58,7 +67,7 @@ public record Closure(long ticket, long worker, List<Long> digests) {
   }
 
   public IntStream labels() {
-    return digests.stream().mapToInt(digest -> (int) (digest >>> Integer.SIZE)).distinct();
+    return digests.stream().mapToInt(Closure::labelOf).distinct();
   }
 
   public Closure withWorker(long session) {

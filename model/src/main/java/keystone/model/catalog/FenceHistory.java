@@ -2,9 +2,7 @@ package keystone.model.catalog;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.function.LongPredicate;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 
@@ -21,12 +19,14 @@ public record FenceHistory(List<Rise> rises) {
   private static final int MOST_NAMES = 64;
 
   /**
-   * It concerns the writes to these labels and types that were planned up to this fence version.
+   * It concerns the writes in its scope that were planned up to this fence version.
+   *
+   * @param digests of what has been closed, as in a {@link Closure}, whose writes it concerns too
    */
-  public record Rise(long fromVersion, Set<Integer> labels, Set<Integer> types) {}
+  public record Rise(long fromVersion, WriteScope scope, List<Long> digests) {}
 
   public FenceHistory with(Rise rise) {
-    if (rise.labels.size() + rise.types.size() > MOST_NAMES) {
+    if (rise.scope.labels().size() + rise.scope.types().size() > MOST_NAMES) {
       return NONE;
     }
     List<Rise> kept =
@@ -35,16 +35,24 @@ public record FenceHistory(List<Rise> rises) {
     return new FenceHistory(List.copyOf(kept));
   }
 
-  /** Whether all the rises since a fence version are known, and none passes the test. */
-  public boolean hasNoneSince(long fenceVersion, Predicate<Rise> test) {
+  /**
+   * Whether all the rises since a fence version are known, and none concerns these writes.
+   *
+   * @param mayWrite tells of a digest whether they may be to what it stands for
+   */
+  public boolean letsPass(long fenceVersion, WriteScope writes, LongPredicate mayWrite) {
     return !rises.isEmpty()
         && rises.getFirst().fromVersion <= fenceVersion
-        && rises.stream().filter(rise -> rise.fromVersion >= fenceVersion).noneMatch(test);
+        && rises.stream()
+            .filter(rise -> rise.fromVersion >= fenceVersion)
+            .noneMatch(rise ->
+                rise.scope.meets(writes) || rise.digests.stream().anyMatch(mayWrite::test));
   }
 
   static FenceHistory read(ByteReader in) {
     return new FenceHistory(
-        in.readList(from -> new Rise(from.readVarLong(), readTokens(from), readTokens(from))));
+        in.readList(from ->
+            new Rise(from.readVarLong(), WriteScope.read(from), Closure.readDigests(from))));
   }
 
   void write(ByteWriter out) {
@@ -52,16 +60,8 @@ public record FenceHistory(List<Rise> rises) {
         rises,
         (rise, to) -> {
           to.writeVarLong(rise.fromVersion);
-          writeTokens(rise.labels, to);
-          writeTokens(rise.types, to);
+          rise.scope.write(to);
+          Closure.writeDigests(rise.digests, to);
         });
-  }
-
-  private static Set<Integer> readTokens(ByteReader in) {
-    return Set.copyOf(in.readList(ByteReader::readVarInt));
-  }
-
-  private static void writeTokens(Set<Integer> tokens, ByteWriter out) {
-    out.writeList(new TreeSet<>(tokens), (token, to) -> to.writeVarInt(token));
   }
 }

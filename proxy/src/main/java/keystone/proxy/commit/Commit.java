@@ -1,7 +1,7 @@
 package keystone.proxy.commit;
 
-import static java.util.Collections.disjoint;
-
+import keystone.model.catalog.WriteScope;
+import static java.util.stream.Collectors.toSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -79,20 +79,33 @@ public final class Commit {
     return fenceVersion;
   }
 
-  /** Whether it writes nothing that the rises of the fence version since its own were about. */
-  boolean passes(FenceHistory history) {
+  WriteScope scope() {
     Set<Integer> labels = new HashSet<>();
     Set<Integer> types = new HashSet<>();
+    boolean blind = false;
     for (List<Change> share : shares) {
       for (Change change : share) {
         labels.add(change.vertex().label());
+        blind |= change instanceof Change.PatchVertex patch && patch.shared();
         if (change instanceof Change.EdgeChange edge) {
           types.add(edge.type());
         }
       }
     }
-    return history.hasNoneSince(
-        fenceVersion, rise -> !disjoint(labels, rise.labels()) || !disjoint(types, rise.types()));
+    return new WriteScope(labels, types, blind);
+  }
+
+  /** Whether it writes nothing that the rises of the fence version since its own were about. */
+  boolean passes(FenceHistory history) {
+    Set<Long> closed =
+        history.rises().stream().flatMap(rise -> rise.digests().stream()).collect(toSet());
+    Set<Long> written =
+        shares.stream()
+            .flatMap(List::stream)
+            .flatMap(Contention::digestsOf)
+            .filter(closed::contains)
+            .collect(toSet());
+    return history.letsPass(fenceVersion, scope(), written::contains);
   }
 
   boolean roundHasEnded() {

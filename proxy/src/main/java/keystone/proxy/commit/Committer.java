@@ -228,7 +228,7 @@ public final class Committer {
       case CommitOutcome.Committed committed -> committed.version();
       case CommitOutcome.Aborted aborted -> {
         commit.lifeline.setPastNoReturn(false);
-        throw new StaleSnapshot(ErrorCode.CONFLICT, describe(aborted));
+        throw failureOf(aborted);
       }
       case null, default ->
           throw new KeystoneException(
@@ -253,6 +253,8 @@ public final class Committer {
         && commit.passes(latest.fenceHistory())) {
       // The directory has only declined it, so it is still prepared.
       commit.fenceVersion = latest.fenceVersion();
+      directory.submit(
+          new SessionCommand.PassFences(commit.id, commit.fenceVersion, commit.scope()), _ -> {});
       askToCommit(commit);
       return;
     }
@@ -319,7 +321,7 @@ public final class Committer {
           commit.mustStartAgain = true;
         }
       }
-      case CONFLICT -> commit.refusal = new Conflict(Contention.suspect(sent.changes()));
+      case CONFLICT -> commit.refusal = new Conflict(Contention.suspect(sent.changes()), sent.changes());
       case TOO_OLD ->
           commit.refusal =
               new StaleSnapshot(
@@ -387,11 +389,13 @@ public final class Committer {
         "A storage node has no room for more unflushed writes. Nothing was applied; retry");
   }
 
-  private static String describe(CommitOutcome.Aborted aborted) {
+  private static StaleSnapshot failureOf(CommitOutcome.Aborted aborted) {
     return switch (aborted) {
-      case FENCE_CHANGED -> "The schema changed, or an import ran, during the transaction";
-      case SESSION_EXPIRED -> "The proxy's session with the directory expired";
-      case TOO_SLOW -> "The transaction took too long to commit";
+      case FENCE_CHANGED -> new Declined();
+      case SESSION_EXPIRED ->
+          new StaleSnapshot(ErrorCode.CONFLICT, "The proxy's session with the directory expired");
+      case TOO_SLOW ->
+          new StaleSnapshot(ErrorCode.CONFLICT, "The transaction took too long to commit");
     };
   }
 }

@@ -1,5 +1,7 @@
 package keystone.proxy.commit;
 
+import java.util.stream.Stream;
+import keystone.model.catalog.Closure;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.Comparator;
@@ -103,7 +105,7 @@ public final class Contention {
       long element = element(change);
       if (isContended(element)) {
         if (isExclusive(change)) {
-          throw new Conflict(element);
+          throw new Conflict(element, List.of(change));
         }
         waitBriefly(new Turn(element, loop, lifeline));
         return;
@@ -152,7 +154,17 @@ public final class Contention {
     return suspect;
   }
 
-  private static boolean isExclusive(Change change) {
+  /** What a closure reserves a change's element by, which leaves the rest of its vertex open. */
+  public static long digestOf(Change change) {
+    return Closure.digestOf(change.vertex().label(), VertexHash.mix(element(change)));
+  }
+
+  /** A closure with either keeps the change out. */
+  public static Stream<Long> digestsOf(Change change) {
+    return Stream.of(Closure.digestOf(change.vertex()), digestOf(change));
+  }
+
+  public static boolean isExclusive(Change change) {
     return !(change instanceof Change.AddEdge
         || (change instanceof Change.PatchVertex patch && patch.shared()));
   }

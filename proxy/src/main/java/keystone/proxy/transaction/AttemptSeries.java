@@ -1,5 +1,6 @@
 package keystone.proxy.transaction;
 
+import keystone.proxy.commit.Declined;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -34,6 +35,8 @@ final class AttemptSeries {
   final Caller caller;
   final PendingWrites pending;
   final VertexDeletes deletes;
+  private final OwnClosure closure;
+  private final Starvation starvation;
   private final Lane lane;
   private final Identity identity;
   private final boolean readOnly;
@@ -62,7 +65,9 @@ final class AttemptSeries {
             new LastingEffects());
     this.history = new History(caller.calls());
     this.pending = new PendingWrites(lane, lifeline);
-    this.deletes = new VertexDeletes(lane, lifeline);
+    this.closure = new OwnClosure(lane, lifeline);
+    this.deletes = new VertexDeletes(lane, lifeline, closure);
+    this.starvation = new Starvation(lane.loop, closure);
     this.meter = lane.admission.open(identity.team(), lifeline);
   }
 
@@ -91,10 +96,12 @@ final class AttemptSeries {
     meter.beginStep();
     try {
       while (true) {
+        long begunNanos = lane.loop.nowNanos();
         try {
           lifeline.check();
           return deletes.stagingWhatIsTooLarge(work);
         } catch (StaleSnapshot failure) {
+          long ranNanos = lane.loop.nowNanos() - begunNanos;
           meter.stop();
           if (!(failure instanceof Unconfirmed)) {
             cancelNextSnapshot();
@@ -111,12 +118,16 @@ final class AttemptSeries {
           lane.outcomes.replays++;
           if (failure instanceof Conflict conflict) {
             deletes.noteConflict();
-            queueAt(conflict.element());
+            starvation.noteConflict(conflict, ranNanos);
+            queueAt(closure.isHeld() ? Contention.NONE : conflict.element());
+          } else if (failure instanceof Declined) {
+            starvation.noteDecline();
           }
         }
       }
     } finally {
       meter.endStep();
+      starvation.endStep();
       deletes.endStep();
       queueAt(Contention.NONE);
     }
@@ -199,9 +210,10 @@ final class AttemptSeries {
     if (changes.isEmpty()) {
       return false;
     }
-    deletes.pass(current, changes);
-    // One that holds locks is what the line is waiting for.
-    if (turn == null && history.isReplayable() && !pending.exist()) {
+    deletes.pass(current, changes, () -> queueAt(Contention.NONE));
+    starvation.noteChanges(changes);
+    // One that holds locks or a closure is what the line is waiting for.
+    if (turn == null && !closure.isHeld() && history.isReplayable() && !pending.exist()) {
       lane.shared.contention().giveWay(changes, lane.loop, lifeline);
     }
     pending.prepare(current, changes);
@@ -244,7 +256,7 @@ final class AttemptSeries {
   void close() {
     releaseAll();
     attempt = null;
-    deletes.leave();
+    closure.leave();
     meter.close();
     lane.watchdog.forget(lifeline);
   }
@@ -255,6 +267,9 @@ final class AttemptSeries {
     fresh.actFor(caller);
     if (isShort) {
       fresh.makeShort();
+    }
+    if (starvation.forgoesBlindness()) {
+      fresh.writes().noteCatalogRead();
     }
     if (readOnly) {
       fresh.view().willOnlyRead();
@@ -273,8 +288,6 @@ final class AttemptSeries {
     if (turn != null && turn.element() != element) {
       turn.close();
       turn = null;
-    } else if (turn != null) {
-      turn.noteLoss();
     }
     if (turn == null && element != Contention.NONE) {
       turn = lane.shared.contention().awaitTurn(element, lane.loop, lifeline);

@@ -21,7 +21,6 @@ import keystone.proxy.waiting.Lifeline;
 import keystone.query.graph.Graph;
 import keystone.query.result.Counter;
 import keystone.query.result.Summary;
-import keystone.wire.directory.SessionCommand;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * that it decides on what can no longer change.
  */
 final class VertexDeletes {
-  /** Each closure replays all writes in flight, so it is not for a passing conflict. */
+  /** A closure keeps every write to the vertex waiting, so it is not for a passing conflict. */
   private static final long STARVED_NANOS = SECONDS.toNanos(1);
 
   private static final int STARVED_CONFLICTS = 3;
@@ -43,10 +42,9 @@ final class VertexDeletes {
 
   private final Lane lane;
   private final Lifeline lifeline;
-  private final Set<Long> closed = new HashSet<>();
+  private final OwnClosure closure;
   private final Set<VertexId> tooLarge = new HashSet<>();
   private @Nullable Staging staging;
-  private long ticket = Closure.NO_TICKET;
   private boolean mayBeListed;
   private int conflicts;
   private long firstConflictNanos;
@@ -84,7 +82,8 @@ final class VertexDeletes {
     }
   }
 
-  VertexDeletes(Lane lane, Lifeline lifeline) {
+  VertexDeletes(Lane lane, Lifeline lifeline, OwnClosure closure) {
+    this.closure = closure;
     this.lane = lane;
     this.lifeline = lifeline;
   }
@@ -113,23 +112,26 @@ final class VertexDeletes {
 
   /**
    * Returns if the attempt may prepare: what it writes is open to it, and what it must close is.
+   *
+   * @param leaveLine is run before any wait for another's fence or closure
    */
-  void pass(Attempt attempt, List<Change> changes) {
+  void pass(Attempt attempt, List<Change> changes, Runnable leaveLine) {
     mayBeListed = false;
     Catalog planned = attempt.snapshot().catalog();
-    Fences fences = new Fences(attempt.writes(), changes, ticket, false);
+    Fences fences = new Fences(attempt.writes(), changes, closure.ticket(), false);
     if (fences.obstacleIn(planned) != null) {
       attempt.requireUpToDate();
-      // Nobody waits with vertices closed, nor holds back the flushes that the other needs.
-      openAll();
+      // Nobody waits with vertices closed or a turn held, nor holds back the other's flushes.
+      closure.openAll();
+      leaveLine.run();
       attempt.view().close();
       fences.pass(planned, lane, lifeline);
     }
     Set<VertexId> needed = toClose(changes);
-    Closure own = needed.isEmpty() ? null : planned.closure(ticket);
+    Closure own = needed.isEmpty() ? null : planned.closure(closure.ticket());
     if (!needed.isEmpty() && (own == null || !needed.stream().allMatch(own::closes))) {
       attempt.requireUpToDate();
-      close(Closure.digestsOf(needed));
+      closure.close(Closure.digestsOf(needed));
       throw new StaleSnapshot(ErrorCode.CONFLICT, "The vertices to delete kept changing");
     }
     mayBeListed = !staged().isEmpty();
@@ -139,7 +141,7 @@ final class VertexDeletes {
   void endStep() {
     conflicts = 0;
     if (!mayBeListed) {
-      openAll();
+      closure.openAll();
     }
   }
 
@@ -152,7 +154,7 @@ final class VertexDeletes {
     counters.putAll(summary.counters());
     try (Administration administration = lane.administer()) {
       for (VertexId vertex : staged()) {
-        long edges = new StagedDelete(vertex).complete(administration, ticket);
+        long edges = new StagedDelete(vertex).complete(administration, closure.ticket());
         counters.merge(Counter.RELATIONSHIPS_DELETED, edges, Long::sum);
       }
     } catch (KeystoneException e) {
@@ -161,15 +163,8 @@ final class VertexDeletes {
           "The delete has begun, and the cluster will complete it in the background",
           e);
     }
-    openAll();
+    closure.openAll();
     return new Summary(counters, summary.plan(), summary.profile(), summary.warnings());
-  }
-
-  /** Leaves whatever is still closed to the janitors, who find out whether it was listed. */
-  void leave() {
-    if (ticket != Closure.NO_TICKET) {
-      lane.directory.submit(new SessionCommand.LeaveClosure(ticket), _ -> {});
-    }
   }
 
   private Set<VertexId> staged() {
@@ -189,23 +184,5 @@ final class VertexDeletes {
         .limit(MOST_CLOSED_WHEN_STARVED)
         .forEach(all::add);
     return all;
-  }
-
-  private void close(List<Long> digests) {
-    ticket = ticket == Closure.NO_TICKET ? lane.loop.random().nextLong() | 1 : ticket;
-    closed.addAll(digests);
-    if (lane.directory.call(new SessionCommand.CloseVertices(ticket, digests), lifeline).error()
-        != null) {
-      openAll();
-    }
-  }
-
-  /** A snapshot may still show the closure, so its ticket is never used again. */
-  private void openAll() {
-    if (ticket != Closure.NO_TICKET) {
-      lane.directory.submit(new SessionCommand.OpenVertices(ticket, List.copyOf(closed)), _ -> {});
-      closed.clear();
-      ticket = Closure.NO_TICKET;
-    }
   }
 }

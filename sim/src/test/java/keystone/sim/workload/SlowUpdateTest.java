@@ -1,5 +1,6 @@
 package keystone.sim.workload;
 
+import keystone.model.catalog.Closure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -8,41 +9,122 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import keystone.node.replica.NodeSettings;
 import keystone.simkit.SimNetwork;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-@Tag("known-issue")
+/** Each round trip of proxy 0 takes 150 ms, and proxy 1 writes the same vertices more often (I4). */
 final class SlowUpdateTest {
   private static final String ACCOUNT = "MATCH (a:A {id: 1}) ";
+  private static final String SCORE = "SET a.score = a.score + 1";
 
   private final CalmCluster cluster = new CalmCluster(4, NodeSettings.withMemory(64 << 20));
+  private long longestWaitNanos;
 
-  @Test
-  void itCommitsBesideFrequentWritesThroughAnotherProxy() {
+  @BeforeEach
+  void load() {
     cluster.run(0, "CREATE CONSTRAINT FOR (a:A) REQUIRE a.id IS UNIQUE");
-    cluster.run(0, "CREATE (:A {id: 1, score: 0, seen: 0})");
+    cluster.run(0, "UNWIND range(1, 100) AS i CREATE (:A {id: i, score: 0, seen: 0})");
+    cluster.run(
+        0, "UNWIND range(1, 99) AS i MATCH (a:A {id: i}), (b:A {id: i + 1}) CREATE (a)-[:T]->(b)");
     cluster
         .simulation
         .network()
         .setUplink("proxy-0", new SimNetwork.Uplink(Duration.ofMillis(150).toNanos(), 0));
+  }
 
-    CompletableFuture<String> update =
-        cluster.start(
-            0,
-            transaction ->
-                CalmCluster.autoCommit(
-                    transaction, ACCOUNT + "SET a.score = a.score + 1", Map.of()));
-    for (int i = 0; i < 1_000 && !update.isDone(); i++) {
-      cluster.run(1, ACCOUNT + "SET a.seen = timestamp()");
-      cluster.simulation.runFor(Duration.ofMillis(50));
-    }
+  @Test
+  void itCommitsBesideFrequentWritesThroughAnotherProxy() {
+    CompletableFuture<String> update = start(0, ACCOUNT + SCORE);
+    touchUntilDone(update, 1);
+
+    assertThat(update).isCompleted();
+    assertThat(cluster.run(1, ACCOUNT + "RETURN a.score")).isEqualTo("[1]");
+    assertThat(Duration.ofNanos(longestWaitNanos)).isLessThan(Duration.ofSeconds(2));
+    assertThat(cluster.catalog().closures()).isEmpty();
+  }
+
+  @Test
+  void soDoesOneOfSeveralBusyVertices() {
+    CompletableFuture<String> update = start(0, "MATCH (a:A) WHERE a.id <= 5 " + SCORE);
+    touchUntilDone(update, 5);
+
+    assertThat(update).isCompleted();
+    assertThat(cluster.run(1, "MATCH (a:A) RETURN sum(a.score)")).isEqualTo("[5]");
+  }
+
+  @Test
+  void newEdgesAndOtherVerticesDoNotWaitForIt() {
+    CompletableFuture<String> update = start(0, afterHops(20));
+    reachReservation();
+    cluster.run(1, ACCOUNT + "MATCH (b:A {id: 2}) CREATE (b)-[:T]->(a) SET b.seen = 1");
+    assertThat(cluster.catalog().closures()).isNotEmpty();
+    assertThat(update).isNotDone();
+  }
+
+  @Test
+  void theReservationOfADeadProxyEnds() {
+    var _ = start(0, afterHops(20));
+    reachReservation();
+    cluster.killProxy(0);
+    touch(1);
+    assertThat(cluster.run(1, ACCOUNT + "RETURN a.score")).isEqualTo("[0]");
+  }
+
+  @Test
+  void aReservationLapsesBeforeItsRivalsGiveUp() {
+    var _ = start(0, afterHops(20));
+    reachReservation();
+    cluster.losesPrepares = prepare -> prepare.id().session() == holder();
+    touch(1);
+    assertThat(Duration.ofNanos(longestWaitNanos))
+        .isBetween(Duration.ofSeconds(9), Duration.ofSeconds(11));
+  }
+
+  @Test
+  @Tag("known-issue")
+  void oneThatTakesOverTenSecondsCommitsToo() {
+    CompletableFuture<String> update = start(0, afterHops(80));
+    touchUntilDone(update, 1);
 
     assertThat(update).isDone();
     boolean committed = !update.isCompletedExceptionally();
-    if (!committed) {
-      assertThat(update.exceptionNow()).hasMessageContaining("conflicts with a concurrent one");
-    }
     assertThat(cluster.run(1, ACCOUNT + "RETURN a.score")).isEqualTo(committed ? "[1]" : "[0]");
-    assumeTrue(committed, "Known issue: only writers on its own proxy give way to a slow update");
+    assumeTrue(committed, "Known issue: no writer is kept waiting for so long an update");
+  }
+
+  private static String afterHops(int hops) {
+    return ACCOUNT + "MATCH (a)-[:T*" + hops + "]->(b) SET a.score = a.score + 1 + b.seen";
+  }
+
+  private long holder() {
+    return cluster.catalog().closures().stream().mapToLong(Closure::worker).findAny().orElse(0);
+  }
+
+  private void reachReservation() {
+    for (int i = 0; i < 1_000 && holder() == 0; i++) {
+      var _ = start(1, ACCOUNT + "SET a.seen = timestamp()");
+      cluster.simulation.runFor(Duration.ofMillis(50));
+    }
+    assertThat(holder()).isPositive();
+  }
+
+  private void touchUntilDone(CompletableFuture<String> update, int vertices) {
+    for (int i = 0; i < 1_000 && !update.isDone(); i++) {
+      touch(1 + i % vertices);
+      cluster.simulation.runFor(Duration.ofMillis(50 / vertices));
+    }
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  private void touch(int id) {
+    long startNanos = cluster.simulation.nowNanos();
+    cluster.run(1, "MATCH (a:A {id: " + id + "}) SET a.seen = timestamp()");
+    longestWaitNanos = Math.max(longestWaitNanos, cluster.simulation.nowNanos() - startNanos);
+  }
+
+  private CompletableFuture<String> start(int proxy, String statement) {
+    return cluster.start(
+        proxy, transaction -> CalmCluster.autoCommit(transaction, statement, Map.of()));
   }
 }

@@ -1,5 +1,6 @@
 package keystone.wire.directory;
 
+import keystone.model.catalog.WriteScope;
 import java.util.List;
 import java.util.Objects;
 import keystone.model.TransactionId;
@@ -410,6 +411,20 @@ public sealed interface SessionCommand {
     }
   }
 
+  /**
+   * Commits a prepared transaction unless a rise since this fence version concerns it (C5). It goes
+   * with an ordinary request to commit, which tells the outcome.
+   */
+  record PassFences(TransactionId id, long fenceVersion, WriteScope writes) implements SessionCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(28);
+      id.write(out);
+      out.writeVarLong(fenceVersion);
+      writes.write(out);
+    }
+  }
+
   private static void writeNames(
       ByteWriter out, List<String> labels, List<String> types, List<String> properties) {
     for (List<String> names : List.of(labels, types, properties)) {
@@ -455,6 +470,7 @@ public sealed interface SessionCommand {
       case 25 -> new OpenVertices(in.readLong(), Closure.readDigests(in));
       case 26 -> new TakeClosure(in.readLong(), in.readLong());
       case 27 -> new LeaveClosure(in.readLong());
+      case 28 -> new PassFences(TransactionId.read(in), in.readVarLong(), WriteScope.read(in));
       case 21 -> new Skip();
       case 22 -> new AbortIfUndecided(TransactionId.read(in));
       case 23 -> new Setting(in.readVarLong(), read(in));

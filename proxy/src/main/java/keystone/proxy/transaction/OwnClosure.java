@@ -1,0 +1,63 @@
+package keystone.proxy.transaction;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import keystone.model.catalog.Closure;
+import keystone.proxy.waiting.Lifeline;
+import keystone.wire.directory.SessionCommand;
+
+/** What one transaction has closed to all other writers (I3). */
+final class OwnClosure {
+  private final Lane lane;
+  private final Lifeline lifeline;
+  private final Set<Long> closed = new HashSet<>();
+  private long ticket = Closure.NO_TICKET;
+
+  OwnClosure(Lane lane, Lifeline lifeline) {
+    this.lane = lane;
+    this.lifeline = lifeline;
+  }
+
+  long ticket() {
+    return ticket;
+  }
+
+  boolean isHeld() {
+    return !closed.isEmpty();
+  }
+
+  /** If another has closed any of these, it ends up holding nothing. */
+  void close(List<Long> digests) {
+    ticket = ticket == Closure.NO_TICKET ? lane.loop.random().nextLong() | 1 : ticket;
+    closed.addAll(digests);
+    if (lane.directory.call(new SessionCommand.CloseVertices(ticket, digests), lifeline).error()
+        != null) {
+      openAll();
+    }
+  }
+
+  /** It never blocks. */
+  void open(List<Long> digests) {
+    List<Long> held = digests.stream().filter(closed::contains).toList();
+    if (!held.isEmpty()) {
+      held.forEach(closed::remove);
+      lane.directory.submit(new SessionCommand.OpenVertices(ticket, held), _ -> {});
+    }
+    if (closed.isEmpty()) {
+      // A snapshot may still show the closure, so its ticket is never used again.
+      ticket = Closure.NO_TICKET;
+    }
+  }
+
+  void openAll() {
+    open(List.copyOf(closed));
+  }
+
+  /** Leaves whatever is still closed to the janitors, who find out whether it was listed. */
+  void leave() {
+    if (isHeld()) {
+      lane.directory.submit(new SessionCommand.LeaveClosure(ticket), _ -> {});
+    }
+  }
+}
