@@ -31,8 +31,15 @@ public final class DirectoryCommand implements Callable<Integer> {
       paramLabel = "HOST:PORT",
       defaultValue = "127.0.0.1:7600",
       converter = Units.HostAndPort.class,
-      description = "This member's address, as in --members. Default: ${DEFAULT-VALUE}.")
+      description = "Where it takes connections. Default: ${DEFAULT-VALUE}.")
   private Address listen;
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST:PORT",
+      converter = Units.HostAndPort.class,
+      description = "This member's address in --members. Default: as --listen.")
+  private @Nullable Address advertised;
 
   @Option(
       names = "--members",
@@ -68,20 +75,23 @@ public final class DirectoryCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
+    DirectorySettings settings = settings();
+    return Roles.serve(() -> monitor.start(() -> DirectoryServer.start(settings)));
+  }
+
+  DirectorySettings settings() {
     if (expectedNodes < Planner.COPIES) {
       throw new BadFlags(
           "--expect-nodes must be at least 3, since each partition has three copies. An existing cluster ignores it");
     }
-    DirectorySettings settings =
-        BadFlags.checking(() ->
+    return BadFlags.checking(() ->
             new DirectorySettings(
                 folder,
                 listen,
                 members,
-                members.indexOf(listen),
+                members.indexOf(Objects.requireNonNullElse(advertised, listen)),
                 new ClusterShape(partitions, expectedNodes),
                 DirectorySettings.SNAPSHOT_SECONDS,
                 Objects.requireNonNullElse(threads, expectedNodes > 100 ? 4 : 1)));
-    return Roles.serve(() -> monitor.start(() -> DirectoryServer.start(settings)));
   }
 }
