@@ -1,6 +1,6 @@
 # A schema command with an unknown outcome got no audit line
 
-**Found by** a review of the fix of [administrative calls](a9-administrative-calls.md) (a model).
+**Found by** reading the code, while fixing [failures after a change](b8-failure-after-the-change.md) (a model).
 
 **How it showed.** `CREATE INDEX` failed as unknown while the directory's answers were lost. The index was there, and the audit log did not say
 who had made it. So it was for a constraint whose build outlasted its statement.

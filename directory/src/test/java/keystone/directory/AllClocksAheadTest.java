@@ -1,6 +1,5 @@
 package keystone.directory;
 
-import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -10,10 +9,13 @@ import keystone.model.catalog.Retention;
 import keystone.wire.directory.ClusterStatus;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.SessionCommand;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Clocks that are all ahead look like an outage, and the leap is believed only if it lasts (E2). */
+/**
+ * Clocks that are all ahead look like an outage, and the leap is believed only if it lasts (E2).
+ */
 final class AllClocksAheadTest {
   private static final long KEPT_SECONDS = 100;
 

@@ -29,7 +29,8 @@ final class RetentionTest {
 
   @BeforeEach
   void declare() {
-    submit(new SessionCommand.MakeTokens(List.of(), List.of("PAID", "SAW"), List.of("ts", "other")));
+    submit(
+        new SessionCommand.MakeTokens(List.of(), List.of("PAID", "SAW"), List.of("ts", "other")));
     declareAt(trueSeconds());
   }
 

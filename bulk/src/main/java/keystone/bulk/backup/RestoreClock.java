@@ -1,6 +1,5 @@
 package keystone.bulk.backup;
 
-import keystone.wire.directory.ClusterTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
@@ -8,6 +7,7 @@ import java.util.List;
 import keystone.bulk.BulkException;
 import keystone.bulk.cluster.ClusterSession;
 import keystone.proxy.transaction.Administration;
+import keystone.wire.directory.ClusterTime;
 
 /** The time that ids resume from. One that is early would give out those of lost writes again. */
 public final class RestoreClock {

@@ -1,11 +1,11 @@
 package keystone.bulk.backup;
 
-import keystone.wire.directory.ClusterTime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.time.Instant;
+import keystone.wire.directory.ClusterTime;
 import org.junit.jupiter.api.Test;
 
 final class RestoreClockTest {
@@ -15,7 +15,8 @@ final class RestoreClockTest {
   @Test
   void aStepOfYearsIsRefusedButANightsSleepIsNot() {
     long now = 1_800_000_000;
-    RestoreClock.requireNoLongStep(new ClusterTime(now, now, now + Duration.ofHours(9).toSeconds()));
+    RestoreClock.requireNoLongStep(
+        new ClusterTime(now, now, now + Duration.ofHours(9).toSeconds()));
     ClusterTime stepped = new ClusterTime(now, now, now + Duration.ofDays(7_000).toSeconds());
     assertThatThrownBy(() -> RestoreClock.requireNoLongStep(stepped))
         .hasMessageContaining("put the clocks right");

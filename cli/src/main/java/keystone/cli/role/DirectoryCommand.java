@@ -85,13 +85,13 @@ public final class DirectoryCommand implements Callable<Integer> {
           "--expect-nodes must be at least 3, since each partition has three copies. An existing cluster ignores it");
     }
     return BadFlags.checking(() ->
-            new DirectorySettings(
-                folder,
-                listen,
-                members,
-                members.indexOf(Objects.requireNonNullElse(advertised, listen)),
-                new ClusterShape(partitions, expectedNodes),
-                DirectorySettings.SNAPSHOT_SECONDS,
-                Objects.requireNonNullElse(threads, expectedNodes > 100 ? 4 : 1)));
+        new DirectorySettings(
+            folder,
+            listen,
+            members,
+            members.indexOf(Objects.requireNonNullElse(advertised, listen)),
+            new ClusterShape(partitions, expectedNodes),
+            DirectorySettings.SNAPSHOT_SECONDS,
+            Objects.requireNonNullElse(threads, expectedNodes > 100 ? 4 : 1)));
   }
 }

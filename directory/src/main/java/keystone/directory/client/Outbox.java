@@ -85,8 +85,10 @@ final class Outbox {
     commits.remove(commit);
     commits.add(new Commit(tick, id, commit.fenceVersion, commit.done, true));
     for (Submitted submitted : commands) {
-      if ((submitted.command instanceof SessionCommand.ChangeAccounts tied && id.equals(tied.writes()))
-          || (submitted.command instanceof SessionCommand.PassFences pass && id.equals(pass.id()))) {
+      if ((submitted.command instanceof SessionCommand.ChangeAccounts tied
+              && id.equals(tied.writes()))
+          || (submitted.command instanceof SessionCommand.PassFences pass
+              && id.equals(pass.id()))) {
         submitted.abandon();
       }
     }

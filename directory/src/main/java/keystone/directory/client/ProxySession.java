@@ -1,6 +1,5 @@
 package keystone.directory.client;
 
-import keystone.wire.directory.WorkDeadline;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -28,6 +27,7 @@ import keystone.wire.directory.SessionWork;
 import keystone.wire.directory.Tick;
 import keystone.wire.directory.TickReply;
 import keystone.wire.directory.Witness;
+import keystone.wire.directory.WorkDeadline;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

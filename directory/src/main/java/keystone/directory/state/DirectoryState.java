@@ -224,7 +224,8 @@ public final class DirectoryState {
       case Command.RetireSession(long session) -> sessions.retire(session);
       case Command.MoveCutoff(int type, long now) ->
           edit(editor -> editor.times().moveCutoffs(each -> each == type, now));
-      case Command.MoveCutoffs(long now) -> edit(editor -> editor.times().moveCutoffs(_ -> true, now));
+      case Command.MoveCutoffs(long now) ->
+          edit(editor -> editor.times().moveCutoffs(_ -> true, now));
       case Command.RestartRetentions(long now) -> edit(editor -> editor.times().restart(now));
       case Command.IndexProgress(int index, int percent) ->
           edit(editor -> editor.raiseProgress(index, percent));

@@ -1,15 +1,15 @@
 package keystone.directory.state;
 
-import keystone.model.catalog.WriteScope;
-import keystone.model.catalog.Closure;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Closure;
 import keystone.model.catalog.FenceHistory;
 import keystone.model.catalog.LabelMarks;
+import keystone.model.catalog.WriteScope;
 
 /** Works out whose writes a rise of the fence version concerns (C5). */
 final class FenceScope {
@@ -57,7 +57,11 @@ final class FenceScope {
   private List<Long> closed() {
     List<Closure> changed = differing(old.closures(), next.closures()).toList();
     List<Long> digests =
-        changed.stream().flatMap(closure -> closure.digests().stream()).distinct().sorted().toList();
+        changed.stream()
+            .flatMap(closure -> closure.digests().stream())
+            .distinct()
+            .sorted()
+            .toList();
     if (digests.size() <= MOST_DIGESTS) {
       return digests;
     }

@@ -1,13 +1,13 @@
 package keystone.directory.state;
 
-import keystone.model.catalog.WriteScope;
-import keystone.model.catalog.Closure;
-import keystone.model.catalog.Catalog;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.TransactionId;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Closure;
+import keystone.model.catalog.WriteScope;
 import keystone.wire.directory.SequenceSet;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.SessionWork;
@@ -67,7 +67,8 @@ final class TiedCommits {
   }
 
   /** A closed vertex stands for its whole label here, since the command names no vertices. */
-  static void decide(SessionCommand.PassFences pass, Session session, Catalog catalog, long version) {
+  static void decide(
+      SessionCommand.PassFences pass, Session session, Catalog catalog, long version) {
     WriteScope writes = pass.writes();
     LongPredicate mayWrite = digest -> writes.labels().contains(Closure.labelOf(digest));
     if (pass.id().session() == session.id()

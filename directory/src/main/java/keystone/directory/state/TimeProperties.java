@@ -1,8 +1,8 @@
 package keystone.directory.state;
 
-import java.util.function.IntPredicate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
@@ -52,7 +52,9 @@ final class TimeProperties {
 
   void moveCutoffs(IntPredicate types, long nowSeconds) {
     times.replaceAll(time -> {
-      if (!types.test(time.type()) || time.retention() == null || !time.retention().isDue(nowSeconds)) {
+      if (!types.test(time.type())
+          || time.retention() == null
+          || !time.retention().isDue(nowSeconds)) {
         return time;
       }
       Retention moved = time.retention().movedAt(nowSeconds);

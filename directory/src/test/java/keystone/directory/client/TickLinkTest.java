@@ -1,6 +1,5 @@
 package keystone.directory.client;
 
-import keystone.wire.directory.WorkDeadline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -20,6 +19,7 @@ import keystone.wire.directory.TermReply;
 import keystone.wire.directory.Tick;
 import keystone.wire.directory.TickReply;
 import keystone.wire.directory.Witness;
+import keystone.wire.directory.WorkDeadline;
 import org.junit.jupiter.api.Test;
 
 /** Whose word confirms the version of the first of five members (T4). */
@@ -101,7 +101,7 @@ final class TickLinkTest implements TickLink.Listener {
         TickReply.Standing.LIVE,
         Mark.NONE,
         ClusterTime.UNKNOWN,
-WorkDeadline.NONE,
+        WorkDeadline.NONE,
         new byte[0],
         0,
         List.of(),

@@ -24,8 +24,8 @@ public record Closure(long ticket, long worker, List<Long> digests) {
   public static final long NO_TICKET = 0;
 
   /**
-   * Stands for the deletes that an earlier release may have listed, and closed nothing for. It keeps
-   * out every write and fence until a proxy has read the list. Other tickets are odd.
+   * Stands for the deletes that an earlier release may have listed, and closed nothing for. It
+   * keeps out every write and fence until a proxy has read the list. Other tickets are odd.
    */
   public static final Closure INHERITED = new Closure(2, NO_WORKER, List.of());
 

@@ -45,8 +45,8 @@ public record FenceHistory(List<Rise> rises) {
         && rises.getFirst().fromVersion <= fenceVersion
         && rises.stream()
             .filter(rise -> rise.fromVersion >= fenceVersion)
-            .noneMatch(rise ->
-                rise.scope.meets(writes) || rise.digests.stream().anyMatch(mayWrite::test));
+            .noneMatch(
+                rise -> rise.scope.meets(writes) || rise.digests.stream().anyMatch(mayWrite::test));
   }
 
   static FenceHistory read(ByteReader in) {

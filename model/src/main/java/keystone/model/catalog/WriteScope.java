@@ -14,7 +14,9 @@ import keystone.model.io.ByteWriter;
  */
 public record WriteScope(Set<Integer> labels, Set<Integer> types, boolean blind) {
   public boolean meets(WriteScope other) {
-    return !disjoint(labels, other.labels) || !disjoint(types, other.types) || (blind && other.blind);
+    return !disjoint(labels, other.labels)
+        || !disjoint(types, other.types)
+        || (blind && other.blind);
   }
 
   public static WriteScope read(ByteReader in) {

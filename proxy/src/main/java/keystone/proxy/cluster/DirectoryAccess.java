@@ -1,6 +1,5 @@
 package keystone.proxy.cluster;
 
-import keystone.wire.directory.WorkDeadline;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -17,6 +16,7 @@ import keystone.wire.directory.ClusterTime;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.LogPosition;
 import keystone.wire.directory.SessionCommand;
+import keystone.wire.directory.WorkDeadline;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,7 @@
 package keystone.proxy.commit;
 
-import keystone.model.catalog.WriteScope;
 import static java.util.stream.Collectors.toSet;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -12,6 +12,7 @@ import keystone.directory.client.CommitOutcome;
 import keystone.model.KeystoneException;
 import keystone.model.TransactionId;
 import keystone.model.catalog.FenceHistory;
+import keystone.model.catalog.WriteScope;
 import keystone.model.change.Change;
 import keystone.proxy.cluster.Snapshot;
 import keystone.proxy.waiting.Lifeline;

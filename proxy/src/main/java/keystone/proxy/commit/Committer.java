@@ -321,7 +321,8 @@ public final class Committer {
           commit.mustStartAgain = true;
         }
       }
-      case CONFLICT -> commit.refusal = new Conflict(Contention.suspect(sent.changes()), sent.changes());
+      case CONFLICT ->
+          commit.refusal = new Conflict(Contention.suspect(sent.changes()), sent.changes());
       case TOO_OLD ->
           commit.refusal =
               new StaleSnapshot(

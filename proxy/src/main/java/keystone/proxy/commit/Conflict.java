@@ -1,8 +1,8 @@
 package keystone.proxy.commit;
 
-import keystone.model.change.Change;
 import java.util.List;
 import keystone.model.ErrorCode;
+import keystone.model.change.Change;
 import keystone.proxy.cluster.StaleSnapshot;
 
 /** Another transaction changed, or is changing, what this one changes. */

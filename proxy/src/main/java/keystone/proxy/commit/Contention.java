@@ -1,7 +1,5 @@
 package keystone.proxy.commit;
 
-import java.util.stream.Stream;
-import keystone.model.catalog.Closure;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.Comparator;
@@ -9,7 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import keystone.model.VertexHash;
+import keystone.model.catalog.Closure;
 import keystone.model.change.Change;
 import keystone.proxy.waiting.Lifeline;
 import keystone.runtime.Loop;

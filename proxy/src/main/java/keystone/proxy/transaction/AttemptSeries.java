@@ -1,6 +1,5 @@
 package keystone.proxy.transaction;
 
-import keystone.proxy.commit.Declined;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -16,6 +15,7 @@ import keystone.proxy.cluster.StaleSnapshot;
 import keystone.proxy.cluster.Unconfirmed;
 import keystone.proxy.commit.Conflict;
 import keystone.proxy.commit.Contention;
+import keystone.proxy.commit.Declined;
 import keystone.proxy.read.EarlyReads;
 import keystone.proxy.records.IdempotencyKey;
 import keystone.proxy.waiting.Lifeline;

@@ -1,6 +1,5 @@
 package keystone.proxy.transaction;
 
-import keystone.proxy.commit.Contention;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.Arrays;
@@ -11,6 +10,7 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Closure;
 import keystone.model.change.Change;
 import keystone.proxy.cluster.StaleSnapshot;
+import keystone.proxy.commit.Contention;
 import keystone.proxy.waiting.Lifeline;
 import keystone.query.graph.WriteSet;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +28,8 @@ record Fences(WriteSet writes, List<Change> changes, long ticket, boolean isStag
   private static final String CLOSED =
       "A label or type that the transaction writes is closed by an import or a schema change";
 
-  private static final String DYING = "A vertex that the transaction writes is being deleted, or is reserved for a slow update";
+  private static final String DYING =
+      "A vertex that the transaction writes is being deleted, or is reserved for a slow update";
   private static final String INHERITING =
       "No proxy has yet been able to look for deletes that an earlier release left unfinished";
 
@@ -79,7 +80,8 @@ record Fences(WriteSet writes, List<Change> changes, long ticket, boolean isStag
   private boolean touches(Closure closure) {
     return changes.stream()
         .anyMatch(change ->
-            !(isStage && change instanceof Change.DeleteEdge) && Contention.digestsOf(change).anyMatch(closure::has));
+            !(isStage && change instanceof Change.DeleteEdge)
+                && Contention.digestsOf(change).anyMatch(closure::has));
   }
 
   static void requireStanding(Catalog.Fence fence, Catalog catalog) {

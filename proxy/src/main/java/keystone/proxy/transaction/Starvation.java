@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  * holds exclusively, in its closure, and they wait for one replay.
  */
 final class Starvation {
-  /** A reservation takes two entries in the directory's log, so it is not for a passing conflict. */
+  /**
+   * A reservation takes two entries in the directory's log, so it is not for a passing conflict.
+   */
   private static final long STARVED_NANOS = SECONDS.toNanos(1);
 
   private static final int STARVED_LOSSES = 2;
@@ -59,7 +61,9 @@ final class Starvation {
     declines++;
   }
 
-  /** Whether to hold what it sets exclusively, since any dropped key declines a blind write (C5). */
+  /**
+   * Whether to hold what it sets exclusively, since any dropped key declines a blind write (C5).
+   */
   boolean forgoesBlindness() {
     return declines > STARVED_LOSSES;
   }

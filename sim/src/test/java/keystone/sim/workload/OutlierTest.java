@@ -1,7 +1,5 @@
 package keystone.sim.workload;
 
-import keystone.wire.directory.ForwardedTick;
-import keystone.wire.directory.Tick;
 import static keystone.sim.workload.CalmCluster.step;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +9,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import keystone.model.read.ReadSpec;
 import keystone.runtime.Fiber;
+import keystone.wire.directory.ForwardedTick;
+import keystone.wire.directory.Tick;
 import keystone.wire.storage.Read;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

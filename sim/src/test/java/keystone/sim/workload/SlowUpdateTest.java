@@ -1,19 +1,21 @@
 package keystone.sim.workload;
 
-import keystone.model.catalog.Closure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import keystone.model.catalog.Closure;
 import keystone.node.replica.NodeSettings;
 import keystone.simkit.SimNetwork;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Each round trip of proxy 0 takes 150 ms, and proxy 1 writes the same vertices more often (I4). */
+/**
+ * Each round trip of proxy 0 takes 150 ms, and proxy 1 writes the same vertices more often (I4).
+ */
 final class SlowUpdateTest {
   private static final String ACCOUNT = "MATCH (a:A {id: 1}) ";
   private static final String SCORE = "SET a.score = a.score + 1";

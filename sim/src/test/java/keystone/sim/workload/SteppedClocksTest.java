@@ -19,8 +19,7 @@ final class SteppedClocksTest {
   @BeforeEach
   void load() {
     cluster.run(
-        0,
-        "UNWIND [0, 5] AS hours CREATE ()-[:T {ts: datetime() - duration({hours: hours})}]->()");
+        0, "UNWIND [0, 5] AS hours CREATE ()-[:T {ts: datetime() - duration({hours: hours})}]->()");
   }
 
   @Test

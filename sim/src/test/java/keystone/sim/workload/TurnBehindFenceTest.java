@@ -66,6 +66,7 @@ final class TurnBehindFenceTest {
   }
 
   private CompletableFuture<String> start(String statement) {
-    return cluster.start(0, transaction -> CalmCluster.autoCommit(transaction, statement, Map.of()));
+    return cluster.start(
+        0, transaction -> CalmCluster.autoCommit(transaction, statement, Map.of()));
   }
 }

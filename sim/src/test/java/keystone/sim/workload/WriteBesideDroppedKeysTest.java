@@ -1,7 +1,5 @@
 package keystone.sim.workload;
 
-import keystone.wire.directory.SessionCommand.PassFences;
-import keystone.wire.directory.Tick;
 import static keystone.sim.workload.CalmCluster.autoCommit;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import keystone.runtime.Fiber;
 import keystone.simkit.SimNetwork;
+import keystone.wire.directory.SessionCommand.PassFences;
+import keystone.wire.directory.Tick;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,7 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Dropped keys and new second labels starve no write to other labels (C5). */
 final class WriteBesideDroppedKeysTest {
-  private static final String CREATE = "CREATE CONSTRAINT other FOR (o:Other) REQUIRE o.n IS UNIQUE";
+  private static final String CREATE =
+      "CREATE CONSTRAINT other FOR (o:Other) REQUIRE o.n IS UNIQUE";
   private static final String INCREMENT = "MATCH (a:A) SET a.n = a.n + 1";
 
   private final CalmCluster cluster = new CalmCluster(4);

@@ -1,6 +1,5 @@
 package keystone.wire.directory;
 
-import keystone.model.catalog.WriteScope;
 import java.util.List;
 import java.util.Objects;
 import keystone.model.TransactionId;
@@ -12,6 +11,7 @@ import keystone.model.catalog.NameLimits;
 import keystone.model.catalog.Retention;
 import keystone.model.catalog.Team;
 import keystone.model.catalog.User;
+import keystone.model.catalog.WriteScope;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
@@ -415,7 +415,8 @@ public sealed interface SessionCommand {
    * Commits a prepared transaction unless a rise since this fence version concerns it (C5). It goes
    * with an ordinary request to commit, which tells the outcome.
    */
-  record PassFences(TransactionId id, long fenceVersion, WriteScope writes) implements SessionCommand {
+  record PassFences(TransactionId id, long fenceVersion, WriteScope writes)
+      implements SessionCommand {
     @Override
     public void write(ByteWriter out) {
       out.writeByte(28);
