@@ -24,11 +24,10 @@ the order of terms. Integers that came in an earlier batch than the first float 
 **A first fix that was too wide.** It refused to join the whole clause. Independent testing (a model) found that one `toLower()` then turned
 `MATCH (a) MATCH (b) MATCH (a)-->(b)` into a cross product that timed out. `CrossProductsTest` now covers that.
 
-**Left.** A property cannot be tested with `IN` against a byte array where a key or a storage node answers: that is a type error. A byte array still does not *equal* a list of integers, as it does in Neo4j. Stored indexes and unique entries hash the two
-differently, so that needs a new format for both.
+A byte array came to [equal a list](found-byte-array-is-a-list.md) only later.
 
-The first generated stories also showed Neo4j failing on `MATCH (a) WHERE a.n <> 0 MATCH (a)-[r]->() WHERE r.n < 4 / a.n`, where Keystone
-answers. Neo4j joins those clauses, so that shape was taken out of the generator.
+Neo4j fails on `MATCH (a) WHERE a.n <> 0 MATCH (a)-[r]->() WHERE r.n < 4 / a.n` when it joins the two clauses, and Keystone answers. The
+differential test [asks it again](../differential.md) with the clauses kept apart.
 
 Independent testing of the fix (a model) then found that a key computed from an `UNWIND` row also waited, so the first `MATCH` was matched in
 full for each row, and 50 ms became a timeout. Only variables that the earlier clauses bind or mention now make a term wait. A bad row can

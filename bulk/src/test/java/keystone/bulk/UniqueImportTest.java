@@ -1,5 +1,7 @@
 package keystone.bulk;
 
+import keystone.bulk.cell.EncodedValues;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -33,6 +35,19 @@ class UniqueImportTest extends ImportFixture {
     nodes("P=" + file("second.csv", "id,mail\n-1,new\n-2,m7\n-3,new\n"));
     assertThatThrownBy(this::load).hasStackTraceContaining("Repeats: 2");
     assertThat(cluster.graph()).hasSize(3_000);
+  }
+
+  @Test
+  void aListRepeatsAByteArrayThatEqualsIt() throws IOException {
+    cluster.declareUnique("P", "code");
+    String bytes = EncodedValues.encode(new byte[] {1, 3});
+    nodes("P=" + file("first.csv", "id,code:encoded\n1," + bytes + "\n"));
+    load();
+    assertThat(cluster.entryCount()).isEqualTo(1);
+
+    String list = EncodedValues.encode(List.of(1L, 3L));
+    nodes("P=" + file("second.csv", "id,code:encoded\n2," + list + "\n"));
+    assertThatThrownBy(this::load).hasStackTraceContaining("is already in the cluster");
   }
 
   @Test

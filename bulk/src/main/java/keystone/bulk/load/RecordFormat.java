@@ -44,6 +44,9 @@ final class RecordFormat {
 
   private static final int ENTRY_OFFSET = Unique.FIRST_ENTRY_LABEL - FIRST_ENTRY;
 
+  /** As the type of a vertex: no other may have its key, but it is not stored itself. */
+  static final int ONLY_CHECKED = 1;
+
   /** The two vertices of a record. */
   static final int START = 0;
 

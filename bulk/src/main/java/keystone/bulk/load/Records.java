@@ -116,6 +116,11 @@ final class Records {
     return order.start(owner);
   }
 
+  /** Once sorted: whether an owner among vertices has a row to store. */
+  boolean hasRow(int owner) {
+    return RecordFormat.type(RecordFormat.tokens(bytes, offsets[start(owner)])) != RecordFormat.ONLY_CHECKED;
+  }
+
   /** Spills an outgoing half as an incoming one. */
   void writeIncoming(int record, ByteWriter out) {
     out.writeLong(id(record));

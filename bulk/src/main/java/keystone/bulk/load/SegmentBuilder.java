@@ -67,7 +67,9 @@ record SegmentBuilder(Buckets buckets, EdgeIds edgeIds, Catalog catalog, Uploads
     VertexColumn vertices() {
       VertexSet all = new VertexSet(rows.count());
       for (int owner = 0; owner < rows.owners().size(); owner++) {
-        all.add(rows.owners().vertices(), owner);
+        if (rows.hasRow(owner)) {
+          all.add(rows.owners().vertices(), owner);
+        }
       }
       for (Records halves : List.of(outgoing, incoming)) {
         keptOwners(halves).stream().forEach(owner -> all.add(halves.owners().vertices(), owner));

@@ -84,17 +84,18 @@ record VertexSink(
       int worker, Unique unique, VertexId owner, Layout.Vertices layout, RowContext rows, int row)
       throws IOException {
     int key = layout.keyProperty() == null ? Catalog.UNKNOWN : names.property(layout.keyProperty());
-    VertexId entry =
-        UniqueEntries.of(
-            unique,
-            unique.properties().stream()
-                .<@Nullable Object>map(
-                    property -> property == key ? owner.keyValue() : rows.value(property, row))
-                .toList());
-    if (entry != null) {
+    List<@Nullable Object> values =
+        unique.properties().stream()
+            .<@Nullable Object>map(
+                property -> property == key ? owner.keyValue() : rows.value(property, row))
+            .toList();
+    List<VertexId> equal = UniqueEntries.ofAllEqual(unique, values);
+    VertexId own = equal.size() == 1 ? equal.getFirst() : UniqueEntries.of(unique, values);
+    for (VertexId entry : equal) {
       // It does not count as a vertex.
       ByteWriter out = buckets.vertices.add(worker, buckets.of(entry), 0);
-      int start = RecordFormat.begin(out, 0, entry, NO_END, rows.origin(row));
+      int type = entry.equals(own) ? 0 : RecordFormat.ONLY_CHECKED;
+      int start = RecordFormat.begin(out, type, entry, NO_END, rows.origin(row));
       SpilledProperties.write(out, UniqueEntries.rowFor(owner));
       RecordFormat.end(out, start);
     }

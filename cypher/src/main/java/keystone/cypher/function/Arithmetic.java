@@ -1,5 +1,6 @@
 package keystone.cypher.function;
 
+import keystone.model.value.ByteLists;
 import java.time.DateTimeException;
 import java.time.temporal.Temporal;
 import java.util.List;
@@ -81,7 +82,7 @@ public final class Arithmetic {
   }
 
   private static boolean isList(Object value) {
-    return Operators.listed(value) instanceof List<?>;
+    return ByteLists.listed(value) instanceof List<?>;
   }
 
   private static @Nullable Object other(BinaryOperator operator, Object left, Object right) {

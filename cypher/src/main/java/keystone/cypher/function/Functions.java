@@ -1,5 +1,6 @@
 package keystone.cypher.function;
 
+import keystone.model.value.ByteLists;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
@@ -58,7 +59,7 @@ public final class Functions {
       } else if (argument instanceof byte[] bytes
           && !signature.parameter(i).includes(ValueType.BYTES)
           && signature.parameter(i).includes(ValueType.LIST)) {
-        argument = Lists.ofBytes(bytes);
+        argument = ByteLists.listOf(bytes);
       }
       if (!signature.parameter(i).includes(ValueType.of(argument))) {
         throw Errors.type(signature.name() + "()", signature.parameter(i), argument);

@@ -30,20 +30,6 @@ final class Lists {
     return copy(list.subList(from, to), environment);
   }
 
-  static List<Long> ofBytes(byte[] bytes) {
-    return new AbstractList<>() {
-      @Override
-      public Long get(int index) {
-        return (long) bytes[index];
-      }
-
-      @Override
-      public int size() {
-        return bytes.length;
-      }
-    };
-  }
-
   static List<?> reverse(List<?> list, Environment environment) {
     return copy(list.reversed(), environment);
   }

@@ -1,5 +1,6 @@
 package keystone.cypher.function;
 
+import keystone.model.value.ByteLists;
 import java.time.temporal.Temporal;
 import java.util.List;
 import java.util.Map;
@@ -87,14 +88,9 @@ public final class Operators {
 
   /** The rows of an UNWIND: none for null, and one for a value that is not a list. */
   public static List<?> asList(@Nullable Object value) {
-    return listed(value) instanceof List<?> list
+    return ByteLists.listed(value) instanceof List<?> list
         ? list
         : value == null ? List.of() : List.of(value);
-  }
-
-  /** Where a list is wanted, a byte array is one of integers. Any other value stays as it is. */
-  static @Nullable Object listed(@Nullable Object value) {
-    return value instanceof byte[] bytes ? Lists.ofBytes(bytes) : value;
   }
 
   /** {@code list[from..to]}. A negative bound counts from the end. */
@@ -103,7 +99,7 @@ public final class Operators {
     if (list == null || from == null || to == null) {
       return null;
     }
-    if (!(listed(list) instanceof List<?> elements)) {
+    if (!(ByteLists.listed(list) instanceof List<?> elements)) {
       throw Errors.type("a slice", "List", list);
     }
     int start = Math.clamp(position(elements, truncated(from)), 0, elements.size());
@@ -155,14 +151,14 @@ public final class Operators {
   }
 
   private static @Nullable Boolean in(@Nullable Object value, Object list) {
-    if (!(listed(list) instanceof List<?> elements)) {
+    if (!(ByteLists.listed(list) instanceof List<?> elements)) {
       throw Errors.type("IN", "List", list);
     }
     return IndexedList.isIn(value, elements);
   }
 
   private static @Nullable Object subscript(Object subject, Object index) {
-    if (listed(subject) instanceof List<?> list) {
+    if (ByteLists.listed(subject) instanceof List<?> list) {
       long at = position(list, index);
       return at >= 0 && at < list.size() ? list.get((int) at) : null;
     }

@@ -1,5 +1,10 @@
 package keystone.model.catalog;
 
+import keystone.model.KeystoneException;
+import keystone.model.ErrorCode;
+import java.util.stream.Stream;
+import java.util.ArrayList;
+import keystone.model.value.ByteLists;
 import static java.util.Objects.requireNonNull;
 
 import java.security.MessageDigest;
@@ -32,6 +37,9 @@ public final class UniqueEntries {
   private static final int KEY_BYTES = 16;
   private static final int LIST = 255;
 
+  /** Each doubles the entries that must be read. */
+  private static final int MAX_BYTE_LISTS = 10;
+
   private UniqueEntries() {}
 
   public static boolean isEntry(int label) {
@@ -40,7 +48,7 @@ public final class UniqueEntries {
 
   /**
    * The entry for a value of each of the constraint's properties. Values that are equal in Cypher
-   * have the same one. Null if any of them can equal no stored value, as null and NaN cannot.
+   * have the same one, except for a list and a byte array. Null if any of them can equal no stored value, as null and NaN cannot.
    */
   public static @Nullable VertexId of(Unique unique, List<? extends @Nullable Object> values) {
     MessageDigest digest = Digests.sha256();
@@ -64,6 +72,36 @@ public final class UniqueEntries {
     byte[] key = Arrays.copyOf(digest.digest(scratch.toArray()), KEY_BYTES);
     return VertexId.of(
         unique.entryLabel(), Base64.getEncoder().withoutPadding().encodeToString(key));
+  }
+
+  /**
+   * The entries of all values that equal these. The first is the same whichever of those is given.
+   */
+  public static List<VertexId> ofAllEqual(Unique unique, List<? extends @Nullable Object> values) {
+    if (values.stream().noneMatch(ByteLists::isListOrBytes)) {
+      VertexId only = of(unique, values);
+      return only == null ? List.of() : List.of(only);
+    }
+    List<List<@Nullable Object>> forms = new ArrayList<>();
+    forms.add(values.stream().<@Nullable Object>map(ByteLists::listed).toList());
+    for (int i = 0; i < values.size(); i++) {
+      Object value = values.get(i);
+      Object bytes = value instanceof byte[] ? value : ByteLists.otherForm(value);
+      if (bytes == null) {
+        continue;
+      }
+      if (forms.size() == 1 << MAX_BYTE_LISTS) {
+        throw new KeystoneException(
+            ErrorCode.LIMIT_EXCEEDED,
+            "At most %d of a unique constraint's values may be byte arrays, or lists that equal one"
+                .formatted(MAX_BYTE_LISTS));
+      }
+      for (List<@Nullable Object> form : List.copyOf(forms)) {
+        forms.add(new ArrayList<>(form));
+        forms.getLast().set(i, bytes);
+      }
+    }
+    return forms.stream().flatMap(form -> Stream.ofNullable(of(unique, form))).toList();
   }
 
   public static PropertyMap rowFor(VertexId owner) {

@@ -107,7 +107,7 @@ public final class IndexedList extends AbstractList<@Nullable Object> implements
     if (made.hasNull) {
       return null;
     }
-    return value instanceof List<?> || value instanceof Map<?, ?>
+    return ByteLists.isListOrBytes(value) || value instanceof Map<?, ?>
         ? walk(value, made.partlyNull)
         : (Boolean) false;
   }

@@ -21,6 +21,12 @@ final class Ordering {
     if (left instanceof Number a && right instanceof Number b) {
       return numbers(a, b);
     }
+    if (left instanceof byte[] a && right instanceof List<?> b) {
+      return lists(ByteLists.listOf(a), b);
+    }
+    if (left instanceof List<?> a && right instanceof byte[] b) {
+      return lists(a, ByteLists.listOf(b));
+    }
     int byType = ValueType.of(left).compareTo(ValueType.of(right));
     if (byType != 0 || left == null || right == null) {
       return byType;

@@ -20,7 +20,7 @@ public enum ValueType {
   /** An {@link EdgeValue}. */
   RELATIONSHIP,
   LIST,
-  /** A {@code byte[]}. */
+  /** A {@code byte[]}. It compares and sorts as a list of integers. */
   BYTES,
   /** A {@link PathValue}. */
   PATH,

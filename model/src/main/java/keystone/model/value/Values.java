@@ -1,6 +1,5 @@
 package keystone.model.value;
 
-import java.nio.ByteBuffer;
 import java.time.ZonedDateTime;
 import java.util.Arrays;
 import java.util.List;
@@ -28,6 +27,8 @@ public final class Values {
       case List<?> a when right instanceof List<?> b -> equalLists(a, b);
       case Map<?, ?> a when right instanceof Map<?, ?> b -> equalMaps(a, b);
       case byte[] a when right instanceof byte[] b -> Arrays.equals(a, b);
+      case byte[] a when right instanceof List<?> b -> equalLists(ByteLists.listOf(a), b);
+      case List<?> a when right instanceof byte[] b -> equalLists(a, ByteLists.listOf(b));
       default -> left.equals(right);
     };
   }
@@ -85,8 +86,7 @@ public final class Values {
       case Long _, String _, VertexId _ -> value;
       case Double number when Ordering.numbers(number, number.longValue()) == 0 ->
           number.longValue();
-      case List<?> _, Map<?, ?> _ -> Equivalence.of(value);
-      case byte[] bytes -> ByteBuffer.wrap(bytes);
+      case List<?> _, Map<?, ?> _, byte[] _ -> Equivalence.of(value);
       default -> value;
     };
   }
@@ -100,6 +100,8 @@ public final class Values {
       case Number a when right instanceof Number b ->
           isNaN(a) || isNaN(b) ? null : (Integer) Ordering.numbers(a, b);
       case List<?> a when right instanceof List<?> b -> compareLists(a, b);
+      case byte[] a when right instanceof List<?> b -> compareLists(ByteLists.listOf(a), b);
+      case List<?> a when right instanceof byte[] b -> compareLists(a, ByteLists.listOf(b));
       case Map<?, ?> a when right instanceof Map<?, ?> b ->
           a.keySet().equals(b.keySet())
               ? compareLists(Ordering.valuesByKey(a), Ordering.valuesByKey(b))

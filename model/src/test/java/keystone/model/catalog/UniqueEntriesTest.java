@@ -17,7 +17,7 @@ class UniqueEntriesTest {
           1, "u", 1, List.of(0), Unique.FIRST_ENTRY_LABEL, Unique.State.READY, 0, Unique.NO_WORKER);
 
   @Test
-  void valuesShareAnEntryExactlyIfTheyAreEqual() {
+  void aValueRulesOutAnEntryExactlyIfTheirValuesAreEqual() {
     List<Object> values =
         List.of(
             0L,
@@ -55,7 +55,7 @@ class UniqueEntriesTest {
     for (Object one : values) {
       for (Object other : values) {
         VertexId entry = UniqueEntries.of(UNIQUE, List.of(one));
-        assertThat(entry != null && entry.equals(UniqueEntries.of(UNIQUE, List.of(other))))
+        assertThat(entry != null && UniqueEntries.ofAllEqual(UNIQUE, List.of(other)).contains(entry))
             .as("%s and %s", one, other)
             .isEqualTo(Boolean.TRUE.equals(Values.equal(one, other)));
       }

@@ -181,16 +181,9 @@ final class UniquePass {
         graph.checkpoint();
       }
     }
-    EntryTable entries = new EntryTable(graph);
-    Map<VertexId, VertexId> owners =
-        entries.ownersOf(claims.stream().map(EntryTable.Claim::entry).toList());
-    for (EntryTable.Claim claim : claims) {
-      VertexId owner = owners.putIfAbsent(claim.entry(), claim.owner());
-      if (owner == null) {
-        entries.put(claim);
-      } else if (!owner.equals(claim.owner())) {
-        throw duplicates(graph, reader, claim, owner);
-      }
+    EntryTable.Duplicate duplicate = new EntryTable(graph).fill(claims);
+    if (duplicate != null) {
+      throw refusal(duplicate, graph.catalog());
     }
   }
 
@@ -212,19 +205,15 @@ final class UniquePass {
     return unique;
   }
 
-  private static KeystoneException duplicates(
-      Graph graph, ClaimRows reader, EntryTable.Claim claim, VertexId other) {
-    ReadInput one = ReadInput.of(VertexColumn.of(claim.owner()));
-    try (Read read = graph.open(new ReadSpec.Fetch(List.of(), reader.projection()), one)) {
-      List<@Nullable Object> values = reader.values(requireNonNull(read.next()), 0);
-      return new KeystoneException(
-          ErrorCode.CONSTRAINT_CREATION_FAILED,
-          "The constraint `%s` cannot be created. The nodes with the element ids '%s' and '%s' both have the %s"
-              .formatted(
-                  claim.unique().name(),
-                  ElementIds.of(other),
-                  ElementIds.of(claim.owner()),
-                  EntryTable.describe(claim.unique(), values, graph.catalog())));
-    }
+  private static KeystoneException refusal(EntryTable.Duplicate duplicate, Catalog catalog) {
+    EntryTable.Claim claim = duplicate.claim();
+    return new KeystoneException(
+        ErrorCode.CONSTRAINT_CREATION_FAILED,
+        "The constraint `%s` cannot be created. The nodes with the element ids '%s' and '%s' both have the %s"
+            .formatted(
+                claim.unique().name(),
+                ElementIds.of(duplicate.other()),
+                ElementIds.of(claim.owner()),
+                EntryTable.describe(claim.unique(), claim.values(), catalog)));
   }
 }

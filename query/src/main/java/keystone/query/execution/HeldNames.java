@@ -1,5 +1,6 @@
 package keystone.query.execution;
 
+import keystone.model.value.ByteLists;
 import java.util.Arrays;
 import java.util.List;
 import java.util.StringJoiner;
@@ -36,7 +37,7 @@ public final class HeldNames {
   private static String canonical(@Nullable Object value) {
     return switch (value) {
       case Number number -> Double.toString(number.doubleValue() + 0.0);
-      case byte[] bytes -> Arrays.toString(bytes);
+      case byte[] bytes -> canonical(ByteLists.listOf(bytes));
       case List<?> list -> list.stream().map(HeldNames::canonical).toList().toString();
       case null, default -> String.valueOf(value);
     };

@@ -199,18 +199,11 @@ public final class UniqueValues {
   }
 
   private KeystoneException duplicate(Claim claim) {
-    UniqueCover cover =
-        coversOf(claim.owner()).stream()
-            .filter(each -> each.unique().id() == claim.unique().id())
-            .findAny()
-            .orElseThrow();
-    List<@Nullable Object> values =
-        cover.values(claim.owner(), execution.entities().row(claim.owner())::get);
     return new KeystoneException(
         ErrorCode.CONSTRAINT_VIOLATED,
         "A node already exists with %s, which the constraint `%s` forbids"
             .formatted(
-                EntryTable.describe(claim.unique(), values, execution.catalog()),
+                EntryTable.describe(claim.unique(), claim.values(), execution.catalog()),
                 claim.unique().name()));
   }
 }

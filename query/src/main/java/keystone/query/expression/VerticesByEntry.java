@@ -1,5 +1,6 @@
 package keystone.query.expression;
 
+import keystone.model.value.ByteLists;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
@@ -68,8 +69,7 @@ public record VerticesByEntry(Unique unique, List<Evaluator> choices, BitSet lab
       Execution execution) {
     if (chosen.size() == values.length) {
       execution.checkpoint();
-      VertexId entry = UniqueEntries.of(unique, chosen);
-      if (entry != null) {
+      for (VertexId entry : UniqueEntries.ofAllEqual(unique, chosen)) {
         // It is also kept in a set, sent, and mapped to its owner.
         execution.memory().scope().grow(3 * Footprint.of(entry));
         entries.add(entry);
@@ -77,7 +77,7 @@ public record VerticesByEntry(Unique unique, List<Evaluator> choices, BitSet lab
       return;
     }
     Object list = values[chosen.size()].value(row);
-    if (list != null && !(list instanceof List)) {
+    if (list != null && !ByteLists.isListOrBytes(list)) {
       throw Columns.mismatch("a list", list);
     }
     for (Object value : Operators.asList(list)) {

@@ -43,7 +43,7 @@ public final class ClaimRows {
       VertexId vertex = rows.vertices().get(row);
       VertexId entry = cover.entryOf(vertex, rowOf(rows, row));
       if (entry != null) {
-        claims.add(new EntryTable.Claim(cover.unique(), entry, vertex));
+        claims.add(new EntryTable.Claim(cover.unique(), entry, vertex, values(rows, row)));
       }
     }
     return claims;

@@ -1,5 +1,6 @@
 package keystone.query.graph;
 
+import keystone.model.value.ByteLists;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -40,7 +41,17 @@ public final class EntryTable {
   }
 
   /** A vertex, and the entry that its values give it. */
-  public record Claim(Unique unique, VertexId entry, VertexId owner) {}
+  public record Claim(Unique unique, VertexId entry, VertexId owner, List<@Nullable Object> values) {
+    /** Its own entry, and those that it rules out because their values are equal. */
+    List<VertexId> equalEntries() {
+      return values.stream().anyMatch(ByteLists::isListOrBytes)
+          ? UniqueEntries.ofAllEqual(unique, values)
+          : List.of(entry);
+    }
+  }
+
+  /** A claim, and the vertex that already has its values. */
+  public record Duplicate(Claim claim, VertexId other) {}
 
   private final Reader reader;
   private final WriteSet writes;
@@ -61,7 +72,7 @@ public final class EntryTable {
     for (UniqueCover cover : covers) {
       VertexId entry = cover.entryOf(vertex, row::get);
       if (entry != null) {
-        claims.add(new Claim(cover.unique(), entry, vertex));
+        claims.add(new Claim(cover.unique(), entry, vertex, cover.values(vertex, row::get)));
       }
     }
     return claims;
@@ -109,27 +120,53 @@ public final class EntryTable {
 
   /** Adds entries, unless one of them exists or is claimed twice. Then it returns such a claim. */
   public @Nullable Claim take(List<Claim> claims) {
-    List<VertexId> entries = claims.stream().map(Claim::entry).toList();
+    List<List<VertexId>> equal = claims.stream().map(Claim::equalEntries).toList();
+    List<VertexId> entries = equal.stream().flatMap(List::stream).toList();
+    Set<VertexId> taken = new HashSet<>();
     try (Read read = reader.open(ReadSpec.Fetch.EXISTENCE, inputOf(entries), Guess.ABSENT)) {
       for (Rows rows = read.next(); rows != null; rows = read.next()) {
-        if (rows.groupCount() > 0) {
-          return claims.get(rows.input(0));
+        for (int row = 0; row < rows.groupCount(); row++) {
+          taken.add(entries.get(rows.input(row)));
         }
       }
     }
-    Set<VertexId> taken = new HashSet<>();
-    for (Claim claim : claims) {
-      if (!taken.add(claim.entry)) {
-        return claim;
+    for (int i = 0; i < claims.size(); i++) {
+      if (equal.get(i).stream().anyMatch(taken::contains)) {
+        return claims.get(i);
       }
-      put(claim);
+      taken.add(claims.get(i).entry);
+    }
+    for (int i = 0; i < claims.size(); i++) {
+      put(claims.get(i), equal.get(i));
     }
     return null;
   }
 
-  /** Adds an entry that the transaction has seen to be absent. */
-  public void put(Claim claim) {
+  /** Adds the entries that are absent, unless it meets a duplicate, which it returns. */
+  public @Nullable Duplicate fill(List<Claim> claims) {
+    List<List<VertexId>> equal = claims.stream().map(Claim::equalEntries).toList();
+    Map<VertexId, VertexId> owners = ownersOf(equal.stream().flatMap(List::stream).toList());
+    for (int i = 0; i < claims.size(); i++) {
+      Claim claim = claims.get(i);
+      for (VertexId entry : equal.get(i)) {
+        VertexId owner = owners.getOrDefault(entry, claim.owner);
+        if (!owner.equals(claim.owner)) {
+          return new Duplicate(claim, owner);
+        }
+      }
+      if (owners.putIfAbsent(claim.entry, claim.owner) == null) {
+        put(claim, equal.get(i));
+      }
+    }
+    return null;
+  }
+
+  /** A rival who writes an equal value under another entry holds the same name, and conflicts. */
+  private void put(Claim claim, List<VertexId> equalEntries) {
     writes.putVertex(claim.entry, UniqueEntries.rowFor(claim.owner));
+    if (equalEntries.size() > 1) {
+      writes.holdName(VertexId.of(Catalog.FIRST_INTERNAL_LABEL, equalEntries.getFirst().key()));
+    }
   }
 
   /** Such as {@code label `Person` and property `email` = 'a'}, for an error's message. */

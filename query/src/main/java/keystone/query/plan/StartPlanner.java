@@ -1,5 +1,6 @@
 package keystone.query.plan;
 
+import keystone.model.value.ByteLists;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -152,7 +153,7 @@ final class StartPlanner {
   }
 
   private static List<VertexId> idsOf(int label, @Nullable Object keys, Execution execution) {
-    if (keys != null && !(keys instanceof List)) {
+    if (keys != null && !ByteLists.isListOrBytes(keys)) {
       throw Columns.mismatch("a list", keys);
     }
     return NamedVertices.in(keys, key -> VertexId.ofValue(label, key), execution);

@@ -1,5 +1,6 @@
 package keystone.query.read;
 
+import keystone.model.value.ByteLists;
 import java.util.List;
 import keystone.model.column.Column;
 import keystone.model.column.ValueColumn;
@@ -109,10 +110,13 @@ final class Bounds {
     }
     Object a = values.value(one);
     Object b = values.value(other);
-    if (!(a instanceof List) && Boolean.TRUE.equals(Values.less(a, b))) {
+    if (ByteLists.isListOrBytes(a)) {
+      return -1;
+    }
+    if (Boolean.TRUE.equals(Values.less(a, b))) {
       return lowerIsWeaker ? one : other;
     }
-    if (!(a instanceof List) && Boolean.TRUE.equals(Values.less(b, a))) {
+    if (Boolean.TRUE.equals(Values.less(b, a))) {
       return lowerIsWeaker ? other : one;
     }
     return -1;

@@ -1,5 +1,6 @@
 package keystone.query.read;
 
+import keystone.model.value.ByteLists;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -35,8 +36,11 @@ public record PushedFilter(
     for (int i = 0; i < resolved.length; i++) {
       PushedFilter filter = filters.get(i);
       Object operand = ((Constant) filter.operand).value(execution);
-      if (filter.comparison == Comparison.IN && operand != null && !(operand instanceof List)) {
-        throw Columns.mismatch("a list", operand);
+      if (filter.comparison == Comparison.IN && operand != null) {
+        if (!ByteLists.isListOrBytes(operand)) {
+          throw Columns.mismatch("a list", operand);
+        }
+        operand = ByteLists.listed(operand);
       }
       resolved[i] = filter.with(operands.sendable(operand), execution);
       execution.checkpointIfLarge(operand);

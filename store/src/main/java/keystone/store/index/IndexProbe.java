@@ -1,5 +1,7 @@
 package keystone.store.index;
 
+import java.util.stream.Stream;
+import keystone.model.value.ByteLists;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -184,9 +186,10 @@ public final class IndexProbe {
     return !filter.comparison().test(null, filter.operand());
   }
 
+  /** Lists and byte arrays compare with each other, but lie apart, so neither bounds a stretch. */
   private static boolean isBound(Filter filter) {
     return switch (filter.comparison()) {
-      case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL, STARTS_WITH -> true;
+      case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL, STARTS_WITH -> !ByteLists.isListOrBytes(filter.operand());
       default -> false;
     };
   }
@@ -195,13 +198,22 @@ public final class IndexProbe {
   static @Nullable List<?> equalValues(List<Filter> filters) {
     for (Filter filter : filters) {
       if (filter.comparison() == Comparison.EQUAL) {
-        return Collections.singletonList(filter.operand());
+        return inBothForms(Collections.singletonList(filter.operand()));
       }
       if (filter.comparison() == Comparison.IN) {
-        return filter.operand() instanceof List<?> list ? list : List.of();
+        return filter.operand() instanceof List<?> list ? inBothForms(list) : List.of();
       }
     }
     return null;
+  }
+
+  private static List<?> inBothForms(List<?> values) {
+    if (values.stream().noneMatch(ByteLists::isListOrBytes)) {
+      return values;
+    }
+    List<@Nullable Object> both = new ArrayList<>(values);
+    values.stream().flatMap(value -> Stream.ofNullable(ByteLists.otherForm(value))).forEach(both::add);
+    return both;
   }
 
   private static List<@Nullable Object> with(

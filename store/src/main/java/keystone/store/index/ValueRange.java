@@ -1,5 +1,6 @@
 package keystone.store.index;
 
+import keystone.model.value.ByteLists;
 import java.util.List;
 import keystone.model.value.Values;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +40,7 @@ record ValueRange(
       if (Values.mayDifferOnlyInZone(entry[column], end.get(column))) {
         return 0;
       }
-      int sign = Values.order(entry[column], end.get(column));
+      int sign = ByteLists.storedOrder(entry[column], end.get(column));
       if (sign != 0) {
         return sign;
       }

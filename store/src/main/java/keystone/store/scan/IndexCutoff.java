@@ -1,5 +1,6 @@
 package keystone.store.scan;
 
+import keystone.model.value.ByteLists;
 import java.util.BitSet;
 import keystone.model.read.Limit;
 import keystone.model.value.Values;
@@ -85,6 +86,8 @@ public final class IndexCutoff {
   public boolean excludes(@Nullable Object value) {
     return worst != null
         && !Values.mayDifferOnlyInZone(value, worst)
+        // An index does not have these in the order of ORDER BY.
+        && !(ByteLists.isListOrBytes(value) && ByteLists.isListOrBytes(worst))
         && (limit.descending() ? Values.order(value, worst) < 0 : Values.order(value, worst) > 0);
   }
 
