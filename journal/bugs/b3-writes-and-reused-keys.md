@@ -27,7 +27,7 @@ transaction can delete and re-create a key, and be open when the name is made. S
 Making the name at the first delete was rejected: a team at its quota of names could then not have deleted anything. Failing on doubt for
 imported vertices was rejected too, since any schema change would then have ended a long statement. Imports stamp their vertices.
 
-**Left.** After the batches, two deleted vertices that had one key are equal, as their element ids are.
+At first all deleted vertices left a batch under one stamp, so [those that had one key were equal](found-deleted-vertices-equal-after-batches.md).
 
 **Cost.** One read of stamps for each 8,192 rows that carry keyed vertices into batches, and one in each batch that returns some. From the
 first such statement on, each new keyed vertex has one more integer. An import that is reading its files at that one moment fails, and must

@@ -65,6 +65,23 @@ final class ReusedKeysTest {
     assertThat(database.run("MATCH (s:Session) RETURN s.id").rows()).containsExactly(List.of(2L));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4})
+  void deletedVerticesThatHadOneKeyStayApart(int rows) {
+    database.run("CREATE (:Session {id: 7})");
+    String statement =
+        """
+        MATCH (first:Session) UNWIND range(1, 4) AS i
+        CALL () { MATCH (old:Session {id: 7}) DELETE old CREATE (new:Session {id: 7}) RETURN old, new }
+        IN TRANSACTIONS OF %d ROWS
+        CALL (old) { DELETE old } IN TRANSACTIONS
+        WITH first, collect(old) AS olds, collect(new) AS news, count(DISTINCT old) AS a, count(DISTINCT new) AS b
+        RETURN a, b, olds[0] = first, olds[1..] = news[..3], first IN news, COUNT { (:Session) }
+        """;
+    assertThat(database.run(statement.formatted(rows)).rows())
+        .containsExactly(List.of(4L, 4L, true, true, false, 1L));
+  }
+
   private void purgeBeside(String... changes) {
     database.run("CREATE (:Session {id: 1}), (:Session {id: 2})");
     database.beforeEachBatch(number -> {

@@ -1,5 +1,6 @@
 package keystone.query.execution;
 
+import keystone.model.PropertyMap;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -34,12 +35,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CreationStamps {
   private static final long NONE = -1;
-  private static final long DELETED = -2;
+  private static final long ABSENT = -2;
 
   /** Starts the text of a value that has a stamp in it. No key has half of a surrogate pair. */
   private static final String PACKED = String.valueOf(Character.MIN_LOW_SURROGATE);
 
-  private record Stamped(VertexId vertex, long stamp) {
+  record Stamped(VertexId vertex, long stamp) {
     VertexId packed() {
       return stamp == NONE
           ? vertex
@@ -74,7 +75,8 @@ public final class CreationStamps {
     Map<VertexId, VertexId> packed = new HashMap<>();
     for (VertexId vertex : keyed) {
       VertexId original = entities.replacements.original(vertex);
-      packed.put(vertex, new Stamped(original, stamps.getOrDefault(vertex, DELETED)).packed());
+      Long stamp = entities.isDeleted(vertex) ? entities.stampOfDeleted(vertex) : stamps.get(vertex);
+      packed.put(vertex, new Stamped(original, stamp == null ? ABSENT : stamp).packed());
     }
     return replaced(columns, packed);
   }
@@ -82,7 +84,6 @@ public final class CreationStamps {
   /** Gives values that were packed their meaning in this transaction, and loads their rows. */
   static Column[] unpack(Execution execution, Column... columns) {
     Entities entities = execution.entities();
-    int token = token(execution.catalog());
     List<VertexId> keyed = keyedIn(execution, columns);
     entities.loadOrMarkDeleted(
         keyed.stream().map(value -> Stamped.unpacked(value).vertex).distinct().toList());
@@ -90,9 +91,9 @@ public final class CreationStamps {
     for (VertexId value : keyed) {
       Stamped was = Stamped.unpacked(value);
       VertexId vertex = was.vertex;
-      boolean replaced =
-          !entities.isDeleted(vertex) && stampIn(entities.row(vertex).get(token)) != was.stamp;
-      unpacked.put(value, replaced ? entities.predecessorOf(vertex) : vertex);
+      boolean alive =
+          !entities.isDeleted(vertex) && stampIn(entities.row(vertex), execution.catalog()) == was.stamp;
+      unpacked.put(value, alive ? vertex : entities.standInFor(was));
     }
     return replaced(columns, unpacked);
   }
@@ -124,6 +125,10 @@ public final class CreationStamps {
       }
     }
     return stamps;
+  }
+
+  static long stampIn(PropertyMap row, Catalog catalog) {
+    return stampIn(row.get(token(catalog)));
   }
 
   private static long stampIn(@Nullable Object property) {

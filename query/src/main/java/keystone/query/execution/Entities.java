@@ -54,9 +54,12 @@ public final class Entities {
   // Stand-ins for new vertices that have yet to be given their keys.
   private final Set<VertexId> keyless = new HashSet<>();
   private final Set<VertexId> deletedVertices = new HashSet<>();
-  private final Map<VertexId, VertexId> predecessors = new HashMap<>();
+  private final Map<CreationStamps.Stamped, VertexId> predecessors = new HashMap<>();
+  // What tells each deleted vertex from others that had its key, while values may leave with them.
+  private final Map<VertexId, Long> stampsOfDeleted = new HashMap<>();
   private final Map<Long, PropertyMap> changedEdges = new HashMap<>();
   private final Set<Long> deletedEdges = new HashSet<>();
+  private boolean keepsStamps;
 
   Entities(Execution execution) {
     this.execution = execution;
@@ -260,20 +263,52 @@ public final class Entities {
       VertexId standIn = newStandIn(vertex.label());
       deletedVertices.add(standIn);
       replacements.keyReused(vertex, standIn);
+      Long stamp = stampsOfDeleted.remove(vertex);
+      if (stamp != null) {
+        stampsOfDeleted.put(standIn, stamp);
+      }
     }
     createdRows.put(vertex, row);
   }
 
-  /** What stands for any vertex that had this one's key, and was deleted before the transaction. */
-  VertexId predecessorOf(VertexId vertex) {
+  /** What stands for a vertex that was deleted before the transaction. */
+  VertexId standInFor(CreationStamps.Stamped deleted) {
     return predecessors.computeIfAbsent(
-        vertex,
+        deleted,
         _ -> {
-          VertexId standIn = newStandIn(vertex.label());
+          VertexId standIn = newStandIn(deleted.vertex().label());
           deletedVertices.add(standIn);
-          replacements.standsFor(standIn, vertex);
+          replacements.standsFor(standIn, deleted.vertex());
+          stampsOfDeleted.put(standIn, deleted.stamp());
           return standIn;
         });
+  }
+
+  /** Says that values will leave this transaction, so that {@link #prepareToDelete} has work. */
+  public void keepStampsOfDeleted() {
+    keepsStamps = true;
+  }
+
+  /** Notes the stamps of vertices that are about to be deleted, in at most one round. */
+  public void prepareToDelete(List<VertexId> vertices) {
+    if (!keepsStamps) {
+      return;
+    }
+    List<VertexId> keyed =
+        vertices.stream().filter(vertex -> execution.catalog().key(vertex.label()) != null).toList();
+    load(keyed);
+    for (VertexId vertex : keyed) {
+      // This transaction's own vertices share a stamp, and no other has seen them.
+      stampsOfDeleted.put(
+          vertex,
+          createdRows.containsKey(vertex)
+              ? execution.graph().newId()
+              : CreationStamps.stampIn(row(vertex), execution.catalog()));
+    }
+  }
+
+  @Nullable Long stampOfDeleted(VertexId vertex) {
+    return stampsOfDeleted.get(vertex);
   }
 
   VertexId newKeyless(int label) {

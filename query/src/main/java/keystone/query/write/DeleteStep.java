@@ -89,10 +89,9 @@ public final class DeleteStep extends WritingStep {
     List<Rows> chunks = new ArrayList<>();
     Memory.Reservation memory = execution.reserve();
     try (Read read = execution.open(allEdges(), ReadInput.of(vertices))) {
-      execution
-          .mutations()
-          .uniqueValues()
-          .prepareToDelete(IntStream.range(0, vertices.size()).mapToObj(vertices::get).toList());
+      List<VertexId> all = IntStream.range(0, vertices.size()).mapToObj(vertices::get).toList();
+      execution.entities().prepareToDelete(all);
+      execution.mutations().uniqueValues().prepareToDelete(all);
       for (Rows rows = read.next(); rows != null; rows = read.next()) {
         for (int group = 0; group < rows.groupCount(); group++) {
           halves[rows.input(group)] += rows.end(group) - rows.start(group);
