@@ -24,7 +24,7 @@ Making a stage's variables plain slots would have lost the filters that storage 
 inherits the constants of the plan before it.
 
 **Cost.** A write that finds its vertex by key and also tests a label without a key now takes an exclusive hold. A stage is planned again
-after each change of the catalog. `PROFILE` counts only the batches that ran under a stage's first plan. Not measured.
+after each change of the catalog. Not measured. `PROFILE` at first [missed the later plans](found-profile-missed-replanned-batches.md).
 
 **Tests.** `CatalogChangesTest`, and two paragraphs of `known-answers.txt`. Guards by an unused type or property were suspected too, but
 those do read: their cases passed before the fix, and are kept.

@@ -1,5 +1,6 @@
 package keystone.query.execution;
 
+import java.util.List;
 import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -43,10 +44,29 @@ public final class Profile {
   }
 
   private final IdentityHashMap<Step, Counts> byStep = new IdentityHashMap<>();
+  private final StagePlans stagePlans = new StagePlans();
   private Counts current = new Counts();
 
   public Counts of(Step step) {
     return byStep.computeIfAbsent(step, _ -> new Counts());
+  }
+
+  /** Notes a plan that a stage is about to run. Plans that look the same share their counts. */
+  public static void noteRunning(Execution execution, Stage stage, Pipeline plan, Map<Step, List<Pipeline>> subqueries) {
+    Profile profile = execution.profile();
+    if (profile != null) {
+      profile.stagePlans.add(stage, plan, subqueries, (step, earlier) -> profile.byStep.put(step, profile.of(earlier)));
+    }
+  }
+
+  /** The different plans that a stage ran. */
+  public List<Pipeline> plansOf(Stage stage) {
+    return stagePlans.of(stage);
+  }
+
+  /** The pipelines within the expressions of a step of one of those. */
+  public List<Pipeline> subqueriesOf(Step step) {
+    return stagePlans.subqueriesOf(step);
   }
 
   Sink open(Step step, UnaryOperator<Sink> open, Sink next) {

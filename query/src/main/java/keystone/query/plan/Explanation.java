@@ -1,5 +1,6 @@
 package keystone.query.plan;
 
+import keystone.query.execution.Stage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,8 +48,8 @@ public final class Explanation {
       if (description != null) {
         input = List.of(describe(step, description, input));
       }
-      if (step instanceof InTransactionsStep batches) {
-        input = describe(batches.stepsAfter(), input);
+      if (step instanceof InTransactionsStep batches && batches.after() instanceof Stage after) {
+        input = describe(plansOf(after).getFirst().steps(), input);
       }
     }
     return input;
@@ -58,8 +59,11 @@ public final class Explanation {
       Step step, Step.Description description, List<Map<String, Object>> input) {
     List<Map<String, Object>> children = new ArrayList<>(input);
     description.inner().forEach(inner -> children.addAll(describe(inner)));
+    if (step instanceof InTransactionsStep batches) {
+      plansOf(batches.eachBatch()).forEach(inner -> children.addAll(describe(inner)));
+    }
     plan.subqueries()
-        .getOrDefault(step, List.of())
+        .getOrDefault(step, profile == null ? List.of() : profile.subqueriesOf(step))
         .forEach(inner -> children.addAll(describe(inner)));
     Map<String, Object> arguments =
         new TreeMap<>(Map.of("Details", Text.name(description.details())));
@@ -71,6 +75,10 @@ public final class Explanation {
       node.put("dbHits", counts.rowsRead());
     }
     return node;
+  }
+
+  private List<Pipeline> plansOf(Stage stage) {
+    return profile == null ? List.of(stage.pipeline()) : profile.plansOf(stage);
   }
 
   private static Map<String, Object> node(

@@ -1,5 +1,6 @@
 package keystone.query.plan;
 
+import keystone.query.execution.Profile;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -74,6 +75,7 @@ final class PlannedStage implements Stage {
   @Override
   public void run(Execution execution, List<Batch> input, Sink output) {
     Plan plan = planFor(execution);
+    Profile.noteRunning(execution, this, plan.pipeline(), plan.subqueries());
     // Each transaction has its own, since one may be the time at which it began.
     Constants constants = execution.constants().extended(inheritedConstants, plan.constantCount());
     execution.withConstants(constants, () -> run(plan, execution, input, output));

@@ -99,7 +99,7 @@ public final class InTransactionsStep implements Step {
 
   @Override
   public Description describe() {
-    return new Description("TransactionApply", "", List.of(call.stage.pipeline()));
+    return new Description("TransactionApply", "");
   }
 
   /** The slots of its own whose values go from one transaction to another. */
@@ -107,9 +107,14 @@ public final class InTransactionsStep implements Step {
     return IntStream.concat(Arrays.stream(held), Arrays.stream(returned));
   }
 
-  /** For EXPLAIN, the steps of the clauses that follow. */
-  public List<Step> stepsAfter() {
-    return after == null ? List.of() : after.pipeline().steps();
+  /** For EXPLAIN, what each batch does. */
+  public Stage eachBatch() {
+    return call.stage;
+  }
+
+  /** For EXPLAIN, the clauses that follow, if there are any. */
+  public @Nullable Stage after() {
+    return after;
   }
 
   private final class Run implements Sink {
@@ -201,6 +206,9 @@ public final class InTransactionsStep implements Step {
 
     private void write(Batch rows, List<Batch> results) {
       results.clear();
+      if (returned.length > 0) {
+        execution.entities().keepStampsOfDeleted();
+      }
       Batch numbered = rows.asArgument();
       numbered.set(
           variables.size(),
