@@ -1,5 +1,6 @@
 package keystone.query;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import keystone.query.testing.MemoryDatabase;
@@ -43,6 +44,13 @@ final class PathSearchesTest {
         "ANY SHORTEST (p = (:Owner)-[:OWNS]->()-[:R]-+(:G {id: 1}) WHERE length(p) > 2); [4]",
         "p = ANY SHORTEST (a:Stem)-[:R]-+(a); []",
         "p = ANY SHORTEST (a:G {id: 0})-[:R]-+(a); [4]",
+        "p = ANY SHORTEST (:G {id: 0})-[:R]-+(:G {id: 1})-[:R]-+(:G {id: 2}); [2]",
+        "p = SHORTEST 2 (:G {id: 0})-[:R]-+(:G {id: 143})-[:R]-+(:G {id: 0}); [44, 44]",
+        "p = ANY SHORTEST (:Leaf)-[:R]-+(m WHERE m.id = 11)-[:R]-+(:G {id: 143}); [24]",
+        "p = ANY SHORTEST (:G {id: 0}) (()-[:R]-()-[:R]-())+ (:G {id: 2})-[:R]-(:G {id: 3}); [3]",
+        "p = ANY SHORTEST (:G {id: 0}) (()-[:R]-()-[:R]-())+ ()-[:S]->+(:End); [24]",
+        "p = ANY SHORTEST (:G {id: 0}) (()-[:R]-()-[:R]-())+ (:G {id: 1})-[:R]-(:G {id: 2}); []",
+        "ANY SHORTEST (p = (:G {id: 0})-[:R]-+()-[:R]-+(:G {id: 1}) WHERE length(p) > 3); [5]",
         "p = SHORTEST 2 (:Stem)-[:R]-+(:Leaf); [1]"
       })
   void aSelectorEnds(String pattern, String lengths) {
@@ -61,6 +69,17 @@ final class PathSearchesTest {
   void theDistinctEndsOfAGroupAreFoundOnce(String link, String count) {
     assertThat(valueOf("MATCH (:G {id: 0})" + link + "(x:G) RETURN count(DISTINCT x)"))
         .isEqualTo(count);
+  }
+
+  @Test
+  void twoLongLinksAreSearchedOnceForAllTheirEnds() {
+    assertThat(
+            valueOf(
+                """
+                MATCH p = SHORTEST 2 (:G {id: 0})-[:R]-+(:G {id: 77})-[:R]-+(b:G)
+                RETURN [count(*), count(DISTINCT b), max(length(p))]
+                """))
+        .isEqualTo("[288, 144, 23]");
   }
 
   private String valueOf(String statement) {

@@ -32,13 +32,7 @@ final class SelectorsTest {
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void searchingAgreesWithListing(int seed) {
     Random random = new Random(seed);
-    MemoryDatabase database = new MemoryDatabase(seed);
-    database.run("UNWIND range(0, 5) AS k CREATE (v {k: k}) WITH v WHERE k % 3 > 0 SET v:A");
-    for (int edge = 0; edge < 7; edge++) {
-      database.run(
-          "MATCH (a {k: %d}), (b {k: %d}) CREATE (a)-[:%s]->(b)"
-              .formatted(random.nextInt(6), random.nextInt(6), random.nextBoolean() ? "R" : "S"));
-    }
+    MemoryDatabase database = graph(random, seed);
     for (int i = 0; i < 60; i++) {
       StringBuilder path = new StringBuilder("(a)");
       for (int links = random.nextInt(3); links > 0; links--) {
@@ -55,6 +49,46 @@ final class SelectorsTest {
             .containsExactlyInAnyOrderElementsOf(database.run("CYPHER disable=all " + text).rows());
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void aSearchOfAWholePatternBindsWhatListingDoes(int seed) {
+    Random random = new Random(seed);
+    MemoryDatabase database = graph(random, seed);
+    int searched = 0;
+    for (int i = 0; i < 60; i++) {
+      String text =
+          "%s MATCH %s (p = %s%s(m%s)%s%s%s%s) RETURN a.k, b.k, m.k, p, length(p), %s"
+              .formatted(
+                  any(List.of("", "MATCH (a)", "MATCH (b:A) OPTIONAL", "MATCH (a:A), (b), (m:A)"), random),
+                  any(List.of("ALL SHORTEST", "SHORTEST 2 GROUPS"), random),
+                  any(List.of("(a)", "(a {k: 1})", "(a:A WHERE a.k = 2)"), random),
+                  any(List.of("-[r]-+", "-[r:R]->*", " ((x)-[r]-(y)--() WHERE x.k <> y.k)+ "), random),
+                  any(List.of("", ":A", " WHERE m.k <> 3"), random),
+                  any(LINKS, random),
+                  any(List.of("()-[e]-", "(:A)-[e WHERE e:R]-", "()-[e]->{0,1}"), random),
+                  any(List.of("(b)", "(b {k: 4})", "(b:A)"), random),
+                  any(List.of("", "", " WHERE length(p) % 3 > 0"), random),
+                  any(List.of("r, e", "1"), random));
+      assertThat(database.run(text).rows())
+          .as(text)
+          .containsExactlyInAnyOrderElementsOf(database.run("CYPHER disable=all " + text).rows());
+      String plan = String.valueOf(database.run("EXPLAIN " + text).summary().plan());
+      searched += plan.contains("PatternByLength") ? 1 : 0;
+    }
+    assertThat(searched).isGreaterThan(10);
+  }
+
+  private static MemoryDatabase graph(Random random, int seed) {
+    MemoryDatabase database = new MemoryDatabase(seed);
+    database.run("UNWIND range(0, 5) AS k CREATE (v {k: k}) WITH v WHERE k % 3 > 0 SET v:A");
+    for (int edge = 0; edge < 7; edge++) {
+      database.run(
+          "MATCH (a {k: %d}), (b {k: %d}) CREATE (a)-[:%s]->(b)"
+              .formatted(random.nextInt(6), random.nextInt(6), random.nextBoolean() ? "R" : "S"));
+    }
+  return database;
   }
 
   private static String any(List<String> choices, Random random) {

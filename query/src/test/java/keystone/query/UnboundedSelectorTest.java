@@ -18,7 +18,7 @@ final class UnboundedSelectorTest {
   @CsvSource(
       delimiter = ';',
       value = {
-        "(:G {id: 0}) (()-[:R]-()-[:R]-())+ (:G {id: 2})-[:R]-(:G {id: 3}); [[3]]",
+        "((:G {id: 0})-[r:R]-+(:G {id: 1})-[s:R]-+(:G {id: 2}) WHERE size(r) = size(s)); [[2]]",
         "((:G {id: 0})-[r:R]-+(:G {id: 1}) WHERE size(r) % 2 = 0); []"
       })
   void itEnds(String pattern, String right) {

@@ -43,7 +43,7 @@ final class Neighbourhood {
   final int row;
 
   final State start;
-  private final VertexId target;
+  private final @Nullable VertexId target;
   private final boolean forwardOnly;
   private final Map<Key, State> byKey = new HashMap<>();
   private final List<State> states = new ArrayList<>();
@@ -54,17 +54,22 @@ final class Neighbourhood {
   private long itemBytes;
   private boolean met;
 
+  /** For a search that tells by itself where its paths end. */
+  Neighbourhood(int row, VertexId from) {
+    this(row, from, null, true);
+  }
+
   /**
    * Takes whether repetitions recall the one before, so that only the start can be searched from.
    */
-  Neighbourhood(int row, VertexId from, VertexId target, boolean forwardOnly) {
+  Neighbourhood(int row, VertexId from, @Nullable VertexId target, boolean forwardOnly) {
     this.row = row;
     this.target = target;
     this.forwardOnly = forwardOnly;
     // The first repetition then recalls nothing, so a later visit to the start is another state.
     start = forwardOnly ? newState(from, List.of()) : state(from, List.of());
     reachForward(start);
-    if (!forwardOnly) {
+    if (!forwardOnly && target != null) {
       reachBackward(state(target, List.of()));
     }
   }
@@ -113,8 +118,8 @@ final class Neighbourhood {
     return taken;
   }
 
-  /** Notes a repetition from a state of the start's frontier. */
-  void addFrom(
+  /** Notes a repetition from a state of the start's frontier, and returns where it leads. */
+  State addFrom(
       State from,
       VertexId to,
       List<@Nullable Object> recalled,
@@ -123,6 +128,7 @@ final class Neighbourhood {
     State reached = state(to, recalled);
     add(from, new Arc(reached, edgeIds, items));
     reachForward(reached);
+    return reached;
   }
 
   /** Notes a repetition into a state of the target's frontier. */

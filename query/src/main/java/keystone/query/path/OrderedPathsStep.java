@@ -140,9 +140,9 @@ public final class OrderedPathsStep extends StreamingStep {
     pair.finished = pair.length > link.max() || (pair.graph.isComplete() && !pair.graph.connects());
     while (!pair.finished && pair.graph.covers(pair.length)) {
       if (pair.graph.connects()) {
-        Candidates candidates = new Candidates(execution, batch, pair, next);
-        PathsOfLength paths = new PathsOfLength(execution, pair.graph, pair.length);
-        paths.forEach(candidates::add);
+        Candidates candidates = new Candidates(execution, conditions, pair.length, found -> rowsOf(batch, pair, found), next);
+        PathsOfLength paths = new PathsOfLength(execution, pair.graph, pair.length, pair.graph::ends);
+        paths.forEach(path -> candidates.add(path, pair.tally) && pair.tally.wants(pair.length));
         if (!candidates.flush()) {
           return false;
         }
@@ -159,145 +159,42 @@ public final class OrderedPathsStep extends StreamingStep {
       List<Neighbourhood> graphs,
       Stride stride,
       Memory.Reservation memory) {
-    List<Neighbourhood> owners = new ArrayList<>();
-    List<Neighbourhood.State> states = new ArrayList<>();
-    for (Neighbourhood graph : graphs) {
-      states.addAll(graph.takeFrontier());
-      owners.addAll(Collections.nCopies(states.size() - owners.size(), graph));
-    }
-    for (int from = 0; from < states.size(); from += Batch.ROWS) {
-      int to = Math.min(states.size(), from + Batch.ROWS);
-      List<Neighbourhood> someOwners = owners.subList(from, to);
-      List<Neighbourhood.State> some = states.subList(from, to);
-      Batch argument =
-          stride.argument(
-              batch,
-              someOwners.stream().mapToInt(graph -> graph.row).toArray(),
-              VertexColumn.of(some.stream().map(state -> state.vertex).toArray(VertexId[]::new)));
-      for (int i = 0; i < stride.recalledSlots().length; i++) {
-        ValueColumn recalled = new ValueColumn(some.size());
-        for (Neighbourhood.State state : some) {
-          recalled.add(state.recalled.get(i));
-        }
-        argument.set(stride.recalledSlots()[i], recalled);
-      }
-      stride
-          .pipeline()
-          .run(
-              execution,
-              argument,
-              found -> {
-                memory.grow(addArcs(execution, stride, found, someOwners, some));
-                return true;
-              });
-    }
+    Frontier frontier =
+        new Frontier(
+            stride,
+            liveItems,
+            stride.equals(strides.backward)
+                ? Neighbourhood::addInto
+                : (graph, from, reached, edgeIds, items) ->
+                    graph.addFrom(
+                        from,
+                        reached,
+                        items.subList(liveLists.length, items.size()),
+                        edgeIds,
+                        items));
+    graphs.forEach(graph -> graph.takeFrontier().forEach(state -> frontier.add(graph, state)));
+    frontier.read(execution, batch, memory);
   }
 
-  /** Returns the memory that they take. */
-  private long addArcs(
-      Execution execution,
-      Stride stride,
-      Batch found,
-      List<Neighbourhood> owners,
-      List<Neighbourhood.State> states) {
-    Column[] items = new Column[liveItems.length];
-    Arrays.setAll(items, i -> stride.items().get(liveItems[i]).evaluate(found, execution));
-    List<ValueColumn> ids =
-        stride.edges().stream().map(edge -> Columns.asValues(found.column(edge.id()))).toList();
-    VertexColumn ends = found.vertices(stride.endSlot());
-    long bytes = 0;
-    for (int row = 0; row < found.size(); row++) {
-      long[] edgeIds = new long[ids.size()];
-      for (int i = 0; i < edgeIds.length; i++) {
-        edgeIds[i] = ids.get(i).getLong(row);
-      }
-      List<@Nullable Object> values = new ArrayList<>(items.length);
-      for (Column item : items) {
-        values.add(item.value(row));
-      }
-      Neighbourhood graph = owners.get(found.origin(row));
-      Neighbourhood.State state = states.get(found.origin(row));
-      bytes -= graph.sizeBytes();
-      if (stride.equals(strides.backward)) {
-        graph.addInto(state, ends.get(row), edgeIds, values);
-      } else {
-        graph.addFrom(
-            state, ends.get(row), values.subList(liveLists.length, values.size()), edgeIds, values);
-      }
-      bytes += graph.sizeBytes();
-    }
-    return bytes;
-  }
-
-  /**
-   * Tests one row's paths of one length, in batches that grow, and passes on those that are kept.
-   */
-  private final class Candidates {
-    private static final int MOST_EDGES = 8 * Batch.ROWS;
-
-    private final Execution execution;
-    private final Batch batch;
-    private final Pair pair;
-    private final Sink next;
-    private final List<List<Neighbourhood.Arc>> paths = new ArrayList<>();
-    private int batchSize = 4;
-    private boolean more = true;
-
-    Candidates(Execution execution, Batch batch, Pair pair, Sink next) {
-      this.execution = execution;
-      this.batch = batch;
-      this.pair = pair;
-      this.next = next;
-    }
-
-    /** Returns whether to go on. */
-    boolean add(List<Neighbourhood.Arc> path) {
-      paths.add(List.copyOf(path));
-      return paths.size() < batchSize || (flush() && pair.tally.wants(pair.length));
-    }
-
-    /** Returns false if no more rows are wanted. */
-    boolean flush() {
-      if (paths.isEmpty()) {
-        return more;
-      }
-      Batch rows = rows();
-      paths.clear();
-      batchSize = Math.min(4 * batchSize, 1 + MOST_EDGES / (8 + pair.length));
-      IntArrayList kept = new IntArrayList();
-      conditions.run(
-          execution,
-          rows,
-          passed -> {
-            for (int row = 0; row < passed.size() && pair.tally.take(pair.length); row++) {
-              kept.add(passed.origin(row));
-            }
-            return true;
-          });
-      more = kept.isEmpty() || next.accept(rows.select(kept));
-      return more;
-    }
-
-    private Batch rows() {
-      int[] sameRow = new int[paths.size()];
-      Arrays.fill(sameRow, pair.graph.row);
-      Batch rows = batch.select(sameRow, sameRow.length);
-      rows.set(
-          link.lengthSlot(),
-          Columns.filled((long) pair.length * strides.forward.edges().size(), sameRow.length));
-      for (int i = 0; i < liveLists.length; i++) {
-        ValueColumn lists = new ValueColumn(sameRow.length);
-        for (List<Neighbourhood.Arc> path : paths) {
-          List<@Nullable Object> list = new ArrayList<>(path.size());
-          for (Neighbourhood.Arc arc : path) {
-            list.add(arc.items().get(i));
-          }
-          lists.add(list);
+  private Batch rowsOf(Batch batch, Pair pair, List<List<Neighbourhood.Arc>> paths) {
+    int[] sameRow = new int[paths.size()];
+    Arrays.fill(sameRow, pair.graph.row);
+    Batch rows = batch.select(sameRow, sameRow.length);
+    rows.set(
+        link.lengthSlot(),
+        Columns.filled((long) pair.length * strides.forward.edges().size(), sameRow.length));
+    for (int i = 0; i < liveLists.length; i++) {
+      ValueColumn lists = new ValueColumn(sameRow.length);
+      for (List<Neighbourhood.Arc> path : paths) {
+        List<@Nullable Object> list = new ArrayList<>(path.size());
+        for (Neighbourhood.Arc arc : path) {
+          list.add(arc.items().get(i));
         }
-        rows.set(link.listSlots()[liveLists[i]], lists);
+        lists.add(list);
       }
-      return rows;
+      rows.set(link.listSlots()[liveLists[i]], lists);
     }
+    return rows;
   }
 
   @Override

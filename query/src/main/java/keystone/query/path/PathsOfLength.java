@@ -1,5 +1,6 @@
 package keystone.query.path;
 
+import java.util.function.Supplier;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -26,6 +27,7 @@ final class PathsOfLength {
   private final Execution execution;
   private final Neighbourhood graph;
   private final int length;
+  private final Supplier<BitSet> ends;
   // For each number of repetitions, the states from which a walk of so many ends at the target.
   private final List<BitSet> finishers = new ArrayList<>();
   private final List<Neighbourhood.Arc> path = new ArrayList<>();
@@ -35,7 +37,9 @@ final class PathsOfLength {
   private boolean cutShort;
   private boolean longerMayExist = true;
 
-  PathsOfLength(Execution execution, Neighbourhood graph, int length) {
+  /** Takes the numbers of the states at which paths are wanted. They may become fewer. */
+  PathsOfLength(Execution execution, Neighbourhood graph, int length, Supplier<BitSet> ends) {
+    this.ends = ends;
     this.execution = execution;
     this.graph = graph;
     this.length = length;
@@ -49,21 +53,27 @@ final class PathsOfLength {
   /** Gives each path's repetitions, in a list that it goes on to change, until told to stop. */
   void forEach(Predicate<List<Neighbourhood.Arc>> visitor) {
     Memory.Reservation memory = execution.reserve();
-    finishers.add(graph.ends());
-    while (finishers.size() <= length) {
-      execution.checkpoint();
-      finishers.add(graph.before(finishers.getLast()));
-      memory.grow(finishers.getLast().size() / Byte.SIZE);
-    }
+    findFinishers(ends.get(), memory);
     if (finishers.getLast().get(graph.start.number)) {
-      search(visitor);
+      search(visitor, memory);
     } else {
       longerMayExist = !finishers.getLast().isEmpty() && length < graph.arcCount();
     }
     memory.release();
   }
 
-  private void search(Predicate<List<Neighbourhood.Arc>> visitor) {
+  private void findFinishers(BitSet wanted, Memory.Reservation memory) {
+    finishers.clear();
+    memory.resize(0);
+    finishers.add(wanted);
+    while (finishers.size() <= length) {
+      execution.checkpoint();
+      finishers.add(graph.before(finishers.getLast()));
+      memory.grow(finishers.getLast().size() / Byte.SIZE);
+    }
+  }
+
+  private void search(Predicate<List<Neighbourhood.Arc>> visitor, Memory.Reservation memory) {
     BitSet useful = new BitSet();
     finishers.forEach(useful::or);
     // If no state is new one step further out, these are all that lead to the target.
@@ -78,6 +88,13 @@ final class PathsOfLength {
       if (++fruitlessSteps > graph.arcCount()) {
         leaveDeadEnd();
         fruitlessSteps = 0;
+      }
+      if (steps % (graph.arcCount() * (length + 1L) + 1) == 0) {
+        // Only now has it taken as long as this does.
+        BitSet wanted = ends.get();
+        if (!wanted.equals(finishers.getFirst())) {
+          findFinishers(wanted, memory);
+        }
       }
       int depth = path.size();
       List<Neighbourhood.Arc> arcs = (depth == 0 ? graph.start : path.getLast().to()).arcs;

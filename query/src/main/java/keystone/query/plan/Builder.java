@@ -1,5 +1,6 @@
 package keystone.query.plan;
 
+import keystone.query.path.PatternSearchStep;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -120,6 +121,7 @@ final class Builder {
         || step instanceof ScanStep
         || step instanceof RepeatStep
         || step instanceof OrderedPathsStep
+        || step instanceof PatternSearchStep
         || step instanceof ApplyStep;
   }
 

@@ -81,6 +81,7 @@ final class MatchPattern {
    * is made.
    */
   static boolean canJoin(List<Clause.Match> earlier, Clause.Match later) {
+    // An edge that is named twice is found faster from its first binding.
     Set<String> edges = new HashSet<>();
     return Stream.concat(earlier.stream(), Stream.of(later))
         .allMatch(match -> {
@@ -95,9 +96,6 @@ final class MatchPattern {
                               .allMatch(link ->
                                   link instanceof PathPattern.Relationship edge
                                       && edge.repeat() == null
-                                      // An edge that is named twice is found faster from its
-                                      // first
-                                      // binding.
                                       && (edge.variable() == null || edges.add(edge.variable()))));
         });
   }
@@ -206,6 +204,14 @@ final class MatchPattern {
                     each,
                     new Expression.Variable(link),
                     equal(new Expression.Property(new Expression.Variable(each), key), value))));
+  }
+
+  /** The variables of a link of a {@linkplain Patterns#named named} pattern. */
+  static Set<String> variablesOf(PathPattern.Link link) {
+    return switch (link) {
+      case PathPattern.Relationship edge -> Set.of(Objects.requireNonNull(edge.variable()));
+      case PathPattern.Group group -> variablesOf(group);
+    };
   }
 
   /** The variables that a quantified pattern declares. Outside it, each is a list. */

@@ -41,6 +41,12 @@ final class SearchedLinks {
     return new SearchedLinks(builder, pattern, where).choose();
   }
 
+  /** Whether a link that is not among those searched has too many paths to list. */
+  static boolean leaveLongLink(PathPattern pattern, BitSet searched) {
+    return IntStream.range(0, pattern.links().size())
+        .anyMatch(link -> !searched.get(link) && mostRepeats(pattern.links().get(link)) > MOST_LISTED);
+  }
+
   private BitSet choose() {
     BitSet chosen = new BitSet();
     if (!builder.context.uses(Optimisation.MEETING_SEARCHES)
@@ -48,7 +54,7 @@ final class SearchedLinks {
       return chosen;
     }
     List<Integer> longestFirst =
-        positions().boxed().sorted(Comparator.comparingInt(this::mostRepeats).reversed()).toList();
+        positions().boxed().sorted(Comparator.<Integer>comparingInt(link -> mostRepeats(link)).reversed()).toList();
     for (int link : longestFirst) {
       if (canBeSearched(link) && chosen.stream().allMatch(other -> areIndependent(link, other))) {
         chosen.set(link);
@@ -85,17 +91,18 @@ final class SearchedLinks {
   }
 
   private int mostRepeats(int link) {
-    return switch (pattern.links().get(link)) {
+    return mostRepeats(pattern.links().get(link));
+  }
+
+  private static int mostRepeats(PathPattern.Link link) {
+    return switch (link) {
       case PathPattern.Relationship edge -> edge.repeat() == null ? 1 : edge.repeat().max();
       case PathPattern.Group group -> group.repeat().max();
     };
   }
 
   private Set<String> variablesOf(int link) {
-    return switch (pattern.links().get(link)) {
-      case PathPattern.Relationship edge -> Set.of(Objects.requireNonNull(edge.variable()));
-      case PathPattern.Group group -> MatchPattern.variablesOf(group);
-    };
+    return MatchPattern.variablesOf(pattern.links().get(link));
   }
 
   private BitSet typesOf(int link) {

@@ -53,15 +53,24 @@ final class SelectorPlanner {
 
   /**
    * Matches the paths, sorts them by length, and keeps the first for each pair of ends. Of a link
-   * that is searched, it matches only the first paths for each match of the rest.
+   * that is searched, it matches only the first paths for each match of the rest. If that would
+   * leave a long link to be listed, the whole pattern is searched where it can be.
    */
   private static void keepShortest(
       Builder builder, PathPattern pattern, @Nullable Expression where, List<String> ends) {
     String path = Objects.requireNonNullElseGet(pattern.variable(), builder.context::hiddenName);
-    Builder inner = builder.nested(builder.scope.copy());
     PathPattern named = new PathPattern(path, pattern.selector(), pattern.nodes(), pattern.links());
     Clause.Match match = new Clause.Match(false, List.of(named), where);
     BitSet searched = SearchedLinks.of(builder, named, where);
+    if (builder.context.uses(Optimisation.MEETING_SEARCHES)
+        && SearchedLinks.leaveLongLink(named, searched)) {
+      PatternSearchPlanner whole = new PatternSearchPlanner(builder, named, where);
+      if (whole.suits()) {
+        whole.plan();
+        return;
+      }
+    }
+    Builder inner = builder.nested(builder.scope.copy());
     new MatchPlanner(inner, new MatchPattern(inner, List.of(match), searched::get)).plan();
 
     int length = inner.slotOf(((Binding.Path) inner.scope.get(path)).length(), path);

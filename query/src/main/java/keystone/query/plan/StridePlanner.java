@@ -42,6 +42,15 @@ final class StridePlanner {
   private @Nullable Uniqueness avoided;
 
   StridePlanner(PlanContext context, Link link, Predicates predicates) {
+    this(context, link);
+    if (link.syntax() instanceof PathPattern.Relationship
+        && context.uses(Optimisation.STEPWISE_CONDITIONS)) {
+      predicates.pending().forEach(term -> takeOver(term, predicates));
+    }
+  }
+
+  /** Takes over no predicate. */
+  StridePlanner(PlanContext context, Link link) {
     this.link = link;
     this.reached = context.hiddenName();
     switch (link.syntax()) {
@@ -57,9 +66,6 @@ final class StridePlanner {
             Patterns.named(
                 new PathPattern(null, PathPattern.Selector.ALL, List.of(any, any), List.of(single)),
                 context);
-        if (context.uses(Optimisation.STEPWISE_CONDITIONS)) {
-          predicates.pending().forEach(term -> takeOver(term, predicates));
-        }
       }
     }
   }

@@ -1,0 +1,101 @@
+package keystone.query.path;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import keystone.model.VertexId;
+import keystone.model.column.Column;
+import keystone.model.column.ValueColumn;
+import keystone.model.column.VertexColumn;
+import keystone.query.batch.Batch;
+import keystone.query.batch.Columns;
+import keystone.query.execution.Execution;
+import keystone.query.execution.Memory;
+import org.jspecify.annotations.Nullable;
+
+/** States of several neighbourhoods, from which one stride is read in shared rounds. */
+final class Frontier {
+  /** Adds a stride that was read to its neighbourhood. */
+  @FunctionalInterface
+  interface Recorder {
+    void add(
+        Neighbourhood graph,
+        Neighbourhood.State from,
+        VertexId reached,
+        long[] edgeIds,
+        List<@Nullable Object> items);
+  }
+
+  private final Stride stride;
+  private final int[] liveItems;
+  private final Recorder recorder;
+  private final List<Neighbourhood> owners = new ArrayList<>();
+  private final List<Neighbourhood.State> states = new ArrayList<>();
+
+  /** Takes the positions of the stride's items that are evaluated. */
+  Frontier(Stride stride, int[] liveItems, Recorder recorder) {
+    this.stride = stride;
+    this.liveItems = liveItems;
+    this.recorder = recorder;
+  }
+
+  void add(Neighbourhood graph, Neighbourhood.State state) {
+    owners.add(graph);
+    states.add(state);
+  }
+
+  /** Takes the batch whose rows the neighbourhoods are for, and charges what they gain. */
+  void read(Execution execution, Batch batch, Memory.Reservation memory) {
+    for (int from = 0; from < states.size(); from += Batch.ROWS) {
+      int first = from;
+      int to = Math.min(states.size(), from + Batch.ROWS);
+      List<Neighbourhood.State> some = states.subList(from, to);
+      Batch argument =
+          stride.argument(
+              batch,
+              owners.subList(from, to).stream().mapToInt(graph -> graph.row).toArray(),
+              VertexColumn.of(some.stream().map(state -> state.vertex).toArray(VertexId[]::new)));
+      for (int i = 0; i < stride.recalledSlots().length; i++) {
+        ValueColumn recalled = new ValueColumn(some.size());
+        for (Neighbourhood.State state : some) {
+          recalled.add(state.recalled.get(i));
+        }
+        argument.set(stride.recalledSlots()[i], recalled);
+      }
+      stride
+          .pipeline()
+          .run(
+              execution,
+              argument,
+              found -> {
+                memory.grow(record(execution, found, first));
+                return true;
+              });
+    }
+  }
+
+  /** Takes the position of the state that is their first origin, and returns their memory. */
+  private long record(Execution execution, Batch found, int first) {
+    Column[] items = new Column[liveItems.length];
+    Arrays.setAll(items, i -> stride.items().get(liveItems[i]).evaluate(found, execution));
+    List<ValueColumn> ids =
+        stride.edges().stream().map(edge -> Columns.asValues(found.column(edge.id()))).toList();
+    VertexColumn ends = found.vertices(stride.endSlot());
+    long bytes = 0;
+    for (int row = 0; row < found.size(); row++) {
+      long[] edgeIds = new long[ids.size()];
+      for (int i = 0; i < edgeIds.length; i++) {
+        edgeIds[i] = ids.get(i).getLong(row);
+      }
+      List<@Nullable Object> values = new ArrayList<>(items.length);
+      for (Column item : items) {
+        values.add(item.value(row));
+      }
+      Neighbourhood graph = owners.get(first + found.origin(row));
+      bytes -= graph.sizeBytes();
+      recorder.add(graph, states.get(first + found.origin(row)), ends.get(row), edgeIds, values);
+      bytes += graph.sizeBytes();
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,236 @@
+package keystone.query.plan;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import keystone.cypher.ast.BinaryOperator;
+import keystone.cypher.ast.Expression;
+import keystone.cypher.ast.Expressions;
+import keystone.cypher.ast.PathPattern;
+import keystone.model.read.ReadSpec;
+import keystone.query.expression.Infix;
+import keystone.query.expression.Slot;
+import keystone.query.path.Leg;
+import keystone.query.path.PatternSearchStep;
+import keystone.query.path.Stride;
+import keystone.query.relational.FilterStep;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans a selector's whole pattern as one search, from an end that is named by a value. The search
+ * keeps nothing of a path but where it is, so each condition must be on one node or one edge, or
+ * else on the path as a whole.
+ */
+final class PatternSearchPlanner {
+  private final Builder builder;
+  private final PathPattern pattern;
+  private final String path;
+  private final List<Expression> terms;
+  private final int last;
+  private final boolean reversed;
+  // The positions of the ends that are bound before the search.
+  private final List<Integer> givenEnds = new ArrayList<>();
+  // The variables that the search binds.
+  private final Set<String> sought = new HashSet<>();
+  private boolean namesRepeat;
+
+  /** Takes a pattern that has a name, as have all its parts. */
+  PatternSearchPlanner(Builder builder, PathPattern pattern, @Nullable Expression where) {
+    this.builder = builder;
+    this.pattern = pattern;
+    this.path = Objects.requireNonNull(pattern.variable());
+    this.terms = Expressions.conjuncts(where);
+    this.last = pattern.links().size();
+    this.reversed = selectivity(last).compareTo(selectivity(0)) > 0;
+    givenEnds.add(reversed ? last : 0);
+    if (selectivity(0) == Selectivity.ONE && selectivity(last) == Selectivity.ONE) {
+      givenEnds.add(last);
+    }
+    Set<String> given = builder.scope.names();
+    givenEnds.forEach(end -> given.add(Patterns.nodeName(pattern, end)));
+    for (int i = 0; i <= last; i++) {
+      String node = Patterns.nodeName(pattern, i);
+      namesRepeat |= !given.contains(node) && !sought.add(node);
+    }
+    for (PathPattern.Link link : pattern.links()) {
+      MatchPattern.variablesOf(link)
+          .forEach(name -> namesRepeat |= given.contains(name) || !sought.add(name));
+    }
+  }
+
+  private enum Selectivity {
+    NONE,
+    SOME,
+    ONE
+  }
+
+  boolean suits() {
+    Set<String> single = new HashSet<>();
+    for (int i = 0; i <= last; i++) {
+      single.add(Patterns.nodeName(pattern, i));
+    }
+    for (PathPattern.Link link : pattern.links()) {
+      if (link instanceof PathPattern.Relationship edge && edge.repeat() == null) {
+        single.addAll(MatchPattern.variablesOf(link));
+      }
+    }
+    return selectivity(givenEnds.getFirst()) != Selectivity.NONE
+        && !namesRepeat
+        && pattern.nodes().stream()
+            .allMatch(node -> isLocal(new Mentions().add(node.properties()), Set.of()))
+        && pattern.links().stream()
+            .allMatch(link -> isLocal(new Mentions().add(link), MatchPattern.variablesOf(link)))
+        && terms.stream()
+            .map(Mentions::of)
+            .allMatch(term ->
+                !term.unrepeatable
+                    && (term.variables.contains(path)
+                        || single.stream().anyMatch(name -> isLocal(term, Set.of(name)))));
+  }
+
+  void plan() {
+    new MatchPlanner(
+            builder,
+            givenEnds.stream().map(end -> alone(pattern.nodes().get(end))).toList(),
+            joined(termsOn(Set.of())))
+        .plan();
+    String far = Patterns.nodeName(pattern, reversed ? 0 : last);
+    boolean oneEnd = builder.scope.has(far);
+    int fromSlot = builder.vertex(Patterns.nodeName(pattern, givenEnds.getFirst())).slot();
+    Scope after = builder.scope.copy();
+    List<Leg> legs = new ArrayList<>();
+    List<String> links = new ArrayList<>();
+    for (int i = 0; i < last; i++) {
+      links.add(builder.context.hiddenName());
+      legs.add(leg(i, links.getLast(), after));
+    }
+    builder.scope = after;
+    int lengthSlot = builder.newSlot();
+    after.bind(
+        path,
+        new Binding.Path(
+            Patterns.path(builder, Patterns.nodeName(pattern, 0), links), new Slot(lengthSlot)));
+    Builder conditions = builder.nested(after.copy());
+    terms.stream()
+        .filter(term -> Mentions.of(term).variables.contains(path))
+        .forEach(conditions::filter);
+    builder.add(
+        new PatternSearchStep(
+            new PatternSearchStep.Shape(
+                fromSlot, reversed ? legs.reversed() : legs, oneEnd, reversed, lengthSlot, Text.name(path)),
+            conditions.pipeline,
+            RepeatPlanner.selection(builder, pattern.selector())));
+  }
+
+  /** Binds its variables in the scope that follows the search. */
+  private Leg leg(int position, String name, Scope after) {
+    PathPattern.Link syntax = pattern.links().get(position);
+    boolean repeats = !(syntax instanceof PathPattern.Relationship edge && edge.repeat() == null);
+    PathPattern.Group group = asGroup(syntax);
+    StridePlanner strides =
+        new StridePlanner(
+            builder.context,
+            new Link(
+                Patterns.nodeName(pattern, position),
+                name,
+                Patterns.nodeName(pattern, position + 1),
+                group,
+                PathPattern.Selector.ALL,
+                null,
+                0));
+    Stride stride = strides.plan(builder, reversed, true);
+    int[] slots = strides.listNames().stream().mapToInt(_ -> builder.newSlot()).toArray();
+    for (int i = 0; i < slots.length; i++) {
+      after.bind(strides.listNames().get(i), new Binding.Value(new Slot(slots[i])));
+    }
+    int reached = reversed ? position : position + 1;
+    int nodeSlot = builder.newSlot();
+    if (sought.contains(Patterns.nodeName(pattern, reached))) {
+      after.bind(
+          Patterns.nodeName(pattern, reached), new Binding.Vertex(nodeSlot, ReadSpec.ANY_LABEL, false));
+    }
+    return new Leg(
+        stride, group.repeat().min(), group.repeat().max(), repeats, slots, test(reached), nodeSlot);
+  }
+
+  private PathPattern.Group asGroup(PathPattern.Link link) {
+    return switch (link) {
+      case PathPattern.Group group -> group;
+      case PathPattern.Relationship(var name, var types, var properties, var arrow, var repeat) -> {
+        PathPattern.Node any = new PathPattern.Node(null, null, null);
+        PathPattern.Link edge = new PathPattern.Relationship(name, types, properties, arrow, null);
+        yield new PathPattern.Group(
+            new PathPattern(null, PathPattern.Selector.ALL, List.of(any, any), List.of(edge)),
+            joined(termsOn(MatchPattern.variablesOf(link))),
+            Objects.requireNonNullElse(repeat, new PathPattern.Repeat(1, 1)));
+      }
+    };
+  }
+
+  /** A stride that stays where it is, if that vertex can be the node at a position. */
+  private Stride test(int position) {
+    String name = Patterns.nodeName(pattern, position);
+    Builder inner = builder.nested(builder.scope.copy());
+    int slot = inner.newSlot();
+    List<Expression> own = List.of();
+    if (sought.contains(name)) {
+      inner.scope.bind(name, new Binding.Vertex(slot, ReadSpec.ANY_LABEL, false));
+      own = termsOn(Set.of(name));
+    } else {
+      inner.add(
+          new FilterStep(
+              new Infix(BinaryOperator.EQUAL, new Slot(slot), inner.scope.get(name).value()),
+              Text.name(name)));
+    }
+    if (!givenEnds.contains(position)) {
+      new MatchPlanner(inner, List.of(alone(pattern.nodes().get(position))), joined(own)).plan();
+    }
+    return new Stride(inner.pipeline, slot, slot, List.of(), List.of(), new int[0]);
+  }
+
+  /** Whether it needs none of the variables that the search binds, but for these. */
+  private boolean isLocal(Mentions mentions, Set<String> own) {
+    return !mentions.unrepeatable
+        && !mentions.variables.contains(path)
+        && mentions.variables.stream().allMatch(name -> own.contains(name) || !sought.contains(name));
+  }
+
+  /** The terms that need just these of the variables that the search binds. */
+  private List<Expression> termsOn(Set<String> own) {
+    return terms.stream()
+        .filter(term -> isLocal(Mentions.of(term), own) && Mentions.of(term).variables.containsAll(own))
+        .toList();
+  }
+
+  /** How well the node at a position is named. */
+  private Selectivity selectivity(int position) {
+    PathPattern.Node node = pattern.nodes().get(position);
+    String name = Patterns.nodeName(pattern, position);
+    Set<String> equated = new HashSet<>(Patterns.entries(node.properties()).keySet());
+    for (Expression term : terms) {
+      if (term instanceof Expression.Binary(var operator, Expression.Property(var subject, var key), var value)
+          && operator == BinaryOperator.EQUAL
+          && subject.equals(new Expression.Variable(name))
+          && Mentions.of(value).variables.stream().allMatch(builder.scope::has)) {
+        equated.add(key);
+      }
+    }
+    int label = builder.context.labels.soleLabel(node.labels() == null ? List.of() : List.of(node.labels()));
+    if (builder.scope.has(name) || equated.stream().anyMatch(key -> builder.context.isKey(label, key))) {
+      return Selectivity.ONE;
+    }
+    return equated.isEmpty() ? Selectivity.NONE : Selectivity.SOME;
+  }
+
+  private static PathPattern alone(PathPattern.Node node) {
+    return new PathPattern(null, PathPattern.Selector.ALL, List.of(node), List.of());
+  }
+
+  private static @Nullable Expression joined(List<Expression> terms) {
+    return terms.isEmpty() ? null : Expressions.join(BinaryOperator.AND, terms);
+  }
+}
