@@ -11,9 +11,8 @@ name out, a subquery gave a wrong answer in place of an error.
 | `count(b) + COUNT { (a)<--() }` and `CREATE (n {c: COUNT { (n)-->() }})` counted the whole graph | The name was left out of the scope | A scope can bar a name: it is then neither a variable nor free |
 | `ORDER BY CASE COUNT { ... } WHEN ...`, repeating a grouping key, did not sort | Shorthand got a fresh hidden variable each time, so the two were unequal | Equal shorthand gets the same variable, unless it is nested in itself |
 
-Asking Neo4j showed that it bars every name of a `CREATE`, even one that comes later in the clause, so Keystone does too. One difference
-remains. If a `WHERE` repeats a grouping key's subquery *within* a larger expression, Keystone takes it for the key. Neo4j refuses that for
-`COUNT { }`, and for a pattern comprehension it counts the whole graph, which is the very mistake above.
+Asking Neo4j showed that it bars every name of a `CREATE`, even one that comes later in the clause, so Keystone does too. A repeated
+pattern comprehension is [matched anew](found-repeated-comprehension-taken-for-key.md).
 
 **Cost.** Some statements that gave a wrong answer are now syntax errors. None at run time.
 

@@ -10,8 +10,20 @@ constraint of its own lock, and tried to drop it.
 **Fix.** The catalog records whether a key said `IS KEY`, and shows it as it was declared. A new column, `isKey`, tells keys apart. Earlier
 releases did not record it, so their keys are shown as `UNIQUENESS`, the form that the manual teaches.
 
-**Left.** `<apply/>` drops every constraint and makes it again. A key decides where its vertices are stored, so it still cannot be dropped
-while its label has any. That step fails with an error that says so. It loses no vertex, but constraints that it had dropped stay dropped.
+**Left.** `<apply/>` drops every constraint and makes it again, each in a statement of its own. A key decides where its vertices are stored,
+so it cannot be dropped while its label has any. That step fails with an error that says so, and loses no vertex. The library's bytecode shows
+that it drops in the order of `SHOW CONSTRAINTS`, and then of `SHOW INDEXES`. Keys are listed first, so it fails before it reaches any other
+unique constraint or index. What it has dropped by then are keys of empty labels, which must be declared again.
+
+No fix is possible on Keystone's side that keeps its promises, since the server sees only an ordinary `DROP CONSTRAINT`:
+
+| Way | Why not |
+|---|---|
+| Really drop the key | Its vertices' ids are their keys, and each edge half holds them. Every vertex and edge of the label would be rewritten, and the `CREATE` that follows could not make it a key again |
+| Hide the key, go on enforcing it, and let the `CREATE` adopt it | `DROP` would report what has not happened. A catalog that leaves the constraint out would meet refusals by a constraint that nothing shows |
+| Refuse to drop an empty label's key while another label has vertices | That refuses a documented command, for one library's sake |
+
+`MigrationsApplyTest` shows it.
 
 **Cost.** One byte for each key in the catalog.
 

@@ -10,8 +10,7 @@ committed a balance of -90. Neo4j fails it, and applications rely on that to abo
 **Fix.** In a statement that writes, an item that can fail is computed for each row that reaches it. Statements that only read are as before,
 and so are subqueries in expressions: the first fix failed `EXISTS { ... RETURN 1 / 0 }`, which Neo4j does not.
 
-**Left.** Neo4j's planner skips some unread items, such as one before `ORDER BY ... LIMIT`, or `properties()` of a deleted vertex. Keystone
-now fails those statements, and applies nothing.
+This fix [failed some writes that Neo4j runs](found-unread-item-undid-a-good-write.md).
 
 **Cost.** Such a statement pays for its unread items. Not measured.
 

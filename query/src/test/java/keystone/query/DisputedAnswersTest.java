@@ -1,5 +1,10 @@
 package keystone.query;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import keystone.model.KeystoneException;
+import keystone.model.ErrorCode;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -24,6 +29,17 @@ final class DisputedAnswersTest {
                 .run("MATCH (n:N) WHERE n.id IN [1.0, 1, 2.5, 3.0] RETURN n.id ORDER BY n.id")
                 .rows())
         .containsExactly(List.of(1L), List.of(3L));
+  }
+
+  /** Neo4j runs it with the first filter and fails it with the second, which means the same. */
+  @ParameterizedTest
+  @ValueSource(strings = {"n.id > 3", "n.id = 4"})
+  void aGuardBeforeAFilterHoldsForRowsPastTheLimit(String filter) {
+    String statement =
+        "MATCH (n:N) SET n.q = 1 WITH n, 1 / (n.id - 1) AS guard WHERE %s RETURN n.id ORDER BY n.id DESC LIMIT 1";
+    assertThatExceptionOfType(KeystoneException.class)
+        .isThrownBy(() -> database.run(statement.formatted(filter)))
+        .matches(failure -> failure.code() == ErrorCode.ARITHMETIC);
   }
 
   @Test

@@ -90,7 +90,10 @@ public sealed interface Expression {
    * used as a predicate becomes EXISTS, and a pattern comprehension becomes COLLECT. The query of
    * an EXISTS or a COUNT need not end in RETURN; that of a COLLECT returns one column.
    */
-  record Subquery(SubqueryKind kind, Query query) implements Expression {}
+  record Subquery(SubqueryKind kind, Query query) implements Expression {
+    /** The one column of a pattern comprehension's query. No text can name it. */
+    public static final String COMPREHENSION_COLUMN = "\0";
+  }
 
   /** What a {@link Subquery} makes of its rows. COLLECT keeps nulls. */
   enum SubqueryKind {

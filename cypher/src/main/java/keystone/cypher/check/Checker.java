@@ -28,6 +28,7 @@ public final class Checker {
   private boolean inBatch;
   private @Nullable Clause firstBatched;
   private long steps;
+  private int comprehensions;
 
   public Checker(Positions positions, Set<Expression> barePatterns) {
     this.positions = positions;
@@ -95,6 +96,15 @@ public final class Checker {
         new QueryChecker(this, QueryChecker.Place.EXPRESSION).check(query, around.nested());
     openExpressions--;
     return result;
+  }
+
+  void notePatternComprehension() {
+    comprehensions++;
+  }
+
+  /** Rises with each pattern comprehension that is checked. */
+  int patternComprehensionCount() {
+    return comprehensions;
   }
 
   /** How many expressions and variables the statement has, once its shorthand is expanded. */

@@ -266,6 +266,9 @@ final class ExpressionChecker {
   private Typed subquery(Subquery subquery) {
     QueryChecker.Result inner = checker.checkInExpression(subquery.query(), scope);
     List<String> columns = inner.query().columns();
+    if (columns.equals(List.of(Subquery.COMPREHENSION_COLUMN))) {
+      checker.notePatternComprehension();
+    }
     if (subquery.kind() == SubqueryKind.COLLECT && columns.size() != 1) {
       throw positions.invalid(subquery, "COLLECT { } must end in a RETURN of one column");
     }

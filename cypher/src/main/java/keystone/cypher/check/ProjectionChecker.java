@@ -34,6 +34,8 @@ final class ProjectionChecker {
   private final Scope before;
   private final Scope after;
   private final List<Projection.Item> items = new ArrayList<>();
+  // The keys that hold a pattern comprehension. As in Neo4j, one that is repeated is matched anew.
+  private final Set<String> matchedAnew = new HashSet<>();
   private final boolean aggregates;
 
   ProjectionChecker(Checker checker, Projection projection, Scope before) {
@@ -69,10 +71,17 @@ final class ProjectionChecker {
     Set<String> names = new HashSet<>();
     List<Projection.Item> checked = new ArrayList<>();
     for (Projection.Item item : items) {
+      int comprehensions = checker.patternComprehensionCount();
+      boolean aggregating = Expressions.hasAggregate(item.expression());
       Typed value =
-          Expressions.hasAggregate(item.expression())
+          aggregating
               ? besideAggregates.check(item.expression())
               : checker.expressions(before).check(item.expression());
+      if ((aggregates || projection.distinct())
+          && !aggregating
+          && checker.patternComprehensionCount() > comprehensions) {
+        matchedAnew.add(item.name());
+      }
       if (passesOn) {
         checkName(item);
       }
@@ -89,7 +98,7 @@ final class ProjectionChecker {
         projection.orderBy().stream()
             .map(key ->
                 new Projection.SortKey(
-                    following(key.expression()).check(key.expression()).expression(),
+                    following(key.expression(), breaksTies(key)).check(key.expression()).expression(),
                     key.descending()))
             .toList();
     return positions.like(
@@ -105,7 +114,7 @@ final class ProjectionChecker {
 
   /** Checks a WITH's WHERE, once {@link #check} has run. */
   @Nullable Expression where(@Nullable Expression where) {
-    return where == null ? null : following(where).predicate(where);
+    return where == null ? null : following(where, false).predicate(where);
   }
 
   private void checkName(Projection.Item item) {
@@ -144,7 +153,9 @@ final class ProjectionChecker {
   private boolean repeatsSubquery(Expression whole) {
     Set<Expression> subqueries = new HashSet<>();
     for (Projection.Item item : items) {
-      addSubqueries(item.expression(), subqueries);
+      if (!matchedAnew.contains(item.name())) {
+        addSubqueries(item.expression(), subqueries);
+      }
     }
     return Expressions.contains(whole, e -> e instanceof Subquery && subqueries.contains(e));
   }
@@ -156,8 +167,18 @@ final class ProjectionChecker {
     Expressions.children(e).forEach(child -> addSubqueries(child, subqueries));
   }
 
+  /**
+   * Whether a sort key that repeats an item may stand for it, whatever it holds. Matched anew with
+   * no variable left, it is the same for all rows. If no key follows it, any order is then right.
+   */
+  private boolean breaksTies(Projection.SortKey key) {
+    return !matchedAnew.isEmpty()
+        && key.equals(projection.orderBy().getLast())
+        && before.allNames().stream().noneMatch(after::has);
+  }
+
   /** The checker for a sort key or a WHERE, which reuses what the items have computed. */
-  private ExpressionChecker following(Expression whole) {
+  private ExpressionChecker following(Expression whole, boolean breaksTies) {
     checker.spend(
         before.size()
             + items.stream().mapToLong(item -> Expressions.size(item.expression())).sum());
@@ -180,7 +201,8 @@ final class ProjectionChecker {
               && !Expressions.contains(
                   e, part -> part instanceof Variable && renamed.contains(part))
               && (!onlySimpleKeys || isSimple(e) || Expressions.hasAggregate(e));
-      if ((asWhole || asPart) && !(e instanceof Literal)) {
+      boolean stands = matchedAnew.contains(item.name()) ? asWhole && breaksTies : asWhole || asPart;
+      if (stands && !(e instanceof Literal)) {
         computed.putIfAbsent(e, new Typed(new Variable(item.name()), typeOf(item)));
       }
     }

@@ -73,14 +73,14 @@ final class SubqueryConverter {
     if (Expressions.hasAggregate(result)) {
       throw conversion.invalid(context.barExp, "Can't aggregate inside a pattern comprehension");
     }
-    return collect(path, patterns.where(where), result);
+    return collect(path, patterns.where(where), result, Subquery.COMPREHENSION_COLUMN);
   }
 
   private Expression shortest(ShortestPathPatternContext context) {
     PatternConverter patterns = new PatternConverter(conversion, true);
     String name = conversion.hiddenName(context.getText());
     PathPattern path = patterns.shortest(name, context);
-    Expression paths = collect(path, patterns.where(null), new Variable(name));
+    Expression paths = collect(path, patterns.where(null), new Variable(name), name);
     if (!path.selector().groups()) {
       return new FunctionCall(ScalarFunction.HEAD, List.of(paths));
     }
@@ -96,8 +96,8 @@ final class SubqueryConverter {
   }
 
   private static Expression collect(
-      PathPattern path, @Nullable Expression where, Expression result) {
-    Projection projection = Projection.of(false, List.of(new Projection.Item(result, "\0", true)));
+      PathPattern path, @Nullable Expression where, Expression result, String column) {
+    Projection projection = Projection.of(false, List.of(new Projection.Item(result, column, true)));
     return new Subquery(
         SubqueryKind.COLLECT,
         new Query.Single(

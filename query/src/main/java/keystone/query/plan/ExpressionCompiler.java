@@ -1,5 +1,8 @@
 package keystone.query.plan;
 
+import keystone.query.execution.Entities;
+import keystone.model.value.EdgeValue;
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -211,6 +214,7 @@ final class ExpressionCompiler {
     if (operator == BinaryOperator.SUBSCRIPT) {
       return onProperties(
           List.of(binary.left(), binary.right()),
+          _ -> false,
           (v, execution) -> Operators.apply(operator, v[0], v[1], execution));
     }
     if ((operator == BinaryOperator.EQUAL || operator == BinaryOperator.NOT_EQUAL)
@@ -260,20 +264,31 @@ final class ExpressionCompiler {
       return labels(arguments.getFirst(), apply);
     }
     if (function == ScalarFunction.KEYS || function == ScalarFunction.PROPERTIES) {
-      return onProperties(arguments, apply);
+      return onProperties(arguments, VertexId.class::isInstance, apply);
     }
     return function.deterministic()
         ? pure(arguments, apply)
         : new Call(compileAll(arguments), apply, false, false, false);
   }
 
-  /** A call that takes a vertex or an edge, as its first argument, as the map of its properties. */
-  private Evaluator onProperties(List<Expression> arguments, Call.RowFunction function) {
+  /**
+   * A call that takes a vertex or an edge, as its first argument, as the map of its properties.
+   *
+   * @param emptyIfDeleted the elements that have none once they are deleted. Others then fail
+   */
+  private Evaluator onProperties(
+      List<Expression> arguments, Predicate<@Nullable Object> emptyIfDeleted, Call.RowFunction function) {
     List<Evaluator> compiled = new ArrayList<>(List.of(wholeSubject(arguments.getFirst())));
     compiled.addAll(compileAll(arguments.subList(1, arguments.size())));
     Call.RowFunction onMap =
         (values, execution) -> {
-          values[0] = execution.entities().asMap(values[0]);
+          Object subject = values[0];
+          Entities entities = execution.entities();
+          boolean deleted =
+              subject instanceof VertexId vertex
+                  ? entities.isDeleted(vertex)
+                  : subject instanceof EdgeValue edge && entities.isDeleted(edge);
+          values[0] = deleted && emptyIfDeleted.test(subject) ? Map.of() : entities.asMap(subject);
           return function.apply(values, execution);
         };
     return folded(new Call(compiled, onMap, true, true, false), compiled);
@@ -296,7 +311,7 @@ final class ExpressionCompiler {
           }
           return putAll(map, projection.entries().keySet(), values, 1);
         };
-    return projection.allProperties() ? onProperties(arguments, build) : pure(arguments, build);
+    return projection.allProperties() ? onProperties(arguments, _ -> true, build) : pure(arguments, build);
   }
 
   private static Object putAll(

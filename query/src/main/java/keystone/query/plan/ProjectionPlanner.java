@@ -1,5 +1,6 @@
 package keystone.query.plan;
 
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +29,19 @@ final class ProjectionPlanner {
     this.before = builder.scope;
   }
 
+  /** Plans both clauses. Takes the WHERE of the second. */
+  static void plan(Builder builder, EarlySort clauses, @Nullable Expression where) {
+    ProjectionPlanner first = new ProjectionPlanner(builder, clauses.first());
+    first.bindItems(clauses.namesInOrder()::contains);
+    builder.scope = first.withItems(first.before.onlyImports());
+    first.sort(clauses.keys());
+    builder.add(
+        SliceStep.withSkipped(
+            first.count(clauses.next().skip(), 0), first.count(clauses.next().limit(), 0)));
+    first.plan(null);
+    new ProjectionPlanner(builder, clauses.unsorted()).plan(where);
+  }
+
   void plan(@Nullable Expression where) {
     if (projection.aggregates()) {
       items.putAll(new AggregationPlanner(builder, projection).plan());
@@ -42,7 +56,7 @@ final class ProjectionPlanner {
     }
     boolean grouped = projection.aggregates() || projection.distinct();
     builder.scope = withItems(grouped ? before.onlyImports() : before.copy());
-    sort();
+    sort(projection.orderBy());
     if (projection.skip() != null || projection.limit() != null) {
       builder.add(
           new SliceStep(count(projection.skip(), 0), count(projection.limit(), Long.MAX_VALUE)));
@@ -80,17 +94,17 @@ final class ProjectionPlanner {
     builder.add(new DistinctStep(keys, Text.name(String.join(", ", projection.names()))));
   }
 
-  private void sort() {
-    if (projection.orderBy().isEmpty()) {
+  private void sort(List<Projection.SortKey> order) {
+    if (order.isEmpty()) {
       return;
     }
     List<Expression> expressions =
-        projection.orderBy().stream().map(Projection.SortKey::expression).toList();
+        order.stream().map(Projection.SortKey::expression).toList();
     List<Evaluator> values = expressions.stream().map(builder::compile).toList();
     List<SortStep.Key> keys = new ArrayList<>();
     for (int i = 0; i < values.size(); i++) {
       int slot = builder.slotOf(values.get(i), Text.of(expressions.get(i)));
-      keys.add(new SortStep.Key(slot, projection.orderBy().get(i).descending()));
+      keys.add(new SortStep.Key(slot, order.get(i).descending()));
     }
     builder.add(new SortStep(keys, Text.of(expressions)));
     builder.markOrdered();

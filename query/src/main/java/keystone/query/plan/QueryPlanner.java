@@ -54,8 +54,7 @@ final class QueryPlanner {
       switch (clause) {
         case Clause.Match match -> match(match, rest);
         case Clause.Unwind(var list, String name) -> builder.unwind(builder.compile(list), name);
-        case Clause.With with ->
-            new ProjectionPlanner(builder, with.projection()).plan(with.where());
+        case Clause.With with -> with(with, rest);
         case Clause.Return last -> new ProjectionPlanner(builder, last.projection()).plan(null);
         case Clause.Create create -> new CreatePlanner(builder).plan(create);
         case Clause.Merge merge -> merge(merge);
@@ -94,6 +93,20 @@ final class QueryPlanner {
 
   private boolean joins() {
     return builder.context.uses(Optimisation.JOINED_CLAUSES);
+  }
+
+  private void with(Clause.With with, Deque<Clause> rest) {
+    EarlySort both =
+        switch (rest.peek()) {
+          case Clause.With next -> EarlySort.of(with, next.projection());
+          case Clause.Return last -> EarlySort.of(with, last.projection());
+          case null, default -> null;
+        };
+    if (both != null) {
+      ProjectionPlanner.plan(builder, both, rest.remove() instanceof Clause.With next ? next.where() : null);
+    } else {
+      new ProjectionPlanner(builder, with.projection()).plan(with.where());
+    }
   }
 
   private void match(Clause.Match match, Deque<Clause> rest) {

@@ -17,11 +17,22 @@ import org.jspecify.annotations.Nullable;
 public final class SliceStep implements Step {
   private final Evaluator skip;
   private final Evaluator limit;
+  private final boolean dropsSkipped;
 
   /** Takes expressions without variables. */
   public SliceStep(Evaluator skip, Evaluator limit) {
+    this(skip, limit, true);
+  }
+
+  private SliceStep(Evaluator skip, Evaluator limit, boolean dropsSkipped) {
     this.skip = skip;
     this.limit = limit;
+    this.dropsSkipped = dropsSkipped;
+  }
+
+  /** Keeps all the rows that a later slice needs, those that it skips among them. */
+  public static SliceStep withSkipped(Evaluator skip, Evaluator limit) {
+    return new SliceStep(skip, limit, false);
   }
 
   @Override
@@ -45,7 +56,7 @@ public final class SliceStep implements Step {
     Column limits = limit.evaluate(argument, execution);
     long[] starts = new long[argument.size()];
     long[] ends = new long[argument.size()];
-    Arrays.setAll(starts, origin -> rowCount(skips.value(origin), "SKIP"));
+    Arrays.setAll(starts, origin -> dropsSkipped ? rowCount(skips.value(origin), "SKIP") : 0);
     Arrays.setAll(ends, origin -> end(skips.value(origin), limits.value(origin)));
     long[] seen = new long[argument.size()];
     return new Sink() {

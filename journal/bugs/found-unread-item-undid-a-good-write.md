@@ -1,0 +1,36 @@
+# An unread item undid a write that Neo4j runs
+
+**Found by** independent testing (a model) of the fix for [unread guards](found-unread-guard-is-skipped.md), whose regression this was.
+
+**How it showed.** These failed, and applied nothing. Neo4j and release 0.2.0 run both.
+
+```cypher
+MATCH (k:K) SET k.q = 1 WITH k, 1 / k.x AS z RETURN k.id ORDER BY k.id DESC LIMIT 1
+MATCH (k:K) DETACH DELETE k WITH k, properties(k) AS z RETURN count(*)
+```
+
+**Cause.** The guess had been that Neo4j skips these items. Its plans show that it skips neither. In the first it sorts before the `WITH`, and
+stops at the limit, so the bad row is never reached. In the second `properties()` of a deleted vertex is an empty map, where Keystone failed
+whether or not the item was read.
+
+**Fix.** A plain `WITH` before a projection with `ORDER BY` and `LIMIT` is sorted first, and its other items are worked out for the rows up to
+the limit, skipped ones included. `properties()`, `keys()` and `{.*}` of a deleted vertex are empty, as is `{.*}` of a deleted edge.
+
+**What failed.** The first attempt also sorted ahead of a `WHERE` or a `DISTINCT`, and fed the filter one row at a time. Neo4j agreed on the
+first examples. But there its estimates decide, and it contradicts itself. On integer ids from 1 to 4, with the bad row at id 1:
+
+| Between the item and `ORDER BY k.id DESC LIMIT 1` | Neo4j |
+|---|---|
+| `WHERE k.id > 3` | Runs |
+| `WHERE k.id = 4` | Fails |
+| `WHERE k.id > 0` | Runs |
+| `WHERE k.id > 0 AND k.id < 5 AND k.x >= 0` | Fails |
+| `MATCH (k)-->(n)` | Runs |
+| `MATCH (k)-->(n) WITH k, n` | Fails |
+
+That attempt would have committed past a guard that Neo4j enforces, so it was removed. In these forms Keystone works the item out for every
+row, and fails. The same holds for `LIMIT 0`, and for an order computed from an alias or by a subquery, where Neo4j fails too.
+
+**Cost.** An item that the order needs is worked out twice for the rows that are kept. Not measured.
+
+**Tests.** Two paragraphs of `known-answers.txt`, `DisputedAnswersTest`, and the differential test's stories.

@@ -1,0 +1,103 @@
+package keystone.query.plan;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import keystone.cypher.ast.Clause;
+import keystone.cypher.ast.Expression;
+import keystone.cypher.ast.Projection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A plain WITH, and a projection after it that has ORDER BY and LIMIT. Neo4j sorts before the WITH,
+ * and takes rows only until the limit is reached, so later rows cannot make the WITH's items fail.
+ *
+ * <p>This is only the form in which it always does so. With a filter or a DISTINCT in between, its
+ * estimates decide, and an item that may be a guard is then worked out for every row.
+ *
+ * @param keys the order, in terms of the first projection's names
+ */
+record EarlySort(Projection first, Projection next, List<Projection.SortKey> keys) {
+
+  /** Null unless the clauses have that form, and an item whose failure it would spare. */
+  static @Nullable EarlySort of(Clause.With with, Projection next) {
+    Projection first = with.projection();
+    if (with.where() != null
+        || !isPlain(first)
+        || !first.orderBy().isEmpty()
+        || first.skip() != null
+        || first.limit() != null
+        || !isPlain(next)
+        || next.orderBy().isEmpty()
+        || next.limit() == null
+        || next.limit().equals(new Expression.Literal(0L))
+        || new Mentions().add(next.skip()).add(next.limit()).unrepeatable) {
+      return null;
+    }
+    Map<String, Expression> firstItems = byName(first);
+    Map<String, Expression> nextItems = byName(next);
+    List<Projection.SortKey> keys = new ArrayList<>();
+    for (Projection.SortKey key : next.orderBy()) {
+      Expression earlier = through(key.expression(), nextItems);
+      Expression earliest = earlier == null ? null : through(earlier, firstItems);
+      if (earlier == null || earliest == null || !isSimple(earliest) || hides(key, nextItems)) {
+        return null;
+      }
+      keys.add(new Projection.SortKey(earlier, key.descending()));
+    }
+    EarlySort both = new EarlySort(first, next, keys);
+    Set<String> needed = both.namesInOrder();
+    return first.items().stream()
+            .anyMatch(item -> !needed.contains(item.name()) && Failures.mayFail(item.expression()))
+        ? both
+        : null;
+  }
+
+  Set<String> namesInOrder() {
+    Mentions mentions = new Mentions();
+    keys.forEach(key -> mentions.add(key.expression()));
+    return mentions.variables;
+  }
+
+  /** The second projection, for rows that are already in its order. */
+  Projection unsorted() {
+    return new Projection(false, false, next.items(), List.of(), next.skip(), next.limit());
+  }
+
+  /** What a key is before some items: one of them, or itself if it needs none to be computed. */
+  private static @Nullable Expression through(Expression key, Map<String, Expression> items) {
+    if (key instanceof Expression.Variable(String name)) {
+      return items.getOrDefault(name, key);
+    }
+    return Mentions.of(key).variables.stream()
+            .filter(items::containsKey)
+            .allMatch(name -> items.get(name) instanceof Expression.Variable)
+        ? key
+        : null;
+  }
+
+  /** Whether a key that is computed uses a name that only these items give. */
+  private static boolean hides(Projection.SortKey key, Map<String, Expression> items) {
+    return !(key.expression() instanceof Expression.Variable)
+        && Mentions.of(key.expression()).variables.stream()
+            .filter(items::containsKey)
+            .anyMatch(name -> !new Expression.Variable(name).equals(items.get(name)));
+  }
+
+  private static boolean isSimple(Expression key) {
+    Mentions mentions = Mentions.of(key);
+    return !mentions.subquery && !mentions.unrepeatable;
+  }
+
+  private static boolean isPlain(Projection projection) {
+    return !projection.distinct() && !projection.aggregates();
+  }
+
+  private static Map<String, Expression> byName(Projection projection) {
+    Map<String, Expression> items = new HashMap<>();
+    projection.items().forEach(item -> items.put(item.name(), item.expression()));
+    return items;
+  }
+}
