@@ -102,25 +102,24 @@ public final class Servers implements AutoCloseable {
 
   /** As {@link #difference}, but both may refuse it for a constraint, with the same code. */
   public Optional<String> differenceInAnswerOrRefusal(String statement) {
-    return differenceInAnswerOrRefusal(statement, ".Schema.Constraint");
+    return answerOrRefusal(statement, ".Schema.Constraint").differenceFromNeo4j(statement);
   }
 
-  /** The same, for the codes that contain a text. */
-  public Optional<String> differenceInAnswerOrRefusal(String statement, String allowed) {
+  /** A refusal counts as an answer, if its code contains a text. */
+  public Reply answerOrRefusal(String statement, String allowed) {
     return reply(
-            statement,
-            Map.of(),
-            (driver, text) -> {
-              try {
-                return answer(driver, text, Map.of(), false);
-              } catch (Neo4jException e) {
-                if (!e.code().contains(allowed)) {
-                  throw e;
-                }
-                return new Answer(List.of(e.code()), List.of(), List.of());
-              }
-            })
-        .differenceFromNeo4j(statement);
+        statement,
+        Map.of(),
+        (driver, text) -> {
+          try {
+            return answer(driver, text, Map.of(), false);
+          } catch (Neo4jException e) {
+            if (!e.code().contains(allowed)) {
+              throw e;
+            }
+            return new Answer(List.of(e.code()), List.of(), List.of());
+          }
+        });
   }
 
   /** Keystone's one answer to a statement. */

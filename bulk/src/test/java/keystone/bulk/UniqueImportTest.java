@@ -1,13 +1,13 @@
 package keystone.bulk;
 
-import keystone.bulk.cell.EncodedValues;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import keystone.bulk.cell.EncodedValues;
 import keystone.model.catalog.Unique;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,22 +1,23 @@
 package keystone.query;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.Test;
-import keystone.model.change.Change;
-import keystone.model.KeystoneException;
-import keystone.model.ErrorCode;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import java.util.List;
 import java.util.Map;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import keystone.model.change.Change;
 import keystone.query.testing.MemoryDatabase;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where a list is wanted, a byte array is one of integers, as in Neo4j. */
 final class ByteArraysTest {
-  private static final Map<String, byte[]> BYTES = Map.of("b", new byte[] {1, 2, -3}, "none", new byte[0]);
+  private static final Map<String, byte[]> BYTES =
+      Map.of("b", new byte[] {1, 2, -3}, "none", new byte[0]);
 
   @ParameterizedTest
   @ValueSource(
@@ -35,8 +36,7 @@ final class ByteArraysTest {
         "$b IS :: LIST<INTEGER NOT NULL>"
       })
   void itIsAList(String test) {
-    assertThat(
-            new MemoryDatabase(1).run("RETURN " + test, BYTES).rows())
+    assertThat(new MemoryDatabase(1).run("RETURN " + test, BYTES).rows())
         .containsExactly(List.of(true));
   }
 

@@ -1,16 +1,16 @@
 package keystone.query;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import keystone.model.KeystoneException;
-import keystone.model.ErrorCode;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import java.util.List;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
 import keystone.query.testing.MemoryDatabase;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Forms that the comparison with Neo4j leaves out, because Neo4j's own answers to them vary. */
 final class DisputedAnswersTest {

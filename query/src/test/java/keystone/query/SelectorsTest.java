@@ -61,10 +61,14 @@ final class SelectorsTest {
       String text =
           "%s MATCH %s (p = %s%s(m%s)%s%s%s%s) RETURN a.k, b.k, m.k, p, length(p), %s"
               .formatted(
-                  any(List.of("", "MATCH (a)", "MATCH (b:A) OPTIONAL", "MATCH (a:A), (b), (m:A)"), random),
+                  any(
+                      List.of("", "MATCH (a)", "MATCH (b:A) OPTIONAL", "MATCH (a:A), (b), (m:A)"),
+                      random),
                   any(List.of("ALL SHORTEST", "SHORTEST 2 GROUPS"), random),
                   any(List.of("(a)", "(a {k: 1})", "(a:A WHERE a.k = 2)"), random),
-                  any(List.of("-[r]-+", "-[r:R]->*", " ((x)-[r]-(y)--() WHERE x.k <> y.k)+ "), random),
+                  any(
+                      List.of("-[r]-+", "-[r:R]->*", " ((x)-[r]-(y)--() WHERE x.k <> y.k)+ "),
+                      random),
                   any(List.of("", ":A", " WHERE m.k <> 3"), random),
                   any(LINKS, random),
                   any(List.of("()-[e]-", "(:A)-[e WHERE e:R]-", "()-[e]->{0,1}"), random),
@@ -88,7 +92,7 @@ final class SelectorsTest {
           "MATCH (a {k: %d}), (b {k: %d}) CREATE (a)-[:%s]->(b)"
               .formatted(random.nextInt(6), random.nextInt(6), random.nextBoolean() ? "R" : "S"));
     }
-  return database;
+    return database;
   }
 
   private static String any(List<String> choices, Random random) {

@@ -1,11 +1,8 @@
 package keystone.acceptance.differential;
 
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import keystone.acceptance.Scratch;
@@ -40,31 +37,14 @@ final class Campaign {
           "MATCH (v) OPTIONAL MATCH (v)-[e]->(w) RETURN v, e, w.u UNION ALL MATCH (w)<-[e]-(v) RETURN v, e, w.u",
           false);
 
-  private static final String OTHER_RUNTIME = "runtime=legacy ";
-
   private final Servers servers;
   private final Restatements restatements;
-  private final List<String> restated = Collections.synchronizedList(new ArrayList<>());
-  private final List<String> explained = Collections.synchronizedList(new ArrayList<>());
-  private final List<String> differences = Collections.synchronizedList(new ArrayList<>());
+  private final Verdicts verdicts;
 
-  Campaign(Servers servers, Restatements restatements) {
-    this.restatements = restatements;
+  Campaign(Servers servers, Restatements restatements, Verdicts verdicts) {
     this.servers = servers;
-  }
-
-  /** The queries on which Neo4j's two runtimes disagreed, and one of them agreed with Keystone. */
-  List<String> explained() {
-    return explained;
-  }
-
-  /** The queries that Neo4j was asked in other words. */
-  List<String> restated() {
-    return restated;
-  }
-
-  List<String> differences() {
-    return differences;
+    this.restatements = restatements;
+    this.verdicts = verdicts;
   }
 
   /**
@@ -111,10 +91,6 @@ final class Campaign {
     }
   }
 
-  /**
-   * Neo4j's default runtime has faults of its own: it can invent an empty vertex, for one. So a
-   * difference is explained if Neo4j's other runtime gives Keystone's answer.
-   */
   private void compareRead(long seed, Probe probe) {
     Servers.Reply ours = servers.askKeystone(probe.text(), Probe.PARAMETERS, probe.ordered());
     check(seed, probe, ours);
@@ -146,21 +122,15 @@ final class Campaign {
 
   /** Keystone must agree with its own plainer plans, and with Neo4j. */
   private void check(long seed, Probe probe, Servers.Reply ours) {
-    ours.differenceFromKeystone(plainer(seed, probe) + probe.text())
-        .ifPresent(found -> differences.add("seed " + seed + ": " + found));
-    Optional<String> other = restatements.of(seed, probe.forNeo4j());
-    other.ifPresent(restated::add);
-    String asked = other.orElse(probe.forNeo4j());
-    ours.differenceFromNeo4j(asked)
-        .ifPresent(found ->
-            (ours.differenceFromNeo4j(OTHER_RUNTIME + asked).isEmpty() ? explained : differences)
-                .add("seed " + seed + ": " + found));
+    String context = "seed " + seed;
+    verdicts.agree(context, ours.differenceFromKeystone(plainer(seed, probe) + probe.text()));
+    if (verdicts.judge(context, ours, probe.text(), restatements.of(seed, probe.forNeo4j()))) {
+      restatements.noteNeeded(seed, probe.forNeo4j());
+    }
   }
 
   private boolean compare(String context, Probe probe) {
-    Optional<String> difference =
-        servers.difference(probe.text(), Probe.PARAMETERS, probe.ordered());
-    difference.ifPresent(found -> differences.add(context + ": " + found));
-    return difference.isEmpty();
+    return verdicts.agree(
+        context, servers.difference(probe.text(), Probe.PARAMETERS, probe.ordered()));
   }
 }

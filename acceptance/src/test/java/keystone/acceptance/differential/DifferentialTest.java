@@ -3,9 +3,9 @@ package keystone.acceptance.differential;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import keystone.acceptance.Servers;
+import keystone.acceptance.differential.Verdicts.Verdict;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -25,6 +25,7 @@ class DifferentialTest {
   // A higher -Ddifferential.seeds finds rarer bugs, by how much was not measured. It is low to keep
   // the suite short; raise it after a change to the planner. See journal/cypher-front-end.md.
   private final int seeds = Integer.getInteger("differential.seeds", 1);
+  private final Verdicts verdicts = new Verdicts();
 
   @Test
   void uniqueConstraintsAgreeWithNeo4j() throws IOException {
@@ -40,20 +41,16 @@ class DifferentialTest {
   void storiesAgreeWithNeo4j() throws IOException {
     try (Servers servers = Servers.start()) {
       servers.onBoth("CREATE CONSTRAINT FOR (v:Keyed) REQUIRE v.id IS UNIQUE");
-      List<String> differences = new ArrayList<>();
       for (long seed = first; seed < first + seeds; seed++) {
         Dice dice = new Dice(seed);
         for (int story = 0; story < STORIES_PER_SEED; story++) {
-          List<String> statements = RandomStories.generate(dice.fork(), "_" + seed + "_" + story);
-          String context = "seed %d, after %s%n".formatted(seed, statements.getFirst());
-          for (String statement : statements) {
-            servers
-                .differenceInAnswerOrRefusal(statement, ".ClientError.Statement.")
-                .ifPresent(found -> differences.add(context + found));
-          }
+          List<Probe> statements = RandomStories.generate(dice.fork(), "_" + seed + "_" + story);
+          String context = "seed %d, after %s%n".formatted(seed, statements.getFirst().text());
+          statements.forEach(statement -> compareInStory(servers, context, statement));
         }
+        System.out.println("Compared the stories of seed " + seed);
       }
-      assertThat(differences).isEmpty();
+      assertThat(verdicts.of(Verdict.DIFFERENT)).isEmpty();
     }
   }
 
@@ -64,19 +61,25 @@ class DifferentialTest {
       servers.onBoth("CREATE CONSTRAINT FOR (v:B) REQUIRE v.id IS UNIQUE");
       servers.onBoth("CREATE INDEX FOR (v:N) ON (v.n)");
       Restatements restatements = new Restatements();
-      Campaign campaign = new Campaign(servers, restatements);
+      Campaign campaign = new Campaign(servers, restatements, verdicts);
       for (long seed = first; seed < first + seeds; seed++) {
         campaign.run(seed);
+        System.out.println("Compared the statements of seed " + seed);
       }
-      int statements = seeds * Campaign.STATEMENTS_PER_SEED;
-      campaign.explained().forEach(System.out::println);
-      System.out.printf(
-          "Compared %d statements; Neo4j's runtimes disagreed on %d, and %d were restated%n",
-          statements, campaign.explained().size(), campaign.restated().size());
-      assertThat(campaign.differences()).isEmpty();
-      assertThat((long) campaign.restated().size())
-          .isEqualTo(restatements.countAmong(first, seeds));
-      assertThat(campaign.explained()).hasSizeLessThanOrEqualTo(statements / STATEMENTS_PER_EXCUSE);
+      assertThat(verdicts.of(Verdict.DIFFERENT)).isEmpty();
+      assertThat(restatements.unneededAmong(first, seeds)).isEmpty();
+      assertThat(verdicts.of(Verdict.OTHER_RUNTIME))
+          .hasSizeLessThanOrEqualTo(seeds * Campaign.STATEMENTS_PER_SEED / STATEMENTS_PER_EXCUSE);
+    }
+  }
+
+  /** Only a statement that reads has other words, so no write is run twice. */
+  private void compareInStory(Servers servers, String context, Probe probe) {
+    Servers.Reply ours = servers.answerOrRefusal(probe.text(), ".ClientError.Statement.");
+    if (probe.forNeo4j().equals(probe.text())) {
+      verdicts.agree(context, ours.differenceFromNeo4j(probe.text()));
+    } else {
+      verdicts.judge(context, ours, probe.text(), probe.forNeo4j());
     }
   }
 }

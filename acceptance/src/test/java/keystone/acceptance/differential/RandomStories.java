@@ -21,14 +21,15 @@ final class RandomStories {
   }
 
   /** Labels and types end in the suffix. That of {@code Keyed} does not, and its key is id. */
-  static List<String> generate(Dice dice, String suffix) {
+  static List<Probe> generate(Dice dice, String suffix) {
     RandomStories stories = new RandomStories(dice);
     List<String> statements = new ArrayList<>(List.of(stories.graph()));
     for (int i = 0; i < 6; i++) {
       statements.add(
-          switch (dice.below(4)) {
-            case 0 -> stories.droppedVariable();
-            case 1 -> stories.guarded();
+          switch (dice.below(9)) {
+            case 0, 1 -> stories.droppedVariable();
+            case 2, 3 -> stories.guarded();
+            case 4 -> stories.selector();
             default -> stories.inOrder();
           });
     }
@@ -37,7 +38,7 @@ final class RandomStories {
     statements.add(
         "MATCH (v) WITH v WHERE NOT v:Many§ RETURN v, COUNT { (v)--() } AS degree, COUNT { (:Many§) } AS many");
     statements.add("MATCH (v) DETACH DELETE v");
-    return statements.stream().map(text -> text.replace("§", suffix)).toList();
+    return statements.stream().map(text -> new Probe(text.replace("§", suffix), false)).toList();
   }
 
   /** Each vertex has its own k. Its n may be 0, and its day no date. */
@@ -73,6 +74,10 @@ final class RandomStories {
             "size([(b)<--(a) | 1])",
             "COUNT { (b)--() }");
     String key = dice.of("CASE # WHEN 0 THEN 5 ELSE 1 END", "toInteger(0 < # < 2)", "#");
+    // Neo4j knows a COUNT again within a key, but refuses one that is the whole key.
+    String repeated = key.equals("#") && subquery.startsWith("COUNT") ? "«@¦key»" : "@";
+    // A pattern comprehension is matched anew, so all rows tie.
+    String order = subquery.startsWith("COUNT") ? "@" : "@ DESC, key";
     return "MATCH (a)-[r:R§]->(b) "
         + dice.of(
                 "WITH DISTINCT b WHERE # > 1 RETURN b.k",
@@ -81,8 +86,9 @@ final class RandomStories {
                 "WITH b WHERE # > 0 RETURN b.k",
                 "WITH b, count(*) + # AS c RETURN b.k, c",
                 "WITH a, r, b, count(*) + # AS c RETURN b.k, c",
-                "WITH @ AS key, count(*) AS c ORDER BY @ RETURN collect([key, c]) AS keys",
-                // In a WHERE, Neo4j knows a key again only as a whole, and only if it is a COUNT.
+                "WITH @ AS key, count(*) AS c ORDER BY %s RETURN collect([key, c]) AS keys"
+                    .formatted(order),
+                "WITH @ AS key, count(*) AS c WHERE %s > 0 RETURN key, c".formatted(repeated),
                 "WITH 0 < COUNT { (a)--(b) } < 2 AS key, count(*) AS c WHERE 0 < COUNT { (a)--(b) } < 2 RETURN key, c")
             .replace("@", key)
             .replace("#", subquery);
@@ -92,10 +98,29 @@ final class RandomStories {
     return dice.of(
         "MATCH (a) WHERE a.day =~ '[0-9-]+' MATCH (y:Keyed {id: date(a.day).year}) RETURN a.k, y.k",
         "MATCH (a) WHERE a.n + 0 <> 0 MATCH (y:Keyed {id: 4 / a.n}) RETURN a.k, y.k",
+        "MATCH (a) WHERE a.n <> 0 «¦WITH a SKIP 0 »MATCH (a)-[r]->(b) WHERE r.n < 4 / a.n RETURN a.k, b.k",
         "MATCH (a) WITH a, 1 AS one MATCH (a)-[r:T§]->(b) WHERE r.n < 4 / a.n RETURN a.k, b.k",
+        "MATCH (a) WITH a, 4 / a.n AS z RETURN a.k, z ORDER BY a.k%s LIMIT %d"
+            .formatted(dice.maybe(50, " DESC"), 1 + dice.below(2)),
         "MATCH (a) RETURN a.k, %s(x IN [%d, %d, a.n] WHERE 4 / x > 2) AS r"
             .formatted(
                 dice.of("any", "all", "none", "single"), 1 + dice.below(2), 1 + dice.below(2)));
+  }
+
+  /** Several long links under one selector. */
+  private String selector() {
+    return "MATCH p = %s %s%s(m%s)%s%s RETURN a.k, b.k, m.k, [z IN nodes(p) | z.k] AS ks"
+        .formatted(
+            dice.of("ALL SHORTEST", "SHORTEST 2 GROUPS"),
+            dice.of("(a {k: 0})", "(a:Keyed {id: 1})", "(a:P§)"),
+            longLink(),
+            dice.of("", ":P§", " WHERE m.n > 0"),
+            longLink(),
+            dice.of("(b)", "(b {k: 3})", "(b:Keyed {id: 2})"));
+  }
+
+  private String longLink() {
+    return dice.of("--+", "-[:R§]-+", "-->*", "<-[:R§]-{2,}", " (()--()-[:R§]-())+ ");
   }
 
   /** Rows that a clause has put in order, and a read from each that binds b. */
@@ -140,6 +165,16 @@ final class RandomStories {
             .formatted(label, dice.of("Third§:Other§", "Third§")),
         "MATCH (a) CALL (a) { SET a:%s } IN TRANSACTIONS OF 2 ROWS WITH count(*) AS c RETURN COUNT { (:%1$s) } AS after"
             .formatted(label),
+        "MATCH (a) SET a.m = 1 WITH a, 4 / a.n AS guard RETURN a.k%s"
+            .formatted(
+                dice.of(
+                    "",
+                    " ORDER BY a.k LIMIT 1",
+                    " ORDER BY -a.k LIMIT 2",
+                    " AS k ORDER BY k DESC SKIP 1 LIMIT 1")),
+        "MATCH (a:S§) DETACH DELETE a WITH a, %s AS gone RETURN count(*)"
+            .formatted(dice.of("properties(a)", "keys(a)", "a {.*}", "labels(a)")),
+        "MATCH (old:Keyed) CALL (old) { RETURN old AS a UNION ALL WITH old.id AS id DETACH DELETE old CREATE (:Keyed {id: id}) RETURN null AS a } DETACH DELETE a",
         "MATCH (a) SET a%s = a.k, a%s = a.n"
             .formatted(dice.of(".n", "['n']"), dice.of(".m", "['m']")),
         "MATCH (old:Keyed) WITH old, old.id AS id CALL (old, id) { DETACH DELETE old CREATE (:Keyed {id: id}) } IN TRANSACTIONS"
@@ -150,6 +185,7 @@ final class RandomStories {
     return "UNWIND range(1, %d) AS i ".formatted(MANY)
         + dice.of(
             "CREATE (v:Many§ {first: NOT EXISTS { (:Many§) }}) RETURN v.first, count(*)",
+            "CREATE (:Many§) WITH count(*) AS made MATCH (v:Many§) DELETE CASE WHEN COUNT { (:Many§) } > 8200 THEN v END",
             "MERGE (v:Keyed:Many§ {id: 10 + i % 8250}) ON MATCH SET v.again = true RETURN count(v.again)",
             "CREATE (v:Many§ {i: i}) WITH v ORDER BY v.i DESC MATCH (a:P§)-[*0..2]->() WITH DISTINCT v LIMIT 3 RETURN collect(v.i) AS last");
   }

@@ -7,12 +7,15 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Equivalent forms of the few generated statements that Neo4j is known to get wrong. */
 final class Restatements {
   private record Entry(long seed, String part, String replacement) {}
 
   private final List<Entry> entries;
+  private final Set<Entry> needed = ConcurrentHashMap.newKeySet();
 
   Restatements() throws IOException {
     try (InputStream in =
@@ -27,16 +30,29 @@ final class Restatements {
     }
   }
 
-  Optional<String> of(long seed, String statement) {
-    return entries.stream()
-        .filter(entry -> entry.seed == seed && statement.contains(entry.part))
+  /** The statement itself, if it has no entry. */
+  String of(long seed, String statement) {
+    return entryFor(seed, statement)
         .map(entry -> statement.replace(entry.part, entry.replacement.replace("#", entry.part)))
-        .findFirst();
+        .orElse(statement);
   }
 
-  long countAmong(long firstSeed, int seeds) {
+  void noteNeeded(long seed, String statement) {
+    entryFor(seed, statement).ifPresent(needed::add);
+  }
+
+  /** The entries of these seeds that changed no verdict. */
+  List<String> unneededAmong(long firstSeed, int seeds) {
     return entries.stream()
         .filter(entry -> entry.seed >= firstSeed && entry.seed < firstSeed + seeds)
-        .count();
+        .filter(entry -> !needed.contains(entry))
+        .map(Entry::toString)
+        .toList();
+  }
+
+  private Optional<Entry> entryFor(long seed, String statement) {
+    return entries.stream()
+        .filter(entry -> entry.seed == seed && statement.contains(entry.part))
+        .findFirst();
   }
 }

@@ -118,7 +118,8 @@ final class Records {
 
   /** Once sorted: whether an owner among vertices has a row to store. */
   boolean hasRow(int owner) {
-    return RecordFormat.type(RecordFormat.tokens(bytes, offsets[start(owner)])) != RecordFormat.ONLY_CHECKED;
+    return RecordFormat.type(RecordFormat.tokens(bytes, offsets[start(owner)]))
+        != RecordFormat.ONLY_CHECKED;
   }
 
   /** Spills an outgoing half as an incoming one. */

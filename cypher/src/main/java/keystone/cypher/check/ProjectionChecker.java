@@ -98,7 +98,9 @@ final class ProjectionChecker {
         projection.orderBy().stream()
             .map(key ->
                 new Projection.SortKey(
-                    following(key.expression(), breaksTies(key)).check(key.expression()).expression(),
+                    following(key.expression(), breaksTies(key))
+                        .check(key.expression())
+                        .expression(),
                     key.descending()))
             .toList();
     return positions.like(
@@ -201,7 +203,8 @@ final class ProjectionChecker {
               && !Expressions.contains(
                   e, part -> part instanceof Variable && renamed.contains(part))
               && (!onlySimpleKeys || isSimple(e) || Expressions.hasAggregate(e));
-      boolean stands = matchedAnew.contains(item.name()) ? asWhole && breaksTies : asWhole || asPart;
+      boolean stands =
+          matchedAnew.contains(item.name()) ? asWhole && breaksTies : asWhole || asPart;
       if (stands && !(e instanceof Literal)) {
         computed.putIfAbsent(e, new Typed(new Variable(item.name()), typeOf(item)));
       }

@@ -1,11 +1,11 @@
 package keystone.cypher.function;
 
-import keystone.model.value.ByteLists;
 import java.time.DateTimeException;
 import java.time.temporal.Temporal;
 import java.util.List;
 import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.temporal.Durations;
+import keystone.model.value.ByteLists;
 import keystone.model.value.CypherDuration;
 import keystone.model.value.ValueLimits;
 import org.jspecify.annotations.Nullable;

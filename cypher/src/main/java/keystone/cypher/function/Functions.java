@@ -1,6 +1,5 @@
 package keystone.cypher.function;
 
-import keystone.model.value.ByteLists;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
@@ -9,6 +8,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
 import keystone.model.VertexId;
+import keystone.model.value.ByteLists;
 import keystone.model.value.EdgeValue;
 import keystone.model.value.ElementIds;
 import keystone.model.value.PathValue;

@@ -1,6 +1,5 @@
 package keystone.cypher.function;
 
-import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;

@@ -1,12 +1,12 @@
 package keystone.cypher.function;
 
-import keystone.model.value.ByteLists;
 import java.time.temporal.Temporal;
 import java.util.List;
 import java.util.Map;
 import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.ast.UnaryOperator;
 import keystone.cypher.temporal.Components;
+import keystone.model.value.ByteLists;
 import keystone.model.value.CypherDuration;
 import keystone.model.value.IndexedList;
 import keystone.model.value.ValueLimits;

@@ -97,7 +97,8 @@ final class SubqueryConverter {
 
   private static Expression collect(
       PathPattern path, @Nullable Expression where, Expression result, String column) {
-    Projection projection = Projection.of(false, List.of(new Projection.Item(result, column, true)));
+    Projection projection =
+        Projection.of(false, List.of(new Projection.Item(result, column, true)));
     return new Subquery(
         SubqueryKind.COLLECT,
         new Query.Single(

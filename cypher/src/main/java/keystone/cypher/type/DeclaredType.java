@@ -1,7 +1,7 @@
 package keystone.cypher.type;
 
-import keystone.model.value.ByteLists;
 import java.util.List;
+import keystone.model.value.ByteLists;
 import keystone.model.value.ValueType;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +25,8 @@ public sealed interface DeclaredType {
   record ListOf(DeclaredType element) implements DeclaredType {
     @Override
     public boolean includes(@Nullable Object value) {
-      return ByteLists.listed(value) instanceof List<?> list && list.stream().allMatch(element::includes);
+      return ByteLists.listed(value) instanceof List<?> list
+          && list.stream().allMatch(element::includes);
     }
   }
 

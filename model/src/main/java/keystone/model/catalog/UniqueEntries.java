@@ -1,21 +1,21 @@
 package keystone.model.catalog;
 
-import keystone.model.KeystoneException;
-import keystone.model.ErrorCode;
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import keystone.model.value.ByteLists;
 import static java.util.Objects.requireNonNull;
 
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import keystone.model.Digests;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.io.ByteWriter;
+import keystone.model.value.ByteLists;
 import keystone.model.value.ValueCodec;
 import keystone.model.value.ValueType;
 import keystone.model.value.Values;
@@ -48,7 +48,8 @@ public final class UniqueEntries {
 
   /**
    * The entry for a value of each of the constraint's properties. Values that are equal in Cypher
-   * have the same one, except for a list and a byte array. Null if any of them can equal no stored value, as null and NaN cannot.
+   * have the same one, except for a list and a byte array. Null if any of them can equal no stored
+   * value, as null and NaN cannot.
    */
   public static @Nullable VertexId of(Unique unique, List<? extends @Nullable Object> values) {
     MessageDigest digest = Digests.sha256();

@@ -55,7 +55,8 @@ class UniqueEntriesTest {
     for (Object one : values) {
       for (Object other : values) {
         VertexId entry = UniqueEntries.of(UNIQUE, List.of(one));
-        assertThat(entry != null && UniqueEntries.ofAllEqual(UNIQUE, List.of(other)).contains(entry))
+        assertThat(
+                entry != null && UniqueEntries.ofAllEqual(UNIQUE, List.of(other)).contains(entry))
             .as("%s and %s", one, other)
             .isEqualTo(Boolean.TRUE.equals(Values.equal(one, other)));
       }

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import keystone.model.ErrorCode;
@@ -30,7 +29,6 @@ import keystone.query.graph.Graph;
 import keystone.query.graph.Read;
 import keystone.runtime.Loop;
 import keystone.wire.directory.SessionCommand;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One pass over all partitions, which adds the entries that a new unique constraint lacks (U5), or

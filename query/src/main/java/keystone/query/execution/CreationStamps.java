@@ -1,6 +1,5 @@
 package keystone.query.execution;
 
-import keystone.model.PropertyMap;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -9,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
@@ -75,7 +75,8 @@ public final class CreationStamps {
     Map<VertexId, VertexId> packed = new HashMap<>();
     for (VertexId vertex : keyed) {
       VertexId original = entities.replacements.original(vertex);
-      Long stamp = entities.isDeleted(vertex) ? entities.stampOfDeleted(vertex) : stamps.get(vertex);
+      Long stamp =
+          entities.isDeleted(vertex) ? entities.stampOfDeleted(vertex) : stamps.get(vertex);
       packed.put(vertex, new Stamped(original, stamp == null ? ABSENT : stamp).packed());
     }
     return replaced(columns, packed);
@@ -92,7 +93,8 @@ public final class CreationStamps {
       Stamped was = Stamped.unpacked(value);
       VertexId vertex = was.vertex;
       boolean alive =
-          !entities.isDeleted(vertex) && stampIn(entities.row(vertex), execution.catalog()) == was.stamp;
+          !entities.isDeleted(vertex)
+              && stampIn(entities.row(vertex), execution.catalog()) == was.stamp;
       unpacked.put(value, alive ? vertex : entities.standInFor(was));
     }
     return replaced(columns, unpacked);

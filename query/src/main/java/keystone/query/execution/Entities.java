@@ -295,7 +295,9 @@ public final class Entities {
       return;
     }
     List<VertexId> keyed =
-        vertices.stream().filter(vertex -> execution.catalog().key(vertex.label()) != null).toList();
+        vertices.stream()
+            .filter(vertex -> execution.catalog().key(vertex.label()) != null)
+            .toList();
     load(keyed);
     for (VertexId vertex : keyed) {
       // This transaction's own vertices share a stamp, and no other has seen them.

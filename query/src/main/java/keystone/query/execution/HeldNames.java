@@ -1,7 +1,5 @@
 package keystone.query.execution;
 
-import keystone.model.value.ByteLists;
-import java.util.Arrays;
 import java.util.List;
 import java.util.StringJoiner;
 import keystone.model.PropertyMap;
@@ -9,6 +7,7 @@ import keystone.model.VertexHash;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
+import keystone.model.value.ByteLists;
 import org.jspecify.annotations.Nullable;
 
 /**

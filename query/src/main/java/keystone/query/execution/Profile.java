@@ -1,7 +1,7 @@
 package keystone.query.execution;
 
-import java.util.List;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import keystone.model.read.ReadInput;
@@ -52,10 +52,15 @@ public final class Profile {
   }
 
   /** Notes a plan that a stage is about to run. Plans that look the same share their counts. */
-  public static void noteRunning(Execution execution, Stage stage, Pipeline plan, Map<Step, List<Pipeline>> subqueries) {
+  public static void noteRunning(
+      Execution execution, Stage stage, Pipeline plan, Map<Step, List<Pipeline>> subqueries) {
     Profile profile = execution.profile();
     if (profile != null) {
-      profile.stagePlans.add(stage, plan, subqueries, (step, earlier) -> profile.byStep.put(step, profile.of(earlier)));
+      profile.stagePlans.add(
+          stage,
+          plan,
+          subqueries,
+          (step, earlier) -> profile.byStep.put(step, profile.of(earlier)));
     }
   }
 

@@ -1,11 +1,11 @@
 package keystone.query.execution;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /** For PROFILE, the different plans that each {@link Stage} has run. */
 final class StagePlans {

@@ -22,7 +22,6 @@ import keystone.model.column.Column;
 import keystone.query.batch.Batch;
 import keystone.query.graph.EntryTable;
 import keystone.query.graph.EntryTable.Claim;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the entries of unique constraints in step with one statement's writes (U1). It notes what

@@ -1,6 +1,5 @@
 package keystone.query.expression;
 
-import keystone.model.value.ByteLists;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
@@ -13,6 +12,7 @@ import keystone.model.catalog.Unique;
 import keystone.model.catalog.UniqueEntries;
 import keystone.model.column.Column;
 import keystone.model.column.ValueColumn;
+import keystone.model.value.ByteLists;
 import keystone.query.batch.Batch;
 import keystone.query.batch.Columns;
 import keystone.query.execution.Demand;

@@ -1,6 +1,5 @@
 package keystone.query.graph;
 
-import keystone.model.value.ByteLists;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,6 +19,7 @@ import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
+import keystone.model.value.ByteLists;
 import org.jspecify.annotations.Nullable;
 
 /** The entries of unique constraints, as one transaction reads and changes them. */
@@ -41,7 +41,8 @@ public final class EntryTable {
   }
 
   /** A vertex, and the entry that its values give it. */
-  public record Claim(Unique unique, VertexId entry, VertexId owner, List<@Nullable Object> values) {
+  public record Claim(
+      Unique unique, VertexId entry, VertexId owner, List<@Nullable Object> values) {
     /** Its own entry, and those that it rules out because their values are equal. */
     List<VertexId> equalEntries() {
       return values.stream().anyMatch(ByteLists::isListOrBytes)

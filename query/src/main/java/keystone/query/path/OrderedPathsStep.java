@@ -1,16 +1,13 @@
 package keystone.query.path;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.model.VertexId;
-import keystone.model.column.Column;
 import keystone.model.column.ValueColumn;
 import keystone.model.column.VertexColumn;
 import keystone.query.batch.Batch;
@@ -140,8 +137,11 @@ public final class OrderedPathsStep extends StreamingStep {
     pair.finished = pair.length > link.max() || (pair.graph.isComplete() && !pair.graph.connects());
     while (!pair.finished && pair.graph.covers(pair.length)) {
       if (pair.graph.connects()) {
-        Candidates candidates = new Candidates(execution, conditions, pair.length, found -> rowsOf(batch, pair, found), next);
-        PathsOfLength paths = new PathsOfLength(execution, pair.graph, pair.length, pair.graph::ends);
+        Candidates candidates =
+            new Candidates(
+                execution, conditions, pair.length, found -> rowsOf(batch, pair, found), next);
+        PathsOfLength paths =
+            new PathsOfLength(execution, pair.graph, pair.length, pair.graph::ends);
         paths.forEach(path -> candidates.add(path, pair.tally) && pair.tally.wants(pair.length));
         if (!candidates.flush()) {
           return false;
@@ -163,17 +163,18 @@ public final class OrderedPathsStep extends StreamingStep {
         new Frontier(
             stride,
             liveItems,
-            stride.equals(strides.backward)
-                ? Neighbourhood::addInto
-                : (graph, from, reached, edgeIds, items) ->
-                    graph.addFrom(
-                        from,
-                        reached,
-                        items.subList(liveLists.length, items.size()),
-                        edgeIds,
-                        items));
+            stride.equals(strides.backward) ? Neighbourhood::addInto : this::addForward);
     graphs.forEach(graph -> graph.takeFrontier().forEach(state -> frontier.add(graph, state)));
     frontier.read(execution, batch, memory);
+  }
+
+  private void addForward(
+      Neighbourhood graph,
+      Neighbourhood.State from,
+      VertexId reached,
+      long[] edgeIds,
+      List<@Nullable Object> items) {
+    graph.addFrom(from, reached, items.subList(liveLists.length, items.size()), edgeIds, items);
   }
 
   private Batch rowsOf(Batch batch, Pair pair, List<List<Neighbourhood.Arc>> paths) {

@@ -1,6 +1,5 @@
 package keystone.query.path;
 
-import java.util.function.Supplier;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -10,6 +9,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import keystone.query.batch.Batch;
 import keystone.query.execution.Execution;
 import keystone.query.execution.Memory;

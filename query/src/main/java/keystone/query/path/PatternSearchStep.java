@@ -1,13 +1,12 @@
 package keystone.query.path;
 
-import keystone.model.column.VertexColumn;
-import java.util.LinkedHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,6 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.model.VertexId;
 import keystone.model.column.ValueColumn;
+import keystone.model.column.VertexColumn;
 import keystone.query.batch.Batch;
 import keystone.query.batch.Columns;
 import keystone.query.execution.Demand;
@@ -52,7 +52,12 @@ public final class PatternSearchStep extends StreamingStep {
    * @param text for EXPLAIN
    */
   public record Shape(
-      int fromSlot, List<Leg> legs, boolean oneEnd, boolean reversed, int lengthSlot, String text) {}
+      int fromSlot,
+      List<Leg> legs,
+      boolean oneEnd,
+      boolean reversed,
+      int lengthSlot,
+      String text) {}
 
   /**
    * What a state recalls.
@@ -108,7 +113,9 @@ public final class PatternSearchStep extends StreamingStep {
     for (int i = 0; i < legs.size(); i++) {
       Leg leg = legs.get(i);
       liveLists[i] =
-          IntStream.range(0, leg.slots().length).filter(at -> demand.define(leg.slots()[at])).toArray();
+          IntStream.range(0, leg.slots().length)
+              .filter(at -> demand.define(leg.slots()[at]))
+              .toArray();
       demand.define(leg.nodeSlot());
       leg.stride().require(demand, Demand.Duplicates.KEPT, true, liveLists[i]);
       leg.node().require(demand, Demand.Duplicates.KEPT, false, new int[0]);
@@ -187,7 +194,8 @@ public final class PatternSearchStep extends StreamingStep {
       for (Neighbourhood.State state : graph.takeFrontier()) {
         Place at = Place.of(state);
         if (at.arcsLeft > 0) {
-          List<@Nullable Object> then = Place.recall(at.leg, at.count, at.arcsLeft - 1, at.repetition);
+          List<@Nullable Object> then =
+              Place.recall(at.leg, at.count, at.arcsLeft - 1, at.repetition);
           graph.addFrom(state, state.vertex, then, NO_EDGES, List.of());
         } else if (at.leg < legs.size()) {
           if (at.count < legs.get(at.leg).max()) {
@@ -239,7 +247,9 @@ public final class PatternSearchStep extends StreamingStep {
       for (int row = 0; row < paths.size(); row++) {
         List<Neighbourhood.Arc> path = paths.get(row);
         List<Neighbourhood.Arc> own = new ArrayList<>();
-        for (; Place.of(path.get(positions[row]).to()).leg == i; positions[row] += leg.stride().edges().size()) {
+        for (;
+            Place.of(path.get(positions[row]).to()).leg == i;
+            positions[row] += leg.stride().edges().size()) {
           own.add(path.get(positions[row]));
         }
         nodes.add(path.get(positions[row]++).to().vertex);
@@ -256,7 +266,8 @@ public final class PatternSearchStep extends StreamingStep {
   private static ValueColumn column(Leg leg, List<List<Neighbourhood.Arc>> repetitions, int item) {
     ValueColumn column = new ValueColumn(repetitions.size());
     for (List<Neighbourhood.Arc> arcs : repetitions) {
-      List<@Nullable Object> list = arcs.stream().<@Nullable Object>map(arc -> arc.items().get(item)).toList();
+      List<@Nullable Object> list =
+          arcs.stream().<@Nullable Object>map(arc -> arc.items().get(item)).toList();
       column.add(leg.repeats() ? list : list.getFirst());
     }
     return column;

@@ -1,6 +1,5 @@
 package keystone.query.plan;
 
-import keystone.query.path.PatternSearchStep;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +16,7 @@ import keystone.query.execution.StreamingStep;
 import keystone.query.expression.Constant;
 import keystone.query.expression.Slot;
 import keystone.query.path.OrderedPathsStep;
+import keystone.query.path.PatternSearchStep;
 import keystone.query.path.RepeatStep;
 import keystone.query.read.ExpandStep;
 import keystone.query.read.FetchStep;

@@ -1,6 +1,5 @@
 package keystone.query.plan;
 
-import keystone.query.execution.Stage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import keystone.query.execution.Pipeline;
 import keystone.query.execution.Profile;
+import keystone.query.execution.Stage;
 import keystone.query.execution.Step;
 import keystone.query.write.InTransactionsStep;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +48,8 @@ public final class Explanation {
       if (description != null) {
         input = List.of(describe(step, description, input));
       }
-      if (step instanceof InTransactionsStep batches && batches.after() instanceof Stage after) {
+      Stage after = step instanceof InTransactionsStep batches ? batches.after() : null;
+      if (after != null) {
         input = describe(plansOf(after).getFirst().steps(), input);
       }
     }

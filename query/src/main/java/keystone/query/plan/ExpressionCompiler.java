@@ -1,8 +1,5 @@
 package keystone.query.plan;
 
-import keystone.query.execution.Entities;
-import keystone.model.value.EdgeValue;
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -10,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.ast.Expression;
@@ -40,7 +38,9 @@ import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.read.ReadSpec;
+import keystone.model.value.EdgeValue;
 import keystone.query.batch.Columns;
+import keystone.query.execution.Entities;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.PropertyName;
 import keystone.query.expression.Call;
@@ -277,7 +277,9 @@ final class ExpressionCompiler {
    * @param emptyIfDeleted the elements that have none once they are deleted. Others then fail
    */
   private Evaluator onProperties(
-      List<Expression> arguments, Predicate<@Nullable Object> emptyIfDeleted, Call.RowFunction function) {
+      List<Expression> arguments,
+      Predicate<@Nullable Object> emptyIfDeleted,
+      Call.RowFunction function) {
     List<Evaluator> compiled = new ArrayList<>(List.of(wholeSubject(arguments.getFirst())));
     compiled.addAll(compileAll(arguments.subList(1, arguments.size())));
     Call.RowFunction onMap =
@@ -311,7 +313,9 @@ final class ExpressionCompiler {
           }
           return putAll(map, projection.entries().keySet(), values, 1);
         };
-    return projection.allProperties() ? onProperties(arguments, _ -> true, build) : pure(arguments, build);
+    return projection.allProperties()
+        ? onProperties(arguments, _ -> true, build)
+        : pure(arguments, build);
   }
 
   private static Object putAll(

@@ -1,12 +1,10 @@
 package keystone.query.plan;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.IntStream;
 import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expressions;
@@ -121,7 +119,12 @@ final class PatternSearchPlanner {
     builder.add(
         new PatternSearchStep(
             new PatternSearchStep.Shape(
-                fromSlot, reversed ? legs.reversed() : legs, oneEnd, reversed, lengthSlot, Text.name(path)),
+                fromSlot,
+                reversed ? legs.reversed() : legs,
+                oneEnd,
+                reversed,
+                lengthSlot,
+                Text.name(path)),
             conditions.pipeline,
             RepeatPlanner.selection(builder, pattern.selector())));
   }
@@ -151,10 +154,17 @@ final class PatternSearchPlanner {
     int nodeSlot = builder.newSlot();
     if (sought.contains(Patterns.nodeName(pattern, reached))) {
       after.bind(
-          Patterns.nodeName(pattern, reached), new Binding.Vertex(nodeSlot, ReadSpec.ANY_LABEL, false));
+          Patterns.nodeName(pattern, reached),
+          new Binding.Vertex(nodeSlot, ReadSpec.ANY_LABEL, false));
     }
     return new Leg(
-        stride, group.repeat().min(), group.repeat().max(), repeats, slots, test(reached), nodeSlot);
+        stride,
+        group.repeat().min(),
+        group.repeat().max(),
+        repeats,
+        slots,
+        test(reached),
+        nodeSlot);
   }
 
   private PathPattern.Group asGroup(PathPattern.Link link) {
@@ -196,13 +206,15 @@ final class PatternSearchPlanner {
   private boolean isLocal(Mentions mentions, Set<String> own) {
     return !mentions.unrepeatable
         && !mentions.variables.contains(path)
-        && mentions.variables.stream().allMatch(name -> own.contains(name) || !sought.contains(name));
+        && mentions.variables.stream()
+            .allMatch(name -> own.contains(name) || !sought.contains(name));
   }
 
   /** The terms that need just these of the variables that the search binds. */
   private List<Expression> termsOn(Set<String> own) {
     return terms.stream()
-        .filter(term -> isLocal(Mentions.of(term), own) && Mentions.of(term).variables.containsAll(own))
+        .filter(
+            term -> isLocal(Mentions.of(term), own) && Mentions.of(term).variables.containsAll(own))
         .toList();
   }
 
@@ -212,15 +224,20 @@ final class PatternSearchPlanner {
     String name = Patterns.nodeName(pattern, position);
     Set<String> equated = new HashSet<>(Patterns.entries(node.properties()).keySet());
     for (Expression term : terms) {
-      if (term instanceof Expression.Binary(var operator, Expression.Property(var subject, var key), var value)
+      if (term
+              instanceof
+              Expression.Binary(var operator, Expression.Property(var subject, var key), var value)
           && operator == BinaryOperator.EQUAL
           && subject.equals(new Expression.Variable(name))
           && Mentions.of(value).variables.stream().allMatch(builder.scope::has)) {
         equated.add(key);
       }
     }
-    int label = builder.context.labels.soleLabel(node.labels() == null ? List.of() : List.of(node.labels()));
-    if (builder.scope.has(name) || equated.stream().anyMatch(key -> builder.context.isKey(label, key))) {
+    int label =
+        builder.context.labels.soleLabel(
+            node.labels() == null ? List.of() : List.of(node.labels()));
+    if (builder.scope.has(name)
+        || equated.stream().anyMatch(key -> builder.context.isKey(label, key))) {
       return Selectivity.ONE;
     }
     return equated.isEmpty() ? Selectivity.NONE : Selectivity.SOME;

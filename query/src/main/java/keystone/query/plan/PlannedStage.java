@@ -1,6 +1,5 @@
 package keystone.query.plan;
 
-import keystone.query.execution.Profile;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,6 +14,7 @@ import keystone.query.execution.Evaluator;
 import keystone.query.execution.Execution;
 import keystone.query.execution.Memory;
 import keystone.query.execution.Pipeline;
+import keystone.query.execution.Profile;
 import keystone.query.execution.Sink;
 import keystone.query.execution.Stage;
 import keystone.query.expression.Constant;

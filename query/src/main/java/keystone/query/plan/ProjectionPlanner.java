@@ -1,6 +1,5 @@
 package keystone.query.plan;
 
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -98,8 +97,7 @@ final class ProjectionPlanner {
     if (order.isEmpty()) {
       return;
     }
-    List<Expression> expressions =
-        order.stream().map(Projection.SortKey::expression).toList();
+    List<Expression> expressions = order.stream().map(Projection.SortKey::expression).toList();
     List<Evaluator> values = expressions.stream().map(builder::compile).toList();
     List<SortStep.Key> keys = new ArrayList<>();
     for (int i = 0; i < values.size(); i++) {

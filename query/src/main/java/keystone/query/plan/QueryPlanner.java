@@ -103,7 +103,8 @@ final class QueryPlanner {
           case null, default -> null;
         };
     if (both != null) {
-      ProjectionPlanner.plan(builder, both, rest.remove() instanceof Clause.With next ? next.where() : null);
+      ProjectionPlanner.plan(
+          builder, both, rest.remove() instanceof Clause.With next ? next.where() : null);
     } else {
       new ProjectionPlanner(builder, with.projection()).plan(with.where());
     }

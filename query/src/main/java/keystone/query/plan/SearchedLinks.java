@@ -4,7 +4,6 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import keystone.cypher.Optimisation;
@@ -44,7 +43,8 @@ final class SearchedLinks {
   /** Whether a link that is not among those searched has too many paths to list. */
   static boolean leaveLongLink(PathPattern pattern, BitSet searched) {
     return IntStream.range(0, pattern.links().size())
-        .anyMatch(link -> !searched.get(link) && mostRepeats(pattern.links().get(link)) > MOST_LISTED);
+        .anyMatch(
+            link -> !searched.get(link) && mostRepeats(pattern.links().get(link)) > MOST_LISTED);
   }
 
   private BitSet choose() {
@@ -54,7 +54,10 @@ final class SearchedLinks {
       return chosen;
     }
     List<Integer> longestFirst =
-        positions().boxed().sorted(Comparator.<Integer>comparingInt(link -> mostRepeats(link)).reversed()).toList();
+        positions()
+            .boxed()
+            .sorted(Comparator.<Integer>comparingInt(link -> mostRepeats(link)).reversed())
+            .toList();
     for (int link : longestFirst) {
       if (canBeSearched(link) && chosen.stream().allMatch(other -> areIndependent(link, other))) {
         chosen.set(link);

@@ -1,6 +1,5 @@
 package keystone.query.plan;
 
-import keystone.model.value.ByteLists;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -11,6 +10,7 @@ import keystone.cypher.function.ScalarFunction;
 import keystone.model.VertexId;
 import keystone.model.read.Comparison;
 import keystone.model.read.ReadSpec;
+import keystone.model.value.ByteLists;
 import keystone.model.value.ElementIds;
 import keystone.query.batch.Columns;
 import keystone.query.execution.Evaluator;

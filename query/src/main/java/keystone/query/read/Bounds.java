@@ -1,13 +1,12 @@
 package keystone.query.read;
 
-import keystone.model.value.ByteLists;
-import java.util.List;
 import keystone.model.column.Column;
 import keystone.model.column.ValueColumn;
 import keystone.model.column.VertexColumn;
 import keystone.model.column.VertexSet;
 import keystone.model.read.Comparison;
 import keystone.model.read.ReadInput;
+import keystone.model.value.ByteLists;
 import keystone.model.value.Values;
 import keystone.query.batch.Columns;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,11 @@
 package keystone.query.read;
 
-import keystone.model.value.ByteLists;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import keystone.model.read.Comparison;
 import keystone.model.read.Filter;
+import keystone.model.value.ByteLists;
 import keystone.query.batch.Columns;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Execution;

@@ -1,7 +1,5 @@
 package keystone.store.index;
 
-import java.util.stream.Stream;
-import keystone.model.value.ByteLists;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -9,9 +7,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import keystone.model.catalog.CommonValue;
 import keystone.model.read.Comparison;
 import keystone.model.read.Filter;
+import keystone.model.value.ByteLists;
 import keystone.store.column.Chunk;
 import keystone.store.filter.Condition;
 import keystone.store.filter.RowFilter;
@@ -189,7 +189,8 @@ public final class IndexProbe {
   /** Lists and byte arrays compare with each other, but lie apart, so neither bounds a stretch. */
   private static boolean isBound(Filter filter) {
     return switch (filter.comparison()) {
-      case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL, STARTS_WITH -> !ByteLists.isListOrBytes(filter.operand());
+      case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL, STARTS_WITH ->
+          !ByteLists.isListOrBytes(filter.operand());
       default -> false;
     };
   }
@@ -212,7 +213,9 @@ public final class IndexProbe {
       return values;
     }
     List<@Nullable Object> both = new ArrayList<>(values);
-    values.stream().flatMap(value -> Stream.ofNullable(ByteLists.otherForm(value))).forEach(both::add);
+    values.stream()
+        .flatMap(value -> Stream.ofNullable(ByteLists.otherForm(value)))
+        .forEach(both::add);
     return both;
   }
 

@@ -1,7 +1,7 @@
 package keystone.store.index;
 
-import keystone.model.value.ByteLists;
 import java.util.List;
+import keystone.model.value.ByteLists;
 import keystone.model.value.Values;
 import org.jspecify.annotations.Nullable;
 

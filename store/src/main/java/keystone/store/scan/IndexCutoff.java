@@ -1,8 +1,8 @@
 package keystone.store.scan;
 
-import keystone.model.value.ByteLists;
 import java.util.BitSet;
 import keystone.model.read.Limit;
+import keystone.model.value.ByteLists;
 import keystone.model.value.Values;
 import keystone.store.column.Chunk;
 import keystone.store.filter.Condition;
