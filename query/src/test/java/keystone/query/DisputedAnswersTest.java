@@ -36,9 +36,9 @@ final class DisputedAnswersTest {
   @ValueSource(strings = {"n.id > 3", "n.id = 4"})
   void aGuardBeforeAFilterHoldsForRowsPastTheLimit(String filter) {
     String statement =
-        "MATCH (n:N) SET n.q = 1 WITH n, 1 / (n.id - 1) AS guard WHERE %s RETURN n.id ORDER BY n.id DESC LIMIT 1";
+        "MATCH (n:N) SET n.q = 1 WITH n, 1 / (n.id - 1) AS guard WHERE # RETURN n.id ORDER BY n.id DESC LIMIT 1";
     assertThatExceptionOfType(KeystoneException.class)
-        .isThrownBy(() -> database.run(statement.formatted(filter)))
+        .isThrownBy(() -> database.run(statement.replace("#", filter)))
         .matches(failure -> failure.code() == ErrorCode.ARITHMETIC);
   }
 

@@ -41,10 +41,10 @@ final class ReplannedProfileTest {
     String statement =
         """
         PROFILE UNWIND range(1, 4) AS i
-        CALL (i) { UNWIND range(1, 10) AS j %s } IN TRANSACTIONS OF 1 ROW
+        CALL (i) { UNWIND range(1, 10) AS j # } IN TRANSACTIONS OF 1 ROW
         WITH count(*) AS batches MATCH (n:Note) RETURN n
         """;
-    return String.valueOf(database.run(statement.formatted(eachRow)).summary().profile());
+    return String.valueOf(database.run(statement.replace("#", eachRow)).summary().profile());
   }
 
   private static List<Long> rowCounts(String profile) {

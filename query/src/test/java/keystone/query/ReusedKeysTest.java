@@ -73,12 +73,12 @@ final class ReusedKeysTest {
         """
         MATCH (first:Session) UNWIND range(1, 4) AS i
         CALL () { MATCH (old:Session {id: 7}) DELETE old CREATE (new:Session {id: 7}) RETURN old, new }
-        IN TRANSACTIONS OF %d ROWS
+        IN TRANSACTIONS OF $rows ROWS
         CALL (old) { DELETE old } IN TRANSACTIONS
         WITH first, collect(old) AS olds, collect(new) AS news, count(DISTINCT old) AS a, count(DISTINCT new) AS b
         RETURN a, b, olds[0] = first, olds[1..] = news[..3], first IN news, COUNT { (:Session) }
         """;
-    assertThat(database.run(statement.formatted(rows)).rows())
+    assertThat(database.run(statement, Map.of("rows", (long) rows)).rows())
         .containsExactly(List.of(4L, 4L, true, true, false, 1L));
   }
 

@@ -166,6 +166,10 @@ public final class Entities {
     return !keyless.isEmpty() && keyless.contains(vertex);
   }
 
+  public boolean hasKeyless() {
+    return !keyless.isEmpty();
+  }
+
   /** The key of a vertex whose label has one. A deleted vertex keeps it. */
   public @Nullable Object key(VertexId vertex) {
     return isKeyless(vertex)

@@ -85,7 +85,7 @@ final class AssignmentPlanner {
         effects.disturbs(effects)
             || new Effects(builder.context, builder.scope).addAssignments(others).disturbs(effects)
             || !builder.context.uses(Optimisation.BATCHED_WRITES);
-    return new Assignments(items, dependent, vertices);
+    return new Assignments(items, dependent, vertices, read.subquery);
   }
 
   private static Map<String, @Nullable Object> entry(@Nullable Object key, @Nullable Object value) {

@@ -16,6 +16,7 @@ import keystone.cypher.ast.Query;
 import keystone.cypher.function.ScalarFunction;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
+import keystone.query.write.Batching;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,29 +43,37 @@ final class Effects {
   private final Set<Part> created = new HashSet<>();
   private final Set<String> bound;
   private final List<Assignment.SetLabels> labelChanges = new ArrayList<>();
+  // Whether no vertex is waiting for its key, so that no SET can change what a key finds.
+  private final boolean keysStay;
   private boolean deletes;
   // Within an expression that declares variables, a name may not be the one that is known as data.
   private boolean inLocalScope;
 
   /** Starts with none, at a place where these variables are in scope. */
   Effects(PlanContext context, Scope scope) {
-    this(context, scope.names());
+    this(context, scope.names(), false);
   }
 
-  private Effects(PlanContext context, Set<String> bound) {
+  private Effects(PlanContext context, Set<String> bound, boolean keysStay) {
+    this.keysStay = keysStay;
     this.context = context;
     this.bound = bound;
   }
 
   /**
-   * Whether running each clause for all rows, and then the next, is the same as running all the
+   * When running each clause for all rows, and then the next, is the same as running all the
    * clauses for each row.
    */
-  static boolean canBatch(PlanContext context, Scope scope, List<Clause> body) {
+  static Batching batching(PlanContext context, Scope scope, List<Clause> body) {
+    return Batching.of(canBatch(context, scope, body, true), canBatch(context, scope, body, false));
+  }
+
+  private static boolean canBatch(
+      PlanContext context, Scope scope, List<Clause> body, boolean keysStay) {
     Set<String> bound = scope.names();
-    Effects earlier = new Effects(context, bound);
+    Effects earlier = new Effects(context, bound, keysStay);
     for (Clause clause : body) {
-      Effects own = new Effects(context, bound).add(clause);
+      Effects own = new Effects(context, bound, keysStay).add(clause);
       // These two evaluate all their rows before they write. The others take their rows in order.
       boolean blindToItself = clause instanceof Clause.Create || clause instanceof Clause.Delete;
       if ((blindToItself && own.disturbs(own)) || own.conflictsWith(earlier)) {
@@ -253,11 +262,13 @@ final class Effects {
       int token = label == null ? Catalog.UNKNOWN : context.catalog.labels().token(label);
       add(node.properties());
       for (String key : Patterns.entries(node.properties()).keySet()) {
-        // A key changes only with the vertices that exist.
-        read.add(
-            context.isKey(token, key)
-                ? new Part(Kind.VERTEX, label)
-                : new Part(Kind.PROPERTY, key));
+        boolean isKey = context.isKey(token, key);
+        if (isKey) {
+          read.add(new Part(Kind.VERTEX, label));
+        }
+        if (!isKey || !keysStay) {
+          read.add(new Part(Kind.PROPERTY, key));
+        }
       }
     }
     for (PathPattern.Link link : pattern.links()) {

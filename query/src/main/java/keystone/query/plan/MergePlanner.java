@@ -16,6 +16,7 @@ import keystone.model.catalog.LabelMarks;
 import keystone.model.read.ReadSpec;
 import keystone.query.execution.Evaluator;
 import keystone.query.write.Assignments;
+import keystone.query.write.Batching;
 import keystone.query.write.MergePlan;
 import keystone.query.write.MergeStep;
 import keystone.query.write.NewElement;
@@ -76,13 +77,17 @@ final class MergePlanner {
             && ((PathPattern.Relationship) pattern.links().getFirst()).arrow()
                 == PathPattern.Arrow.EITHER;
     boolean unorderedEnds = undirected && bound.size() == 2;
-    Set<String> matchedOn = storedProperties(pattern);
+    Set<String> matchedOn = properties(pattern, false);
     boolean batched =
         pattern.links().size() <= 1
             && (!undirected || unorderedEnds)
             && !disturbs(merge.onCreate(), matchedOn)
             && !disturbs(merge.onMatch(), matchedOn)
             && !changesOwnLabels();
+    Set<String> withKeys = properties(pattern, true);
+    Batching batching =
+        Batching.of(
+            batched, !disturbs(merge.onCreate(), withKeys) && !disturbs(merge.onMatch(), withKeys));
     boolean byKey =
         pattern.links().isEmpty()
             && matchedOn.isEmpty()
@@ -98,7 +103,7 @@ final class MergePlanner {
     builder.add(
         new MergeStep(
             new MergePlan(
-                match.pipeline, create, onCreate, onMatch, byKey, batched, unorderedEnds)));
+                match.pipeline, create, onCreate, onMatch, byKey, batching, unorderedEnds)));
     Patterns.bindPath(builder, pattern);
   }
 
@@ -116,8 +121,8 @@ final class MergePlanner {
     }
   }
 
-  /** The properties that the pattern matches on, besides keys, which nothing can change. */
-  private Set<String> storedProperties(PathPattern pattern) {
+  /** The properties that the pattern matches on. A key changes only if it is yet to be given. */
+  private Set<String> properties(PathPattern pattern, boolean withKeys) {
     Set<String> names = new HashSet<>();
     for (PathPattern.Node node : pattern.nodes()) {
       int label =
@@ -125,7 +130,7 @@ final class MergePlanner {
               ? Catalog.UNLABELLED
               : context.labels.soleLabel(List.of(node.labels()));
       Patterns.entries(node.properties()).keySet().stream()
-          .filter(key -> !context.isKey(label, key))
+          .filter(key -> withKeys || !context.isKey(label, key))
           .forEach(names::add);
     }
     for (PathPattern.Link link : pattern.links()) {

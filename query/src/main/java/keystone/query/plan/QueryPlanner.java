@@ -20,6 +20,7 @@ import keystone.query.relational.ApplyStep;
 import keystone.query.relational.Correlation;
 import keystone.query.relational.DistinctStep;
 import keystone.query.relational.UnionStep;
+import keystone.query.write.Batching;
 import keystone.query.write.DeleteStep;
 import keystone.query.write.UpdateStep;
 import keystone.query.write.WritingApplyStep;
@@ -166,7 +167,8 @@ final class QueryPlanner {
     Builder inner = builder.nested(builder.scope.copy());
     new MergePlanner(inner, merge).plan();
     builder.add(
-        new WritingApplyStep(inner.pipeline, new Correlation(inner.pipeline, false), false));
+        new WritingApplyStep(
+            inner.pipeline, new Correlation(inner.pipeline, false), Batching.NEVER));
     builder.adopt(inner, false);
     builder.markWritten();
   }
@@ -188,7 +190,7 @@ final class QueryPlanner {
     Builder elements = builder.nested(builder.scope.copy());
     elements.unwind(elements.compile(foreach.list()), foreach.variable());
     Builder body = elements.nested(elements.scope.copy());
-    boolean batched = Effects.canBatch(builder.context, body.scope, foreach.body());
+    Batching batching = Effects.batching(builder.context, body.scope, foreach.body());
     boolean listsStay =
         builder.context.uses(Optimisation.BATCHED_WRITES)
             && !new Effects(builder.context, body.scope)
@@ -196,8 +198,10 @@ final class QueryPlanner {
                 .disturbs(new Effects(builder.context, builder.scope).add(foreach.list()));
     body.markWritten();
     new QueryPlanner(body).plan(foreach.body());
-    elements.add(new WritingApplyStep(body.pipeline, null, batched));
-    builder.add(new WritingApplyStep(elements.pipeline, null, listsStay));
+    elements.add(new WritingApplyStep(body.pipeline, null, batching));
+    builder.add(
+        new WritingApplyStep(
+            elements.pipeline, null, listsStay ? Batching.ALWAYS : Batching.NEVER));
     builder.markWritten();
   }
 
@@ -214,11 +218,10 @@ final class QueryPlanner {
     boolean calls = !mentions.procedures.isEmpty();
     // A procedure may wait or fail, so it is run even if nothing is returned.
     boolean writes = mentions.writes || (calls && call.query().columns().isEmpty());
-    boolean batched =
-        writes
-            && !calls
-            && call.query() instanceof Query.Single(var body)
-            && Effects.canBatch(builder.context, inner.scope, body);
+    Batching batching =
+        writes && !calls && call.query() instanceof Query.Single(var body)
+            ? Effects.batching(builder.context, inner.scope, body)
+            : Batching.NEVER;
     if (writes) {
       builder.markWritten();
     }
@@ -237,7 +240,7 @@ final class QueryPlanner {
       Correlation results =
           columns.isEmpty() ? null : new Correlation(inner.pipeline, call.optional());
 
-      builder.add(new WritingApplyStep(inner.pipeline, results, batched));
+      builder.add(new WritingApplyStep(inner.pipeline, results, batching));
       builder.markWritten();
     } else if (!columns.isEmpty()) {
       builder.add(new ApplyStep(inner.pipeline, call.optional()));

@@ -22,8 +22,10 @@ import keystone.query.execution.Execution;
  * so that {@code SET n.count = n.count + 1} counts every row and still takes one round.
  *
  * @param vertices the variables that the items read, which may hold vertices
+ * @param seeks whether an item has a subquery, which may look up a key that another has just given
  */
-public record Assignments(List<Item> items, boolean dependent, List<Evaluator> vertices) {
+public record Assignments(
+    List<Item> items, boolean dependent, List<Evaluator> vertices, boolean seeks) {
   /** One item. */
   public sealed interface Item {
     Evaluator target();
@@ -69,9 +71,14 @@ public record Assignments(List<Item> items, boolean dependent, List<Evaluator> v
     if (batch.size() > 1) {
       execution.entities().load(Evaluator.evaluateAll(vertices, batch, execution));
     }
+    int since = execution.replacements().count();
     return row -> {
-      Batch one = batch.row(row);
       for (Item item : items) {
+        Batch one = batch.select(new int[] {row}, 1);
+        if (seeks) {
+          Creation.takeOfferedKeys(execution);
+          execution.replacements().update(one, _ -> true, since);
+        }
         prepare(execution, one, item).apply(0);
       }
     };

@@ -8,7 +8,7 @@ import keystone.query.execution.Pipeline;
  *
  * @param match finds the pattern, and leaves each element in the slot that it has in {@code create}
  * @param byKey whether the pattern is one vertex with nothing but its key
- * @param batched whether the only thing that one row can find of another's work is the very pattern
+ * @param batching when the only thing that one row can find of another's work is the very pattern
  *     that it would have made itself
  * @param unorderedEnds whether the pattern is one undirected edge between bound vertices
  */
@@ -18,5 +18,5 @@ public record MergePlan(
     Assignments onCreate,
     Assignments onMatch,
     boolean byKey,
-    boolean batched,
+    Batching batching,
     boolean unorderedEnds) {}

@@ -48,8 +48,8 @@ public final class MergeStep extends WritingStep {
   }
 
   @Override
-  protected boolean takesBatches() {
-    return plan.batched();
+  protected Batching batching() {
+    return plan.batching();
   }
 
   @Override
@@ -213,7 +213,6 @@ public final class MergeStep extends WritingStep {
 
   @Override
   public Description describe() {
-    return new Description(
-        "Merge", plan.batched() ? "" : "one row at a time", List.of(plan.match()));
+    return new Description("Merge", plan.batching().details(), List.of(plan.match()));
   }
 }

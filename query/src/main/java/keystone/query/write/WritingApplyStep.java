@@ -12,18 +12,18 @@ import org.jspecify.annotations.Nullable;
 public final class WritingApplyStep extends WritingStep {
   private final Pipeline inner;
   private final @Nullable Correlation results;
-  private final boolean batched;
+  private final Batching batching;
 
   /**
    * Makes the step.
    *
    * @param results null if the subquery returns nothing, so that the rows pass on as they are
-   * @param batched whether running it for a whole batch is the same as running it for each row
+   * @param batching when running it for a whole batch is the same as running it for each row
    */
-  public WritingApplyStep(Pipeline inner, @Nullable Correlation results, boolean batched) {
+  public WritingApplyStep(Pipeline inner, @Nullable Correlation results, Batching batching) {
     this.inner = inner;
     this.results = results;
-    this.batched = batched;
+    this.batching = batching;
   }
 
   @Override
@@ -36,8 +36,8 @@ public final class WritingApplyStep extends WritingStep {
   }
 
   @Override
-  protected boolean takesBatches() {
-    return batched;
+  protected Batching batching() {
+    return batching;
   }
 
   @Override
@@ -52,6 +52,6 @@ public final class WritingApplyStep extends WritingStep {
 
   @Override
   public Description describe() {
-    return new Description("Foreach", batched ? "" : "one row at a time", List.of(inner));
+    return new Description("Foreach", batching.details(), List.of(inner));
   }
 }

@@ -32,9 +32,9 @@ public abstract class WritingStep implements Step {
   /** Turns what later steps need into what this step needs. */
   protected abstract void requireInput(Demand demand);
 
-  /** False if it must be given one row at a time. */
-  protected boolean takesBatches() {
-    return true;
+  /** When it may be given more than one row at a time. */
+  protected Batching batching() {
+    return Batching.ALWAYS;
   }
 
   /** Makes a batch's writes, and adds the rows that result. */
@@ -100,10 +100,9 @@ public abstract class WritingStep implements Step {
     int atStart = replacements.count();
     List<Batch> output = new ArrayList<>();
     IntArrayList rightAt = new IntArrayList();
-    int pieceRows = takesBatches() ? Batch.ROWS : 1;
-    for (int from = 0; from < input.size(); from += pieceRows) {
+    for (int from = 0, to; from < input.size(); from = to) {
       execution.checkpoint();
-      int to = Math.min(input.size(), from + pieceRows);
+      to = Math.min(input.size(), from + (batching().isAllowed(execution) ? Batch.ROWS : 1));
       Batch piece =
           to - from == input.size()
               ? input
