@@ -32,20 +32,11 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
   /** Above the time of a cold read, so that only lost or stuck requests are repeated. */
   private static final long FIRST_PATIENCE_NANOS = MILLISECONDS.toNanos(1000);
 
-  /**
-   * A node decodes a read's lists on its loop. One with this many items makes any node late, so
-   * asking others too would only stall them as well.
-   */
-  private static final int HEAVY_ITEMS = 100_000;
-
-  private static final long HEAVY_PATIENCE_NANOS = MILLISECONDS.toNanos(10_000);
-
   private static final long POSTPONEMENT_NANOS = MILLISECONDS.toNanos(100);
 
   private final ReadRouter router;
   private final ReadView view;
   private final Hop hop;
-  private final boolean isHeavy;
   private final List<Part> inFlight = new ArrayList<>(3);
   private final ArrayDeque<Chunk> arrived = new ArrayDeque<>(3);
   private final List<Part> toRepeat = new ArrayList<>(0);
@@ -65,7 +56,6 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
     this.router = router;
     this.view = view;
     this.hop = hop;
-    this.isHeavy = hop.spec().comparedItems() >= HEAVY_ITEMS;
     this.verdicts = view.verdicts();
   }
 
@@ -195,9 +185,6 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
    * will do if no other can.
    */
   void hedge(Part part, boolean overdue) {
-    if (isHeavy && router.nowNanos() - part.sentAtNanos < HEAVY_PATIENCE_NANOS) {
-      return;
-    }
     int[] targets = part.share.targets;
     List<Share> shares = router.choose(hop, targets, part.triedNodes(), Unhealthy.NEVER);
     if (shares == null && overdue) {

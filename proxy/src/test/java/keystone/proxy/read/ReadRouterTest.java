@@ -16,14 +16,11 @@ import java.util.stream.LongStream;
 import keystone.directory.client.ReadVersion;
 import keystone.model.catalog.Catalog;
 import keystone.model.column.VertexColumn;
-import keystone.model.read.Comparison;
-import keystone.model.read.Filter;
 import keystone.model.read.Limit;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
-import keystone.model.value.IntegerRange;
 import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.cluster.Routing;
 import keystone.proxy.cluster.Snapshot;
@@ -302,18 +299,6 @@ class ReadRouterTest {
     crowded.reason = ReadReply.Reason.OVERLOADED;
     crowded.refuses = _ -> true;
     cluster.simulation.schedule(MILLISECONDS.toNanos(millis), () -> crowded.refuses = _ -> false);
-  }
-
-  @Test
-  void aReadWithAVeryLongListIsRepeatedOnlyAfterSeconds() {
-    Cluster cluster = new Cluster(1, 3);
-    cluster.keysOfFirstNodeWhenCold();
-    List<Filter> in = List.of(new Filter(0, Comparison.IN, new IntegerRange(0, 1, 100_000)));
-    cluster.spec =
-        new ReadSpec.Expand(
-            true, false, new int[0], ReadSpec.ANY_LABEL, in, null, null, Limit.NONE, FAR_ENDS);
-    cluster.replicas.get(0).process.pause();
-    assertThat(cluster.readAndCheck(4)).isBetween(Duration.ofSeconds(10), Duration.ofSeconds(12));
   }
 
   @Test
