@@ -44,7 +44,8 @@ record StatusReader(
     copies().copies().forEach(copy -> partitions[copy.tier()]++);
     TierStatus store = node.store().status();
     List<String> missing = audit.missing();
-    List<String> setAside = jobs.setAside();
+    List<String> setAside = new ArrayList<>(jobs.setAside());
+    garbage.setAside().ifPresent(setAside::add);
     WriteAheadLog wal = node.wal();
     return new NodeStatus(
         Build.VERSION,

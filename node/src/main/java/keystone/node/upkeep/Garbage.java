@@ -1,5 +1,10 @@
 package keystone.node.upkeep;
 
+import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import keystone.blob.BlobException;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashSet;
@@ -24,6 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class Garbage {
   private static final Logger LOG = LoggerFactory.getLogger(Garbage.class);
   private static final int MAX_DELETES = 16;
+  private static final long WARNING_GAP_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final Loop loop;
   private final BlobStore blobs;
@@ -31,6 +37,8 @@ public final class Garbage {
   private final long graceNanos;
   private final ArrayDeque<Doomed> queue = new ArrayDeque<>();
   private final LateUploads lateUploads = new LateUploads();
+  private final Map<String, String> refusals = new LinkedHashMap<>();
+  private long warnedAtNanos;
   private long lateRoundAtNanos;
   private int deleting;
 
@@ -47,6 +55,12 @@ public final class Garbage {
     this.blobs = blobs;
     this.graceNanos = graceNanos;
     lateRoundAtNanos = loop.nowNanos();
+    warnedAtNanos = loop.nowNanos() - WARNING_GAP_NANOS;
+  }
+
+  /** Why the store will not delete some object, until it has done so. */
+  public Optional<String> setAside() {
+    return refusals.values().stream().findFirst().map(why -> "the deletion of garbage: " + why);
   }
 
   /** How many objects wait to be deleted. */
@@ -85,14 +99,26 @@ public final class Garbage {
               (_, failure) -> {
                 deleting--;
                 if (failure == null) {
+                  refusals.remove(doomed.name);
                   lateUploads.doom(doomed.name);
                   doomed.onDeleted.run();
                   deleteDue();
                 } else {
+                  if (!BlobException.of(failure).retryable()) {
+                    refusals.put(doomed.name, String.valueOf(BlobException.of(failure).getMessage()));
+                  }
+                  warn("delete an object", failure);
                   add(List.of(doomed.name), doomed.onDeleted);
                 }
               },
               loop);
+    }
+  }
+
+  private void warn(String action, Throwable failure) {
+    if (loop.nowNanos() - warnedAtNanos >= WARNING_GAP_NANOS) {
+      warnedAtNanos = loop.nowNanos();
+      LOG.warn("Cannot {}: {}", action, BlobException.of(failure).getMessage());
     }
   }
 
@@ -142,7 +168,7 @@ public final class Garbage {
                 listings.stream().flatMap(one -> one.join().stream()).map(BlobInfo::name).toList();
             loop.execute(() -> then.accept(found));
           } else {
-            LOG.debug("Could not list {}; a later sweep will", prefixes, failure);
+            loop.execute(() -> warn("list a folder for its garbage", failure));
             loop.execute(onFailure);
           }
         });
