@@ -102,8 +102,6 @@ final class MoveTest {
 
   @Test
   void aRestartedReplicaIsSentOnlyWhatItMissed() {
-    // A flush would take what it missed out of the log.
-    ledger.client.holdSnapshot(0);
     ledger.write(3);
     cluster.settle();
     Machine backup = cluster.backupOf(0, 0);

@@ -1,18 +1,18 @@
 package keystone.node.upkeep;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.Optional;
-import java.util.concurrent.TimeUnit;
-import keystone.blob.BlobException;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import keystone.blob.BlobException;
 import keystone.blob.BlobInfo;
 import keystone.blob.BlobStore;
 import keystone.node.replica.Copy;
@@ -105,7 +105,8 @@ public final class Garbage {
                   deleteDue();
                 } else {
                   if (!BlobException.of(failure).retryable()) {
-                    refusals.put(doomed.name, String.valueOf(BlobException.of(failure).getMessage()));
+                    refusals.put(
+                        doomed.name, String.valueOf(BlobException.of(failure).getMessage()));
                   }
                   warn("delete an object", failure);
                   add(List.of(doomed.name), doomed.onDeleted);

@@ -184,6 +184,8 @@ public final class Jobs {
           awaited.add(term);
         } else if (mayFlush
             && rehearses
+            // It could wait, and would cut from the log what a replica that is away has missed.
+            && agent.image().isSettled(term.primary.placement())
             && (longest == null || logBytes(term) > logBytes(longest))) {
           longest = term;
         }
