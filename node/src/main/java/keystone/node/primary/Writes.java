@@ -185,6 +185,11 @@ public final class Writes {
     if (prepare.part().number() < loggedParts || primary.hasCommitted(id, snapshot)) {
       return Status.PREPARED;
     }
+    TransactionId replaced = prepare.replaces();
+    if (replaced != null && primary.copy().pending().containsKey(replaced)) {
+      primaries.room().ended(replaced);
+      primary.logOutcome(replaced, Outcome.ABORTED);
+    }
     if (primary.backups().isEmpty()) {
       return Status.LONE_COPY;
     }

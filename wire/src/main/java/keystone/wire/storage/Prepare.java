@@ -7,6 +7,7 @@ import keystone.model.change.ChangeCodec;
 import keystone.model.change.Premise;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks a partition's primary to make its share of a transaction, or a part of that, durable as
@@ -16,6 +17,7 @@ import keystone.model.io.ByteWriter;
  * @param process the one that may take it, as {@code ClusterImage.process} names it
  * @param team the {@link keystone.model.catalog.Team#badge} of those whose room it takes
  * @param premises what must still be true for a short write to be prepared (W11)
+ * @param replaces an earlier prepare of the same work, which is aborted in the same step (W12)
  * @param snapshot the version that the transaction read
  */
 public record Prepare(
@@ -24,6 +26,7 @@ public record Prepare(
     int team,
     Part part,
     List<Premise> premises,
+    @Nullable TransactionId replaces,
     TransactionId id,
     long snapshot,
     List<Change> changes)
@@ -76,7 +79,7 @@ public record Prepare(
       TransactionId id,
       long snapshot,
       List<Change> changes) {
-    this(0, partition, team, part, premises, id, snapshot, changes);
+    this(0, partition, team, part, premises, null, id, snapshot, changes);
   }
 
   /** A whole share of the system's own, whose version was up to date when it began. */
@@ -86,7 +89,11 @@ public record Prepare(
 
   @Override
   public Prepare addressedTo(long receiver) {
-    return new Prepare(receiver, partition, team, part, premises, id, snapshot, changes);
+    return new Prepare(receiver, partition, team, part, premises, replaces, id, snapshot, changes);
+  }
+
+  public Prepare replacing(@Nullable TransactionId earlier) {
+    return new Prepare(process, partition, team, part, premises, earlier, id, snapshot, changes);
   }
 
   /** Moves past the start of a message, to the part that is the body of its log record. */
@@ -96,6 +103,7 @@ public record Prepare(
     in.readVarInt();
     Part.read(in);
     in.readList(Premise::read);
+    in.readOptional(TransactionId::read);
   }
 
   public static Prepare read(ByteReader in) {
@@ -105,6 +113,7 @@ public record Prepare(
         in.readVarInt(),
         Part.read(in),
         in.readList(Premise::read),
+        in.readOptional(TransactionId::read),
         TransactionId.read(in),
         in.readVarLong(),
         ChangeCodec.readAll(in));
@@ -122,6 +131,7 @@ public record Prepare(
     out.writeVarInt(team);
     part.write(out);
     out.writeList(premises, Premise::write);
+    out.writeOptional(replaces, TransactionId::write);
     id.write(out);
     out.writeVarLong(snapshot);
     ChangeCodec.writeAll(out, changes);
