@@ -53,6 +53,11 @@ record DynamicNamesStatement(
   }
 
   @Override
+  public boolean isProfiled() {
+    return shape.isProfiled();
+  }
+
+  @Override
   public int sizeBytes() {
     return shape.sizeBytes();
   }

@@ -34,6 +34,11 @@ public interface PreparedStatement {
     return false;
   }
 
+  /** Whether it counts its own work, which it can report only if it runs to its end. */
+  default boolean isProfiled() {
+    return false;
+  }
+
   /** The memory that it takes while it is kept. */
   default int sizeBytes() {
     return 0;

@@ -70,6 +70,11 @@ final class QueryStatement implements PreparedStatement {
   }
 
   @Override
+  public boolean isProfiled() {
+    return statement.mode() == Mode.PROFILE;
+  }
+
+  @Override
   public int sizeBytes() {
     return sizeBytes;
   }
@@ -110,7 +115,7 @@ final class QueryStatement implements PreparedStatement {
       graph.batches().startAgain();
     }
 
-    Profile profile = statement.mode() == Mode.PROFILE ? new Profile() : null;
+    Profile profile = isProfiled() ? new Profile() : null;
     try (Execution execution = new Execution(graph, plan.constantCount(), profile)) {
       for (int i = 0; i < plan.parameters().size(); i++) {
         execution.setConstant(i, parameters.get(plan.parameters().get(i)));

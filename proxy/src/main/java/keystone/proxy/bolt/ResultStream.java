@@ -96,7 +96,7 @@ final class ResultStream implements RowSink {
     if (setAside != null) {
       memory.charge(Footprint.of(Arrays.asList(values)));
       setAside.add(values);
-    } else if (discarding && wantedRows == Request.Demand.ALL && isRead()) {
+    } else if (discarding && wantedRows == Request.Demand.ALL && mayEndEarly()) {
       throw new Transaction.NoMoreRowsWanted();
     } else {
       send(values);
@@ -168,8 +168,8 @@ final class ResultStream implements RowSink {
     }
   }
 
-  private boolean isRead() {
-    return statement.kind() == PreparedStatement.Kind.READ;
+  private boolean mayEndEarly() {
+    return statement.kind() == PreparedStatement.Kind.READ && !statement.isProfiled();
   }
 
   private void sendSummary() {
