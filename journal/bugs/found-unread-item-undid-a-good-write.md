@@ -29,7 +29,8 @@ first examples. But there its estimates decide, and it contradicts itself. On in
 | `MATCH (k)-->(n) WITH k, n` | Fails |
 
 That attempt would have committed past a guard that Neo4j enforces, so it was removed. In these forms Keystone works the item out for every
-row, and fails. The same holds for `LIMIT 0`, and for an order computed from an alias or by a subquery, where Neo4j fails too.
+row, and fails. The same holds for a limit of 0, and for an order by anything but a variable or its property, where Neo4j fails too. The
+version that first landed sorted ahead for `ORDER BY -k.id` as well, and the new stories caught that on their first seed.
 
 **Cost.** An item that the order needs is worked out twice for the rows that are kept. Not measured.
 

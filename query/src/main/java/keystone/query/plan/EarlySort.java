@@ -1,5 +1,8 @@
 package keystone.query.plan;
 
+import keystone.cypher.ast.BinaryOperator;
+import java.util.Collections;
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,7 +35,6 @@ record EarlySort(Projection first, Projection next, List<Projection.SortKey> key
         || !isPlain(next)
         || next.orderBy().isEmpty()
         || next.limit() == null
-        || next.limit().equals(new Expression.Literal(0L))
         || new Mentions().add(next.skip()).add(next.limit()).unrepeatable) {
       return null;
     }
@@ -42,7 +44,7 @@ record EarlySort(Projection first, Projection next, List<Projection.SortKey> key
     for (Projection.SortKey key : next.orderBy()) {
       Expression earlier = through(key.expression(), nextItems);
       Expression earliest = earlier == null ? null : through(earlier, firstItems);
-      if (earlier == null || earliest == null || !isSimple(earliest) || hides(key, nextItems)) {
+      if (earlier == null || earliest == null || !isSimple(earliest)) {
         return null;
       }
       keys.add(new Projection.SortKey(earlier, key.descending()));
@@ -66,24 +68,25 @@ record EarlySort(Projection first, Projection next, List<Projection.SortKey> key
     return new Projection(false, false, next.items(), List.of(), next.skip(), next.limit());
   }
 
-  /** What a key is before some items: one of them, or itself if it needs none to be computed. */
-  private static @Nullable Expression through(Expression key, Map<String, Expression> items) {
-    if (key instanceof Expression.Variable(String name)) {
-      return items.getOrDefault(name, key);
-    }
-    return Mentions.of(key).variables.stream()
-            .filter(items::containsKey)
-            .allMatch(name -> items.get(name) instanceof Expression.Variable)
-        ? key
-        : null;
+  /** The limit to apply before the WITH. As in Neo4j, one of 0 spares no row of a write. */
+  Expression limit(boolean writes) {
+    Expression limit = Objects.requireNonNull(next.limit());
+    Expression isZero = new Expression.Binary(BinaryOperator.EQUAL, limit, new Expression.Literal(0L));
+    return writes
+        ? new Expression.Case(List.of(new Expression.When(isZero, new Expression.Literal(Long.MAX_VALUE))), limit)
+        : limit;
   }
 
-  /** Whether a key that is computed uses a name that only these items give. */
-  private static boolean hides(Projection.SortKey key, Map<String, Expression> items) {
-    return !(key.expression() instanceof Expression.Variable)
-        && Mentions.of(key.expression()).variables.stream()
-            .filter(items::containsKey)
-            .anyMatch(name -> !new Expression.Variable(name).equals(items.get(name)));
+  /** What a key is before some items. Null unless it is one of them, or a property of a variable. */
+  private static @Nullable Expression through(Expression key, Map<String, Expression> items) {
+    return switch (key) {
+      case Expression.Variable(String name) -> items.getOrDefault(name, key);
+      case Expression.Property(Expression.Variable subject, String property)
+          when items.getOrDefault(subject.name(), subject) instanceof Expression.Variable source
+              && Collections.frequency(items.values(), source) <= 1 ->
+          new Expression.Property(source, property);
+      default -> null;
+    };
   }
 
   private static boolean isSimple(Expression key) {
