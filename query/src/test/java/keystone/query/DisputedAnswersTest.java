@@ -42,6 +42,16 @@ final class DisputedAnswersTest {
         .matches(failure -> failure.code() == ErrorCode.ARITHMETIC);
   }
 
+  /** Neo4j's ALL SHORTEST finds none of these, though its plain MATCH finds all six. */
+  @Test
+  void allShortestCyclesAreThoseThatAMatchFinds() {
+    database.run("MATCH (a:N {id: 1}), (b:N {id: 2}) CREATE (a)-[:R]->(b), (b)-[:R]->(a)");
+    assertThat(database.run("MATCH p = ALL SHORTEST (a:N {id: 1})--+(a) RETURN p").rows())
+        .hasSize(6)
+        .containsExactlyInAnyOrderElementsOf(
+            database.run("MATCH p = (a:N {id: 1})--{2}(a) RETURN p").rows());
+  }
+
   @Test
   void existsHonoursTheBoundsOfAVariableLengthPattern() {
     assertThat(

@@ -4,6 +4,7 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
+import java.time.MonthDay;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
@@ -121,7 +122,16 @@ public final class InstantBuilder {
             .filter(other -> other.stream().skip(1).anyMatch(field -> fields.has(field.name())))
             .findFirst()
             .orElse(BY_MONTH);
-    return (LocalDate) with(start, calendar, fields, blank);
+    boolean keepsDay = !fields.has(calendar.getLast().name());
+    LocalDate date = (LocalDate) with(start, calendar, fields, blank);
+    // A new year or month moves a day that it lacks to its last, and that must be refused.
+    if (keepsDay && calendar.equals(BY_MONTH)) {
+      return date.withDayOfMonth(start.getDayOfMonth());
+    }
+    if (keepsDay && calendar.contains(YEAR) && !MonthDay.from(start).isValidYear(date.getYear())) {
+      throw new DateTimeException(date.getYear() + " is not a leap year");
+    }
+    return date;
   }
 
   static LocalTime withTime(LocalTime start, Fields fields, boolean blank) {

@@ -1,13 +1,13 @@
 package keystone.query.plan;
 
-import keystone.cypher.ast.BinaryOperator;
-import java.util.Collections;
-import java.util.Objects;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Projection;
@@ -71,13 +71,17 @@ record EarlySort(Projection first, Projection next, List<Projection.SortKey> key
   /** The limit to apply before the WITH. As in Neo4j, one of 0 spares no row of a write. */
   Expression limit(boolean writes) {
     Expression limit = Objects.requireNonNull(next.limit());
-    Expression isZero = new Expression.Binary(BinaryOperator.EQUAL, limit, new Expression.Literal(0L));
+    Expression isZero =
+        new Expression.Binary(BinaryOperator.EQUAL, limit, new Expression.Literal(0L));
     return writes
-        ? new Expression.Case(List.of(new Expression.When(isZero, new Expression.Literal(Long.MAX_VALUE))), limit)
+        ? new Expression.Case(
+            List.of(new Expression.When(isZero, new Expression.Literal(Long.MAX_VALUE))), limit)
         : limit;
   }
 
-  /** What a key is before some items. Null unless it is one of them, or a property of a variable. */
+  /**
+   * What a key is before some items. Null unless it is one of them, or a property of a variable.
+   */
   private static @Nullable Expression through(Expression key, Map<String, Expression> items) {
     return switch (key) {
       case Expression.Variable(String name) -> items.getOrDefault(name, key);

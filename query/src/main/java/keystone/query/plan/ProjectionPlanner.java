@@ -36,7 +36,8 @@ final class ProjectionPlanner {
     first.sort(clauses.keys());
     builder.add(
         SliceStep.withSkipped(
-            first.count(clauses.next().skip(), 0), first.count(clauses.limit(builder.context.writes), 0)));
+            first.count(clauses.next().skip(), 0),
+            first.count(clauses.limit(builder.context.writes), 0)));
     first.plan(null);
     new ProjectionPlanner(builder, clauses.unsorted()).plan(where);
   }
