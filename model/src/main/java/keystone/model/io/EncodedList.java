@@ -1,5 +1,6 @@
 package keystone.model.io;
 
+import java.util.Objects;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -13,10 +14,17 @@ import org.jspecify.annotations.Nullable;
  * Decoded, a long list of small items takes twenty times its bytes.
  */
 public final class EncodedList<T extends @Nullable Object> extends AbstractList<T> {
+  /** Only every so many items' offsets are kept, since one may take more room than its item. */
+  private static final int STRIDE = 32;
+
   private final byte[] bytes;
   private final int size;
   private final Function<ByteReader, T> reader;
+  private final Consumer<ByteReader> skip;
   private volatile int @Nullable [] offsets;
+
+  /** The index after the last one that was asked for, above its offset. */
+  private volatile long following;
 
   /** Copies so many items from the input, which {@code skip} moves past one item. */
   public EncodedList(
@@ -28,6 +36,7 @@ public final class EncodedList<T extends @Nullable Object> extends AbstractList<
     this.bytes = Arrays.copyOfRange(in.array(), start, in.position());
     this.size = size;
     this.reader = reader;
+    this.skip = skip;
   }
 
   @Override
@@ -46,8 +55,21 @@ public final class EncodedList<T extends @Nullable Object> extends AbstractList<
 
   @Override
   public T get(int index) {
-    int at = index == 0 && size > 0 ? 0 : offsets()[index];
-    return reader.apply(new ByteReader(bytes, at, bytes.length - at));
+    Objects.checkIndex(index, size);
+    long known = following;
+    int from = (int) (known >>> Integer.SIZE);
+    int at = (int) known;
+    if (from > index || index - from >= STRIDE) {
+      from = index - index % STRIDE;
+      at = from == 0 ? 0 : offsets()[index / STRIDE];
+    }
+    ByteReader in = new ByteReader(bytes, at, bytes.length - at);
+    for (; from < index; from++) {
+      skip.accept(in);
+    }
+    T item = reader.apply(in);
+    following = (index + 1L) << Integer.SIZE | in.position();
+    return item;
   }
 
   @Override
@@ -69,15 +91,16 @@ public final class EncodedList<T extends @Nullable Object> extends AbstractList<
     };
   }
 
-  @SuppressWarnings("ReturnValueIgnored") // Reading an item is what moves past it.
   private int[] offsets() {
     int[] known = offsets;
     if (known == null) {
-      known = new int[size];
+      known = new int[Math.ceilDiv(size, STRIDE)];
       ByteReader in = new ByteReader(bytes);
       for (int i = 0; i < size; i++) {
-        known[i] = in.position();
-        reader.apply(in);
+        if (i % STRIDE == 0) {
+          known[i / STRIDE] = in.position();
+        }
+        skip.accept(in);
       }
       offsets = known;
     }

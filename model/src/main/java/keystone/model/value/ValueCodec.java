@@ -19,6 +19,14 @@ public final class ValueCodec {
   private static final int BYTES = 6;
   private static final int LIST = 7;
 
+  /**
+   * A message is decoded before anything is charged for it, and a decoded list can take twenty times
+   * its bytes. So a longer list stays encoded, as does any but in the last bytes of a large message.
+   */
+  private static final int MAX_DECODED_ITEMS = 4096;
+
+  private static final int MAX_DECODED_BYTES = 4 << 20;
+
   private ValueCodec() {}
 
   public static void write(ByteWriter out, @Nullable Object value) {
@@ -76,8 +84,7 @@ public final class ValueCodec {
       return read(in);
     }
     in.skip(1);
-    return new EncodedList<@Nullable Object>(
-        in, in.readCount(), ValueCodec::skip, ValueCodec::read);
+    return packed(in, in.readCount());
   }
 
   /** Moves past a value. */
@@ -113,8 +120,15 @@ public final class ValueCodec {
     return in.remaining() == 0 ? NULL : in.array()[in.position()];
   }
 
+  private static List<@Nullable Object> packed(ByteReader in, int size) {
+    return new EncodedList<@Nullable Object>(in, size, ValueCodec::skip, ValueCodec::read);
+  }
+
   private static List<@Nullable Object> readList(ByteReader in) {
     int size = in.readCount();
+    if (size > MAX_DECODED_ITEMS || in.remaining() > MAX_DECODED_BYTES) {
+      return packed(in, size);
+    }
     List<@Nullable Object> list = new ArrayList<>(size);
     for (int i = 0; i < size; i++) {
       list.add(read(in));
