@@ -127,7 +127,7 @@ class FileFormsTest extends ImportFixture {
   void readsParquetOfLongRowsAFewRowGroupsAtATimeOrRefusesIt() throws IOException {
     types.put("body", "ignore");
     nodes("A=" + file("one.parquet", resource("long-group.parquet")));
-    assertRefusal().contains("one.parquet takes about 505 MiB", "smaller row groups");
+    assertRefusal().contains("one.parquet takes about 506 MiB", "smaller row groups");
 
     nodes("A=" + file("a.parquet", resource("long-rows.parquet")));
     nodes("B=" + file("b.parquet", resource("long-rows.parquet")));

@@ -29,6 +29,7 @@ public final class InputFile {
   private final CsvTable.@Nullable Format format;
   private final long estimatedBytes;
   private final long bufferBytes;
+  private @Nullable List<ParquetSpan> spans;
 
   private InputFile(Path path, ReadOptions options, CsvTable.@Nullable Format inherited) {
     if (!Files.isRegularFile(path) || !Files.isReadable(path)) {
@@ -43,6 +44,7 @@ public final class InputFile {
       this.header = table.header();
       this.bufferBytes = table.bufferBytes();
       this.format = table instanceof CsvTable csv ? csv.format() : null;
+      this.spans = table instanceof ParquetTable parquet ? parquet.spans() : null;
     } catch (IOException e) {
       throw unreadable(path, e);
     }
@@ -122,7 +124,7 @@ public final class InputFile {
   public Table open() {
     try {
       return isTyped()
-          ? new ParquetTable(path)
+          ? new ParquetTable(path, spans)
           : new CsvTable(path, endsWith(".gz"), options, inherited);
     } catch (IOException e) {
       throw unreadable(path, e);

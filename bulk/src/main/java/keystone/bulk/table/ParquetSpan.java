@@ -1,11 +1,18 @@
 package keystone.bulk.table;
 
 import dev.hardwood.InputFile;
-import dev.hardwood.metadata.ColumnMetaData;
+import dev.hardwood.internal.reader.BatchSizing;
+import dev.hardwood.internal.reader.ColumnWorker;
+import dev.hardwood.internal.schema.ProjectedSchema;
 import dev.hardwood.metadata.RowGroup;
+import dev.hardwood.schema.ColumnProjection;
+import dev.hardwood.schema.FileSchema;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
+import keystone.bulk.table.ParquetPages.Weight;
 
 /**
  * Some row groups of a Parquet file that are read by one reader, and the heap that it takes.
@@ -21,52 +28,96 @@ record ParquetSpan(long firstRow, long rows, long bufferBytes) {
   private static final int COPIES = 2;
 
   private static final int BATCHES_AHEAD = 4;
-  private static final long LEAST_BATCH_ROWS = 16_384;
-  private static final long BATCH_CELLS = 768 << 10;
-  private static final long PAGES_AHEAD_BYTES = 8 << 20;
+
+  /** What each item of a row's list takes while the row is turned into values. */
+  private static final int BOXED_ITEM_BYTES = 48;
 
   /** Divides a file's row groups. There is always at least one span. */
-  static List<ParquetSpan> of(List<RowGroup> groups, InputFile file) throws IOException {
+  static List<ParquetSpan> of(List<RowGroup> groups, FileSchema schema, InputFile file)
+      throws IOException {
+    int batchRows =
+        BatchSizing.computeOptimalBatchSize(ProjectedSchema.create(schema, ColumnProjection.all()));
     List<ParquetSpan> spans = new ArrayList<>();
     ParquetSpan span = new ParquetSpan(0, 0, FIXED_BYTES);
-    double widestRowBytes = 0;
+    List<Buffers> columns = new ArrayList<>();
     for (RowGroup group : groups) {
       if (group.numRows() > 0) {
-        int columns = group.columns().size();
-        double rowBytes = rowBytes(group, file);
-        long rows = span.rows + group.numRows();
-        widestRowBytes = Math.max(widestRowBytes, rowBytes);
-        if (span.rows > 0
-            && bufferBytes(rows, widestRowBytes, columns)
-                > Math.max(Table.USUAL_BUFFER_BYTES, span.bufferBytes)) {
+        List<ParquetPages> pages = new ArrayList<>();
+        for (int i = 0; i < group.columns().size(); i++) {
+          pages.add(new ParquetPages(group.columns().get(i).metaData(), schema.getColumn(i), file));
+        }
+        long bytes = add(pages, columns, batchRows);
+        if (span.rows > 0 && bytes > Math.max(Table.USUAL_BUFFER_BYTES, span.bufferBytes)) {
           spans.add(span);
           span = new ParquetSpan(span.firstRow + span.rows, 0, 0);
-          rows = group.numRows();
-          widestRowBytes = rowBytes;
+          columns.clear();
+          bytes = add(pages, columns, batchRows);
         }
-        span = new ParquetSpan(span.firstRow, rows, bufferBytes(rows, widestRowBytes, columns));
+        span = new ParquetSpan(span.firstRow, span.rows + group.numRows(), bytes);
       }
     }
     spans.add(span);
     return spans;
   }
 
-  private static long bufferBytes(long rows, double rowBytes, int columns) {
-    long rowsAhead = BATCHES_AHEAD * Math.max(LEAST_BATCH_ROWS, BATCH_CELLS / columns);
-    double aheadBytes = (double) rowsAhead * rowBytes + (double) columns * PAGES_AHEAD_BYTES;
-    return (long) (FIXED_BYTES + COPIES * Math.min((double) rows * rowBytes, aheadBytes));
+  /** Adds a row group to a span's columns, and returns what they then take. */
+  private static long add(List<ParquetPages> group, List<Buffers> columns, int batchRows) {
+    double bytes = FIXED_BYTES;
+    for (int i = 0; i < group.size(); i++) {
+      if (i == columns.size()) {
+        columns.add(new Buffers(batchRows));
+      }
+      bytes += columns.get(i).add(group.get(i));
+    }
+    return (long) bytes;
   }
 
-  /** The size of a row, decoded: the mean, but with the longest entry of each dictionary. */
-  private static double rowBytes(RowGroup group, InputFile file) throws IOException {
-    double bytes = 0;
-    for (int i = 0; i < group.columns().size(); i++) {
-      ColumnMetaData column = group.columns().get(i).metaData();
-      double valueBytes = Long.BYTES + DictionaryPages.longestEntryBytes(column, file);
-      bytes +=
-          Math.max(
-              (double) column.totalUncompressedSize(), (double) column.numValues() * valueBytes);
+  /** One column's batches keep the size of the heaviest that they have held. */
+  private static final class Buffers {
+    private final Heaviest batch;
+    private final Heaviest pages = new Heaviest(ColumnWorker.MAX_INFLIGHT_PAGES, _ -> 1);
+    private double totalBytes;
+    private long longestList;
+
+    Buffers(int batchRows) {
+      batch = new Heaviest(batchRows, Weight::rows);
     }
-    return bytes / (double) group.numRows();
+
+    double add(ParquetPages more) {
+      for (Weight page : more.weights()) {
+        totalBytes += page.bytes();
+        batch.add(page);
+        pages.add(page);
+      }
+      longestList = Math.max(longestList, more.longestList());
+      return COPIES * Math.min(totalBytes, BATCHES_AHEAD * batch.mostBytes + pages.mostBytes)
+          + (double) longestList * BOXED_ITEM_BYTES;
+    }
+  }
+
+  /** The most that the pages weigh which some stretch of a given length, ending a page, touches. */
+  private static final class Heaviest {
+    private final long length;
+    private final ToLongFunction<Weight> lengthOf;
+    private final ArrayDeque<Weight> window = new ArrayDeque<>();
+    private long covered;
+    private double bytes;
+    double mostBytes;
+
+    Heaviest(long length, ToLongFunction<Weight> lengthOf) {
+      this.length = length;
+      this.lengthOf = lengthOf;
+    }
+
+    void add(Weight page) {
+      window.add(page);
+      covered += lengthOf.applyAsLong(page);
+      bytes += page.bytes();
+      while (covered - lengthOf.applyAsLong(window.getFirst()) >= length) {
+        covered -= lengthOf.applyAsLong(window.getFirst());
+        bytes -= window.remove().bytes();
+      }
+      mostBytes = Math.max(mostBytes, bytes);
+    }
   }
 }

@@ -26,12 +26,13 @@ final class ParquetTable implements Table {
   private @Nullable RowReader rows;
   private long rowsRead;
 
-  ParquetTable(Path path) {
+  /** Measuring a file goes through all its pages, so the spans of an earlier opening are reused. */
+  ParquetTable(Path path, @Nullable List<ParquetSpan> known) {
     name = path.toString();
     try {
       BoundedParquetFile bytes = new BoundedParquetFile(dev.hardwood.InputFile.of(path));
       file = ParquetFileReader.open(bytes);
-      spans = ParquetSpan.of(file.getFileMetaData().rowGroups(), bytes);
+      spans = known != null ? known : ParquetSpan.of(file.getFileMetaData().rowGroups(), file.getFileSchema(), bytes);
       header =
           List.copyOf(
               file.getFileSchema().getRootNode().children().stream()
@@ -51,6 +52,10 @@ final class ParquetTable implements Table {
   @Override
   public List<String> header() {
     return header;
+  }
+
+  List<ParquetSpan> spans() {
+    return spans;
   }
 
   @Override
