@@ -205,14 +205,9 @@ public final class Store {
     return run(
         context,
         () ->
-            mergeMemory.merge(
-                context,
-                layers,
-                plan == null ? 0 : plan.keptSlices(),
-                () ->
-                    plan != null
-                        ? new MergeJob(context, plan, expired).run()
-                        : IndexJob.run(context, layers, backfillPace)));
+            plan == null
+                ? mergeMemory.index(context, layers, () -> IndexJob.run(context, layers, backfillPace))
+                : mergeMemory.merge(context, layers, plan.keptSlices(), () -> new MergeJob(context, plan, expired).run()));
   }
 
   /** The time within which what is deleted must have left the bucket and the node's disk. */

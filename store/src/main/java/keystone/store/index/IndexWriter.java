@@ -83,6 +83,11 @@ public final class IndexWriter {
     }
   }
 
+  /** Whether any row so far has had the first property. */
+  public boolean hasEntries() {
+    return runCount > 0 || entries.rows() > 0 || bareEntries.rows() > 0;
+  }
+
   /**
    * Ends the file, and returns once it is durable. Nothing is stored if there are no rows at all.
    */

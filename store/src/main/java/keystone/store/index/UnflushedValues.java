@@ -82,6 +82,15 @@ public final class UnflushedValues {
     return onEdges == edges && labelOrTag == otherLabelOrTag && property == otherProperty;
   }
 
+  public long memoryBytes() {
+    long bytes = 0;
+    for (Stretch stretch = newest; stretch != null; stretch = stretch.older) {
+      bytes += (long) Long.BYTES * stretch.keys.length + (long) Integer.BYTES * stretch.size();
+      bytes += stretch.filter.sizeBytes();
+    }
+    return bytes;
+  }
+
   /**
    * Visits at least the entries that give the property a sought value, and the patches that leave
    * it alone but set a token in a mask.

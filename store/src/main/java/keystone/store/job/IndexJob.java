@@ -1,5 +1,7 @@
 package keystone.store.job;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import keystone.model.Direction;
@@ -39,7 +41,7 @@ public final class IndexJob {
     long unindexedBytes =
         layers.stream()
             .map(Layer::ref)
-            .filter(ref -> !hasAllFiles(ref, context.catalog))
+            .filter(ref -> !SegmentIndexer.hasAllFiles(ref, context.catalog))
             .mapToLong(SegmentRef::sizeBytes)
             .sum();
     context.paceBy(pace, unindexedBytes / BYTES_PER_ROW);
@@ -55,71 +57,21 @@ public final class IndexJob {
 
   /** The segment with a file for each index that concerns it, writing those that it lacks. */
   static SegmentRef withFiles(JobContext context, SegmentRef before, Segment segment) {
-    SegmentRef ref =
-        before.subjects() != null || hasAllFiles(before, context.catalog)
-            ? before
-            : before.with(subjectsOf(new SegmentCursor(segment, context.tiers).footer()));
-    List<IndexFile> files = new ArrayList<>();
-    long inlineRoomBytes =
-        context.limits.inlineIndexBytes()
-            - ref.indexFiles().stream().mapToLong(file -> file.inline().remaining()).sum();
-    for (Index index : context.catalog.indexes()) {
-      if (!ref.lacks(index.onEdges(), index.labelOrType())) {
-        IndexFile file = ref.indexFile(index.id());
-        if (file == null) {
-          file = build(context, index, segment, inlineRoomBytes);
-          inlineRoomBytes -= file.inline().remaining();
-        }
-        files.add(file);
-      }
-    }
-    return ref.withIndexFiles(files);
+    return new SegmentIndexer(context, before, segment).run();
   }
 
-  private static Subjects subjectsOf(SegmentFooter footer) {
-    return Subjects.of(
-        footer.labels().intStream(),
-        footer
-            .summaries()
-            .tags()
-            .intStream()
-            .filter(
-                tag -> ListTag.isEdges(tag) && tag == ListTag.of(ListTag.type(tag), Direction.OUT))
-            .map(ListTag::type));
-  }
-
+  /** A node asks this of all its segments when the catalog changes, so it takes one pass. */
   private static boolean isCurrent(SegmentRef ref, Catalog catalog) {
-    return hasAllFiles(ref, catalog)
-        && ref.indexFiles().stream().allMatch(file -> catalog.index(file.indexId()) != null);
-  }
-
-  private static boolean hasAllFiles(SegmentRef ref, Catalog catalog) {
-    return catalog.indexes().stream().allMatch(ref::isIndexedBy);
-  }
-
-  private static IndexFile build(
-      JobContext context, Index index, Segment segment, long inlineRoomBytes) {
-    BlobSink sink = context.newSink(".idx");
-    InlineSink small = new InlineSink(sink, inlineRoomBytes);
-    IndexWriter writer = new IndexWriter(index, small, context.limits);
-    SegmentCursor cursor = new SegmentCursor(segment, context.tiers);
-    int tag = index.onEdges() ? ListTag.of(index.labelOrType(), Direction.OUT) : ListTag.ROW;
-    while (cursor.next()) {
-      if ((index.onEdges() || cursor.vertex.label() == index.labelOrType())
-          && cursor.record.seek(tag)) {
-        cursor.forEachChunk(
-            Long.MIN_VALUE,
-            Long.MAX_VALUE,
-            rows -> {
-              writer.add(cursor.vertex, rows);
-              context.worked(rows.rows(), 0);
-            });
+    if (catalog.indexes().isEmpty()) {
+      return ref.indexFiles().isEmpty();
+    }
+    IntSet spare = new IntOpenHashSet(ref.indexFiles().size());
+    ref.indexFiles().forEach(file -> spare.add(file.indexId()));
+    for (Index index : catalog.indexes()) {
+      if (!spare.remove(index.id()) && !ref.hasNothingFor(index)) {
+        return false;
       }
     }
-    IndexFile written = writer.finish();
-    byte[] inline = small.kept();
-    IndexFile file = inline == null ? written : written.inlined(inline);
-    context.finished(file, sink);
-    return file;
+    return spare.isEmpty();
   }
 }

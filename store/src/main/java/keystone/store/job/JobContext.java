@@ -113,6 +113,11 @@ public final class JobContext {
     sinks.remove(sink);
   }
 
+  /** Lets go of a sink that nothing was written to. */
+  void abandon(BlobSink sink) {
+    sinks.remove(sink);
+  }
+
   List<String> writtenNames() {
     return List.copyOf(written);
   }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param layout a digest of the time properties that its lists were ordered by
  * @param contents absent from version 1 of the encoding
  * @param indexFiles the files that index this segment, one for each index that has reached it and
- *     whose label or type it has
+ *     that it may have something for
  * @param subjects the labels and edge types that it has, or null until an index has asked. Absent
  *     from versions 1 and 2, which have an empty file for each of the other indexes
  */
@@ -35,6 +35,10 @@ public record SegmentRef(
     @Nullable Subjects subjects) {
   private static final int FORMAT_VERSION = 3;
   private static final Age[] AGES = Age.values();
+  private static final int FILE_BYTES = 800;
+
+  /** An inline file is in the manifest and in the log, and its footer is decoded. */
+  private static final int INLINE_COPIES = 3;
 
   /** Which edges a segment holds, as a hint for what is worth keeping in memory. */
   public enum Age {
@@ -305,9 +309,29 @@ public record SegmentRef(
     return subjects != null && !subjects.include(onEdges, labelOrType);
   }
 
+  /** Whether it is known that nothing of a label or a type has the property here. */
+  public boolean lacks(boolean onEdges, int labelOrType, int property) {
+    return lacks(onEdges, labelOrType)
+        || (subjects != null && subjects.ruleOut(onEdges, labelOrType, property));
+  }
+
+  /** Whether an index would have no entry for it, and so has no file. */
+  public boolean hasNothingFor(Index index) {
+    return lacks(index.onEdges(), index.labelOrType(), index.properties().getFirst());
+  }
+
+  /** About what its index files take in a replica's manifest and log, and in their handles. */
+  public long indexMemoryBytes() {
+    long bytes = 0;
+    for (IndexFile file : indexFiles) {
+      bytes += FILE_BYTES + INLINE_COPIES * (long) file.inline.remaining();
+    }
+    return bytes;
+  }
+
   /** Whether an index needs nothing more of it. */
   public boolean isIndexedBy(Index index) {
-    return lacks(index.onEdges(), index.labelOrType()) || indexFile(index.id()) != null;
+    return hasNothingFor(index) || indexFile(index.id()) != null;
   }
 
   /** The same segment and index files, as copied to other names. */

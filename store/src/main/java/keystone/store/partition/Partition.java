@@ -1,5 +1,6 @@
 package keystone.store.partition;
 
+import java.util.function.LongSupplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -42,6 +43,7 @@ public final class Partition implements AutoCloseable {
   private long writtenRowBytes;
   private boolean closed;
   private final Runnable forgetFilters = this::forgetIndexFilters;
+  private final LongSupplier bookkeeping = this::bookkeepingBytes;
 
   /** What all of a node's partitions share, so that an empty one costs next to nothing. */
   public record Tools(Tiers tiers, EntryEncoder encoder, Conflicts conflicts) {}
@@ -53,6 +55,7 @@ public final class Partition implements AutoCloseable {
     heat = tools.tiers.heats().of(id);
     view = new PartitionView(new MemoryTable(), 0, List.of(), List.of());
     heat.addEvictionListener(forgetFilters);
+    tools.tiers.addTenant(bookkeeping);
   }
 
   public int id() {
@@ -255,6 +258,7 @@ public final class Partition implements AutoCloseable {
     if (!closed) {
       closed = true;
       heat.removeEvictionListener(forgetFilters);
+      tools.tiers.removeTenant(bookkeeping);
       forEachObject(view, tools.tiers::release);
       pinnedViews.forEach(pinned -> forEachObject(pinned, tools.tiers::releasePinned));
     }
@@ -279,6 +283,11 @@ public final class Partition implements AutoCloseable {
   private PartitionView viewOf(Manifest snapshot) {
     List<Layer> layers = snapshot.segments().stream().map(ref -> layerOf(ref, null)).toList();
     return new PartitionView(new MemoryTable(), snapshot.version(), layers, List.of());
+  }
+
+  private long bookkeepingBytes() {
+    return view.bookkeepingBytes()
+        + pinnedViews.stream().mapToLong(PartitionView::bookkeepingBytes).sum();
   }
 
   private void forgetIndexFilters() {

@@ -35,6 +35,7 @@ public final class PartitionView {
   private final List<Layer> imports;
   private final boolean hasImports;
   private final long largestStoredRowBytes;
+  private final long indexMemoryBytes;
   // Filled in by readers. A race only makes one of them do it again.
   private volatile IndexFilters[] indexFilters = NO_FILTERS;
   private volatile UnflushedValues[] unflushed = NO_SEARCHES;
@@ -56,6 +57,7 @@ public final class PartitionView {
             .mapToLong(layer -> layer.ref().largestRowBytes())
             .max()
             .orElse(0);
+    indexMemoryBytes = layers.stream().mapToLong(layer -> layer.ref().indexMemoryBytes()).sum();
     segments = layers.reversed().stream().map(Layer::segment).toArray(Segment[]::new);
   }
 
@@ -113,7 +115,7 @@ public final class PartitionView {
   /**
    * An index's filters in all layers, or null if one of those lacks its file or has not opened it.
    */
-  public @Nullable IndexFilters indexFilters(int indexId, boolean onEdges, int labelOrType) {
+  public @Nullable IndexFilters indexFilters(int indexId, boolean onEdges, int labelOrType, int firstProperty) {
     IndexFilters[] known = indexFilters;
     for (IndexFilters filters : known) {
       if (filters.indexId() == indexId) {
@@ -122,7 +124,7 @@ public final class PartitionView {
     }
     List<IndexObject> objects = new ArrayList<>();
     for (Layer layer : layers) {
-      if (layer.ref().lacks(onEdges, labelOrType)) {
+      if (layer.ref().lacks(onEdges, labelOrType, firstProperty)) {
         continue;
       }
       SegmentRef.IndexFile file = layer.ref().indexFile(indexId);
@@ -162,6 +164,15 @@ public final class PartitionView {
             .limit(MOST_UNFLUSHED_SEARCHES)
             .toArray(UnflushedValues[]::new);
     return added;
+  }
+
+  /** What its references to index files, and readers' searches of its table, take. Any thread. */
+  long bookkeepingBytes() {
+    long bytes = indexMemoryBytes;
+    for (UnflushedValues values : unflushed) {
+      bytes += values.memoryBytes();
+    }
+    return bytes;
   }
 
   /** No row in a segment is larger. */

@@ -1,5 +1,6 @@
 package keystone.store.scan;
 
+import keystone.store.manifest.SegmentRef;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -47,6 +48,7 @@ public final class SourcePlanner {
   // An index that earlier partitions were looked up in by equality, and the hashes that were
   // sought.
   private int soughtIndex;
+  private int soughtFirstProperty;
   private long @Nullable [] soughtHashes;
   private int indexedProperty = NO_PROPERTY;
   private int soughtProperty = Integer.MIN_VALUE;
@@ -149,7 +151,7 @@ public final class SourcePlanner {
   }
 
   private @Nullable IndexFilters filtersIn(PartitionView view) {
-    return view.indexFilters(soughtIndex, onEdges, labelOrType);
+    return view.indexFilters(soughtIndex, onEdges, labelOrType, soughtFirstProperty);
   }
 
   private boolean addScanned(Layer layer, List<Source> sources) {
@@ -161,6 +163,9 @@ public final class SourcePlanner {
   }
 
   private boolean addIndexed(Layer layer, @Nullable IndexCutoff cutoff, List<Source> sources) {
+    if (lacksNeededProperty(layer.ref(), cutoff)) {
+      return true;
+    }
     IndexFile file = bestFile(layer, cutoff);
     if (file == null) {
       return false;
@@ -175,6 +180,7 @@ public final class SourcePlanner {
     indexedProperty = probe.firstProperty();
     if (soughtHashes == null && probe.isEquality()) {
       soughtIndex = file.indexId();
+      soughtFirstProperty = probe.firstProperty();
       soughtHashes = probe.hashes();
     }
     List<BitSet> chosen = new ArrayList<>(footer.runs().size());
@@ -205,6 +211,22 @@ public final class SourcePlanner {
       return false;
     }
     return pages == 0 || sources.add(source);
+  }
+
+  /** Such a segment has no file for the property, and is as one whose file has no entry. */
+  private boolean lacksNeededProperty(SegmentRef ref, @Nullable IndexCutoff cutoff) {
+    if (ref.lacks(onEdges, labelOrType)) {
+      return false;
+    }
+    for (Filter filter : filters) {
+      if (ref.lacks(onEdges, labelOrType, filter.property())
+          && !filter.comparison().test(null, filter.operand())) {
+        return true;
+      }
+    }
+    return cutoff != null
+        && cutoff.excludesNulls()
+        && ref.lacks(onEdges, labelOrType, cutoff.property());
   }
 
   private @Nullable IndexFile bestFile(Layer layer, @Nullable IndexCutoff cutoff) {

@@ -1,5 +1,8 @@
 package keystone.store.tier;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -65,6 +68,7 @@ public final class Tiers {
   private final LongAdder coldReadBytes = new LongAdder();
   private final Map<String, StoredObject> objects = new LinkedHashMap<>();
   private final Heats heats = new Heats();
+  private final Set<LongSupplier> tenants = ConcurrentHashMap.newKeySet();
 
   // Kept current between rounds by estimates, and counted afresh in each.
   private int objectsMade;
@@ -72,7 +76,10 @@ public final class Tiers {
 
   private long residentBytes;
   private boolean hasWindow;
+  private long grantedBytes;
+  // What the tenants left of that, at the last round.
   private volatile long budgetBytes;
+  private long tenantBytes;
   private volatile boolean holdsEverything = true;
   // The worker's own.
   private long round;
@@ -87,6 +94,7 @@ public final class Tiers {
     this.blobs = blobs instanceof CachingBlobStore caching ? caching : CachingBlobStore.none(blobs);
     this.shapes = shapes;
     this.worker = worker;
+    this.grantedBytes = budgetBytes;
     this.budgetBytes = budgetBytes;
     footers = new Footers(this.blobs, (long) (budgetBytes * ResidencyPlan.FOOTER_SHARE));
     disk = new DiskCopies(this.blobs);
@@ -114,7 +122,22 @@ public final class Tiers {
 
   /** Takes effect by the next round. */
   public synchronized void changeBudget(long byBytes) {
-    budgetBytes += byBytes;
+    grantedBytes += byBytes;
+    setTenantBytes(tenantBytes);
+  }
+
+  /** Memory that the tiers cannot evict, and must leave room for. It is asked in each round. */
+  public void addTenant(LongSupplier bytes) {
+    tenants.add(bytes);
+  }
+
+  public void removeTenant(LongSupplier bytes) {
+    tenants.remove(bytes);
+  }
+
+  private synchronized void setTenantBytes(long bytes) {
+    tenantBytes = bytes;
+    budgetBytes = Math.max(0, grantedBytes - bytes);
   }
 
   /** The handle of a segment. Unless it is retained, it is forgotten after a while. */
@@ -214,6 +237,7 @@ public final class Tiers {
    */
   public void rebalance() {
     heats.endRound();
+    setTenantBytes(tenants.stream().mapToLong(LongSupplier::getAsLong).sum());
     List<StoredObject> live = recount();
     apply(live, new ResidencyPlan(live, budgetBytes));
     if (++round == SETTLED_ROUNDS) {
