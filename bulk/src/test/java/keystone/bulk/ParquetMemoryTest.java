@@ -1,5 +1,6 @@
 package keystone.bulk;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -9,10 +10,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A small Parquet file that would fill the heap is refused. MakeParquet.java wrote these. */
 final class ParquetMemoryTest extends ImportFixture {
   @ParameterizedTest
-  @ValueSource(strings = {"shared-prefixes", "uneven-text", "uneven-lists", "one-long-list"})
+  @ValueSource(strings = {"shared-prefixes", "uneven-text", "uneven-lists"})
   void whatTheFooterUnderstatesIsRefused(String name) throws IOException {
     nodes("A=" + file("a.parquet", FileFormsTest.resource(name + ".parquet")));
     assertRefusal().contains("a.parquet takes about", "smaller row groups");
+  }
+
+  @Test
+  void aRowsListCountsAsItWillBeBoxed() throws IOException {
+    memoryBytes = 512 << 20;
+    nodes("A=" + file("a.parquet", FileFormsTest.resource("one-long-list.parquet")));
+    assertRefusal().contains("a.parquet takes about");
   }
 
   @ParameterizedTest

@@ -103,7 +103,7 @@ final class ParquetPages {
     return values;
   }
 
-  /** Each is an array, from the buffer's position to its limit. */
+  /** The values are in an array, from their buffer's position to its limit. */
   private record Parts(ByteBuffer repetitions, ByteBuffer values) {}
 
   private Parts partsOf(ByteBuffer body, int sizeBytes) throws IOException {
@@ -121,7 +121,7 @@ final class ParquetPages {
     if (header.encoding() == Encoding.DELTA_BYTE_ARRAY && packed.hasRemaining()) {
       values = header.isCompressed() ? unpack(packed, sizeBytes - levelBytes) : copyOf(packed);
     }
-    return new Parts(copyOf(body.slice(0, header.repetitionLevelsByteLength())), values);
+    return new Parts(body.slice(0, header.repetitionLevelsByteLength()), values);
   }
 
   /** Takes levels, which follow their length, from the start of a page. */
@@ -134,9 +134,10 @@ final class ParquetPages {
 
   private long countRows(ByteBuffer repetitions, int values) {
     int bitWidth = Integer.SIZE - Integer.numberOfLeadingZeros(column.maxRepetitionLevel());
-    RleBitPackingHybridDecoder decoder =
-        new RleBitPackingHybridDecoder(
-            arrayOf(repetitions), repetitions.position(), repetitions.remaining(), bitWidth);
+    // The decoder gives nothing once it has read its last byte, even in the middle of a run.
+    byte[] padded = new byte[repetitions.remaining() + 1];
+    repetitions.get(padded, 0, padded.length - 1);
+    RleBitPackingHybridDecoder decoder = new RleBitPackingHybridDecoder(padded, bitWidth);
     int[] levels = new int[LEVELS_AT_A_TIME];
     long rows = 0;
     for (int left = values; left > 0; left -= levels.length) {
