@@ -1,5 +1,6 @@
 package keystone.bulk.backup;
 
+import java.nio.file.Files;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -32,6 +33,9 @@ record BackupFile(
     Instant taken, Source source, PinnedGraph graph, List<Copy> copies, @Nullable Mark mark) {
   private static final int FORMAT_VERSION = 3;
 
+  /** Another program's {@code .backup} may be of any size, and is not read in to be checked. */
+  private static final long MAX_UNFRAMED_BYTES = 64 << 20;
+
   /** The cluster that a backup is of. Copies of one cluster differ in their tenure (B5). */
   record Source(long clusterId, int tenure) {
     /** That of a backup in format 1 that has no object. No cluster's id is 0. */
@@ -49,7 +53,8 @@ record BackupFile(
   record Copy(String name, long sizeBytes, int checksum) {}
 
   static BackupFile read(Path file) throws IOException {
-    byte[] payload = Checked.readFile(file);
+    boolean mayBeOne = Files.size(file) <= MAX_UNFRAMED_BYTES || Checked.looksLikeOneFrame(file);
+    byte[] payload = mayBeOne ? Checked.readFile(file) : null;
     if (payload == null) {
       throw new BulkException(file + " is damaged: it is cut short, or fails its checksum.");
     }

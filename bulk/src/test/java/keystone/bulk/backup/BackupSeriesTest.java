@@ -1,5 +1,6 @@
 package keystone.bulk.backup;
 
+import java.io.RandomAccessFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -110,6 +111,18 @@ final class BackupSeriesTest {
     Files.write(kept, bytes);
 
     assertThatThrownBy(() -> check(folder)).hasMessageContaining("kept.backup cannot be read");
+  }
+
+  @Test
+  void aHugeFileOfAnotherProgramIsPassedOver() throws IOException {
+    backUp(segment("a", "first"));
+    try (RandomAccessFile sparse = new RandomAccessFile(folder.resolve("db.backup").toFile(), "rw")) {
+      sparse.setLength(3L << 30);
+    }
+
+    Path latest = backUp(segment("b", "second")).file();
+
+    assertThat(check(latest)).isEqualTo(latest);
   }
 
   @Test
