@@ -1,5 +1,6 @@
 package keystone.store;
 
+import keystone.model.value.IntegerRange;
 import java.util.stream.Stream;
 import keystone.store.segment.VertexKey;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -63,6 +64,20 @@ final class IndexMemoryTest {
     assertThat(before - budgetOf(test)).isBetween(12 * 10_000L, 16 * 10_000L);
     test.flush();
     assertThat(budgetOf(test)).isEqualTo(before);
+  }
+
+  @Test
+  void aListLongerThanTheUnflushedValuesFindsThemAll() {
+    TestStore test = new TestStore(StoreSettings.withMemory(1 << 30));
+    test.commit(
+        LongStream.range(-50, 50)
+            .<Change>mapToObj(
+                key -> new Change.PutVertex(VertexId.of(0, key), PropertyMap.EMPTY.with(0, key)))
+            .toList());
+    List<Filter> even = List.of(new Filter(0, Comparison.IN, new IntegerRange(-1000, 2, 1000)));
+    ReadSpec scan = new ReadSpec.Scan(0, even, Limit.NONE, Projection.COUNT);
+
+    assertThat(Reads.count(test.read(scan, ReadInput.NONE))).isEqualTo(50);
   }
 
   private static long budgetOf(TestStore test) {

@@ -28,6 +28,8 @@ public final class UnflushedValues {
   /** A lookup asks every partition, so a small table is kept in one stretch. */
   private static final int ALWAYS_MERGED = 256;
 
+  private static final int ALWAYS_PROBED = 64;
+
   private static final Stretch NOTHING =
       Stretch.of(MemoryTable.FIRST_OFFSET, new long[0], new int[0], new int[0], 0, null);
 
@@ -101,6 +103,9 @@ public final class UnflushedValues {
     for (Stretch stretch = current(shapes); stretch != null; stretch = stretch.older) {
       if (listed == null) {
         visitBetween(stretch, sought.low(), sought.high(), visitor);
+      } else if (listed.length > Math.max(ALWAYS_PROBED, stretch.keys.length)) {
+        // A reply's work is counted in entries, so no loop may be much longer than they are many.
+        visitBetween(stretch, Long.MIN_VALUE, Long.MAX_VALUE, visitor);
       } else {
         for (long key : listed) {
           if (stretch.filter.mayContain(key)) {
