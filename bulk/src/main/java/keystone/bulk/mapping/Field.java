@@ -43,6 +43,7 @@ record Field(
 
   private static final Pattern ANNOTATED =
       Pattern.compile("(?s)(.*?):\\s*([A-Za-z_]+(?:\\[])?)(?:\\((.*)\\))?\\s*(\\{[^{}]*}?)?");
+  private static final Pattern AFTER_COLON = Pattern.compile("[:\uFF1A]\\s*([A-Za-z_]+)\\b");
   private static final Pattern OPTION = Pattern.compile("([\\w-]+)\\s*:\\s*['\"]?([^'\"]*)['\"]?");
 
   /**
@@ -105,9 +106,16 @@ record Field(
             : "{id-type:long} or {id-type:string} at the end of its heading");
   }
 
-  /** Whether the heading asks for something that would be ignored. */
+  /** Whether the heading asks for something that would be ignored, or is mistyped. */
   boolean hasUnknownAnnotation() {
-    return role == Role.PROPERTY && type == null && ANNOTATED.matcher(heading).matches();
+    return role == Role.PROPERTY
+        && type == null
+        && (ANNOTATED.matcher(heading).matches()
+            || AFTER_COLON
+                .matcher(heading)
+                .results()
+                .map(word -> word.group(1))
+                .anyMatch(word -> roleNamed(word) != null || ScalarType.named(word) != null));
   }
 
   private static @Nullable Role roleNamed(String name) {

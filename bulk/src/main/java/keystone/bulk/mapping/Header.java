@@ -1,5 +1,6 @@
 package keystone.bulk.mapping;
 
+import java.util.regex.Pattern;
 import java.util.List;
 import java.util.stream.IntStream;
 import keystone.bulk.BulkException;
@@ -15,6 +16,11 @@ import org.jspecify.annotations.Nullable;
  *     text
  */
 record Header(InputFile file, List<Field> fields, boolean isAnnotated) {
+  private static final Pattern REVERSED_ENDS =
+      Pattern.compile(
+          "(to|target|dst|dest|destination|end)([_ ]\\w+|id)?,(from|source|src|start)([_ ]\\w+|id)?",
+          Pattern.CASE_INSENSITIVE);
+
   static Header of(InputFile file) {
     List<String> headings = file.header();
     List<Field> fields =
@@ -86,6 +92,12 @@ record Header(InputFile file, List<Field> fields, boolean isAnnotated) {
       return named;
     }
     return isAnnotated() || position >= fields.size() ? withRole(role) : fields.get(position);
+  }
+
+  /** Whether two columns are named like an edge's end and then its start. */
+  boolean seemsReversed(int start, int end) {
+    String names = fields.get(start).name() + "," + fields.get(end).name();
+    return REVERSED_ENDS.matcher(names).matches();
   }
 
   String headings() {

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Works out what every column of every file means, from the flags, the headers and the schema. */
 public final class Mapping {
+  private static final String IF_TITLED = ". If the file starts with a title, pass --skip-lines";
   private static final String USUAL_KEY = "id";
 
   /** A file's keys, whose type the user has not declared, and those that their label has. */
@@ -105,7 +106,7 @@ public final class Mapping {
     LabelColumn flag = list.key();
     if (flag == null && !header.isAnnotated()) {
       throw header.failure(
-          "name the vertices' label, as in --nodes Account=" + header.file().name());
+          "name the vertices' label, as in --nodes Account=" + header.file().name() + IF_TITLED);
     }
     Field labelField = header.withRole(Role.LABEL);
     Field id = choose(header, first, keyColumn(flag, header), Role.ID, 0);
@@ -198,7 +199,7 @@ public final class Mapping {
         || (flag.from() == null && !header.isAnnotated())) {
       throw header.failure(
           "name the edges' type and their ends' labels, as in --edges OWNS:Person:Account="
-              + header.file().name());
+              + header.file().name() + IF_TITLED);
     }
     Map<Integer, ColumnType> special = new HashMap<>();
     IdColumn from = end(header, first, flag.from(), Role.START_ID, special);
@@ -212,6 +213,11 @@ public final class Mapping {
     String type = Objects.requireNonNullElse(flag.type(), "");
     if (!header.isAnnotated() && (isUnnamed(flag.from()) || isUnnamed(flag.to()))) {
       List<String> headings = header.file().header();
+      if (isUnnamed(flag.from()) && isUnnamed(flag.to()) && header.seemsReversed(from.column(), to.column())) {
+        throw header.failure(
+            "its edges would go from the column %s to %s. Name each end's column, as in TYPE:Account.%2$s:Account.%1$s"
+                .formatted(headings.get(from.column()), headings.get(to.column())));
+      }
       choices.add(
           "%s goes from the column %s to %s"
               .formatted(type, headings.get(from.column()), headings.get(to.column())));

@@ -1,0 +1,44 @@
+package keystone.bulk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A header that would load another graph than its writer meant stops the import. */
+final class MisleadingHeadersTest extends ImportFixture {
+  @ParameterizedTest
+  @ValueSource(strings = {"id:ID（A）", "id：ID", "id:ID (A)", "amount:double (EUR)"})
+  void aMistypedAnnotationIsNotAName(String heading) throws IOException {
+    assertRefusalOf(heading + ",:LABEL\n1,A\n").contains(heading, "not supported");
+  }
+
+  @Test
+  void anotherColonIsPartOfAName() throws IOException {
+    assertThat(graphOf("id:ID,ratio 1:2\na,b\n")).containsExactly("A(id='a'){ratio 1:2='b'}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"to,from", "Target,Source", "dst_id,src_id", "toId,fromId"})
+  void endsThatSeemReversedMustBeNamed(String header) throws IOException {
+    String vertices = "A=" + file("a.csv", "id\n1\n2\n");
+    String edges = file("t.csv", header + "\n2,1\n");
+    nodes(vertices);
+    edges("T:A:A=" + edges);
+    assertRefusal().contains("t.csv", "Name each end's column");
+
+    String[] names = header.split(",", -1);
+    nodes(vertices);
+    edges("T:A.%s:A.%s=%s".formatted(names[1], names[0], edges));
+    load();
+    assertThat(cluster.graph()).contains("A(id=1)-T->A(id=2)");
+  }
+
+  @Test
+  void aTitleAboveAHeaderThatNamesTheLabelIsSuspected() throws IOException {
+    nodes(file("a.csv", "Exported in May\nid:ID,:LABEL\n1,A\n"));
+    assertRefusal().contains("--skip-lines");
+  }
+}
