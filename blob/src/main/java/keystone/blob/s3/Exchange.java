@@ -1,5 +1,6 @@
 package keystone.blob.s3;
 
+import java.util.function.LongConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -40,6 +41,8 @@ final class Exchange {
   private final int length;
   private int status;
   private @Nullable String location;
+  private @Nullable Long storeEpochMillis;
+  private boolean skewed;
   private byte[] body = new byte[0];
   private int receivedBytes;
 
@@ -94,6 +97,7 @@ final class Exchange {
   void onHead(HttpResponse head) {
     status = head.status().code();
     location = head.headers().get(HttpHeaderNames.LOCATION);
+    storeEpochMillis = isSuccess() ? null : head.headers().getTimeMillis(HttpHeaderNames.DATE);
     String range = head.headers().get(HttpHeaderNames.CONTENT_RANGE, "");
     boolean rightStart = status == 200 ? offset == 0 : range.startsWith("bytes " + offset + "-");
     if (carriesRange() && !rightStart) {
@@ -111,12 +115,17 @@ final class Exchange {
     receivedBytes += count;
   }
 
-  void onEnd(S3Errors errors) {
+  /** The store's time is passed on first, if it has refused the request's. */
+  void onEnd(S3Errors errors, LongConsumer storeTime) {
     String answer = carriesRange() ? "" : new String(body, 0, receivedBytes, UTF_8);
     if (!isSuccess() || answer.contains("<Error>")) {
-      Matcher code = ERROR_CODE.matcher(answer);
-      result.completeExceptionally(
-          errors.ofStatus(name, status, code.find() ? code.group(1) : "", location));
+      Matcher found = ERROR_CODE.matcher(answer);
+      String code = found.find() ? found.group(1) : "";
+      if (code.equals(S3Errors.SKEWED) && storeEpochMillis != null) {
+        skewed = true;
+        storeTime.accept(storeEpochMillis);
+      }
+      result.completeExceptionally(errors.ofStatus(name, status, code, location));
     } else if (receivedBytes < length) {
       result.completeExceptionally(BlobException.truncated(name, offset + length));
     } else {
@@ -124,8 +133,9 @@ final class Exchange {
     }
   }
 
-  boolean wasRedirected() {
-    return status == 307 && location != null;
+  /** Whether the refusal has said where, or by what clock, to send it instead. */
+  boolean isWorthRepeating() {
+    return skewed || (status == 307 && location != null);
   }
 
   boolean isSuccess() {

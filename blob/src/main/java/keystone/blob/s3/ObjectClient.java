@@ -43,6 +43,9 @@ final class ObjectClient {
   private final ArrayDeque<Connection> idle = new ArrayDeque<>();
   private @Nullable SslContext tls;
 
+  /** How far the store's clock is ahead of this one, once it has refused a request for that. */
+  private long skewMillis;
+
   /** Makes a client for the URL that objects' names are appended to. */
   ObjectClient(URI endpoint, String region, S3Errors errors, NettyLoop loop) {
     this.errors = errors;
@@ -64,7 +67,7 @@ final class ObjectClient {
   private HttpRequest request(Exchange exchange, Keys keys) {
     String path = bucketPath + Route.encode(exchange.name);
     HttpRequest request = exchange.request(path);
-    signer.sign(request, host, keys, loop.epochMillis());
+    signer.sign(request, host, keys, loop.epochMillis() + skewMillis);
     return request;
   }
 
@@ -159,7 +162,7 @@ final class ObjectClient {
         } else {
           context.close();
         }
-        exchange.onEnd(errors);
+        exchange.onEnd(errors, storeMillis -> skewMillis = storeMillis - loop.epochMillis());
       }
     }
 

@@ -167,7 +167,7 @@ public final class S3BlobStore implements BlobStore {
             },
             loop);
     return exchange.result.exceptionallyCompose(failure ->
-        exchange.wasRedirected()
+        exchange.isWorthRepeating()
                 && redirects < MAX_REDIRECTS
                 && BlobException.of(failure).retryable()
             ? send(exchange.again(), timeoutMillis, redirects + 1)
@@ -175,7 +175,7 @@ public final class S3BlobStore implements BlobStore {
   }
 
   /** A request is lost if it moves less than about 16 KB a second. */
-  private static long timeoutMillisFor(int bytes) {
+  static long timeoutMillisFor(int bytes) {
     return 15_000L + bytes / 16;
   }
 

@@ -13,10 +13,14 @@ import software.amazon.awssdk.awscore.exception.AwsServiceException;
  * says how to succeed, by another address or by new keys, it arranges that for the next attempt.
  */
 record S3Errors(Route route, Credentials credentials) {
+  /** Both clients then sign by the store's clock. */
+  static final String SKEWED = "RequestTimeTooSkewed";
+
   private static final Set<String> EXPIRED = Set.of("ExpiredToken", "TokenRefreshRequired");
   private static final Set<String> PASSING =
       Set.of(
           "RequestTimeout",
+SKEWED,
           "BadDigest",
           "XAmzContentSHA256Mismatch",
           "IncompleteBody",

@@ -1,5 +1,7 @@
 package keystone.blob.s3;
 
+import java.time.Duration;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,7 +77,7 @@ final class S3Upload implements BlobUpload {
                     .key(name)
                     .uploadId(id)
                     .partNumber(number)
-                    .checksumCRC32(checksum),
+                    .checksumCRC32(checksum).overrideConfiguration(timeFor(body.remaining())),
             AsyncRequestBody.fromRemainingByteBufferUnsafe(body.slice()))
         .thenApply(reply ->
             CompletedPart.builder()
@@ -83,6 +85,12 @@ final class S3Upload implements BlobUpload {
                 .eTag(reply.eTag())
                 .checksumCRC32(checksum)
                 .build());
+  }
+
+  private static AwsRequestOverrideConfiguration timeFor(int bytes) {
+    return AwsRequestOverrideConfiguration.builder()
+        .apiCallAttemptTimeout(Duration.ofMillis(S3BlobStore.timeoutMillisFor(bytes)))
+        .build();
   }
 
   private CompletableFuture<Void> allParts() {
@@ -97,7 +105,9 @@ final class S3Upload implements BlobUpload {
                     .bucket(bucket)
                     .key(name)
                     .uploadId(id)
-                    .multipartUpload(upload -> upload.parts(stored))))
+                    .multipartUpload(upload -> upload.parts(stored))
+                    // The store may take minutes to join the parts.
+                    .overrideConfiguration(timeFor(MIN_PART_BYTES))))
         .thenRun(() -> {});
   }
 

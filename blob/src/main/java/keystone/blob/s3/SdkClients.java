@@ -33,6 +33,7 @@ import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
 public final class SdkClients implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 256;
   private static final int MAX_WAITING_REQUESTS = 65_536;
+  private static final Duration SMALL_REQUEST_TIMEOUT = Duration.ofSeconds(45);
 
   private final SdkAsyncHttpClient http;
   private final List<S3AsyncClient> clients;
@@ -50,6 +51,9 @@ public final class SdkClients implements AutoCloseable {
             .maxConcurrency(MAX_CONNECTIONS)
             .maxPendingConnectionAcquires(MAX_WAITING_REQUESTS)
             .connectionAcquisitionTimeout(Duration.ofMinutes(5))
+            // These would give a part as long as an empty request. Each attempt has its own limit.
+            .readTimeout(Duration.ZERO)
+            .writeTimeout(Duration.ZERO)
             .proxyConfiguration(
                 ProxyConfiguration.builder()
                     .useSystemPropertyValues(false)
@@ -100,6 +104,7 @@ public final class SdkClients implements AutoCloseable {
         .overrideConfiguration(overrides ->
             overrides
                 .defaultProfileFile(ProfileFile.aggregator().build())
+                .apiCallAttemptTimeout(SMALL_REQUEST_TIMEOUT)
                 .retryStrategy(AwsRetryStrategy.doNotRetry()))
         .build();
   }

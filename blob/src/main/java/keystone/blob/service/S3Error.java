@@ -1,5 +1,10 @@
 package keystone.blob.service;
 
+import io.netty.handler.codec.DateFormatter;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.Date;
+import java.time.Instant;
+
 /** A refusal, with the HTTP status and the code that S3 gives it. */
 final class S3Error extends RuntimeException {
   private static final long serialVersionUID = 1;
@@ -27,6 +32,8 @@ final class S3Error extends RuntimeException {
 
   Reply toReply() {
     return Reply.xml(
-        status, new Xml("Error").add("Code", code).add("Message", String.valueOf(getMessage())));
+        status, new Xml("Error").add("Code", code).add("Message", String.valueOf(getMessage())))
+        // A client whose clock is wrong learns the right time from it.
+        .with(HttpHeaderNames.DATE, DateFormatter.format(Date.from(Instant.now())));
   }
 }
