@@ -12,23 +12,35 @@
 | A Parquet file of 12 KB ended the importer | The estimate used a dictionary's mean entry | It uses the longest | `FileFormsTest` |
 | Reads of large cold rows ended nodes with the least heap | Fetched bytes stopped counting when they arrived, against a fixed 256 MiB | They count until the read is answered, against a share of the heap. No reply is made for a connection with 32 MiB unsent | `FetchedBytesTest` |
 
-**What was tried.** The plan for manifests was to store "indexed through id N". A read could not have trusted that: a missing file may also be
-that of a dropped index which another partition still offers, or an inline one that a restore leaves out. A list of labels is true whatever the
-catalog does, and a new index on an unused label now rewrites no manifest at all. Filtering by large operands in the proxy was not built. It
-would turn an index lookup into a scan of the label, and the limit still admits 2.7 million numbers.
+A second pass took what those fixes had left. [The inventory](d2-inventory.md) lists every such place, and what bounds it.
 
-Independent testing (a model) then showed that lists just under the limit still stall a cluster. With eight of 2.6 million numbers at once on
-three shared cores, seven failed and another client's lookup waited 27 s. Decoding such a list makes a node late, and the read was then sent to
-the others too. A read with 100,000 items or more is now repeated only after 10 s (`ReadRouterTest`), which is also what a paused node costs it.
-In one run of the same trial, one statement failed and the lookup waited 12 s.
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| Eight lists of 2.6 million numbers at once, on three shared cores, made another client's lookup wait 27 s, and seven failed | A node decodes and hashes a read's lists in one turn of its loop | Over 100,000 items stay in the proxy, which asks for the values and tests them (`ProxyFilteredRead`). In the same trial all eight answered, and the lookup waited at most 0.8 s | `LongListReadTest` |
+| By reading: `x IN range(1, 16000000)` made a table of 128 MB | It was built on first use, uncharged and in one step | It is charged first, and yields | `MembershipTableTest` |
+| In a unit test, comparing a stored list of 2 million booleans took four times its bytes, and decoding a reply's empty strings twenty | A packed list kept an offset for each item. A proxy expanded a reply before charging for it | It keeps every 32nd offset, and finds the first items without any. Long lists stay packed in the proxy too | `LongListDecodingTest` |
+| Parquet files of 10 to 38 KB ended an importer with 600 MB of heap | The footer counts a shared prefix once, and its mean hides a heavy stretch of rows | Each page is weighed, and the estimate is that of the heaviest batch (`ParquetPages`) | `ParquetMemoryTest` |
+| With 1,000 indexes on one label and 1,024 partitions, no flush had ended after 100 s, though the vertices had two properties | Each index took a pass and a file in each segment | An index that finds nothing has the segment note which properties that label has. The same backup took 14 s | `ManyIndexesOnOneLabelTest` |
+| By reading: the files that are needed, and sorted unflushed values, lay outside `--memory` | Nothing counted them | The tiers leave room for both. Past a bound no file is built, and the backfill is reported as failed (`IndexRoom`) | The same, and `IndexMemoryTest` |
+| In a unit test, a backfill was refused for memory that it never needed | It claimed for all its segments, as a merge does | It claims for the largest | `IndexMemoryTest` |
+| In a unit test, another program's `.backup` file of 3 GB ended `backup` | A file was read whole to be checked | A large one must first have a frame of its length | `BackupSeriesTest` |
 
-**What is left.**
+**What was tried.**
 
-- A node decodes and hashes a read's list on its loop without yielding, so several very long lists at once still delay others by seconds.
-- Hundreds of indexes on one label that a segment does have still give it a file each, and manifests are not counted in `--memory`.
-- A Parquet column in `DELTA_BYTE_ARRAY`, or one of plain values whose sizes are very uneven, can still decode to more than its estimate.
-- A node does not count what a stored or written list of millions of short items takes once decoded. The row's limit of 16 MiB bounds each.
-- No test covers a node's refusal of a connection with unsent replies.
+- The plan for manifests was to store "indexed through id N". A read could not have trusted that: a missing file may also be that of a
+  dropped index which another partition still offers, or an inline one that a restore leaves out. Lists of labels and properties are true
+  whatever the catalog does.
+- Testing long lists in the proxy was first rejected, since it would turn a lookup into a scan. But an index never looked up more than
+  10,000 values. In its place, reads with long lists were not hedged for 10 s, which brought the wait only to 12 s. That rule has gone.
+- Cutting a list into slices would have kept the test on the nodes, but at one scan for each slice.
+- Stored lists were suspected of ending nodes. They were already packed there. Lists of 2 to 15 million items, read by 16 clients at once
+  with heaps of 900 MB, ended no process before the change or after. Such reads take seconds either way.
+- The first count of a Parquet list's items was too low, which only a run of the real command showed: the library's decoder returns nothing
+  once it has read its last byte, even in the middle of a run.
 
-**Cost.** A read whose operands take over 64 MiB is refused, though one of up to 64 MiB as sent could work on large nodes. More Parquet files
-are refused. A node with little heap beside `--memory` refuses cold reads sooner: at 48 MiB with the least. Speed was not measured.
+**What is left.** No test covers a node's refusal of a connection with unsent replies. A flush writes a segment's index files one after
+another, so with 300 indexes that all have entries, 1,024 partitions had not been flushed after 100 s, though the files kept coming.
+
+**Cost.** A read whose operands take over 64 MiB is refused. With over 100,000 items, every value of the property crosses the network, and a
+`LIMIT` is not pushed down. More Parquet files are refused, and the pages of lists and of shared prefixes are unpacked twice. A node with
+little heap beside `--memory` refuses cold reads sooner: at 48 MiB with the least. Speed was not otherwise measured.

@@ -25,6 +25,7 @@ import keystone.store.job.ExpiredRows;
 import keystone.store.job.FlushJob;
 import keystone.store.job.HeapReserve;
 import keystone.store.job.IndexJob;
+import keystone.store.job.IndexRoom;
 import keystone.store.job.JobContext;
 import keystone.store.job.JobMemory;
 import keystone.store.job.MergeJob;
@@ -65,6 +66,7 @@ public final class Store {
   private final JobMemory flushMemory;
   private final JobMemory mergeMemory;
   private final HeapReserve reserve;
+  private final IndexRoom indexRoom;
   private final PurgeSchedule purges;
   private final RowSizes rowSizes = new RowSizes(this::measure);
   private long borrowedBytes;
@@ -85,6 +87,8 @@ public final class Store {
     mergeMemory = new JobMemory(settings.memoryBytes(), settings.workingBytes());
     reserve =
         new HeapReserve(settings.workingBytes() == StoreSettings.UNCHECKED ? 0 : RESERVE_BYTES);
+    indexRoom =
+        new IndexRoom(settings.memoryBytes() / 2 + settings.workingBytes() / 4, tiers::tenantBytes);
     purges = new PurgeSchedule(settings.eraseWithin());
     tools = new Partition.Tools(tiers, new EntryEncoder(shapes), new Conflicts(shapes));
   }
@@ -206,8 +210,13 @@ public final class Store {
         context,
         () ->
             plan == null
-                ? mergeMemory.index(context, layers, () -> IndexJob.run(context, layers, backfillPace))
-                : mergeMemory.merge(context, layers, plan.keptSlices(), () -> new MergeJob(context, plan, expired).run()));
+                ? mergeMemory.index(
+                    context, layers, () -> IndexJob.run(context, layers, backfillPace))
+                : mergeMemory.merge(
+                    context,
+                    layers,
+                    plan.keptSlices(),
+                    () -> new MergeJob(context, plan, expired).run()));
   }
 
   /** The time within which what is deleted must have left the bucket and the node's disk. */
@@ -309,7 +318,8 @@ public final class Store {
         partition.id(),
         namePrefix,
         priority,
-        reserve);
+        reserve,
+        indexRoom);
   }
 
   private CompletableFuture<RowSizes.Measure> measure(
@@ -322,6 +332,7 @@ public final class Store {
   private CompletableFuture<ManifestEdit> run(JobContext context, Supplier<ManifestEdit> job) {
     return Fiber.submit(worker, () -> job.get().writtenAt(worker.epochMillis()))
         .whenComplete((_, failure) -> {
+          worker.execute(context::end);
           if (failure != null) {
             context.abort();
           }

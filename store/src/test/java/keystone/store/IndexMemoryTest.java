@@ -1,12 +1,10 @@
 package keystone.store;
 
-import keystone.model.value.IntegerRange;
-import java.util.stream.Stream;
-import keystone.store.segment.VertexKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.Index;
@@ -17,6 +15,8 @@ import keystone.model.read.Limit;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
+import keystone.model.value.IntegerRange;
+import keystone.store.segment.VertexKey;
 import keystone.store.testing.Reads;
 import keystone.store.testing.TestStore;
 import org.junit.jupiter.api.Test;
@@ -28,7 +28,11 @@ final class IndexMemoryTest {
     TestStore test = new TestStore(StoreSettings.withMemory(1 << 30).withWorkingBytes(48 << 20));
     String large = "x".repeat(1 << 20);
     for (int first = 0; first < 2; first++) {
-      List<VertexId> vertices = Stream.of(first, first + 2, first + 4, first + 6).map(key -> VertexId.of(0, key)).sorted(VertexKey.ORDER).toList();
+      List<VertexId> vertices =
+          Stream.of(first, first + 2, first + 4, first + 6)
+              .map(key -> VertexId.of(0, key))
+              .sorted(VertexKey.ORDER)
+              .toList();
       test.importSegment(writer -> {
         for (VertexId vertex : vertices) {
           writer.vertex(0, vertex.key(), null);

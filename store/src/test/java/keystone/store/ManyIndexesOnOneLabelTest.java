@@ -1,12 +1,14 @@
 package keystone.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
+import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Index;
 import keystone.model.change.Change;
 import keystone.model.io.ByteReader;
@@ -29,7 +31,7 @@ final class ManyIndexesOnOneLabelTest {
   private static final int LABEL = 7;
   private static final int INDEXES = 1000;
 
-  private final TestStore test = new TestStore(StoreSettings.withMemory(1 << 30));
+  private TestStore test = new TestStore(StoreSettings.withMemory(1 << 30));
 
   @BeforeEach
   void declare() {
@@ -49,7 +51,8 @@ final class ManyIndexesOnOneLabelTest {
     ByteWriter encoded = new ByteWriter();
     test.partition.manifest().write(encoded);
     assertThat(encoded.size()).isLessThan(500);
-    assertThat(Manifest.read(new ByteReader(encoded.toArray()))).isEqualTo(test.partition.manifest());
+    assertThat(Manifest.read(new ByteReader(encoded.toArray())))
+        .isEqualTo(test.partition.manifest());
     assertThat(test.partition.manifest().segments().getFirst().indexFiles()).hasSize(1);
     assertThat(test.store.wantsMerge(test.partition, test.catalog)).isFalse();
     assertThat(count(0, Comparison.EQUAL, 5L)).isOne();
@@ -77,16 +80,45 @@ final class ManyIndexesOnOneLabelTest {
   @Test
   void theFilesThatAreNeededComeOutOfTheBudget() {
     long before = test.store.status().budgetBytes();
-    put(1, new PropertyMap(IntStream.range(0, INDEXES).toArray(), LongStream.range(0, INDEXES).boxed().toArray()));
+    put(1, withEveryProperty());
     test.flush();
-    test.store.maintain();
-    test.settle();
+    maintain();
     assertThat(before - test.store.status().budgetBytes()).isGreaterThan(500L * INDEXES);
 
     test.partition.close();
+    maintain();
+    assertThat(test.store.status().budgetBytes()).isEqualTo(before);
+  }
+
+  @Test
+  void pastWhatTheNodeCanSpareNoneIsBuiltAndTheBackfillSaysSo() {
+    Catalog all = test.catalog;
+    test = new TestStore(StoreSettings.withMemory(0).withWorkingBytes(1 << 20));
+    test.catalog = all;
+    put(1, withEveryProperty());
+    test.flush();
+    maintain();
+
+    assertThat(test.partition.manifest().segments().getFirst().indexMemoryBytes())
+        .isBetween(1L, 300_000L);
+    assertThat(count(INDEXES - 1, Comparison.EQUAL, INDEXES - 1L)).isOne();
+    assertThatThrownBy(test::mergeWhileDue).hasMessageContaining("drop indexes");
+
+    test.catalog = TestStore.catalogWith(List.of(), all.indexes().subList(900, INDEXES));
+    test.install(test.startMerge());
+    maintain();
+    test.mergeWhileDue();
+    assertThat(test.partition.manifest().segments().getFirst().indexFiles()).hasSize(100);
+  }
+
+  private static PropertyMap withEveryProperty() {
+    return new PropertyMap(
+        IntStream.range(0, INDEXES).toArray(), LongStream.range(0, INDEXES).boxed().toArray());
+  }
+
+  private void maintain() {
     test.store.maintain();
     test.settle();
-    assertThat(test.store.status().budgetBytes()).isEqualTo(before);
   }
 
   private void put(long key, PropertyMap row) {

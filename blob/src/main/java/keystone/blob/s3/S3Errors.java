@@ -20,7 +20,7 @@ record S3Errors(Route route, Credentials credentials) {
   private static final Set<String> PASSING =
       Set.of(
           "RequestTimeout",
-SKEWED,
+          SKEWED,
           "BadDigest",
           "XAmzContentSHA256Mismatch",
           "IncompleteBody",

@@ -1,8 +1,7 @@
 package keystone.blob.s3;
 
-import java.time.Duration;
-import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -10,6 +9,7 @@ import java.util.function.BiFunction;
 import keystone.blob.BlobStore;
 import keystone.blob.BlobUpload;
 import keystone.blob.Urgency;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.async.AsyncRequestBody;
 import software.amazon.awssdk.services.s3.S3AsyncClient;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
@@ -77,7 +77,8 @@ final class S3Upload implements BlobUpload {
                     .key(name)
                     .uploadId(id)
                     .partNumber(number)
-                    .checksumCRC32(checksum).overrideConfiguration(timeFor(body.remaining())),
+                    .checksumCRC32(checksum)
+                    .overrideConfiguration(timeFor(body.remaining())),
             AsyncRequestBody.fromRemainingByteBufferUnsafe(body.slice()))
         .thenApply(reply ->
             CompletedPart.builder()

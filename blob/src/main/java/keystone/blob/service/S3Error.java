@@ -2,8 +2,8 @@ package keystone.blob.service;
 
 import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import java.util.Date;
 import java.time.Instant;
+import java.util.Date;
 
 /** A refusal, with the HTTP status and the code that S3 gives it. */
 final class S3Error extends RuntimeException {
@@ -32,7 +32,7 @@ final class S3Error extends RuntimeException {
 
   Reply toReply() {
     return Reply.xml(
-        status, new Xml("Error").add("Code", code).add("Message", String.valueOf(getMessage())))
+            status, new Xml("Error").add("Code", code).add("Message", String.valueOf(getMessage())))
         // A client whose clock is wrong learns the right time from it.
         .with(HttpHeaderNames.DATE, DateFormatter.format(Date.from(Instant.now())));
   }

@@ -22,7 +22,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A process whose clock is wrong signs by the store's. The JDK's server cannot send such a date. */
+/**
+ * A process whose clock is wrong signs by the store's. The JDK's server cannot send such a date.
+ */
 @Timeout(120)
 final class SkewedClockTest {
   private static final DateTimeFormatter DATE =
@@ -35,7 +37,8 @@ final class SkewedClockTest {
     try (ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
         BlobStore store =
             S3BlobStore.open(
-                S3Settings.local(List.of(URI.create("http://127.0.0.1:" + server.getLocalPort()))))) {
+                S3Settings.local(
+                    List.of(URI.create("http://127.0.0.1:" + server.getLocalPort()))))) {
       Thread.startVirtualThread(() -> serve(server, Duration.ofMinutes(aheadMinutes)));
 
       assertThat(store.get("o", 0, 1, Urgency.DURABILITY).join()).containsExactly('x');
@@ -51,7 +54,9 @@ final class SkewedClockTest {
                 .lines()
                 .takeWhile(line -> !line.isEmpty())
                 .toList();
-        socket.getOutputStream().write(answer(head, Instant.now().plus(ahead)).getBytes(ISO_8859_1));
+        socket
+            .getOutputStream()
+            .write(answer(head, Instant.now().plus(ahead)).getBytes(ISO_8859_1));
       } catch (IOException _) {
         return;
       }

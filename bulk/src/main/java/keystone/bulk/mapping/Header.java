@@ -1,7 +1,7 @@
 package keystone.bulk.mapping;
 
-import java.util.regex.Pattern;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import keystone.bulk.BulkException;
 import keystone.bulk.cell.BadCell;

@@ -199,7 +199,8 @@ public final class Mapping {
         || (flag.from() == null && !header.isAnnotated())) {
       throw header.failure(
           "name the edges' type and their ends' labels, as in --edges OWNS:Person:Account="
-              + header.file().name() + IF_TITLED);
+              + header.file().name()
+              + IF_TITLED);
     }
     Map<Integer, ColumnType> special = new HashMap<>();
     IdColumn from = end(header, first, flag.from(), Role.START_ID, special);
@@ -213,7 +214,9 @@ public final class Mapping {
     String type = Objects.requireNonNullElse(flag.type(), "");
     if (!header.isAnnotated() && (isUnnamed(flag.from()) || isUnnamed(flag.to()))) {
       List<String> headings = header.file().header();
-      if (isUnnamed(flag.from()) && isUnnamed(flag.to()) && header.seemsReversed(from.column(), to.column())) {
+      if (isUnnamed(flag.from())
+          && isUnnamed(flag.to())
+          && header.seemsReversed(from.column(), to.column())) {
         throw header.failure(
             "its edges would go from the column %s to %s. Name each end's column, as in TYPE:Account.%2$s:Account.%1$s"
                 .formatted(headings.get(from.column()), headings.get(to.column())));

@@ -1,6 +1,5 @@
 package keystone.bulk.table;
 
-import keystone.model.io.ByteReader;
 import dev.hardwood.InputFile;
 import dev.hardwood.internal.compression.DecompressorFactory;
 import dev.hardwood.internal.encoding.DeltaBinaryPackedDecoder;
@@ -19,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import keystone.model.io.ByteReader;
 
 /**
  * What each page of one column of one row group takes once it is decoded. A footer cannot say: it
@@ -75,7 +75,8 @@ final class ParquetPages {
     int sizeBytes = header.uncompressedPageSize();
     if (first == null && second == null) {
       if (header.dictionaryPageHeader() != null) {
-        longestEntryBytes = longestEntry(body, sizeBytes, header.dictionaryPageHeader().numValues());
+        longestEntryBytes =
+            longestEntry(body, sizeBytes, header.dictionaryPageHeader().numValues());
         weights.add(new Weight(0, sizeBytes));
       }
       return 0;
@@ -160,7 +161,8 @@ final class ParquetPages {
     ByteReader head = new ByteReader(arrayOf(values), values.position(), values.remaining());
     head.readVarLong();
     head.readVarLong();
-    DeltaBinaryPackedDecoder lengths = new DeltaBinaryPackedDecoder(arrayOf(values), values.position());
+    DeltaBinaryPackedDecoder lengths =
+        new DeltaBinaryPackedDecoder(arrayOf(values), values.position());
     double bytes = 0;
     for (long left = Math.min(most, head.readVarLong()); left > 0; left--) {
       bytes += Math.max(0, lengths.readInt());

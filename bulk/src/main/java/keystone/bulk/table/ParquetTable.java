@@ -32,7 +32,10 @@ final class ParquetTable implements Table {
     try {
       BoundedParquetFile bytes = new BoundedParquetFile(dev.hardwood.InputFile.of(path));
       file = ParquetFileReader.open(bytes);
-      spans = known != null ? known : ParquetSpan.of(file.getFileMetaData().rowGroups(), file.getFileSchema(), bytes);
+      spans =
+          known != null
+              ? known
+              : ParquetSpan.of(file.getFileMetaData().rowGroups(), file.getFileSchema(), bytes);
       header =
           List.copyOf(
               file.getFileSchema().getRootNode().children().stream()

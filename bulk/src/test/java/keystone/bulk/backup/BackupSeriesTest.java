@@ -1,10 +1,10 @@
 package keystone.bulk.backup;
 
-import java.io.RandomAccessFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -116,7 +116,8 @@ final class BackupSeriesTest {
   @Test
   void aHugeFileOfAnotherProgramIsPassedOver() throws IOException {
     backUp(segment("a", "first"));
-    try (RandomAccessFile sparse = new RandomAccessFile(folder.resolve("db.backup").toFile(), "rw")) {
+    try (RandomAccessFile sparse =
+        new RandomAccessFile(folder.resolve("db.backup").toFile(), "rw")) {
       sparse.setLength(3L << 30);
     }
 

@@ -20,8 +20,9 @@ public final class ValueCodec {
   private static final int LIST = 7;
 
   /**
-   * A message is decoded before anything is charged for it, and a decoded list can take twenty times
-   * its bytes. So a longer list stays encoded, as does any but in the last bytes of a large message.
+   * A message is decoded before anything is charged for it, and a decoded list can take twenty
+   * times its bytes. So a longer list stays encoded, as does any but in the last bytes of a large
+   * message.
    */
   private static final int MAX_DECODED_ITEMS = 4096;
 

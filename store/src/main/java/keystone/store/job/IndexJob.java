@@ -1,22 +1,14 @@
 package keystone.store.job;
 
-import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
-import keystone.model.Direction;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Index;
-import keystone.store.index.IndexWriter;
 import keystone.store.manifest.ManifestEdit;
 import keystone.store.manifest.SegmentRef;
-import keystone.store.manifest.SegmentRef.IndexFile;
-import keystone.store.manifest.Subjects;
-import keystone.store.page.BlobSink;
-import keystone.store.page.InlineSink;
 import keystone.store.partition.Layer;
-import keystone.store.segment.ListTag;
-import keystone.store.segment.SegmentFooter;
 import keystone.store.tier.Segment;
 
 /**
@@ -51,8 +43,11 @@ public final class IndexJob {
     }
     context.worked(ROWS_PER_FILE * context.writtenNames().size(), 0);
     context.pause();
-    return new ManifestEdit.Replace(
-        layers.stream().map(Layer::ref).toList(), indexed, context.writtenNames());
+    List<SegmentRef> before = layers.stream().map(Layer::ref).toList();
+    if (indexed.equals(before) && isDue(layers, context.catalog)) {
+      throw context.indexRoom.exhausted();
+    }
+    return new ManifestEdit.Replace(before, indexed, context.writtenNames());
   }
 
   /** The segment with a file for each index that concerns it, writing those that it lacks. */

@@ -34,6 +34,8 @@ public final class JobContext {
   private final List<BlobSink> sinks = new ArrayList<>();
   private final List<String> written = new ArrayList<>();
   private final HeapReserve reserve;
+  final IndexRoom indexRoom;
+  private long claimedFiles;
 
   private int namesUsed;
   private long workSincePause;
@@ -56,7 +58,9 @@ public final class JobContext {
       int partition,
       String namePrefix,
       Priority priority,
-      HeapReserve reserve) {
+      HeapReserve reserve,
+      IndexRoom indexRoom) {
+    this.indexRoom = indexRoom;
     this.reserve = reserve;
     this.tiers = tiers;
     this.shapes = shapes;
@@ -71,6 +75,18 @@ public final class JobContext {
   /** Discards unfinished uploads, after a failure. */
   public void abort() {
     sinks.forEach(BlobSink::abort);
+  }
+
+  /** Gives back what it has claimed, once it has ended either way. */
+  public void end() {
+    indexRoom.release(claimedFiles);
+    claimedFiles = 0;
+  }
+
+  boolean claimIndexFile() {
+    boolean claimed = indexRoom.claim();
+    claimedFiles += claimed ? 1 : 0;
+    return claimed;
   }
 
   BlobSink newSink(String suffix) {

@@ -80,7 +80,8 @@ public final class JobMemory {
   /** Runs a job that reads some segments from end to end, one after another. */
   public <T> T index(JobContext context, List<Layer> inputs, Supplier<T> job) {
     long inputBytes = inputs.stream().mapToLong(layer -> layer.ref().sizeBytes()).max().orElse(0);
-    long pageBytes = inputs.stream().mapToLong(layer -> largestPage(context, layer)).max().orElse(0);
+    long pageBytes =
+        inputs.stream().mapToLong(layer -> largestPage(context, layer)).max().orElse(0);
     return run(inputBytes, (1 + COPIES_OF_A_ROW) * pageBytes, job);
   }
 

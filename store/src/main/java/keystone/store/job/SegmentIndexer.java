@@ -1,6 +1,5 @@
 package keystone.store.job;
 
-import keystone.store.column.Shape;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -14,6 +13,7 @@ import keystone.model.Direction;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Index;
 import keystone.store.column.Chunk;
+import keystone.store.column.Shape;
 import keystone.store.index.IndexWriter;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.manifest.SegmentRef.IndexFile;
@@ -67,7 +67,7 @@ final class SegmentIndexer {
     for (Index index : context.catalog.indexes()) {
       if (!ref.hasNothingFor(index)) {
         IndexFile kept = ref.indexFile(index.id());
-        IndexFile file = kept != null ? kept : build(index);
+        IndexFile file = kept != null || !context.claimIndexFile() ? kept : build(index);
         if (file != null) {
           files.add(file);
         }
@@ -119,11 +119,13 @@ final class SegmentIndexer {
           }
         });
     properties.removeIf(token -> token < 0 || Shape.isDerived(token));
-    long indexes = context.catalog.indexes().stream().map(Subject::of).filter(subject::equals).count();
+    long indexes =
+        context.catalog.indexes().stream().map(Subject::of).filter(subject::equals).count();
     if (properties.size() <= MAX_PROPERTIES_PER_INDEX * indexes) {
       ref =
           ref.with(
-              requireNonNull(ref.subjects()).with(subject.onEdges, subject.labelOrType, properties));
+              requireNonNull(ref.subjects())
+                  .with(subject.onEdges, subject.labelOrType, properties));
     }
   }
 

@@ -33,9 +33,11 @@ public record SegmentRef(
     Contents contents,
     List<IndexFile> indexFiles,
     @Nullable Subjects subjects) {
+  /** About what a replica holds for each index file, beside its contents. */
+  public static final int INDEX_FILE_BYTES = 800;
+
   private static final int FORMAT_VERSION = 3;
   private static final Age[] AGES = Age.values();
-  private static final int FILE_BYTES = 800;
 
   /** An inline file is in the manifest and in the log, and its footer is decoded. */
   private static final int INLINE_COPIES = 3;
@@ -324,7 +326,7 @@ public record SegmentRef(
   public long indexMemoryBytes() {
     long bytes = 0;
     for (IndexFile file : indexFiles) {
-      bytes += FILE_BYTES + INLINE_COPIES * (long) file.inline.remaining();
+      bytes += INDEX_FILE_BYTES + INLINE_COPIES * (long) file.inline.remaining();
     }
     return bytes;
   }

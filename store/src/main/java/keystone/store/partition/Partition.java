@@ -1,10 +1,10 @@
 package keystone.store.partition;
 
-import java.util.function.LongSupplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import keystone.model.TransactionId;
 import keystone.model.VertexHash;
 import keystone.model.change.Change;

@@ -115,7 +115,8 @@ public final class PartitionView {
   /**
    * An index's filters in all layers, or null if one of those lacks its file or has not opened it.
    */
-  public @Nullable IndexFilters indexFilters(int indexId, boolean onEdges, int labelOrType, int firstProperty) {
+  public @Nullable IndexFilters indexFilters(
+      int indexId, boolean onEdges, int labelOrType, int firstProperty) {
     IndexFilters[] known = indexFilters;
     for (IndexFilters filters : known) {
       if (filters.indexId() == indexId) {

@@ -1,6 +1,5 @@
 package keystone.store.scan;
 
-import keystone.store.manifest.SegmentRef;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import keystone.store.index.IndexObject;
 import keystone.store.index.IndexProbe;
 import keystone.store.index.IndexRun;
 import keystone.store.index.Sought;
+import keystone.store.manifest.SegmentRef;
 import keystone.store.manifest.SegmentRef.IndexFile;
 import keystone.store.partition.Layer;
 import keystone.store.partition.PartitionView;

@@ -1,18 +1,18 @@
 package keystone.store.tier;
 
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongSupplier;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import keystone.blob.BlobStore;
@@ -79,7 +79,7 @@ public final class Tiers {
   private long grantedBytes;
   // What the tenants left of that, at the last round.
   private volatile long budgetBytes;
-  private long tenantBytes;
+  private volatile long tenantBytes;
   private volatile boolean holdsEverything = true;
   // The worker's own.
   private long round;
@@ -133,6 +133,11 @@ public final class Tiers {
 
   public void removeTenant(LongSupplier bytes) {
     tenants.remove(bytes);
+  }
+
+  /** As of the last round. */
+  public long tenantBytes() {
+    return tenantBytes;
   }
 
   private synchronized void setTenantBytes(long bytes) {

@@ -1,60 +1,17 @@
 package keystone.store.testing;
 
-import static java.util.Objects.requireNonNull;
-import static keystone.blob.cache.CachingBlobStore.PAGE_BYTES;
 import static keystone.store.testing.Reads.IDS;
-import static keystone.store.testing.Reads.count;
 import static keystone.store.testing.Reads.expand;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.lang.reflect.Proxy;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import keystone.blob.BlobStore;
-import keystone.blob.Priority;
-import keystone.blob.Urgency;
-import keystone.blob.cache.CachingBlobStore;
-import keystone.blob.cache.DiskCache;
 import keystone.model.Direction;
-import keystone.model.PropertyMap;
 import keystone.model.VertexId;
-import keystone.model.catalog.Index;
-import keystone.model.catalog.TimeProperty;
-import keystone.model.change.Change;
-import keystone.model.io.ByteWriter;
-import keystone.model.io.FormatException;
-import keystone.model.read.Comparison;
-import keystone.model.read.Filter;
 import keystone.model.read.Limit;
-import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.store.StoreSettings;
-import keystone.store.column.Shapes;
-import keystone.store.manifest.Manifest;
-import keystone.store.manifest.SegmentRef;
-import keystone.store.page.Page;
-import keystone.store.read.PartitionReader;
-import keystone.store.read.ReadLimits;
-import keystone.store.read.ReadTask;
-import keystone.store.segment.SegmentFooter;
-import keystone.store.segment.SegmentLimits;
 import keystone.store.segment.VertexKey;
-import keystone.store.tier.Tier;
-import keystone.store.tier.TierStatus;
-import keystone.wire.storage.ReadReply;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A partition of some megabytes, for a store whose memory may not hold it. */
 public final class ColdGraph {
