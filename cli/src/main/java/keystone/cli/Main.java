@@ -7,6 +7,7 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletionException;
+import keystone.blob.BlobException;
 import keystone.cli.admin.AdminCommands;
 import keystone.cli.bulk.BackupCommand;
 import keystone.cli.bulk.ExportCommand;
@@ -125,6 +126,8 @@ public final class Main {
           UncheckedIOException _,
           IllegalArgumentException _ ->
           command.getErr().println("keystone: " + failure.getMessage());
+      case BlobException _ ->
+          command.getErr().println("keystone: the blob store failed: " + failure.getMessage());
       case IOException _ -> command.getErr().println("keystone: " + failure);
       default -> failure.printStackTrace(command.getErr());
     }
