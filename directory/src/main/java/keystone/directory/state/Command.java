@@ -34,6 +34,9 @@ public sealed interface Command {
   /** Records how far storage processes have written their logs, by incarnation. */
   record NoteLogPositions(Map<Integer, Long> positions) implements Command {}
 
+  /** Replaces the list of the cluster's newest objects. */
+  record NoteNewestObjects(List<NotedObject> objects) implements Command {}
+
   /**
    * Marks processes dead, by incarnation, and then fails over every partition that has dead
    * members. One command covers all that died together, so that none of them is handed the others'

@@ -49,6 +49,7 @@ public final class DirectoryState {
   private final LogPositions logPositions = new LogPositions();
   private final OutlierLog outliers = new OutlierLog();
   private final BitSet anchored = new BitSet();
+  private List<NotedObject> newestObjects = List.of();
   private ClusterImage image;
   private Catalog catalog;
   private BucketClaim claim;
@@ -101,6 +102,10 @@ public final class DirectoryState {
 
   public LogPositions logPositions() {
     return logPositions;
+  }
+
+  public List<NotedObject> newestObjects() {
+    return newestObjects;
   }
 
   public SessionTable sessions() {
@@ -190,6 +195,7 @@ public final class DirectoryState {
       }
       case Command.NoteLogPositions(Map<Integer, Long> positions) ->
           logPositions.raise(positions, nodes.all());
+      case Command.NoteNewestObjects(List<NotedObject> objects) -> newestObjects = objects;
       case Command.Revive(int node, int incarnation) -> nodes.revive(node, incarnation, version);
       case Command.Suspect(int[] incarnations) -> {
         Arrays.stream(incarnations).forEach(incarnation -> nodes.suspect(incarnation, version));
@@ -428,6 +434,7 @@ public final class DirectoryState {
     out.writeBytes(anchored.toByteArray());
     nodes.write(out);
     logPositions.write(out);
+    out.writeList(newestObjects, NotedObject::write);
     sessions.write(out);
     offices.write(out);
     out.writeVarLong(lastSettingVersion);
@@ -453,6 +460,7 @@ public final class DirectoryState {
     state.nodes.read(in);
     if (format >= 3) {
       state.logPositions.read(in);
+      state.newestObjects = in.readList(NotedObject::read);
     }
     state.sessions.read(in);
     if (format > 1) {

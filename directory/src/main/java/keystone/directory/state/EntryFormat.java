@@ -57,6 +57,10 @@ public final class EntryFormat {
         out.writeByte(40);
         LogPositions.writePositions(positions, out);
       }
+      case Command.NoteNewestObjects(List<NotedObject> objects) -> {
+        out.writeByte(41);
+        out.writeList(objects, NotedObject::write);
+      }
       case Command.Suspect(int[] incarnations) -> {
         out.writeByte(2);
         out.writeIntArray(incarnations);
@@ -161,6 +165,7 @@ public final class EntryFormat {
       case 0 -> new Command.Found(in.readLong(), in.readVarInt(), in.readVarInt());
       case 1 -> new Command.Register(Registration.read(in));
       case 40 -> new Command.NoteLogPositions(LogPositions.readPositions(in));
+      case 41 -> new Command.NoteNewestObjects(in.readList(NotedObject::read));
       case 2 -> new Command.Suspect(in.readIntArray());
       case 3 -> new Command.Revive(in.readVarInt(), in.readVarInt());
       case 4 -> new Command.Change(PartitionRequest.read(in));
