@@ -69,7 +69,11 @@ record ClusterFolder(Path root) {
 
   /** The certificates that all of its processes use, if the folder has any. */
   Optional<Path> certificates() {
-    return Optional.of(root.resolve("tls")).filter(Files::exists);
+    return Optional.of(certificateFolder()).filter(Files::exists);
+  }
+
+  Path certificateFolder() {
+    return root.resolve("tls");
   }
 
   /** The address of each proxy's status page. */

@@ -4,11 +4,13 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import keystone.cli.BadFlags;
 import keystone.cli.CommandFailure;
+import keystone.cli.security.Certificates;
 import keystone.wire.netty.Security;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -60,7 +62,7 @@ public final class UpCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException, InterruptedException, GeneralSecurityException {
     ClusterFolder folder = new ClusterFolder(root);
     if (Files.exists(root) && !Files.isDirectory(root)) {
       throw new CommandFailure(root + " is a file, not a folder");
@@ -77,6 +79,7 @@ public final class UpCommand implements Callable<Integer> {
     plan(folder);
     try (var _ = folder.lock()) {
       Layout layout = plan(folder);
+      protect(folder, layout);
       List<Member> started = new Startup(folder, layout).run();
       PrintWriter out = spec.commandLine().getOut();
       if (!tuning.given().isEmpty() && started.size() < layout.members().size()) {
@@ -92,6 +95,21 @@ public final class UpCommand implements Callable<Integer> {
       out.println("Its status page is at " + folder.pages().getFirst());
     }
     return 0;
+  }
+
+  /** Processes that run already could not talk to others with TLS, so then the start is refused. */
+  private void protect(ClusterFolder folder, Layout layout)
+      throws IOException, InterruptedException, GeneralSecurityException {
+    if (Security.needsCertificates() && new Processes(folder).findAll(layout.members()).isEmpty()) {
+      Certificates.makeInner(folder.certificateFolder());
+      Security.useCertificates(folder.certificateFolder());
+      spec.commandLine()
+          .getOut()
+          .println(
+              "This system cannot tell accounts apart, so the cluster uses the new certificates in "
+                  + folder.certificateFolder());
+    }
+    Security.requireProtection();
   }
 
   private Layout plan(ClusterFolder folder) throws IOException {

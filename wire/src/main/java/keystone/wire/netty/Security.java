@@ -140,18 +140,23 @@ public final class Security {
     var _ = owners();
   }
 
+  /** Whether only TLS could guard connections on this system, and it is off. */
+  public static boolean needsCertificates() {
+    return checksAccounts() && Kernel.OWNERS == null;
+  }
+
   /** Null if accounts need no check. */
   static @Nullable SocketOwners owners() {
-    if (isOn() || insecure) {
-      return null;
-    }
-    if (Kernel.OWNERS == null) {
+    if (needsCertificates()) {
       throw new IllegalArgumentException(
           "this system cannot tell which account a connection belongs to, so any could read and"
-              + " change the data. Use --tls, or for a local cluster make certificates with"
-              + " 'keystone certificates --out FOLDER/tls'");
+              + " change the data. Use --tls, or for a local cluster run 'down' and then 'up'");
     }
-    return Kernel.OWNERS;
+    return checksAccounts() ? Kernel.OWNERS : null;
+  }
+
+  private static boolean checksAccounts() {
+    return !isOn() && !insecure;
   }
 
   private static final class Kernel {
