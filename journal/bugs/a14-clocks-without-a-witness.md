@@ -26,7 +26,7 @@ wrong, so the refusal stays the default and names a flag that overrides it.
 
 **Every clock ahead alike.** The first fix still believed a leap of up to a day at once if members and nodes agreed on it, as they do on one machine.
 Each retention now has its own clock in the leader (`RetentionClock`). After a leap of over a minute it runs on from its last move by the
-monotonic clock, and catches up only when the leap has lasted for as long as it is long. A leap of over a day is never believed, but no longer halts
+monotonic clock, and catches up only when the leap has lasted for as long as it is long. A leap of over a day still halts
 the retention. A new log command moves one type's cutoff, so that `setRetention` on one type vouches for no other.
 
 What is left cannot be closed from inside. A cluster that was down for three hours and one that restarts three hours ahead have the same
@@ -34,8 +34,9 @@ disks and clocks, for ever. Never catching up would make each outage add to the 
 every clock right. The minute is there for the same reason: a healed cluster is promised to keep up with the clock.
 
 **The mirror.** A retention that was set under slow clocks halted once they were right. `setRetention` is now refused while members and nodes
-are over a day apart, which asks no proxy's clock. If all were behind alike, putting them right is a leap like any other, and the retention runs
-late until it is set again.
+are over a day apart, which asks no proxy's clock. If all were behind alike, putting them right cannot be told from a leap of every clock, and the
+retention halts until it is set again. Letting it run on, late by the leap, was tried and undone: the stop is a released promise, which also keeps an old
+backup's edges, and `RetentionTest.aGapOfOverADayWaitsForAnOperator` failed.
 
 **A step of every clock.** `expireBefore` took the word of its proxy and the nodes against the members', for the sake of machines that had slept. One bad
 time source steps all of those, and `datetime() - duration('PT1H')` then expired fresh edges. It now goes by the agreed time alone, and the refusal says to
@@ -43,5 +44,5 @@ restart the members. A restore still takes the nodes' word, but not for a step o
 
 **Cost.** After an outage of the directory of over a minute, edges expire late by its length, for as long again. Not measured.
 
-**Tests.** `AllClocksAheadTest` with the broken rule E2e, `RetentionTest.oneThatWasDeclaredUnderSlowClocksRunsOnOnceTheyAreRight`,
-`SteppedClocksTest` and `RestoreClockTest`. One case of `AllClocksAheadTest` is expected to fail, for clocks that stay ahead.
+**Tests.** `AllClocksAheadTest` with the broken rule E2e, 
+`SteppedClocksTest` and `RestoreClockTest`. One case of `AllClocksAheadTest` is expected to fail, for clocks that stay ahead, and one of `RetentionTest`, for clocks that were all behind.

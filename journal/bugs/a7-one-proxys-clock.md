@@ -22,7 +22,7 @@ halted the retention. It is restarted only if that makes a cutoff rise.
 
 **Tests.** `ProxyClockTest`, and `RetentionTest.aRetentionThatWasStampedInTheFutureBecomesDue` and `clocksThatWereFarBehindForAMomentHaltNothing`.
 
-**A regression, since mended.** Independent testing of the fix (a model) set a retention while the cluster's clocks were two days behind. It
+**A regression, partly mended.** Independent testing of the fix (a model) set a retention while the cluster's clocks were two days behind. It
 was now stamped by those, so putting them right looked like a jump, and halted it. Refusing the call would have let one proxy's wrong clock
 decide again. So a retention also kept its proxy's time, and a jump to within a day of that was believed.
 

@@ -7,7 +7,8 @@ import keystone.model.catalog.Retention;
 /**
  * The time that one retention goes by (E2). Clocks that are all ahead look like an outage, and
  * expiring late loses nothing. So after a leap the retention runs on from its last move, by the
- * monotonic clock, until the leap has lasted for as long as it is long.
+ * monotonic clock, until the leap has lasted for as long as it is long. After one of over a day it
+ * stops.
  */
 final class RetentionClock {
   /** So short a leap is believed at once, so that a restart leaves no lag. */
@@ -31,11 +32,12 @@ final class RetentionClock {
       sinceNanos = nowNanos;
       leapSeconds = agreedSeconds - fromSeconds;
     }
+    if (retention.disbelieves(agreedSeconds)) {
+      return retention.clockSeconds();
+    }
     long countedSeconds = countedSeconds(nowNanos);
     boolean lasted = countedSeconds - fromSeconds >= leapSeconds - SLACK_SECONDS;
-    return lasted && !retention.disbelieves(agreedSeconds)
-        ? agreedSeconds
-        : Math.min(countedSeconds, agreedSeconds);
+    return lasted ? agreedSeconds : Math.min(countedSeconds, agreedSeconds);
   }
 
   long leapSeconds() {

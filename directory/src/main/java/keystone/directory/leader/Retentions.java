@@ -51,10 +51,12 @@ final class Retentions {
     long nowSeconds = own.read(retention, agreedSeconds, loop.nowNanos());
     if (own.leapSeconds() != 0 && own.leapSeconds() != knownLeapSeconds) {
       LOG.warn(
-          "The cluster's clocks are {} s past the last move of the cutoff of '{}', so its edges expire that much late, {}. If the clocks are right, calling keystone.setRetention again ends that",
-          own.leapSeconds(),
+          "Edges of '{}' {}, since the cluster's clocks are {} s past the last cutoff's. If they are right, call keystone.setRetention again",
           state.image().catalog().types().name(type),
-          retention.disbelieves(agreedSeconds) ? "from now on" : "for as long again");
+          retention.disbelieves(agreedSeconds)
+              ? "have stopped expiring"
+              : "expire late for a while",
+          own.leapSeconds());
     }
     if (retention.isDue(nowSeconds)) {
       rounds.propose(new Command.MoveCutoff(type, nowSeconds));
