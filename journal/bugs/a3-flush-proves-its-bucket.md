@@ -48,4 +48,4 @@ partition has no running node is not ready, and does not flush. Not measured.
 
 Three tests had to change. `BucketTest` counted the bucket's objects after a late write, and now checks the marker's serial. `StallTest`
 took a deposed primary's late upload from its manifest, which it no longer logs, and now takes it from the bucket. `MoveTest` assumed that no
-early flush falls into a short outage, and now holds flushes back.
+early flush falls into a short outage. It held flushes back for a while, until [such a flush was made to wait](f-warnings-cut-without-fixes.md).
