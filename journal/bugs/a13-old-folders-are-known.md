@@ -9,10 +9,9 @@ The third, which was whole, started a few seconds later. By then the two had rec
 like a torn one, and was dropped without a word.
 
 **Fix.** Each heartbeat says how far the process has durably written, and the leader logs that every 150 ms while it moves (`LogNotes`). The
-node's `log-index` keeps, for each earlier process that a set still names, where its writes end in this log and whether a broken frame
-followed (`LogRun`). A folder that holds less than the named process is known to have written vouches for nothing. A partition recovers
-without its last node only from two folders that are not old, of which one dropped no frame. With all nodes back, one that is not old is
-enough. A frame's checksum now includes its file's salt, so that a frame whose mark is damaged can be told from a recycled file's contents.
+node's `log-index` keeps, for each earlier process that a set still names, where its writes end in this log. A folder that holds less than
+the named process is known to have written vouches for nothing. A partition recovers without its last node only from two folders that are not
+old. With all nodes back, one that is not old is enough.
 
 **What was tried first.** One position for each node, reset when its folder changes. That loses the case in which all nodes start once on
 the wrong disks, and the operator then mounts the right ones: nothing would be left to recognise them by. And an old folder, once it runs,
@@ -31,11 +30,15 @@ Waiting for the third node whenever no copy has run throughout would have been s
 leave its partitions down until someone starts an empty node under its name, and an empty folder proves nothing about the other two. Waiting
 only if something had committed since the last note comes to the same, under any load.
 
+While the positions lagged, a node also had to remember that it had dropped a broken last frame, and two such folders waited for the third. A
+tester (a model) pointed out that a power cut which tears two logs and destroys the third machine then needed an operator. With exact
+positions, a dropped frame on which anything relied makes its folder old, and any other does not matter, so that rule is gone.
+
 **What is left.** Nothing that was committed. Two such folders may lack a manifest of the last 0.3 s, whose predecessor's objects are kept
 for 30 s.
 
 **Cost.** About 8 bytes for each replica in an answer, and for each node in a tick of work and in its entry. Up to seven more entries a second
-under writes, and none when idle. After a power loss that tears two logs, their partitions wait for the third node. If all three folders are
+under writes, and none when idle. If all three folders are
 old, the partition stays down. Not measured.
 
-**Tests.** `OldFoldersTest`, `BarelyOldFoldersTest`, `OldSnapshotsTest` and `LogFolderTest`, with the broken variants P7c, P7d and P7g to P7i.
+**Tests.** `OldFoldersTest`, `BarelyOldFoldersTest`, `OldSnapshotsTest` and `LogFolderTest`, with the broken variants P7c and P7g to P7i.

@@ -27,6 +27,10 @@ neither bucket was whole. D4's change of lead even sent it more partitions. So h
 passes the newest of them on to all (`NewestReports`), and every reading looks for those too. A process has its first proof only once a member
 of each partition has reported, or it could start and flush before the only nodes that know better.
 
+A tester (a model) saw a node with an old folder call the real bucket an old copy, and advise `take-bucket`: its manifests named objects that
+had rightly been deleted. Passed on, that would have stopped every node's flushes while the partition waited. A node now judges only by copies
+of its own process, and leaves the rest to the leader, which drops those of a folder that it knows to be old.
+
 A delete or an upload that was answered with 503 was retried with no look at the marker, for up to 5 s past the proof. The guard now counts
 every retryable failure.
 

@@ -11,7 +11,7 @@ import keystone.wire.Address;
 import keystone.wire.Network;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
-import keystone.wire.directory.LogRun;
+import keystone.wire.directory.LogPosition;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.directory.NodeProfile;
 import keystone.wire.directory.PartitionRequest;
@@ -77,11 +77,11 @@ final class StandInNode implements NodeAgent.Listener {
   }
 
   @Override
-  public List<LogRun> logRuns() {
+  public List<LogPosition> logRuns() {
     try {
       return disk.list().stream()
           .filter(name -> name.startsWith(RUN))
-          .map(name -> new LogRun(Integer.parseInt(name.substring(RUN.length())), 1, false))
+          .map(name -> new LogPosition(Integer.parseInt(name.substring(RUN.length())), 1))
           .toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -55,7 +55,6 @@ import keystone.wire.Receiver;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.LogPosition;
-import keystone.wire.directory.LogRun;
 import keystone.wire.directory.NewObject;
 import keystone.wire.directory.NodeProfile;
 import keystone.wire.directory.SessionCensus;
@@ -413,7 +412,7 @@ public final class StorageNode {
     }
 
     @Override
-    public List<LogRun> logRuns() {
+    public List<LogPosition> logRuns() {
       return parts.wal().runs();
     }
 

@@ -9,6 +9,8 @@ import keystone.node.wal.CorruptLogException;
 import keystone.node.wal.WalRecovery;
 import keystone.runtime.Disk;
 import keystone.simkit.SimDisk;
+import keystone.wire.directory.Heartbeat;
+import keystone.wire.storage.PrepareReply;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,6 +91,44 @@ final class OldFoldersTest {
 
     ledger.write(5);
     assertThat(ledger.check()).isZero();
+  }
+
+  @Test
+  void norDoTwoWhoseLastFramesWereTornBeforeAnyoneReliedOnThem() throws IOException {
+    cluster
+        .simulation
+        .network()
+        .setTap((_, _, sent) -> !(sent instanceof Heartbeat || sent instanceof PrepareReply));
+    var _ = ledger.startWrite();
+    cluster.runFor(100);
+    all.forEach(SimCluster.Machine::losePower);
+    cluster.simulation.network().setTap((_, _, _) -> true);
+    for (SimCluster.Machine machine : all.subList(0, 2)) {
+      breakLastFrame(machine.disk);
+      machine.restart();
+    }
+
+    ledger.write(5);
+    assertThat(ledger.check()).isZero();
+  }
+
+  /** Its manifests name objects that have rightly been deleted since. */
+  @Test
+  void anOldFolderCastsNoDoubtOnTheBucket() {
+    ledger.write(50);
+    SimCluster.Machine returning = all.getFirst();
+    SimDisk old = returning.disk.copy();
+    ledger.write(200);
+    cluster.runFor(10_000);
+    all.forEach(SimCluster.Machine::losePower);
+    returning.disk = old;
+    cluster.runFor(1_000);
+    all.subList(0, 2).forEach(SimCluster.Machine::restart);
+    cluster.runFor(5_000);
+
+    for (SimCluster.Machine machine : all.subList(0, 2)) {
+      assertThat(cluster.bucketOf(machine.node).trouble()).isEmpty();
+    }
   }
 
   private List<SimDisk> writeAfterCopyingDisks() {

@@ -24,7 +24,6 @@ import keystone.wire.directory.Complaint;
 import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.ImageDelta;
 import keystone.wire.directory.LogPosition;
-import keystone.wire.directory.LogRun;
 import keystone.wire.directory.Mark;
 import keystone.wire.directory.NewLeader;
 import keystone.wire.directory.NewObject;
@@ -120,7 +119,7 @@ public final class NodeAgent {
     default void census(SessionCensus census) {}
 
     /** For {@link Heartbeat#runs}. */
-    default List<LogRun> logRuns() {
+    default List<LogPosition> logRuns() {
       return List.of();
     }
 

@@ -15,7 +15,7 @@ import keystone.directory.state.DirectoryState;
 import keystone.runtime.Loop;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
-import keystone.wire.directory.LogRun;
+import keystone.wire.directory.LogPosition;
 import keystone.wire.directory.PartitionRequest;
 import keystone.wire.directory.Placement;
 import org.slf4j.Logger;
@@ -42,7 +42,7 @@ final class CopyReports {
   /** What a node's folder holds of the process that the set names. */
   private enum Folder {
     WHOLE,
-    /** It has dropped its last frame, or nothing is known of that process. */
+    /** Nothing is known of that process, which was an earlier release's. */
     DOUBTFUL,
     /** It has less than that process is known to have written, or is another folder. */
     OLD
@@ -51,7 +51,7 @@ final class CopyReports {
   private static final class Reports {
     final long epoch;
     final Map<Integer, PartitionRequest.ReportCopy> byNode = new TreeMap<>();
-    final Map<Integer, List<LogRun>> runsByNode = new TreeMap<>();
+    final Map<Integer, List<LogPosition>> runsByNode = new TreeMap<>();
     long lastArrivalNanos;
 
     Reports(long epoch) {
@@ -72,7 +72,7 @@ final class CopyReports {
   }
 
   /** Takes a report that names the current epoch. */
-  void add(PartitionRequest.ReportCopy report, List<LogRun> runs) {
+  void add(PartitionRequest.ReportCopy report, List<LogPosition> runs) {
     CopyId named = state.image().placement(report.partition()).copyOn(report.copy().node());
     if (named == null || named.equals(report.copy())) {
       return;
@@ -146,15 +146,11 @@ final class CopyReports {
    */
   private Folder folderOf(PartitionRequest.ReportCopy report, Placement placement, Reports all) {
     CopyId named = requireNonNull(placement.copyOn(report.copy().node()));
-    long reached = state.logPositions().of(named.incarnation());
-    if (reached == 0) {
+    if (state.logPositions().of(named.incarnation()) == 0) {
       return report.hasCopy() ? Folder.DOUBTFUL : Folder.OLD;
     }
-    return all.runsByNode.getOrDefault(named.node(), List.of()).stream()
-        .filter(run -> run.incarnation() == named.incarnation() && run.end() >= reached)
-        .map(run -> run.torn() ? Folder.DOUBTFUL : Folder.WHOLE)
-        .findAny()
-        .orElse(Folder.OLD);
+    List<LogPosition> runs = all.runsByNode.getOrDefault(named.node(), List.of());
+    return state.logPositions().isAheadOf(named.incarnation(), runs) ? Folder.OLD : Folder.WHOLE;
   }
 
   /** Many partitions share a fate, so only the first is named. */

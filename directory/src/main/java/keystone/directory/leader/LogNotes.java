@@ -10,7 +10,6 @@ import keystone.directory.state.DirectoryState;
 import keystone.runtime.Loop;
 import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.LogPosition;
-import keystone.wire.directory.LogRun;
 
 /**
  * Puts the positions of the nodes' logs in the directory's, so that an old folder is known for one
@@ -35,7 +34,7 @@ final class LogNotes {
 
   /** Call it before taking the heartbeat's requests. */
   void heard(Heartbeat heartbeat) {
-    for (LogRun run : heartbeat.runs()) {
+    for (LogPosition run : heartbeat.runs()) {
       if (run.incarnation() == heartbeat.incarnation()) {
         add(new LogPosition(run.incarnation(), run.end()));
       }

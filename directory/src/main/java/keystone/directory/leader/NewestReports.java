@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import keystone.directory.state.DirectoryState;
 import keystone.wire.directory.ClusterImage;
+import keystone.wire.directory.LogPosition;
 import keystone.wire.directory.NewObject;
 import keystone.wire.directory.NewestOfAll;
 import keystone.wire.directory.NodeInfo;
@@ -48,7 +49,8 @@ final class NewestReports {
     return newest;
   }
 
-  void heard(NodeInfo node, List<NewObject> objects) {
+  /** An old folder names objects that have rightly been deleted since, so it does not count. */
+  void heard(NodeInfo node, List<NewObject> objects, List<LogPosition> runs) {
     Report last = byNode.get(node.id());
     List<Heard> known = last == null ? List.of() : last.objects;
     reports++;
@@ -56,7 +58,7 @@ final class NewestReports {
         node.id(),
         new Report(
             node.incarnation(),
-            objects.stream().map(object -> new Heard(object, since(object, known))).toList()));
+            objects.stream().filter(object -> !state.logPositions().isAheadOf(object.incarnation(), runs)).map(object -> new Heard(object, since(object, known))).toList()));
   }
 
   /** What a process that is down has named may since have been replaced and deleted. */

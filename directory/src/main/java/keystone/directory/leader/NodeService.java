@@ -108,7 +108,7 @@ final class NodeService {
     logNotes.heard(heartbeat);
     bucketReach.heard(node, heartbeat.bucket());
     if (heartbeat.newest() != null) {
-      newestReports.heard(node, heartbeat.newest());
+      newestReports.heard(node, heartbeat.newest(), heartbeat.runs());
     }
     heartbeat.complaints().forEach(complaint -> slowNodes.heard(node, complaint));
     Follower follower = follower(node.id());

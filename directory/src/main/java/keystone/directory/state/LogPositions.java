@@ -7,6 +7,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.wire.directory.LogPosition;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.directory.Placement;
 
@@ -20,6 +21,13 @@ public final class LogPositions {
   /** It is 0 if nothing is known, as for the processes of earlier releases. */
   public long of(int incarnation) {
     return byIncarnation.getOrDefault(incarnation, 0L);
+  }
+
+  /** Whether a folder that holds these runs lacks something that the process has written. */
+  public boolean isAheadOf(int incarnation, List<LogPosition> runs) {
+    long reached = of(incarnation);
+    return reached > 0
+        && runs.stream().noneMatch(run -> run.incarnation() == incarnation && run.end() >= reached);
   }
 
   /** A process that has been forgotten stays so, since its node may have forgotten it too. */

@@ -22,6 +22,7 @@ import keystone.store.manifest.BucketLayout;
 import keystone.store.manifest.SegmentRef;
 import keystone.wire.directory.BucketClaim;
 import keystone.wire.directory.NewObject;
+import keystone.wire.directory.Placement;
 
 /**
  * A copy of the bucket that was made within the last two renewals has a good marker, and nobody
@@ -100,7 +101,7 @@ final class NewestObjects {
     if (reviewedImage != agent.image().version()) {
       review();
     }
-    List<String> own = byName.keySet().stream().filter(this::isEvidence).toList();
+    List<String> own = byName.keySet().stream().filter(this::isEvidence).filter(this::isCurrent).toList();
     Set<String> lacking = new TreeSet<>();
     return CompletableFuture.allOf(
             Stream.concat(
@@ -126,6 +127,7 @@ final class NewestObjects {
                     new NewObject(
                         endpoint,
                         name,
+                        namedProcess(name),
                         segment.version(),
                         segment.contents().writtenMillis(),
                         isMissing(name))));
@@ -177,6 +179,16 @@ final class NewestObjects {
     return isOfThisTenure(name)
         && (witness.missing || claim.serial() <= witness.knownSinceSerial + RENEWALS)
         && segmentWith(name).isPresent();
+  }
+
+  /** An earlier process's copy may be an old folder's, as only the leader can tell (P7). */
+  private boolean isCurrent(String name) {
+    return namedProcess(name) == agent.incarnation();
+  }
+
+  private int namedProcess(String name) {
+    Placement placement = agent.image().placement(requireNonNull(byName.get(name)).partition);
+    return requireNonNull(placement.copyOn(agent.node())).incarnation();
   }
 
   /** A hand-over accepts the bucket as it is. */

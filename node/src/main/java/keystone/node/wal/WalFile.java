@@ -17,8 +17,8 @@ import keystone.runtime.Disk;
  *
  * <p>A frame is one group commit, and is written only after the one before it is durable. Its mark
  * is a hash of the salt and its position, so neither what a recycled file held before nor users'
- * data can pass for a frame. The checksum is a CRC32C, exclusive-ored with the mark's low half, so
- * a frame whose mark is damaged still shows as this file's. Every payload starts with a long: where
+ * data can pass for a frame. The checksum is a CRC32C, exclusive-ored with the mark's low half.
+ * Every payload starts with a long: where
  * the frames of the previous file end.
  *
  * <p>All calls block. One thread at a time may write.
@@ -167,11 +167,6 @@ final class WalFile {
       return hasMarkAt(position) && hasPayloadAt(position)
           ? FRAME_HEADER_BYTES + view.getInt(position + 8)
           : 0;
-    }
-
-    /** Whether part of a frame is there, at a position that has no whole one. */
-    boolean hasBrokenFrameAt(int position) {
-      return hasMarkAt(position) || (saltsChecksums && hasPayloadAt(position));
     }
 
     private boolean hasMarkAt(int position) {

@@ -8,7 +8,7 @@ import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.runtime.Checked;
 import keystone.runtime.Disk;
-import keystone.wire.directory.LogRun;
+import keystone.wire.directory.LogPosition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * how far each process got in it. The file {@code log-index} holds one {@link Checked} frame:
  *
  * <pre>
- * byte format, long disk id, varint first file, list of long salts, list of {@link LogRun}
+ * byte format, long disk id, varint first file, list of long salts, list of {@link LogPosition}
  * </pre>
  *
  * <p>A file is listed after it is made and before its first frame, and is taken off the list before
@@ -36,9 +36,9 @@ public final class WalIndex {
   private final long diskId;
   private long firstFile;
   private List<Long> salts;
-  private volatile List<LogRun> runs;
+  private volatile List<LogPosition> runs;
 
-  WalIndex(Disk disk, long diskId, long firstFile, List<Long> salts, List<LogRun> runs) {
+  WalIndex(Disk disk, long diskId, long firstFile, List<Long> salts, List<LogPosition> runs) {
     this.disk = disk;
     this.diskId = diskId;
     this.firstFile = firstFile;
@@ -61,7 +61,7 @@ public final class WalIndex {
         in.readLong(),
         in.readVarLong(),
         in.readList(ByteReader::readLong),
-        in.readList(LogRun::read));
+        in.readList(LogPosition::read));
   }
 
   /** A place in the log, as one number that only rises. */
@@ -103,16 +103,14 @@ public final class WalIndex {
 
   /**
    * Takes what recovery found. A run that once ended later has since lost its last frame.
-   *
-   * @param torn whether a broken frame follows the end
    */
-  synchronized void recovered(long next, long end, boolean torn) throws IOException {
+  synchronized void recovered(long next, long end) throws IOException {
     runs =
         runs.stream()
             .map(run ->
                 run.end() <= end
                     ? run
-                    : new LogRun(run.incarnation(), end, torn || run.end() != OPEN))
+                    : new LogPosition(run.incarnation(), end))
             .toList();
     keep(firstFile, next);
   }
@@ -126,15 +124,15 @@ public final class WalIndex {
     runs =
         Stream.concat(
                 runs.stream().filter(run -> needed.test(run.incarnation())),
-                Stream.of(new LogRun(incarnation, OPEN, false)))
+                Stream.of(new LogPosition(incarnation, OPEN)))
             .toList();
     store();
   }
 
   /** All runs, if the present one has come so far. It does not block. */
-  List<LogRun> runs(long durableEnd) {
+  List<LogPosition> runs(long durableEnd) {
     return runs.stream()
-        .map(run -> run.end() == OPEN ? new LogRun(run.incarnation(), durableEnd, false) : run)
+        .map(run -> run.end() == OPEN ? new LogPosition(run.incarnation(), durableEnd) : run)
         .toList();
   }
 
@@ -144,7 +142,7 @@ public final class WalIndex {
     out.writeLong(diskId);
     out.writeVarLong(firstFile);
     out.writeList(salts, (salt, to) -> to.writeLong(salt));
-    out.writeList(runs, LogRun::write);
+    out.writeList(runs, LogPosition::write);
     Checked.writeFile(disk, FILE, out.toArray());
   }
 }

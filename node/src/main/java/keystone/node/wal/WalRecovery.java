@@ -10,7 +10,8 @@ import keystone.runtime.Disk;
  * Reads the write-ahead log back at start-up, and tells a torn tail from damage.
  *
  * <p>Only the last frame can be torn, since each is durable before the next is written, and nothing
- * in a torn frame was acknowledged. A bad frame with a good one after it is damage.
+ * in a torn frame was acknowledged. A bad frame with a good one after it is damage. Damage to the
+ * last looks like a tear, and the directory knows it by the log's position (P7).
  */
 public final class WalRecovery {
   /**
@@ -51,7 +52,6 @@ public final class WalRecovery {
     }
     long next = first;
     long lastEnd = 0;
-    boolean torn = false;
     for (long number : numbers.stream().filter(each -> each >= first).toList()) {
       WalFile.Contents contents = WalFile.read(disk, number);
       boolean hasFrames = contents.frameBytesAt(WalFile.HEADER_BYTES) > 0;
@@ -64,7 +64,6 @@ public final class WalRecovery {
         throw new CorruptLogException("frames are missing before " + WalFile.name(number));
       }
       int end = replayFile(disk, number, contents, visitor);
-      torn = (torn && !hasFrames) || contents.hasBrokenFrameAt(end);
       if (hasFrames) {
         next = number + 1;
         lastEnd = end;
@@ -72,7 +71,7 @@ public final class WalRecovery {
     }
     visitor.ended();
     long logEnd = WalIndex.position(lastEnd == 0 ? next : next - 1, lastEnd);
-    index.recovered(next, logEnd, torn);
+    index.recovered(next, logEnd);
     for (long number : numbers.reversed()) {
       if (number < first || number >= next) {
         WalFile.recycle(disk, number);

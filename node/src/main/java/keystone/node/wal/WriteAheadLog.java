@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 import keystone.model.io.ByteWriter;
 import keystone.runtime.Disk;
 import keystone.runtime.Loop;
-import keystone.wire.directory.LogRun;
+import keystone.wire.directory.LogPosition;
 import keystone.wire.health.PeerHealth;
 import org.jspecify.annotations.Nullable;
 
@@ -93,7 +93,7 @@ public final class WriteAheadLog {
   }
 
   /** The same for it, and for the earlier ones. */
-  public List<LogRun> runs() {
+  public List<LogPosition> runs() {
     return index.runs(durableEnd);
   }
 

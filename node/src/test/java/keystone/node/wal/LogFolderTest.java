@@ -15,7 +15,7 @@ import keystone.runtime.Disk;
 import keystone.simkit.SimDisk;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
-import keystone.wire.directory.LogRun;
+import keystone.wire.directory.LogPosition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -140,9 +140,9 @@ final class LogFolderTest {
     WriteAheadLog second = open(disk);
     second.index().beginRun(8, _ -> true);
     write(second, 12);
-    List<LogRun> runs = open(disk).runs();
+    List<LogPosition> runs = open(disk).runs();
 
-    assertThat(runs).extracting(LogRun::torn).containsExactly(true, false);
+    assertThat(runs).extracting(LogPosition::incarnation).containsExactly(7, 8);
     assertThat(runs.getFirst().end()).isLessThan(written);
   }
 

@@ -27,7 +27,7 @@ public record Heartbeat(
     Bucket bucket,
     @Nullable List<NewObject> newest,
     boolean wantsCensus,
-    List<LogRun> runs,
+    List<LogPosition> runs,
     List<LogPosition> peers,
     List<PartitionRequest> requests,
     List<Complaint> complaints)
@@ -66,7 +66,7 @@ public record Heartbeat(
         in.readEnum(Bucket.values()),
         in.readOptional(from -> from.readList(NewObject::read)),
         in.readBoolean(),
-        in.readList(LogRun::read),
+        in.readList(LogPosition::read),
         in.readList(LogPosition::read),
         in.readList(PartitionRequest::read),
         in.readList(Complaint::read));
@@ -83,7 +83,7 @@ public record Heartbeat(
     out.writeEnum(bucket);
     out.writeOptional(newest, (list, to) -> to.writeList(list, NewObject::write));
     out.writeBoolean(wantsCensus);
-    out.writeList(runs, LogRun::write);
+    out.writeList(runs, LogPosition::write);
     out.writeList(peers, LogPosition::write);
     out.writeList(requests, PartitionRequest::write);
     out.writeList(complaints, Complaint::write);
