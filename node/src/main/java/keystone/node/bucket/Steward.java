@@ -61,7 +61,8 @@ final class Steward {
     }
     return switch (found.kind()) {
       case VACANT -> serial == 0 ? vote(claim) : NOTHING;
-      case CHOSEN -> renew();
+      // The claim may have been renewed since the first endpoint was read.
+      case CHOSEN -> serial == 0 ? renew() : NOTHING;
       case OURS -> loop.nowNanos() - serialSinceNanos >= renewalGapNanos ? renew() : NOTHING;
       case LAGGING -> markers.write(claim);
 
