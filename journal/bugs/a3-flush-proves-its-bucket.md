@@ -31,6 +31,11 @@ A tester (a model) saw a node with an old folder call the real bucket an old cop
 had rightly been deleted. Passed on, that would have stopped every node's flushes while the partition waited. A node now judges only by copies
 of its own process, and leaves the rest to the leader, which drops those of a folder that it knows to be old.
 
+Another tester (a model) got the nodes to flush into a copy that they had all refused, by stopping the directory for 20 s. A node ignored the
+leader's list once that was 10 s old, since its objects may have been deleted by then, and so forgot its objection. Now an object that was found
+missing counts until it is back, or until a list for which every partition has been heard leaves it out (`OthersObjects`). One that goes missing
+from a stale list ends the proof too, but accuses nobody. So in a long outage of the directory, flushes and deletes may pause.
+
 A delete or an upload that was answered with 503 was retried with no look at the marker, for up to 5 s past the proof. The guard now counts
 every retryable failure.
 

@@ -20,6 +20,7 @@ import keystone.model.VertexId;
 import keystone.model.change.Change;
 import keystone.node.replica.NodeSettings;
 import keystone.wire.directory.Heartbeat;
+import keystone.wire.directory.NodeUpdate;
 import keystone.wire.directory.Placement;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -85,6 +86,30 @@ final class RecentBucketCopyTest {
 
     replace(real);
     assertTheRealBucketIsWholeAndInUse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norOnceThoseWhoKnowBetterCanNoLongerBeHeard(boolean holdersDie) {
+    MemoryBlobStore copy = copyThenFlush();
+    MemoryBlobStore real = copyOf(cluster.blobs);
+    List<SimCluster.Machine> holders = flushed.inSync().stream().map(cluster::machineOf).toList();
+    replace(copy);
+    fillLog(other);
+    cluster.runFor(5_000);
+    if (holdersDie) {
+      holders.forEach(SimCluster.Machine::losePower);
+    } else {
+      cluster.simulation.network().setTap((_, _, sent) -> !(sent instanceof NodeUpdate));
+    }
+    cluster.runFor(30_000);
+    assertThat(real.names()).containsAll(neededObjects());
+
+    cluster.simulation.network().setTap((_, _, _) -> true);
+    replace(real);
+    holders.forEach(SimCluster.Machine::restart);
+    cluster.runFor(10_000);
+    assertThat(cluster.objects()).containsAll(neededObjects()).hasSizeGreaterThan(1);
   }
 
   /** Nothing tells such a copy from the bucket, so the cluster moves there, and only once. */

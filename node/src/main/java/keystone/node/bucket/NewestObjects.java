@@ -51,6 +51,7 @@ final class NewestObjects {
   private final NodeAgent agent;
   private final ObjectAudit audit;
   private final Predicate<String> isOnEndpoint;
+  private final OthersObjects others;
   private final Map<String, Witness> byName = new TreeMap<>();
   private String ownNewest = "";
   private long reviewedImage = -1;
@@ -61,6 +62,7 @@ final class NewestObjects {
     this.agent = agent;
     this.audit = audit;
     this.isOnEndpoint = isOnEndpoint;
+    others = new OthersObjects(node, agent, audit, isOnEndpoint.and(this::isOfThisTenure));
   }
 
   /** Notes an object that a manifest is about to name. */
@@ -101,20 +103,12 @@ final class NewestObjects {
     if (reviewedImage != agent.image().version()) {
       review();
     }
-    List<String> own = byName.keySet().stream().filter(this::isEvidence).filter(this::isCurrent).toList();
-    Set<String> lacking = new TreeSet<>();
+    Set<String> own = new TreeSet<>(byName.keySet());
+    own.removeIf(name -> !isEvidence(name) || !isCurrent(name));
     return CompletableFuture.allOf(
-            Stream.concat(
-                    own.stream().map(this::probe),
-                    ofOthers()
-                        .filter(name -> !own.contains(name))
-                        .map(name -> probe(name, lacking)))
+            Stream.concat(own.stream().map(this::probe), others.probeAllBut(own))
                 .toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ ->
-            Stream.concat(
-                    byName.keySet().stream().filter(this::isMissing),
-                    ofOthers().filter(lacking::contains))
-                .findFirst());
+        .thenApply(_ -> byName.keySet().stream().filter(this::isMissing).findFirst().or(others::firstMissing));
   }
 
   /** What the other nodes are to look for, if it is among the cluster's newest. */
@@ -131,25 +125,6 @@ final class NewestObjects {
                         segment.version(),
                         segment.contents().writtenMillis(),
                         isMissing(name))));
-  }
-
-  /** A list that is older than a proof may name what has since been replaced and deleted. */
-  private Stream<String> ofOthers() {
-    return agent.silenceNanos() > node.settings().bucketLease().toNanos()
-        ? Stream.empty()
-        : agent.newestOfAll().names().stream().filter(isOnEndpoint).filter(this::isOfThisTenure);
-  }
-
-  private CompletableFuture<Void> probe(String name, Set<String> lacking) {
-    return audit
-        .hasByte(name, 0)
-        .thenAcceptAsync(
-            has -> {
-              if (!has) {
-                lacking.add(name);
-              }
-            },
-            node.loop());
   }
 
   private CompletableFuture<Void> probe(String name) {

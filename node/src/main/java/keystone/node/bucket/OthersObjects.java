@@ -1,0 +1,72 @@
+package keystone.node.bucket;
+
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import keystone.blob.BlobException;
+import keystone.directory.client.NodeAgent;
+import keystone.node.replica.NodeParts;
+import keystone.wire.directory.NewestOfAll;
+
+/**
+ * Looks for the newest objects of the whole cluster, as the leader names them (B2). One that is
+ * missing stays an objection until it is back, or until a list for which every partition has been
+ * heard leaves it out. Call it on the node's loop only.
+ */
+final class OthersObjects {
+  private final NodeParts node;
+  private final NodeAgent agent;
+  private final ObjectAudit audit;
+  private final Predicate<String> counts;
+  private final SortedSet<String> missing = new TreeSet<>();
+
+  /**
+   * Makes one that has found nothing missing.
+   *
+   * @param counts whether a name is of this endpoint, and of the bucket's present tenure
+   */
+  OthersObjects(NodeParts node, NodeAgent agent, ObjectAudit audit, Predicate<String> counts) {
+    this.node = node;
+    this.agent = agent;
+    this.audit = audit;
+    this.counts = counts;
+  }
+
+  /** Starts a look for each, but for those that the caller looks for itself. */
+  Stream<CompletableFuture<Void>> probeAllBut(Set<String> own) {
+    forgetWithdrawn();
+    missing.removeAll(own);
+    return Stream.concat(missing.stream(), agent.newestOfAll().names().stream().filter(counts))
+        .filter(name -> !own.contains(name))
+        .distinct()
+        .toList()
+        .stream()
+        .map(name -> audit.hasByte(name, 0).thenAcceptAsync(has -> note(name, has), node.loop()));
+  }
+
+  Optional<String> firstMissing() {
+    forgetWithdrawn();
+    return missing.stream().findFirst();
+  }
+
+  /** A list that is older than a proof may name what has since been replaced and deleted. */
+  private void note(String name, boolean present) {
+    if (present) {
+      missing.remove(name);
+    } else if (agent.silenceNanos() <= node.settings().bucketLease().toNanos()) {
+      missing.add(name);
+    } else if (!missing.contains(name)) {
+      throw new BlobException(
+          BlobException.Kind.UNAVAILABLE, name + " is gone, and only the directory can say whether rightly");
+    }
+  }
+
+  private void forgetWithdrawn() {
+    NewestOfAll newest = agent.newestOfAll();
+    missing.removeIf(name -> !counts.test(name) || (newest.complete() && !newest.names().contains(name)));
+  }
+}
