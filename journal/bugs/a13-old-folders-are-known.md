@@ -35,7 +35,7 @@ tester (a model) pointed out that a power cut which tears two logs and destroys 
 positions, a dropped frame on which anything relied makes its folder old, and any other does not matter, so that rule is gone.
 
 **What is left.** Nothing that was committed. Two such folders may lack a manifest of the last 0.3 s, whose predecessor's objects are kept
-for 30 s.
+for 30 s, and for as long as the directory does not answer.
 
 **Cost.** About 8 bytes for each replica in an answer, and for each node in a tick of work and in its entry. Up to seven more entries a second
 under writes, and none when idle. If all three folders are

@@ -24,8 +24,12 @@ outdated marker for a paused steward's late write.
 [A later find](found-restarted-nodes-adopt-a-recent-bucket-copy.md) showed that a node must go by its manifests, and not only by its own
 uploads. Even then, a node none of whose partitions had been flushed since the copy was made flushed into it, while the others refused, and
 neither bucket was whole. D4's change of lead even sent it more partitions. So heartbeats now name each node's newest objects, the leader
-passes the newest of them on to all (`NewestReports`), and every reading looks for those too. A process has its first proof only once a member
-of each partition has reported, or it could start and flush before the only nodes that know better.
+passes the newest of them on to all (`NewestReports`), and every reading looks for those too. The leader also logs them, and keeps naming those
+of a partition whose nodes are all down, or a node could start and flush before the only ones that know better. So that those stay in the
+bucket, a node deletes nothing while it is out of touch with the directory.
+
+At first a process simply had no proof until a member of each partition had reported. A tester (a model) showed the price: after a power cut
+that three machines did not return from, nobody flushed, and writes stopped in the healthy partitions too. Now it waits only for the live nodes.
 
 A tester (a model) saw a node with an old folder call the real bucket an old copy, and advise `take-bucket`: its manifests named objects that
 had rightly been deleted. Passed on, that would have stopped every node's flushes while the partition waited. A node now judges only by copies
@@ -33,8 +37,8 @@ of its own process, and leaves the rest to the leader, which drops those of a fo
 
 Another tester (a model) got the nodes to flush into a copy that they had all refused, by stopping the directory for 20 s. A node ignored the
 leader's list once that was 10 s old, since its objects may have been deleted by then, and so forgot its objection. Now an object that was found
-missing counts until it is back, or until a list for which every partition has been heard leaves it out (`OthersObjects`). One that goes missing
-from a stale list ends the proof too, but accuses nobody. So in a long outage of the directory, flushes and deletes may pause.
+missing counts until it is back, or until a list for which every live node has been heard leaves it out (`OthersObjects`). One that goes missing
+from a stale list ends the proof too, but accuses nobody.
 
 A delete or an upload that was answered with 503 was retried with no look at the marker, for up to 5 s past the proof. The guard now counts
 every retryable failure.
@@ -42,16 +46,16 @@ every retryable failure.
 **What cannot be fixed.** A copy that lacks nothing gives the same answer to every request as the bucket. The cluster then moves there, which
 loses nothing, and the former bucket is refused as the old copy. The first test of this issue demanded that such a copy be refused.
 
-**What is left.** The news of an upload takes up to 0.4 s to reach every node. If the bucket is swapped within that time, with no outage as
-long, and another node flushes at once, each bucket lacks one's objects. Putting both buckets' objects together mends it. Three ways to close
+**What is left.** The news of an upload takes up to 0.4 s to reach every node. If the bucket is swapped within that time, and another node
+flushes before it has heard, each bucket lacks one's objects. Putting both buckets' objects together mends it. Three ways to close
 it were worked through, and none was built. Asking the leader before each proof is exact only if a node checks every upload that is in flight
 in the cluster. Having each flush wait for two renewals of the claim is exact, but takes six writes in a row, one of them to a single hot
 object. A fixed wait before each proof would hold every flush's memory for several times as long.
 
 **Cost.** Each job ends two round trips later, and costs a 1-byte read for each object and a share of a marker's read. A renewal costs one
 more write and a delete. A primary that is cut off from the directory logs no manifest. A reading looks for up to three more objects. If one
-of the newest objects is really lost, all nodes stop flushing until it is back, or until `take-bucket`. A node that starts while some
-partition has no running node is not ready, and does not flush. Not measured.
+of the newest objects is really lost, all nodes stop flushing until it is back, or until `take-bucket`. The directory logs up to 20 more entries
+a second while nodes flush. Not measured.
 
 **Tests.** `SwappedBucketTest`, `RecentBucketCopyTest` and `GuardedEndpointTest`, with the broken variants B2c, B2d, B3a, B7a and B7b.
 

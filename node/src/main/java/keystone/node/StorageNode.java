@@ -152,8 +152,7 @@ public final class StorageNode {
     audit = new ObjectAudit(parts, agent, host.blobs);
     bucket = new BucketWatch(parts, agent, host.blobs, audit, why -> fail(new IOException(why)));
     garbage =
-        new Garbage(
-            host.loop, host.blobs, bucket::permitsWrites, settings.deletionGrace().toNanos());
+        new Garbage(host.loop, host.blobs, this::mayDelete, settings.deletionGrace().toNanos());
     host.blobs.origin().guardWrites(new BucketGuard(bucket, garbage));
     importSweeps = new ImportSweeps(garbage);
     stragglers = new Stragglers(primaries, agent, settings, importSweeps::request);
@@ -338,6 +337,12 @@ public final class StorageNode {
       heatFile.tick();
     }
     parts.loop().schedule(TICK_NANOS, this::tick);
+  }
+
+  /** What the directory last heard of must stay, since others go by it if this node fails (B2). */
+  private boolean mayDelete() {
+    return bucket.permitsWrites()
+        && agent.silenceNanos() < parts.settings().bucketLease().toNanos();
   }
 
   private void fail(Exception cause) {

@@ -112,6 +112,21 @@ final class RecentBucketCopyTest {
     assertThat(cluster.objects()).containsAll(neededObjects()).hasSizeGreaterThan(1);
   }
 
+  @Test
+  void besideTheRealBucketTheyFlushThoughThatPartitionStaysDown() {
+    copyThenFlush();
+    List<SimCluster.Machine> holders = flushed.inSync().stream().map(cluster::machineOf).toList();
+    cluster.machines.forEach(SimCluster.Machine::losePower);
+    cluster.runFor(1_000);
+    cluster.machines.stream()
+        .filter(at -> !holders.contains(at))
+        .forEach(SimCluster.Machine::restart);
+    fillLog(other);
+    cluster.runFor(5_000);
+
+    assertThat(neededObjects()).hasSize(2);
+  }
+
   /** Nothing tells such a copy from the bucket, so the cluster moves there, and only once. */
   @Test
   void aCopyThatLacksNothingBecomesTheBucket() {

@@ -4,13 +4,15 @@ import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
+import keystone.directory.state.NotedObject;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.LogPosition;
 import keystone.wire.directory.NewObject;
@@ -20,6 +22,7 @@ import keystone.wire.directory.NodeInfo;
 /**
  * Picks the newest of the objects that the live nodes report. A recent copy of the bucket may lack
  * nothing of one node's own, and that node must not flush there while the others refuse to (B2).
+ * They are logged, so that those of a partition whose nodes are all down still count.
  */
 final class NewestReports {
   /** An object, with the number of the report that first named it. */
@@ -35,14 +38,15 @@ final class NewestReports {
           comparingLong(at -> at.object.writtenMillis()));
 
   private final DirectoryState state;
+  private final Rounds rounds;
   private final Map<Integer, Report> byNode = new TreeMap<>();
   private long reports;
   private NewestOfAll newest = NewestOfAll.UNKNOWN;
-  private BitSet countedNodes = new BitSet();
-  private long countedImage;
+  private boolean noting;
 
-  NewestReports(DirectoryState state) {
+  NewestReports(DirectoryState state, Rounds rounds) {
     this.state = state;
+    this.rounds = rounds;
   }
 
   NewestOfAll newest() {
@@ -58,10 +62,13 @@ final class NewestReports {
         node.id(),
         new Report(
             node.incarnation(),
-            objects.stream().filter(object -> !state.logPositions().isAheadOf(object.incarnation(), runs)).map(object -> new Heard(object, since(object, known))).toList()));
+            objects.stream()
+                .filter(object -> !isOfOldFolder(object, node, runs))
+                .map(object -> new Heard(object, since(object, known)))
+                .toList()));
   }
 
-  /** What a process that is down has named may since have been replaced and deleted. */
+  /** What a process that is down has named may since have been replaced by its peers. */
   void check() {
     ClusterImage image = state.image();
     byNode
@@ -69,16 +76,28 @@ final class NewestReports {
         .removeIf(entry ->
             !image.node(entry.getKey()).alive()
                 || image.node(entry.getKey()).incarnation() != entry.getValue().incarnation);
-    List<String> names =
+    Stream<NotedObject> reported =
         byNode.values().stream()
             .flatMap(report -> report.objects.stream())
             .collect(groupingBy(heard -> heard.object.endpoint()))
             .values()
             .stream()
-            .flatMap(all -> ORDERS.stream().map(order -> Collections.max(all, order).object.name()))
+            .flatMap(all -> ORDERS.stream().map(order -> Collections.max(all, order).object))
+            .map(object -> new NotedObject(object.partition(), object.name()));
+    List<NotedObject> all =
+        Stream.concat(reported, state.newestObjects().stream().filter(this::isUnheard))
             .distinct()
             .toList();
-    newest = new NewestOfAll(names, isComplete(image));
+    newest =
+        new NewestOfAll(
+            all.stream().map(NotedObject::name).toList(),
+            image.nodes().stream()
+                .allMatch(node -> !node.alive() || byNode.containsKey(node.id())));
+    if (!noting && !all.equals(state.newestObjects())) {
+      noting = true;
+      rounds.propose(new Command.NoteNewestObjects(all));
+      rounds.afterNext(_ -> noting = false);
+    }
   }
 
   private long since(NewObject object, List<Heard> known) {
@@ -89,16 +108,14 @@ final class NewestReports {
         .orElse(reports);
   }
 
-  private boolean isComplete(ClusterImage image) {
-    BitSet nodes = new BitSet();
-    byNode.keySet().forEach(nodes::set);
-    if (nodes.equals(countedNodes) && image.version() == countedImage) {
-      return newest.complete();
-    }
-    countedNodes = nodes;
-    countedImage = image.version();
-    return !nodes.isEmpty()
-        && image.placements().stream()
-            .allMatch(at -> at.inSync().stream().anyMatch(copy -> nodes.get(copy.node())));
+  private boolean isUnheard(NotedObject object) {
+    return state.image().placement(object.partition()).inSync().stream()
+        .noneMatch(copy -> byNode.containsKey(copy.node()));
+  }
+
+  /** The process that reports may have written more since, so only an earlier one's run counts. */
+  private boolean isOfOldFolder(NewObject object, NodeInfo node, List<LogPosition> runs) {
+    return object.incarnation() != node.incarnation()
+        && state.logPositions().isAheadOf(object.incarnation(), runs);
   }
 }

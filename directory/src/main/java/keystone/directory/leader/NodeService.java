@@ -72,7 +72,7 @@ final class NodeService {
 
     logNotes = new LogNotes(loop, state, rounds);
     bucketReach = new BucketReach(state, rounds);
-    newestReports = new NewestReports(state);
+    newestReports = new NewestReports(state, rounds);
     expired = new ExpiredSessions(state, rounds);
     indexBuilds = new IndexBuilds(loop, state, rounds);
     state.image().nodes().forEach(node -> follower(node.id()));

@@ -55,9 +55,7 @@ public final class BucketWatch {
       new Standing(Kind.UNKNOWN, "the directory has yet to confirm the bucket's marker");
 
   private static final Standing UNWITNESSED =
-      new Standing(
-          Kind.UNKNOWN,
-          "it waits for a node of each partition, without which it cannot tell the bucket from an old copy");
+      new Standing(Kind.UNKNOWN, "it has yet to hear of the cluster's newest objects");
 
   private static final Logger LOG = LoggerFactory.getLogger(BucketWatch.class);
 

@@ -108,7 +108,8 @@ final class NewestObjects {
     return CompletableFuture.allOf(
             Stream.concat(own.stream().map(this::probe), others.probeAllBut(own))
                 .toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> byName.keySet().stream().filter(this::isMissing).findFirst().or(others::firstMissing));
+        .thenApply(_ ->
+            byName.keySet().stream().filter(this::isMissing).findFirst().or(others::firstMissing));
   }
 
   /** What the other nodes are to look for, if it is among the cluster's newest. */
@@ -120,6 +121,7 @@ final class NewestObjects {
                 .map(segment ->
                     new NewObject(
                         endpoint,
+                        requireNonNull(byName.get(name)).partition,
                         name,
                         namedProcess(name),
                         segment.version(),

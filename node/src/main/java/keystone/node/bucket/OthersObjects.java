@@ -14,7 +14,7 @@ import keystone.wire.directory.NewestOfAll;
 
 /**
  * Looks for the newest objects of the whole cluster, as the leader names them (B2). One that is
- * missing stays an objection until it is back, or until a list for which every partition has been
+ * missing stays an objection until it is back, or until a list for which every live node has been
  * heard leaves it out. Call it on the node's loop only.
  */
 final class OthersObjects {
@@ -61,12 +61,14 @@ final class OthersObjects {
       missing.add(name);
     } else if (!missing.contains(name)) {
       throw new BlobException(
-          BlobException.Kind.UNAVAILABLE, name + " is gone, and only the directory can say whether rightly");
+          BlobException.Kind.UNAVAILABLE,
+          name + " is gone, and only the directory can say whether rightly");
     }
   }
 
   private void forgetWithdrawn() {
     NewestOfAll newest = agent.newestOfAll();
-    missing.removeIf(name -> !counts.test(name) || (newest.complete() && !newest.names().contains(name)));
+    missing.removeIf(
+        name -> !counts.test(name) || (newest.complete() && !newest.names().contains(name)));
   }
 }

@@ -18,8 +18,7 @@ import keystone.runtime.Disk;
  * <p>A frame is one group commit, and is written only after the one before it is durable. Its mark
  * is a hash of the salt and its position, so neither what a recycled file held before nor users'
  * data can pass for a frame. The checksum is a CRC32C, exclusive-ored with the mark's low half.
- * Every payload starts with a long: where
- * the frames of the previous file end.
+ * Every payload starts with a long: where the frames of the previous file end.
  *
  * <p>All calls block. One thread at a time may write.
  */

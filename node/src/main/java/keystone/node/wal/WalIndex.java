@@ -101,16 +101,11 @@ public final class WalIndex {
     store();
   }
 
-  /**
-   * Takes what recovery found. A run that once ended later has since lost its last frame.
-   */
+  /** Takes what recovery found. A run that once ended later has since lost its last frame. */
   synchronized void recovered(long next, long end) throws IOException {
     runs =
         runs.stream()
-            .map(run ->
-                run.end() <= end
-                    ? run
-                    : new LogPosition(run.incarnation(), end))
+            .map(run -> run.end() <= end ? run : new LogPosition(run.incarnation(), end))
             .toList();
     keep(firstFile, next);
   }

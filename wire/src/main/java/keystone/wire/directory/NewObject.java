@@ -12,11 +12,19 @@ import keystone.model.io.ByteWriter;
  * @param missing whether the node has looked for it in vain
  */
 public record NewObject(
-    int endpoint, String name, int incarnation, long version, long writtenMillis, boolean missing) {
+    int endpoint,
+    int partition,
+    String name,
+    int incarnation,
+    long version,
+    long writtenMillis,
+    boolean missing) {
   public static NewObject read(ByteReader in) {
     return new NewObject(
         in.readVarInt(),
-        in.readString(), in.readVarInt(),
+        in.readVarInt(),
+        in.readString(),
+        in.readVarInt(),
         in.readVarLong(),
         in.readSignedVarLong(),
         in.readBoolean());
@@ -24,6 +32,7 @@ public record NewObject(
 
   public void write(ByteWriter out) {
     out.writeVarInt(endpoint);
+    out.writeVarInt(partition);
     out.writeString(name);
     out.writeVarInt(incarnation);
     out.writeVarLong(version);

@@ -7,7 +7,7 @@ import keystone.model.io.ByteWriter;
 /**
  * The newest of all nodes' {@link NewObject}s, which every node looks for in the bucket (B2).
  *
- * @param complete whether a member of each partition has reported its own
+ * @param complete whether every live node has reported its own
  */
 public record NewestOfAll(List<String> names, boolean complete) {
   public static final NewestOfAll UNKNOWN = new NewestOfAll(List.of(), false);
