@@ -1,5 +1,6 @@
 package keystone.proxy.commit;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -96,7 +97,7 @@ public final class Committer {
    */
   public long commit(
       Snapshot snapshot, SortedMap<Integer, List<Change>> shares, Lifeline lifeline) {
-    Commit commit = prepare(snapshot, shares, List.of(), lifeline);
+    Commit commit = prepare(snapshot, shares, List.of(), null, lifeline);
     // An import relies on being aborted when any fence goes (C3).
     commit.mayPassFences = false;
     return publish(commit);
@@ -105,9 +106,24 @@ public final class Committer {
   /**
    * The first half of {@link #commit}. The caller must then {@link #publish} or {@link #abort} it.
    *
+   * @param earlier one whose holds it takes over with no gap, and which ends aborted in any case
    * @throws Unconfirmed if a premise is false, or is about a partition that has no share
    */
   public Commit prepare(
+      Snapshot snapshot,
+      SortedMap<Integer, List<Change>> shares,
+      List<Premise> premises,
+      @Nullable Commit earlier,
+      Lifeline lifeline) {
+    try {
+      return prepareInPlaceOf(earlier, snapshot, shares, premises, lifeline);
+    } finally {
+      abortUnlessEnded(earlier);
+    }
+  }
+
+  private Commit prepareInPlaceOf(
+      @Nullable Commit earlier,
       Snapshot snapshot,
       SortedMap<Integer, List<Change>> shares,
       List<Premise> premises,
@@ -128,7 +144,7 @@ public final class Committer {
       sweeper.ensureRunning();
       boolean prepared = false;
       try {
-        prepared = sendRounds(commit, rounds, premises, partitionCount);
+        prepared = sendRounds(commit, earlier == null ? null : earlier.id, rounds, premises, partitionCount);
       } finally {
         if (rounds.hasSentChanges()) {
           lifeline.meter().addWrites(rounds.changeCount(), rounds.encodedBytes());
@@ -144,6 +160,7 @@ public final class Committer {
       if (loop.nowNanos() - sinceNanos > Lifeline.PATIENCE_NANOS) {
         throw noRoom();
       }
+      abortUnlessEnded(earlier);
       lifeline.sleep(NoRoom.drawPauseNanos(loop.random()));
       rounds.rewind();
     }
@@ -154,6 +171,12 @@ public final class Committer {
     announce(commit, Outcome.ABORTED);
   }
 
+  private void abortUnlessEnded(@Nullable Commit commit) {
+    if (commit != null && !commit.isDecided()) {
+      abort(commit);
+    }
+  }
+
   /** Whether every commit has ended, and its participants have been told. */
   public boolean isIdle() {
     return open.isEmpty();
@@ -161,7 +184,7 @@ public final class Committer {
 
   /** Returns false if a node had no room for a transaction of several rounds. */
   private boolean sendRounds(
-      Commit commit, Rounds rounds, List<Premise> premises, int partitionCount) {
+      Commit commit, @Nullable TransactionId replaced, Rounds rounds, List<Premise> premises, int partitionCount) {
     int team = commit.lifeline.meter().badge();
     for (List<Rounds.Piece> round = rounds.next(directory.routing());
         !round.isEmpty();
@@ -188,7 +211,7 @@ public final class Committer {
                 commit.id,
                 commit.snapshot,
                 piece.changes());
-        primaries.send(commit.participants[piece.position()], prepare, nowNanos);
+        primaries.send(commit.participants[piece.position()], prepare.replacing(replaced), nowNanos);
       }
       if (!commit.lifeline.tryAwaitCluster(commit::roundHasEnded)) {
         throw commit.metFullNode

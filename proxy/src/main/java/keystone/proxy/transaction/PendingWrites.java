@@ -56,17 +56,12 @@ final class PendingWrites {
     whole = false;
   }
 
-  /** The abort of the earlier prepare leaves in the same packets, so a rival seldom slips in. */
+  /** They take the place of any earlier ones, with no gap for a rival. */
   void prepare(Attempt attempt, List<Change> changes) {
-    abort();
     Snapshot snapshot = attempt.snapshot();
+    var shares = Committer.byPartition(changes, snapshot.partitionCount(), lifeline);
     schemaEdition = lane.shared.hub().schemaEdition();
-    commit =
-        lane.committer.prepare(
-            snapshot,
-            Committer.byPartition(changes, snapshot.partitionCount(), lifeline),
-            attempt.premises(),
-            lifeline);
+    commit = lane.committer.prepare(snapshot, shares, attempt.premises(), take(), lifeline);
     preparedChanges += changes.size();
     this.changes = changes;
     whole = true;
