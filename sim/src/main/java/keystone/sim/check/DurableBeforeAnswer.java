@@ -1,5 +1,6 @@
 package keystone.sim.check;
 
+import keystone.wire.storage.Prepare;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
@@ -29,6 +30,9 @@ final class DurableBeforeAnswer {
   void onSend(Message message, DirectoryState truth) {
     if (message instanceof Outcome outcome && outcome.version() == Outcome.ABORTED) {
       aborted.add(outcome.id());
+    }
+    if (message instanceof Prepare prepare && prepare.replaces() != null) {
+      aborted.add(prepare.replaces());
     }
     if (message instanceof PrepareReply reply
         && !aborted.contains(reply.id())
