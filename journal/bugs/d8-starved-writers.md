@@ -22,8 +22,12 @@ An update that has lost twice, and for a second, now *reserves* the rows and edg
 vertices had been dropped because new edges would wait. A reservation names only the row, so they do not. Somebody has to wait: an update that read the row at one
 version cannot commit after another write of it, so either its rivals stand back for one run of it, or it fails.
 
+At first a reservation raised the fence, as any closure does. Independent testing of the fix (a model) showed that one of over 16 rows then replayed every open write of
+its label, so that slow ones never committed, and that any at all aborted the stages of a supernode's delete. No answer rests on a reservation, since the primaries still decide each conflict. It now raises nothing. Writers look for it in their proxy's latest
+catalog, and its holder gives those that are already on their way 100 ms to commit.
+
 **Slow writes beside dropped keys.** A dropped key, a new mark under a constraint and a common value each wiped the history of rises. They now name their labels, and a
-closure names what it closes, so that reservations replay no other writes of the label. A dropped key also concerns every blind write, which may have tested for that label without a
+closure names what it closes, so that a busy vertex's delete replays no other writes of its label. A dropped key also concerns every blind write, which may have tested for that label without a
 read, so a write that has been declined three times gives up being blind. That alone left the test failing: by the time the id had been sent again, the fence had risen
 again. The second request now names the labels and types that it writes, and the directory checks the later rises itself.
 

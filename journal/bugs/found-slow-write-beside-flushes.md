@@ -8,6 +8,6 @@
 a flush passes any snapshot that is two seconds old (F1).
 
 **Still open, and not attempted.** The starved write could hold flushes back for one replay, by an early prepare, but then all other writes to those nodes would be
-refused meanwhile. Checking conflicts against segments would cost nobody, but their rows have no versions. Nothing is lost.
+refused meanwhile. Nothing is lost.
 
 **Test.** `SlowWriteBesideFlushesTest`, which is expected to fail.

@@ -27,6 +27,7 @@ final class Closures {
   /** Whether a write that was planned with the old catalog may now be to another's vertex. */
   boolean outdatesWriters() {
     return all.stream()
+        .filter(closure -> !closure.reservation())
         .anyMatch(closure -> {
           Closure before = old.closure(closure.ticket());
           return before == null || before.digests().size() < closure.digests().size();
@@ -42,7 +43,7 @@ final class Closures {
     Stream<Long> before = own == null ? Stream.empty() : own.digests().stream();
     List<Long> digests =
         Stream.concat(before, close.digests().stream()).distinct().sorted().toList();
-    all.add(new Closure(close.ticket(), session, digests));
+    all.add(new Closure(close.ticket(), session, digests, close.reservation()));
   }
 
   void open(SessionCommand.OpenVertices open) {
@@ -53,14 +54,15 @@ final class Closures {
             : new Closure(
                 closure.ticket(),
                 closure.worker(),
-                closure.digests().stream().filter(digest -> !opened.contains(digest)).toList()));
+                closure.digests().stream().filter(digest -> !opened.contains(digest)).toList(),
+                closure.reservation()));
     all.removeIf(closure -> closure.ticket() == open.ticket() && closure.digests().isEmpty());
   }
 
   void take(SessionCommand.TakeClosure take, long session) {
     all.replaceAll(closure ->
         closure.ticket() == take.ticket() && closure.worker() == Closure.NO_WORKER
-            ? new Closure(take.newTicket(), session, closure.digests())
+            ? new Closure(take.newTicket(), session, closure.digests(), closure.reservation())
             : closure);
   }
 

@@ -16,8 +16,9 @@ import keystone.model.io.ByteWriter;
  * @param ticket random, and new whenever the work changes hands
  * @param worker the session that does the work, or {@link #NO_WORKER}
  * @param digests of what it closes, in ascending order
+ * @param reservation whether it is one. No answer depends on those, so they raise no fence
  */
-public record Closure(long ticket, long worker, List<Long> digests) {
+public record Closure(long ticket, long worker, List<Long> digests, boolean reservation) {
   public static final long NO_WORKER = 0;
 
   /** The ticket of no closure. */
@@ -27,7 +28,7 @@ public record Closure(long ticket, long worker, List<Long> digests) {
    * Stands for the deletes that an earlier release may have listed, and closed nothing for. It
    * keeps out every write and fence until a proxy has read the list. Other tickets are odd.
    */
-  public static final Closure INHERITED = new Closure(2, NO_WORKER, List.of());
+  public static final Closure INHERITED = new Closure(2, NO_WORKER, List.of(), false);
 
   /**
    * The label and half of the hash. A key would stay in the directory's log after its erasure. A
@@ -63,7 +64,7 @@ public record Closure(long ticket, long worker, List<Long> digests) {
 
   /** Whether the fence closes the label of any of its vertices. */
   public boolean meets(Catalog.Fence fence) {
-    return isInherited() || labels().anyMatch(fence::closes);
+    return isInherited() || (!reservation && labels().anyMatch(fence::closes));
   }
 
   public IntStream labels() {
@@ -71,7 +72,7 @@ public record Closure(long ticket, long worker, List<Long> digests) {
   }
 
   public Closure withWorker(long session) {
-    return new Closure(ticket, session, digests);
+    return new Closure(ticket, session, digests, reservation);
   }
 
   public static List<Long> readDigests(ByteReader in) {
@@ -83,12 +84,13 @@ public record Closure(long ticket, long worker, List<Long> digests) {
   }
 
   static Closure read(ByteReader in) {
-    return new Closure(in.readLong(), in.readVarLong(), readDigests(in));
+    return new Closure(in.readLong(), in.readVarLong(), readDigests(in), in.readBoolean());
   }
 
   void write(ByteWriter out) {
     out.writeLong(ticket);
     out.writeVarLong(worker);
     writeDigests(digests, out);
+    out.writeBoolean(reservation);
   }
 }

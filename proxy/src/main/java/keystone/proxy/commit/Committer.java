@@ -1,6 +1,5 @@
 package keystone.proxy.commit;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -37,6 +36,7 @@ import keystone.wire.storage.OutcomeReply;
 import keystone.wire.storage.Prepare;
 import keystone.wire.storage.PrepareReply;
 import keystone.wire.storage.StorageTags;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All the commits of one loop.
@@ -144,7 +144,9 @@ public final class Committer {
       sweeper.ensureRunning();
       boolean prepared = false;
       try {
-        prepared = sendRounds(commit, earlier == null ? null : earlier.id, rounds, premises, partitionCount);
+        prepared =
+            sendRounds(
+                commit, earlier == null ? null : earlier.id, rounds, premises, partitionCount);
       } finally {
         if (rounds.hasSentChanges()) {
           lifeline.meter().addWrites(rounds.changeCount(), rounds.encodedBytes());
@@ -184,7 +186,11 @@ public final class Committer {
 
   /** Returns false if a node had no room for a transaction of several rounds. */
   private boolean sendRounds(
-      Commit commit, @Nullable TransactionId replaced, Rounds rounds, List<Premise> premises, int partitionCount) {
+      Commit commit,
+      @Nullable TransactionId replaced,
+      Rounds rounds,
+      List<Premise> premises,
+      int partitionCount) {
     int team = commit.lifeline.meter().badge();
     for (List<Rounds.Piece> round = rounds.next(directory.routing());
         !round.isEmpty();
@@ -211,7 +217,8 @@ public final class Committer {
                 commit.id,
                 commit.snapshot,
                 piece.changes());
-        primaries.send(commit.participants[piece.position()], prepare.replacing(replaced), nowNanos);
+        primaries.send(
+            commit.participants[piece.position()], prepare.replacing(replaced), nowNanos);
       }
       if (!commit.lifeline.tryAwaitCluster(commit::roundHasEnded)) {
         throw commit.metFullNode

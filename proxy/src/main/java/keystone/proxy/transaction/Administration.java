@@ -257,7 +257,8 @@ public final class Administration implements Transactor, AutoCloseable {
         T result = work.apply(attempt);
         List<Change> changes = attempt.writes().changes();
         if (!changes.isEmpty()) {
-          new Fences(attempt.writes(), changes, ticket, ticket != Closure.NO_TICKET)
+          new Fences(
+                  attempt.writes(), changes, ticket, Closure.NO_TICKET, ticket != Closure.NO_TICKET)
               .pass(snapshot.catalog(), lane, lifeline);
           lane.committer.commit(
               snapshot,

@@ -65,9 +65,9 @@ final class AttemptSeries {
             new LastingEffects());
     this.history = new History(caller.calls());
     this.pending = new PendingWrites(lane, lifeline);
-    this.closure = new OwnClosure(lane, lifeline);
+    this.closure = new OwnClosure(lane, lifeline, false);
     this.deletes = new VertexDeletes(lane, lifeline, closure);
-    this.starvation = new Starvation(lane.loop, closure);
+    this.starvation = new Starvation(lane, lifeline);
     this.meter = lane.admission.open(identity.team(), lifeline);
   }
 
@@ -119,7 +119,7 @@ final class AttemptSeries {
           if (failure instanceof Conflict conflict) {
             deletes.noteConflict();
             starvation.noteConflict(conflict, ranNanos);
-            queueAt(closure.isHeld() ? Contention.NONE : conflict.element());
+            queueAt(holdsClosure() ? Contention.NONE : conflict.element());
           } else if (failure instanceof Declined) {
             starvation.noteDecline();
           }
@@ -210,10 +210,10 @@ final class AttemptSeries {
     if (changes.isEmpty()) {
       return false;
     }
-    deletes.pass(current, changes, () -> queueAt(Contention.NONE));
+    deletes.pass(current, changes, starvation.reservation().ticket(), this::leaveLine);
     starvation.noteChanges(changes);
     // One that holds locks or a closure is what the line is waiting for.
-    if (turn == null && !closure.isHeld() && history.isReplayable() && !pending.exist()) {
+    if (turn == null && !holdsClosure() && history.isReplayable() && !pending.exist()) {
       lane.shared.contention().giveWay(changes, lane.loop, lifeline);
     }
     pending.prepare(current, changes);
@@ -282,6 +282,15 @@ final class AttemptSeries {
     }
     history.replay(fresh);
     return fresh;
+  }
+
+  private boolean holdsClosure() {
+    return closure.isHeld() || starvation.reservation().isHeld();
+  }
+
+  private void leaveLine() {
+    starvation.reservation().openAll();
+    queueAt(Contention.NONE);
   }
 
   private void queueAt(long element) {

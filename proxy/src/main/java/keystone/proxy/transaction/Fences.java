@@ -21,15 +21,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param changes those of the writes
  * @param ticket that of the writer's own closure
+ * @param reservation likewise
  * @param isStage whether the writes are a stage of a delete that has already been committed
  */
-record Fences(WriteSet writes, List<Change> changes, long ticket, boolean isStage) {
+record Fences(
+    WriteSet writes, List<Change> changes, long ticket, long reservation, boolean isStage) {
   private static final long POLL_NANOS = MILLISECONDS.toNanos(10);
   private static final String CLOSED =
       "A label or type that the transaction writes is closed by an import or a schema change";
 
-  private static final String DYING =
-      "A vertex that the transaction writes is being deleted, or is reserved for a slow update";
+  private static final String DYING = "A vertex that the transaction writes is being deleted";
+  private static final String RESERVED =
+      "What the transaction writes is reserved for a slow update";
   private static final String INHERITING =
       "No proxy has yet been able to look for deletes that an earlier release left unfinished";
 
@@ -38,14 +41,14 @@ record Fences(WriteSet writes, List<Change> changes, long ticket, boolean isStag
    * was planned behind a fence must be planned again.
    */
   void pass(Catalog planned, Lane lane, Lifeline lifeline) {
-    String obstacle = obstacleIn(planned);
+    String obstacle = obstacleIn(planned, lane.latestCatalog());
     if (obstacle == null) {
       return;
     }
     long sinceNanos = lane.loop.nowNanos();
     for (Catalog seen = planned; ; lifeline.sleep(POLL_NANOS)) {
       Catalog latest = lane.latestCatalog();
-      if (latest.version() != seen.version() && obstacleIn(latest) == null) {
+      if (latest.version() != seen.version() && obstacleIn(latest, latest) == null) {
         throw new StaleSnapshot(ErrorCode.UNAVAILABLE, obstacle);
       }
       if (lane.loop.nowNanos() - sinceNanos > Lifeline.PATIENCE_NANOS) {
@@ -57,7 +60,8 @@ record Fences(WriteSet writes, List<Change> changes, long ticket, boolean isStag
     }
   }
 
-  @Nullable String obstacleIn(Catalog catalog) {
+  /** Reservations abort nothing that was planned before them, so the latest ones count. */
+  @Nullable String obstacleIn(Catalog catalog, Catalog latest) {
     for (Catalog.Fence fence : catalog.fences()) {
       if (writes.touches(fence)) {
         return CLOSED;
@@ -67,8 +71,13 @@ record Fences(WriteSet writes, List<Change> changes, long ticket, boolean isStag
       if (closure.isInherited()) {
         return INHERITING;
       }
-      if (closure.ticket() != ticket && touches(closure)) {
+      if (!closure.reservation() && closure.ticket() != ticket && touches(closure)) {
         return DYING;
+      }
+    }
+    for (Closure closure : latest.closures()) {
+      if (closure.reservation() && closure.ticket() != reservation && touches(closure)) {
+        return RESERVED;
       }
     }
     return null;

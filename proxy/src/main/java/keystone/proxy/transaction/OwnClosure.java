@@ -7,14 +7,16 @@ import keystone.model.catalog.Closure;
 import keystone.proxy.waiting.Lifeline;
 import keystone.wire.directory.SessionCommand;
 
-/** What one transaction has closed to all other writers (I3). */
+/** What one transaction has closed to all other writers (I3), or else what it has reserved (I4). */
 final class OwnClosure {
   private final Lane lane;
   private final Lifeline lifeline;
+  private final boolean reservation;
   private final Set<Long> closed = new HashSet<>();
   private long ticket = Closure.NO_TICKET;
 
-  OwnClosure(Lane lane, Lifeline lifeline) {
+  OwnClosure(Lane lane, Lifeline lifeline, boolean reservation) {
+    this.reservation = reservation;
     this.lane = lane;
     this.lifeline = lifeline;
   }
@@ -27,31 +29,29 @@ final class OwnClosure {
     return !closed.isEmpty();
   }
 
+  boolean has(long digest) {
+    return closed.contains(digest);
+  }
+
   /** If another has closed any of these, it ends up holding nothing. */
   void close(List<Long> digests) {
     ticket = ticket == Closure.NO_TICKET ? lane.loop.random().nextLong() | 1 : ticket;
     closed.addAll(digests);
-    if (lane.directory.call(new SessionCommand.CloseVertices(ticket, digests), lifeline).error()
+    if (lane.directory
+            .call(new SessionCommand.CloseVertices(ticket, digests, reservation), lifeline)
+            .error()
         != null) {
       openAll();
     }
   }
 
-  /** It never blocks. */
-  void open(List<Long> digests) {
-    List<Long> held = digests.stream().filter(closed::contains).toList();
-    if (!held.isEmpty()) {
-      held.forEach(closed::remove);
-      lane.directory.submit(new SessionCommand.OpenVertices(ticket, held), _ -> {});
-    }
-    if (closed.isEmpty()) {
-      // A snapshot may still show the closure, so its ticket is never used again.
+  /** It never blocks. A snapshot may still show the closure, so its ticket is never used again. */
+  void openAll() {
+    if (isHeld()) {
+      lane.directory.submit(new SessionCommand.OpenVertices(ticket, List.copyOf(closed)), _ -> {});
+      closed.clear();
       ticket = Closure.NO_TICKET;
     }
-  }
-
-  void openAll() {
-    open(List.copyOf(closed));
   }
 
   /** Leaves whatever is still closed to the janitors, who find out whether it was listed. */

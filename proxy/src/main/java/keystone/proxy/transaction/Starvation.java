@@ -1,5 +1,6 @@
 package keystone.proxy.transaction;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
@@ -8,13 +9,14 @@ import keystone.model.catalog.Catalog;
 import keystone.model.change.Change;
 import keystone.proxy.commit.Conflict;
 import keystone.proxy.commit.Contention;
+import keystone.proxy.waiting.Lifeline;
 import keystone.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gets a statement or commit through that is slower than the gaps between its rivals, on whichever
  * proxies they are (I4). Once it has lost for long enough, it reserves the rows and edges that it
- * holds exclusively, in its closure, and they wait for one replay.
+ * holds exclusively, and they wait for one replay.
  */
 final class Starvation {
   /**
@@ -27,20 +29,28 @@ final class Starvation {
   /** Half of a transaction's patience, so that no writer is refused for waiting. */
   private static final long LONGEST_NANOS = SECONDS.toNanos(10);
 
+  /** Time for the writes that were already on their way to commit, before the replay reads. */
+  private static final long DRAIN_NANOS = MILLISECONDS.toNanos(100);
+
   private static final int MOST_RESERVED = 4_096;
 
   private final Loop loop;
-  private final OwnClosure closure;
+  private final Lifeline lifeline;
+  private final OwnClosure reservation;
   private List<Change> changes = List.of();
-  private List<Long> reserved = List.of();
   private Loop.@Nullable Timer lapse;
   private int conflicts;
   private long lostNanos;
   private int declines;
 
-  Starvation(Loop loop, OwnClosure closure) {
-    this.loop = loop;
-    this.closure = closure;
+  Starvation(Lane lane, Lifeline lifeline) {
+    this.loop = lane.loop;
+    this.lifeline = lifeline;
+    this.reservation = new OwnClosure(lane, lifeline, true);
+  }
+
+  OwnClosure reservation() {
+    return reservation;
   }
 
   /** These are about to be prepared. */
@@ -86,15 +96,20 @@ final class Starvation {
             .map(Contention::digestOf)
             .distinct()
             .limit(MOST_RESERVED)
+            .filter(digest -> !reservation.has(digest))
             .toList();
     // A delete closes its whole vertex instead, which takes in its edges.
     if (digests.isEmpty() || refused.stream().anyMatch(Change.DeleteVertex.class::isInstance)) {
       return;
     }
-    release();
-    reserved = digests;
-    closure.close(digests);
-    lapse = loop.schedule(LONGEST_NANOS, this::release);
+    if (!reservation.isHeld()) {
+      release();
+      lapse = loop.schedule(LONGEST_NANOS, this::release);
+    }
+    reservation.close(digests);
+    if (reservation.isHeld()) {
+      lifeline.sleep(DRAIN_NANOS);
+    }
   }
 
   private void release() {
@@ -102,9 +117,6 @@ final class Starvation {
       lapse.cancel();
       lapse = null;
     }
-    if (!reserved.isEmpty()) {
-      closure.open(reserved);
-      reserved = List.of();
-    }
+    reservation.openAll();
   }
 }

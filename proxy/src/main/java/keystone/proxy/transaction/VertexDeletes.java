@@ -113,19 +113,20 @@ final class VertexDeletes {
   /**
    * Returns if the attempt may prepare: what it writes is open to it, and what it must close is.
    *
-   * @param leaveLine is run before any wait for another's fence or closure
+   * @param leaveLine gives up the turn and the reservation, before any wait for another's
    */
-  void pass(Attempt attempt, List<Change> changes, Runnable leaveLine) {
+  void pass(Attempt attempt, List<Change> changes, long reservation, Runnable leaveLine) {
     mayBeListed = false;
     Catalog planned = attempt.snapshot().catalog();
-    Fences fences = new Fences(attempt.writes(), changes, closure.ticket(), false);
-    if (fences.obstacleIn(planned) != null) {
+    Fences fences = new Fences(attempt.writes(), changes, closure.ticket(), reservation, false);
+    if (fences.obstacleIn(planned, lane.latestCatalog()) != null) {
       attempt.requireUpToDate();
       // Nobody waits with vertices closed or a turn held, nor holds back the other's flushes.
       closure.openAll();
       leaveLine.run();
       attempt.view().close();
       fences.pass(planned, lane, lifeline);
+      throw new StaleSnapshot(ErrorCode.CONFLICT, "What the transaction writes was reserved");
     }
     Set<VertexId> needed = toClose(changes);
     Closure own = needed.isEmpty() ? null : planned.closure(closure.ticket());

@@ -1,6 +1,5 @@
 package keystone.sim.check;
 
-import keystone.wire.storage.Prepare;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
@@ -12,6 +11,7 @@ import keystone.node.wal.CorruptLogException;
 import keystone.node.wal.WalRecovery;
 import keystone.wire.Message;
 import keystone.wire.storage.Outcome;
+import keystone.wire.storage.Prepare;
 import keystone.wire.storage.PrepareReply;
 
 /**

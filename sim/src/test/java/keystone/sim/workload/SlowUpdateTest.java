@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import keystone.model.catalog.Closure;
 import keystone.node.replica.NodeSettings;
+import keystone.runtime.Fiber;
 import keystone.simkit.SimNetwork;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -62,6 +63,29 @@ final class SlowUpdateTest {
     cluster.run(1, ACCOUNT + "MATCH (b:A {id: 2}) CREATE (b)-[:T]->(a) SET b.seen = 1");
     assertThat(cluster.catalog().closures()).isNotEmpty();
     assertThat(update).isNotDone();
+  }
+
+  @Test
+  void itReplaysNoOpenTransactionHoweverMuchItReserves() {
+    CompletableFuture<Boolean> updated = new CompletableFuture<>();
+    CompletableFuture<Boolean> open =
+        cluster.start(
+            1,
+            transaction -> {
+              CalmCluster.step(transaction, "RETURN 1", Map.of());
+              CalmCluster.step(transaction, ACCOUNT + "RETURN a.seen", Map.of());
+              CalmCluster.step(transaction, "CREATE (:A {id: 0})", Map.of());
+              Fiber.await(updated);
+              transaction.commit();
+              return true;
+            });
+    cluster.simulation.runFor(Duration.ofMillis(100));
+    CompletableFuture<String> update = start(0, "MATCH (a:A) " + SCORE);
+    touchUntilDone(update, 1);
+    assertThat(update).isCompleted();
+
+    updated.complete(true);
+    assertThat(cluster.await(open)).isTrue();
   }
 
   @Test

@@ -104,10 +104,15 @@ public sealed interface SessionCommand {
    * Adds vertices to a {@link Closure}, which it makes if need be. It fails with a conflict if
    * another closure has one of them.
    */
-  record CloseVertices(long ticket, List<Long> digests) implements SessionCommand {
+  record CloseVertices(long ticket, List<Long> digests, boolean reservation)
+      implements SessionCommand {
+    public CloseVertices(long ticket, List<Long> digests) {
+      this(ticket, digests, false);
+    }
+
     @Override
     public void write(ByteWriter out) {
-      out.writeByte(24);
+      out.writeByte(reservation ? 29 : 24);
       out.writeLong(ticket);
       Closure.writeDigests(digests, out);
     }
@@ -467,7 +472,7 @@ public sealed interface SessionCommand {
               in.readString(), in.readOptional(User::read), in.readOptional(User::read));
       case 80 -> ChangeAccounts.read(in);
       case 20 -> new Withdraw();
-      case 24 -> new CloseVertices(in.readLong(), Closure.readDigests(in));
+      case 24, 29 -> new CloseVertices(in.readLong(), Closure.readDigests(in), kind == 29);
       case 25 -> new OpenVertices(in.readLong(), Closure.readDigests(in));
       case 26 -> new TakeClosure(in.readLong(), in.readLong());
       case 27 -> new LeaveClosure(in.readLong());
