@@ -3,6 +3,7 @@ package keystone.blob.s3;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import keystone.blob.BlobException;
 import keystone.blob.BlobUpload;
@@ -24,23 +25,30 @@ final class GuardedEndpoint {
     this.guard = guard;
   }
 
-  /** Makes one attempt at a change. */
-  <T> CompletableFuture<T> change(Supplier<CompletableFuture<T>> attempt) {
-    return failures.get() == confirmedFailures.get()
-        ? watch(attempt.get())
-        : confirm().thenCompose(_ -> watch(attempt.get()));
+  /** Makes one attempt at a delete. Any retry may outlast the proof under which it began. */
+  <T> CompletableFuture<T> delete(Supplier<CompletableFuture<T>> attempt) {
+    return change(attempt, BlobException::retryable);
   }
 
-  /** Makes one attempt at storing an object. */
+  private <T> CompletableFuture<T> change(
+      Supplier<CompletableFuture<T>> attempt, Predicate<BlobException> counts) {
+    return failures.get() == confirmedFailures.get()
+        ? watch(attempt.get(), counts)
+        : confirm().thenCompose(_ -> watch(attempt.get(), counts));
+  }
+
+  /** Makes one attempt at storing an object, which is proved afterwards (B7). */
   <T> CompletableFuture<T> put(String name, Supplier<CompletableFuture<T>> attempt) {
-    return change(() ->
-        attempt
-            .get()
-            .whenComplete((_, failure) -> {
-              if (isSilence(failure)) {
-                guard.unanswered(name);
-              }
-            }));
+    return change(
+        () ->
+            attempt
+                .get()
+                .whenComplete((_, failure) -> {
+                  if (isSilence(failure)) {
+                    guard.unanswered(name);
+                  }
+                }),
+        GuardedEndpoint::isSilence);
   }
 
   /** The parts of an upload go through the SDK, whose failures are not seen here. */
@@ -70,9 +78,10 @@ final class GuardedEndpoint {
         .thenRun(() -> confirmedFailures.accumulateAndGet(seen, Math::max));
   }
 
-  private <T> CompletableFuture<T> watch(CompletableFuture<T> request) {
+  private <T> CompletableFuture<T> watch(
+      CompletableFuture<T> request, Predicate<BlobException> counts) {
     return request.whenComplete((_, failure) -> {
-      if (failure != null && BlobException.of(failure).retryable()) {
+      if (failure != null && counts.test(BlobException.of(failure))) {
         failures.incrementAndGet();
       }
     });

@@ -91,7 +91,7 @@ public final class S3BlobStore implements BlobStore {
   @Override
   public CompletableFuture<Void> delete(String name) {
     return Retries.of(() ->
-            guardedFor(name).change(() -> send(Exchange.delete(name), timeoutMillisFor(0), 0)))
+            guardedFor(name).delete(() -> send(Exchange.delete(name), timeoutMillisFor(0), 0)))
         .thenRun(() -> {});
   }
 

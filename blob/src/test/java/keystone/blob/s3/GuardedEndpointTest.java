@@ -38,17 +38,27 @@ final class GuardedEndpointTest {
 
   /** The proof under which the first attempt began may have run out since. */
   @Test
-  void norIsAChangeThatWasThrottledSentAgain() {
+  void norIsADeleteThatWasThrottledSentAgain() {
     endpoint.setGuard(_ -> new CompletableFuture<>());
     BlobException busy = new BlobException(BlobException.Kind.THROTTLED, "slow down");
-    assertThat(endpoint.change(() -> CompletableFuture.failedFuture(busy)))
+    assertThat(endpoint.delete(() -> CompletableFuture.failedFuture(busy)))
         .isCompletedExceptionally();
 
     assertThat(send()).isNotDone();
     assertThat(sent).isZero();
   }
 
+  @Test
+  void aThrottledUploadHoldsNothingBack() {
+    endpoint.setGuard(_ -> new CompletableFuture<>());
+    BlobException busy = new BlobException(BlobException.Kind.THROTTLED, "slow down");
+    assertThat(endpoint.put("a", () -> CompletableFuture.failedFuture(busy)))
+        .isCompletedExceptionally();
+
+    assertThat(send()).isCompleted();
+  }
+
   private CompletableFuture<Integer> send() {
-    return endpoint.change(() -> CompletableFuture.completedFuture(++sent));
+    return endpoint.delete(() -> CompletableFuture.completedFuture(++sent));
   }
 }
