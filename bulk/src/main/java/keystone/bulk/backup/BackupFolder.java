@@ -19,6 +19,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import keystone.bulk.BulkException;
+import keystone.bulk.Folders;
 import keystone.runtime.Checked;
 import keystone.runtime.FileDisk;
 
@@ -39,7 +40,7 @@ record BackupFolder(Path root) {
   static BackupFolder forWriting(Path root) throws IOException {
     Path copies = root.resolve(COPIES);
     if (!Files.isDirectory(copies)) {
-      if (Files.exists(root) && (!Files.isDirectory(root) || !list(root).isEmpty())) {
+      if (!Folders.isUnused(root)) {
         throw new BulkException(root + " is neither a folder of backups nor an empty one.");
       }
       var _ = new FileDisk(copies);

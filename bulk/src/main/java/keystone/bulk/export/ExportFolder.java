@@ -11,6 +11,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import keystone.bulk.BulkException;
+import keystone.bulk.Folders;
 
 /** The folder that an export fills. It only ever deletes files that it named. Any thread. */
 final class ExportFolder {
@@ -23,7 +24,7 @@ final class ExportFolder {
   private final List<ExportManifest.Entry> entries = new ArrayList<>();
 
   ExportFolder(Path folder) throws IOException {
-    if (Files.exists(folder) && !isEmptyFolder(folder)) {
+    if (!Folders.isUnused(folder)) {
       throw new BulkException(folder + " already exists, and is not an empty folder");
     }
     this.folder = Files.createDirectories(folder);
@@ -72,14 +73,5 @@ final class ExportFolder {
     }
     created.clear();
     entries.clear();
-  }
-
-  private static boolean isEmptyFolder(Path path) throws IOException {
-    if (!Files.isDirectory(path)) {
-      return false;
-    }
-    try (Stream<Path> files = Files.list(path)) {
-      return files.findAny().isEmpty();
-    }
   }
 }

@@ -127,6 +127,17 @@ final class BackupSeriesTest {
   }
 
   @Test
+  void aNewFileSystemCountsAsEmpty() throws IOException {
+    Files.createDirectory(folder.resolve("lost+found"));
+    Path other = Files.createDirectory(folder.resolve("photos"));
+    assertThatThrownBy(() -> backUp(segment("a", "first")))
+        .hasMessageContaining("nor an empty one");
+    Files.delete(other);
+
+    assertThat(backUp(segment("b", "second")).file()).isEqualTo(check(folder));
+  }
+
+  @Test
   void aSiblingOfTheSameTenureIsRefusedAndRemovesNothing() throws IOException {
     Path first = backUp(segment("a", "first")).file();
     office = 2;

@@ -22,6 +22,8 @@ final class ExportManifestTest {
 
   @BeforeEach
   void export() throws IOException {
+    // As at the root of a new file system.
+    Files.createDirectory(folder.resolve("lost+found"));
     ExportFolder export = new ExportFolder(folder);
     for (String label : List.of("B", "C", "A")) {
       PartFiles files = new PartFiles(export, Catalog.EMPTY, false, label, List.of(":ID"));
