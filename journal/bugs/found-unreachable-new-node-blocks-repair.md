@@ -15,6 +15,6 @@ That left two such nodes in a small cluster, where the bench had one place. A no
 three sound ones there was another cause: most of a primary's peers were silent, so none was late beside the median. A silent node that is in
 no set is now complained of whatever the others do.
 
-**Cost.** None that was measured.
+**Cost.** One broken link is enough to keep a node that is in no set benched, and so empty, until the link is mended.
 
 **Tests.** `UnfitPrimaryTest.aNewNodeThatNobodyCanReachHoldsUpNoRepair` and `FullBenchTest`.

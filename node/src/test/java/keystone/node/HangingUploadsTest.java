@@ -48,6 +48,17 @@ final class HangingUploadsTest {
     assertThat(troubleOf(unfit)).isEmpty();
   }
 
+  @ParameterizedTest
+  @EnumSource(names = "SLOW_JOBS", mode = EnumSource.Mode.EXCLUDE)
+  void soDoesOneThatHasNeverUploadedAnything(Fault fault) {
+    afflicted.add(unfit);
+    afflict(List.of(unfit), fault);
+    cluster.runFor(60_000);
+
+    assertThat(cluster.primaryOf(0)).isNotEqualTo(unfit);
+    assertThat(cluster.objects()).isNotEmpty();
+  }
+
   @Test
   void whenNobodyCanUploadTheLeadComesToRest() {
     afflict(cluster.machines, Fault.THROTTLED);
