@@ -40,8 +40,10 @@ leader's list once that was 10 s old, since its objects may have been deleted by
 missing counts until it is back, or until a list for which every live node has been heard leaves it out (`OthersObjects`). One that goes missing
 from a stale list ends the proof too, but accuses nobody.
 
-A delete or an upload that was answered with 503 was retried with no look at the marker, for up to 5 s past the proof. The guard now counts
-every retryable failure.
+A delete that was answered with 503 was retried with no look at the marker, for up to 5 s past the proof. The guard now counts
+every retryable failure of a delete. Counting those of uploads too was a mistake: a tester (a model) throttled a third of all requests, and 13
+to 20 jobs failed in 40 s, where at most one had before. Each look for an object was also tried only once, and a reading now needs more of
+them, so a throttled one is repeated.
 
 **What cannot be fixed.** A copy that lacks nothing gives the same answer to every request as the bucket. The cluster then moves there, which
 loses nothing, and the former bucket is refused as the old copy. The first test of this issue demanded that such a copy be refused.

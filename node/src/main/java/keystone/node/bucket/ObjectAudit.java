@@ -1,5 +1,7 @@
 package keystone.node.bucket;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -32,6 +34,8 @@ public final class ObjectAudit {
   private static final Urgency PROMPT = new Urgency(Priority.BACKGROUND, 5000);
   private static final int SAMPLE_OBJECTS = 32;
   private static final int MAX_SUSPECTS = 64;
+  private static final int THROTTLED_RETRIES = 4;
+  private static final long RETRY_NANOS = MILLISECONDS.toNanos(25);
 
   private record Stored(int partition, String name, long sizeBytes) {}
 
@@ -152,13 +156,26 @@ public final class ObjectAudit {
 
   /** Asks the bucket itself. The future fails if that does not answer. */
   CompletableFuture<Boolean> hasByte(String name, long offset) {
-    return origin
-        .get(name, offset, 1, PROMPT)
+    return readByte(name, offset, THROTTLED_RETRIES)
         .handle((_, failure) -> {
           if (failure != null && !BlobException.of(failure).isLoss()) {
             throw BlobException.of(failure);
           }
           return failure == null;
+        });
+  }
+
+  /** A reading of the marker needs several of these, and fails as a whole if any does. */
+  private CompletableFuture<byte[]> readByte(String name, long offset, int retries) {
+    return origin
+        .get(name, offset, 1, PROMPT)
+        .exceptionallyCompose(failure -> {
+          if (retries == 0 || BlobException.of(failure).kind() != BlobException.Kind.THROTTLED) {
+            return CompletableFuture.failedFuture(failure);
+          }
+          CompletableFuture<Boolean> pause = new CompletableFuture<>();
+          node.loop().execute(() -> node.loop().schedule(RETRY_NANOS, () -> pause.complete(true)));
+          return pause.thenCompose(_ -> readByte(name, offset, retries - 1));
         });
   }
 
