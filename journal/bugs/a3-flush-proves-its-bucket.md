@@ -28,22 +28,12 @@ passes the newest of them on to all (`NewestReports`), and every reading looks f
 of a partition whose nodes are all down, or a node could start and flush before the only ones that know better. So that those stay in the
 bucket, a node deletes nothing while it is out of touch with the directory.
 
-At first a process simply had no proof until a member of each partition had reported. A tester (a model) showed the price: after a power cut
-that three machines did not return from, nobody flushed, and writes stopped in the healthy partitions too. Now it waits only for the live nodes.
+A delete that was answered with 503 was retried with no look at the marker, for up to 5 s past the proof. The guard now counts every retryable
+failure of a delete.
 
-A tester (a model) saw a node with an old folder call the real bucket an old copy, and advise `take-bucket`: its manifests named objects that
-had rightly been deleted. Passed on, that would have stopped every node's flushes while the partition waited. A node now judges only by copies
-of its own process, and leaves the rest to the leader, which drops those of a folder that it knows to be old.
-
-Another tester (a model) got the nodes to flush into a copy that they had all refused, by stopping the directory for 20 s. A node ignored the
-leader's list once that was 10 s old, since its objects may have been deleted by then, and so forgot its objection. Now an object that was found
-missing counts until it is back, or until a list for which every live node has been heard leaves it out (`OthersObjects`). One that goes missing
-from a stale list ends the proof too, but accuses nobody.
-
-A delete that was answered with 503 was retried with no look at the marker, for up to 5 s past the proof. The guard now counts
-every retryable failure of a delete. Counting those of uploads too was a mistake: a tester (a model) throttled a third of all requests, and 13
-to 20 jobs failed in 40 s, where at most one had before. Each look for an object was also tried only once, and a reading now needs more of
-them, so a throttled one is repeated.
+Testers found four faults in that: [a lost partition stopped all flushes](found-lost-partition-stops-all-flushes.md),
+[an objection was forgotten](found-directory-outage-flushes-into-a-copy.md), [an old folder accused the bucket](found-old-folder-accuses-the-bucket.md),
+and [throttling failed many jobs](found-throttled-bucket-fails-jobs.md).
 
 **What cannot be fixed.** A copy that lacks nothing gives the same answer to every request as the bucket. The cluster then moves there, which
 loses nothing, and the former bucket is refused as the old copy. The first test of this issue demanded that such a copy be refused.

@@ -42,7 +42,8 @@ final class ThrottledProofTest {
     @Override
     public CompletableFuture<byte[]> get(String name, long offset, int length, Urgency urgency) {
       return length == 1 && ++looks % 2 == 0
-          ? CompletableFuture.failedFuture(new BlobException(BlobException.Kind.THROTTLED, "slow down"))
+          ? CompletableFuture.failedFuture(
+              new BlobException(BlobException.Kind.THROTTLED, "slow down"))
           : super.get(name, offset, length, urgency);
     }
   }
