@@ -20,7 +20,8 @@ A delete that an earlier release had listed gets its closure from the first prox
 then, for half a second after an upgrade and 3 s after a restore. The directory cannot read the list, but it knows when it meets an earlier release's
 catalog, which has no id secret. It then adds one closure that stands for every vertex, and a proxy removes that once all that is listed has a closure of its own.
 Having each proxy read the list before its first write would have needed nothing in the directory, but would make every restarted proxy depend on
-one partition, and miss a restore. The cost is that writes wait for about half a second, once, and that an import then needs a proxy to have run.
+one partition, and miss a restore. The cost is that writes wait for about half a second, once. At first an import then needed a proxy to have run, as independent testing of the fix found (a model). It now reads
+the list itself, and needs one only if something is listed.
 An earlier release's own restores add nothing, or its log would replay differently.
 
 At first anyone could still delete one of its edges, so that two closed neighbours would not wait for each other. Independent testing of the

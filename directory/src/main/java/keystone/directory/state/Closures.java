@@ -79,6 +79,11 @@ final class Closures {
 
   /** An import's edges pass no check, and would go with the vertex. */
   void requireNoneBehind(Catalog.Fence fence) {
+    if (all.stream().anyMatch(Closure::isInherited)) {
+      throw new KeystoneException(
+          ErrorCode.CONFLICT,
+          "An earlier release may have left a vertex's delete unfinished. Start a proxy, which completes it");
+    }
     if (all.stream().anyMatch(closure -> closure.meets(fence))) {
       throw new KeystoneException(
           ErrorCode.CONFLICT, "A vertex with one of these labels is being deleted");

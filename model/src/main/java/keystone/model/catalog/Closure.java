@@ -64,7 +64,7 @@ public record Closure(long ticket, long worker, List<Long> digests, boolean rese
 
   /** Whether the fence closes the label of any of its vertices. */
   public boolean meets(Catalog.Fence fence) {
-    return isInherited() || (!reservation && labels().anyMatch(fence::closes));
+    return !reservation && labels().anyMatch(fence::closes);
   }
 
   public IntStream labels() {

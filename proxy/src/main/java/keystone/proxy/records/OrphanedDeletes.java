@@ -80,7 +80,19 @@ final class OrphanedDeletes {
       start(
           ticket,
           new SessionCommand.CloseVertices(ticket, Closure.digestsOf(survey.listedButOpen())));
-    } else if (canInherit(survey.catalog)) {
+    }
+    openIfInherited(transactor, survey);
+  }
+
+  /** As {@link Janitor#passInheritedDeletes}. */
+  static void openIfInherited(Transactor transactor) {
+    if (canInherit(transactor.latestCatalog())) {
+      openIfInherited(transactor, survey(transactor));
+    }
+  }
+
+  private static void openIfInherited(Transactor transactor, Survey survey) {
+    if (canInherit(survey.catalog) && survey.listedButOpen().isEmpty()) {
       transactor.submit(new SessionCommand.OpenVertices(Closure.INHERITED.ticket(), List.of()));
     }
   }

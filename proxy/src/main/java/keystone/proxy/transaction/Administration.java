@@ -1,5 +1,6 @@
 package keystone.proxy.transaction;
 
+import keystone.proxy.records.Janitor;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
@@ -141,6 +142,7 @@ public final class Administration implements Transactor, AutoCloseable {
       if (result.error() != ErrorCode.CONFLICT) {
         return new Catalog.Fence(result.orThrow().value(), labels, types);
       }
+      new Janitor(lane.loop, this).passInheritedDeletes();
       retries.pauseAfter(new StaleSnapshot(ErrorCode.UNAVAILABLE, result.message()));
     }
   }

@@ -40,6 +40,21 @@ final class InheritedDeleteTest {
   }
 
   @Test
+  void anImportNeedsNoJanitorIfNothingIsListed() {
+    for (int i = 0; i < 10; i++) {
+      upgrade();
+      long startNanos = cluster.simulation.nowNanos();
+      cluster.administer(administration -> {
+        administration.reopen(administration.closeNames(new int[0], new int[0]));
+        return true;
+      });
+      assertThat(Duration.ofNanos(cluster.simulation.nowNanos() - startNanos))
+          .as("less than a janitor's shortest period")
+          .isLessThan(Duration.ofMillis(60));
+    }
+  }
+
+  @Test
   void theListIsNotTrustedBehindARestoresFence() {
     Catalog.Fence fence =
         cluster.administer(each -> each.closeNames(new int[] {Catalog.UNLABELLED}, new int[0]));
