@@ -27,7 +27,7 @@ wrong, so the refusal stays the default and names a flag that overrides it.
 **Every clock ahead alike.** The first fix still believed a leap of up to a day at once if members and nodes agreed on it, as they do on one machine.
 Each retention now has its own clock in the leader (`RetentionClock`). After a leap of over a minute it runs on from its last move by the
 monotonic clock, and catches up only when the leap has lasted for as long as it is long. A leap of over a day still halts
-the retention. A new log command moves one type's cutoff, so that `setRetention` on one type vouches for no other.
+the retention. A member keeps that count from term to term: at first it did not, and independent testing (a model) saw that frequent elections would then let no leap last. A new log command moves one type's cutoff, so that `setRetention` on one type vouches for no other.
 
 What is left cannot be closed from inside. A cluster that was down for three hours and one that restarts three hours ahead have the same
 disks and clocks, for ever. Never catching up would make each outage add to the lag for good, so edges would outlive their retention with

@@ -1,5 +1,6 @@
 package keystone.directory;
 
+import keystone.directory.leader.RetentionClocks;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -61,6 +62,7 @@ public final class DirectoryCore implements Receiver {
   private final Succession succession;
   private final SlowMembers slowMembers;
   private final QuorumClock clock;
+  private final RetentionClocks retentionClocks = new RetentionClocks();
   private final HeldTicks heldTicks = new HeldTicks();
   private final TickForwarder forwarder;
   private final UnheardNodes unheardNodes;
@@ -268,6 +270,7 @@ public final class DirectoryCore implements Receiver {
             confirmations,
             slowMembers,
             clock,
+            retentionClocks,
             state,
             members,
             position,

@@ -60,6 +60,18 @@ final class AllClocksAheadTest {
   }
 
   @Test
+  void soItIsBesideFrequentElections() {
+    List.of("d0", "d1", "d2").forEach(name -> cluster.process(name).kill());
+    cluster.runMillis(120_000);
+    restartAhead(0);
+    for (int i = 0; i < 8; i++) {
+      cluster.group.depose();
+      cluster.runMillis(20_000);
+    }
+    assertThat(earlySeconds()).isBetween(-2L, 0L);
+  }
+
+  @Test
   @Tag("known-issue")
   void clocksThatStayAheadForAsLongAsTheyAreAheadExpireNothingEarly() {
     restartAhead(200);

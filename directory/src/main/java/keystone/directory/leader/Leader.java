@@ -65,6 +65,7 @@ public final class Leader implements Receiver {
       Confirmations confirmations,
       SlowMembers slowMembers,
       QuorumClock membersClock,
+      RetentionClocks retentionClocks,
       DirectoryState state,
       List<Address> members,
       int position,
@@ -92,7 +93,7 @@ public final class Leader implements Receiver {
     admin =
         new AdminService(
             position, loop.random().nextLong() | 1, state, rounds, balancer, detector, slowMembers);
-    retentions = new Retentions(loop, state, rounds, clock);
+    retentions = new Retentions(loop, state, rounds, clock, retentionClocks);
     // The ticks that waited out the election come first.
     long waitNanos = isLocated() ? CHECK_NANOS : 0;
     long dueNanos = loop.nowNanos() + waitNanos;

@@ -1,7 +1,5 @@
 package keystone.directory.leader;
 
-import java.util.HashMap;
-import java.util.Map;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
 import keystone.model.catalog.Catalog;
@@ -19,9 +17,10 @@ final class Retentions {
   private final DirectoryState state;
   private final Rounds rounds;
   private final ClusterClock clock;
-  private final Map<Integer, RetentionClock> clocksByType = new HashMap<>();
+  private final RetentionClocks clocks;
 
-  Retentions(Loop loop, DirectoryState state, Rounds rounds, ClusterClock clock) {
+  Retentions(Loop loop, DirectoryState state, Rounds rounds, ClusterClock clock, RetentionClocks clocks) {
+    this.clocks = clocks;
     this.loop = loop;
     this.state = state;
     this.rounds = rounds;
@@ -46,7 +45,7 @@ final class Retentions {
   }
 
   private void move(int type, Retention retention, long agreedSeconds) {
-    RetentionClock own = clocksByType.computeIfAbsent(type, _ -> new RetentionClock());
+    RetentionClock own = clocks.of(type);
     long knownLeapSeconds = own.leapSeconds();
     long nowSeconds = own.read(retention, agreedSeconds, loop.nowNanos());
     if (own.leapSeconds() != 0 && own.leapSeconds() != knownLeapSeconds) {
