@@ -1,6 +1,5 @@
 package keystone.directory;
 
-import keystone.directory.leader.RetentionClocks;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -19,6 +18,7 @@ import keystone.directory.consensus.SlowMembers;
 import keystone.directory.consensus.Succession;
 import keystone.directory.leader.HeardNodes;
 import keystone.directory.leader.Leader;
+import keystone.directory.leader.RetentionClocks;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
 import keystone.directory.state.EntryFormat;

@@ -19,7 +19,8 @@ final class Retentions {
   private final ClusterClock clock;
   private final RetentionClocks clocks;
 
-  Retentions(Loop loop, DirectoryState state, Rounds rounds, ClusterClock clock, RetentionClocks clocks) {
+  Retentions(
+      Loop loop, DirectoryState state, Rounds rounds, ClusterClock clock, RetentionClocks clocks) {
     this.clocks = clocks;
     this.loop = loop;
     this.state = state;

@@ -29,7 +29,9 @@ public final class Janitor {
     repeat(OrphanedDeletes.PERIOD_NANOS, new OrphanedDeletes(loop, transactor)::review);
   }
 
-  /** Opens an earlier release's graph if it has no unfinished delete, for work that needs no proxy. */
+  /**
+   * Opens an earlier release's graph if it has no unfinished delete, for work that needs no proxy.
+   */
   public void passInheritedDeletes() {
     OrphanedDeletes.openIfInherited(transactor);
   }

@@ -1,6 +1,5 @@
 package keystone.proxy.transaction;
 
-import keystone.proxy.records.Janitor;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
@@ -21,6 +20,7 @@ import keystone.proxy.cluster.Snapshot;
 import keystone.proxy.cluster.StaleSnapshot;
 import keystone.proxy.commit.Committer;
 import keystone.proxy.read.ReadView;
+import keystone.proxy.records.Janitor;
 import keystone.proxy.records.Transactor;
 import keystone.proxy.waiting.Lifeline;
 import keystone.query.graph.Graph;

@@ -67,6 +67,8 @@ final class WriteBesideDroppedKeysTest {
     cluster.simulation.runFor(Duration.ofMillis(100));
     cluster.run(1, "DROP CONSTRAINT other");
     cluster.run(1, "MATCH (a:A {id: 1}) SET a:Other, a.n = 3");
+    // While the rival is still pending, the write would lose to it and be replayed for that.
+    cluster.simulation.runFor(Duration.ofMillis(100));
     labelled.complete(true);
     cluster.runUntil(write::isDone);
     assertThat(cluster.run(1, "MATCH (a:A) RETURN a.n")).isEqualTo("[3]");
