@@ -43,7 +43,7 @@ final class RandomLabels {
             "MERGE (x:A {id: i}) ON CREATE SET x:# ON MATCH SET x:@",
             "CALL (i) { MATCH (x:# {n: i}) REMOVE x:# SET x:@ }");
     return new Probe(
-        "«¦updateStrategy=eager »UNWIND range(0, 2) AS j WITH j, [1, 2, 1][j] AS i %s WITH count(*) AS written %s"
+        "UNWIND range(0, 2) AS j WITH j, [1, 2, 1][j] AS i %s WITH count(*) AS written %s"
             .formatted(write.replace("#", changeable()).replace("@", changeable()), read()),
         false);
   }

@@ -9,9 +9,9 @@ import java.util.stream.Stream;
  * One statement whose rows come in a fixed order, and whose writes read what earlier rows wrote. A
  * plan that takes its rows together where it must not leaves another graph behind.
  *
- * <p>Neo4j is told to end each clause before the next, which by itself it often fails to do when
- * two variables hold one vertex. It refuses subqueries in a MERGE, and makes an edge before it
- * works out that edge's properties, so those places get none.
+ * <p>Neo4j refuses subqueries in a MERGE, and makes an edge before it works out that edge's
+ * properties, so those places get none. It runs a SET of two targets item by item, where Keystone
+ * promises to go row by row, as Neo4j does within a FOREACH.
  */
 final class RandomSequence {
   private final Dice dice;
@@ -24,7 +24,7 @@ final class RandomSequence {
     RandomSequence writes = new RandomSequence(dice);
     List<Integer> numbers = Stream.generate(() -> dice.below(4)).limit(4).toList();
     return new Probe(
-        "«¦updateStrategy=eager »UNWIND range(0, 3) AS j WITH j, %s[j] AS i MATCH (a:A {id: i}), (b:A {id: %s}) WITH * ORDER BY j %s%s"
+        "UNWIND range(0, 3) AS j WITH j, %s[j] AS i MATCH (a:A {id: i}), (b:A {id: %s}) WITH * ORDER BY j %s%s"
             .formatted(
                 numbers,
                 dice.of("1", "j", "(i + 1) % 4"),

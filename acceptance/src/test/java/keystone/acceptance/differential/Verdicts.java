@@ -15,6 +15,8 @@ import keystone.acceptance.Servers;
  */
 final class Verdicts {
   enum Verdict {
+    /** Neo4j gives Keystone's answer when it is told to end each clause before the next. */
+    EAGER,
     /** Neo4j gives Keystone's answer to the same question in other words. */
     RESTATED,
     /** Neo4j's other runtime gives Keystone's answer. */
@@ -22,6 +24,7 @@ final class Verdicts {
     DIFFERENT
   }
 
+  private static final String EAGERLY = "updateStrategy=eager ";
   private static final String LEGACY = "runtime=legacy ";
 
   private final Map<Verdict, List<String>> found = new EnumMap<>(Verdict.class);
@@ -51,10 +54,13 @@ final class Verdicts {
   }
 
   private static Verdict verdict(Servers.Reply ours, String statement, String restated) {
-    if (!restated.equals(statement) && ours.differenceFromNeo4j(restated).isEmpty()) {
+    if (ours.differenceFromNeo4j(EAGERLY + statement).isEmpty()) {
+      return Verdict.EAGER;
+    }
+    if (!restated.equals(statement) && ours.differenceFromNeo4j(EAGERLY + restated).isEmpty()) {
       return Verdict.RESTATED;
     }
-    return ours.differenceFromNeo4j(LEGACY + restated).isEmpty()
+    return ours.differenceFromNeo4j(LEGACY + EAGERLY + restated).isEmpty()
         ? Verdict.OTHER_RUNTIME
         : Verdict.DIFFERENT;
   }
