@@ -124,9 +124,7 @@ final class Campaign {
   private void check(long seed, Probe probe, Servers.Reply ours) {
     String context = "seed " + seed;
     verdicts.agree(context, ours.differenceFromKeystone(plainer(seed, probe) + probe.text()));
-    if (verdicts.judge(context, ours, probe.text(), restatements.of(seed, probe.forNeo4j()))) {
-      restatements.noteNeeded(seed, probe.forNeo4j());
-    }
+    verdicts.judge(context, ours, probe.text(), restatements.of(seed, probe.forNeo4j()));
   }
 
   private boolean compare(String context, Probe probe) {

@@ -67,7 +67,7 @@ class DifferentialTest {
         System.out.println("Compared the statements of seed " + seed);
       }
       assertThat(verdicts.of(Verdict.DIFFERENT)).isEmpty();
-      assertThat(restatements.unneededAmong(first, seeds)).isEmpty();
+      assertThat(restatements.staleAmong(first, seeds)).isEmpty();
       assertThat(verdicts.of(Verdict.OTHER_RUNTIME))
           .hasSizeLessThanOrEqualTo(seeds * Campaign.STATEMENTS_PER_SEED / STATEMENTS_PER_EXCUSE);
     }

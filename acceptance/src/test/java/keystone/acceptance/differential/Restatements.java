@@ -15,7 +15,7 @@ final class Restatements {
   private record Entry(long seed, String part, String replacement) {}
 
   private final List<Entry> entries;
-  private final Set<Entry> needed = ConcurrentHashMap.newKeySet();
+  private final Set<Entry> met = ConcurrentHashMap.newKeySet();
 
   Restatements() throws IOException {
     try (InputStream in =
@@ -32,27 +32,21 @@ final class Restatements {
 
   /** The statement itself, if it has no entry. */
   String of(long seed, String statement) {
-    return entryFor(seed, statement)
-        .map(entry -> statement.replace(entry.part, entry.replacement.replace("#", entry.part)))
-        .orElse(statement);
+    for (Entry entry : entries) {
+      if (entry.seed == seed && statement.contains(entry.part)) {
+        met.add(entry);
+        return statement.replace(entry.part, entry.replacement.replace("#", entry.part));
+      }
+    }
+    return statement;
   }
 
-  void noteNeeded(long seed, String statement) {
-    entryFor(seed, statement).ifPresent(needed::add);
-  }
-
-  /** The entries of these seeds that changed no verdict. */
-  List<String> unneededAmong(long firstSeed, int seeds) {
+  /** The entries of these seeds that fitted no statement. */
+  List<String> staleAmong(long firstSeed, int seeds) {
     return entries.stream()
         .filter(entry -> entry.seed >= firstSeed && entry.seed < firstSeed + seeds)
-        .filter(entry -> !needed.contains(entry))
+        .filter(entry -> !met.contains(entry))
         .map(Entry::toString)
         .toList();
-  }
-
-  private Optional<Entry> entryFor(long seed, String statement) {
-    return entries.stream()
-        .filter(entry -> entry.seed == seed && statement.contains(entry.part))
-        .findFirst();
   }
 }

@@ -29,18 +29,10 @@ final class Verdicts {
 
   private final Map<Verdict, List<String>> found = new EnumMap<>(Verdict.class);
 
-  /**
-   * Returns whether the restatement was needed. The statement must leave no change behind, since it
-   * may run several times.
-   */
-  boolean judge(String context, Servers.Reply ours, String statement, String restated) {
-    Optional<String> difference = ours.differenceFromNeo4j(statement);
-    if (difference.isEmpty()) {
-      return false;
-    }
-    Verdict verdict = verdict(ours, statement, restated);
-    add(verdict, context, difference.get());
-    return verdict == Verdict.RESTATED;
+  /** The statement must leave no change behind, since it may run several times. */
+  void judge(String context, Servers.Reply ours, String statement, String restated) {
+    ours.differenceFromNeo4j(statement)
+        .ifPresent(difference -> add(verdict(ours, statement, restated), context, difference));
   }
 
   /** Notes a difference that nothing can excuse, if there is one. Returns whether there is none. */
