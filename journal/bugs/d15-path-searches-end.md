@@ -28,6 +28,9 @@ path, and narrows that set whenever it has spent as long as narrowing takes.
 Raising a bound on the length step by step was rejected on paper: it still lists 3^22 paths across the larger grid. So was a search for each
 pair of ends, which caused the regression above.
 
+Its first version took 2.6 s on a chain of 600 vertices, where listing took 50 ms. For each step of each length it scanned every state for
+those that lead to an end. States now know their sources.
+
 **Left.** The search keeps nothing of a path but where it is. So it is used only if one end is bound or named by an equality, and if each
 condition is on one node, on one edge or repetition, or on the named path. Other patterns are planned as before. A condition on the whole path
 that no path passes still tries them all. That has no general fix, since `WHERE length(p) = $n` asks for a trail of a given length, which is

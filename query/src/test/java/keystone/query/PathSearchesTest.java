@@ -82,6 +82,16 @@ final class PathSearchesTest {
         .isEqualTo("[288, 144, 23]");
   }
 
+  @Test
+  void aLongChainIsNotScannedWholeForEachStepOfEachLength() {
+    database.run("CREATE CONSTRAINT FOR (n:C) REQUIRE n.id IS UNIQUE");
+    database.run("UNWIND range(0, 3000) AS i CREATE (:C {id: i})");
+    database.run("MATCH (b:C) MATCH (a:C {id: b.id - 1}) CREATE (a)-[:R]->(b)");
+    database.limitCheckpoints(Long.MAX_VALUE);
+    assertThat(valueOf("MATCH ANY SHORTEST (:C {id: 0}) (()-->()-->())+ ()-->(b) RETURN count(*)"))
+        .isEqualTo("1499");
+  }
+
   private String valueOf(String statement) {
     return String.valueOf(database.run(statement).rows().getFirst().getFirst());
   }

@@ -1,5 +1,6 @@
 package keystone.query.path;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -22,6 +23,8 @@ final class Neighbourhood {
     final VertexId vertex;
     final List<@Nullable Object> recalled;
     List<Arc> arcs = new ArrayList<>(2);
+    // The numbers of the states that have an arc to it.
+    private final IntArrayList sources = new IntArrayList(1);
     private boolean reachedForward;
     private boolean reachedBackward;
     // Whether its arcs are all that it has, and not only those that the backward search came by.
@@ -150,19 +153,15 @@ final class Neighbourhood {
   /** The states that have a repetition into any of these. */
   BitSet before(BitSet later) {
     BitSet earlier = new BitSet();
-    for (State state : states) {
-      for (Arc arc : state.arcs) {
-        if (later.get(arc.to.number)) {
-          earlier.set(state.number);
-          break;
-        }
-      }
+    for (int to = later.nextSetBit(0); to >= 0; to = later.nextSetBit(to + 1)) {
+      states.get(to).sources.forEach(earlier::set);
     }
     return earlier;
   }
 
   private void add(State from, Arc arc) {
     from.arcs.add(arc);
+    arc.to.sources.add(from.number);
     arcCount++;
     itemBytes += Footprint.of(arc.items);
   }

@@ -1,5 +1,6 @@
 package keystone.query.plan;
 
+import keystone.query.execution.Evaluator;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -108,11 +109,9 @@ final class PatternSearchPlanner {
     }
     builder.scope = after;
     int lengthSlot = builder.newSlot();
-    after.bind(
-        path,
-        new Binding.Path(
-            Patterns.path(builder, Patterns.nodeName(pattern, 0), links), new Slot(lengthSlot)));
+    Evaluator whole = Patterns.path(builder, Patterns.nodeName(pattern, 0), links);
     Builder conditions = builder.nested(after.copy());
+    conditions.scope.bind(path, new Binding.Path(whole, new Slot(lengthSlot)));
     terms.stream()
         .filter(term -> Mentions.of(term).variables.contains(path))
         .forEach(conditions::filter);
@@ -127,6 +126,8 @@ final class PatternSearchPlanner {
                 Text.name(path)),
             conditions.pipeline,
             RepeatPlanner.selection(builder, pattern.selector())));
+    // In a slot, which is what an OPTIONAL makes null.
+    after.bind(path, new Binding.Path(new Slot(builder.project(whole, path)), new Slot(lengthSlot)));
   }
 
   /** Binds its variables in the scope that follows the search. */
