@@ -13,8 +13,9 @@ MATCH (k:K) DETACH DELETE k WITH k, properties(k) AS z RETURN count(*)
 stops at the limit, so the bad row is never reached. In the second `properties()` of a deleted vertex is an empty map, where Keystone failed
 whether or not the item was read.
 
-**Fix.** A plain `WITH` before a projection with `ORDER BY` and `LIMIT` is sorted first, and its other items are worked out for the rows up to
-the limit, skipped ones included. `properties()`, `keys()` and `{.*}` of a deleted vertex are empty, as is `{.*}` of a deleted edge.
+**Fix.** A plain `WITH` before a projection with `ORDER BY` and a literal `LIMIT` is sorted first, and its other items are worked out for the rows up to
+the limit, skipped ones included. `keys()` and `{.*}` of a deleted vertex are empty, as is `{.*}` of a deleted edge. `properties()` of one
+fails only if it is read.
 
 **What failed.** The first attempt also sorted ahead of a `WHERE` or a `DISTINCT`, and fed the filter one row at a time. Neo4j agreed on the
 first examples. But there its estimates decide, and it contradicts itself. On integer ids from 1 to 4, with the bad row at id 1:
@@ -31,6 +32,11 @@ first examples. But there its estimates decide, and it contradicts itself. On in
 That attempt would have committed past a guard that Neo4j enforces, so it was removed. In these forms Keystone works the item out for every
 row, and fails. The same holds for a limit of 0, and for an order by anything but a variable or its property, where Neo4j fails too. The
 version that first landed sorted ahead for `ORDER BY -k.id` as well, and the new stories caught that on their first seed.
+
+Independent testing of this fix (a model) then found two writes that it let through and Neo4j refuses. Neo4j sorts ahead only under a literal
+limit, not under `LIMIT $n`. And its `properties()` of a deleted vertex is empty after a scan, but fails if the vertex was found by a unique
+value. The probes behind the fix had run on a graph with no constraint. So `DELETE k CREATE (a:Archive) SET a = properties(k)` committed an empty
+copy. Where Neo4j varies, Keystone now takes the side that loses nothing.
 
 **Cost.** An item that the order needs is worked out twice for the rows that are kept. Not measured.
 

@@ -1,5 +1,6 @@
 package keystone.query;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
@@ -39,6 +40,16 @@ final class DisputedAnswersTest {
         "MATCH (n:N) SET n.q = 1 WITH n, 1 / (n.id - 1) AS guard WHERE # RETURN n.id ORDER BY n.id DESC LIMIT 1";
     assertThatExceptionOfType(KeystoneException.class)
         .isThrownBy(() -> database.run(statement.replace("#", filter)))
+        .matches(failure -> failure.code() == ErrorCode.ARITHMETIC);
+  }
+
+  /** Neo4j runs it if the same limit is a literal. */
+  @Test
+  void aGuardHoldsForRowsPastALimitThatIsAParameter() {
+    String statement =
+        "MATCH (n:N) SET n.q = 1 WITH n, 1 / (n.id - 1) AS guard RETURN n.id ORDER BY n.id DESC LIMIT $n";
+    assertThatExceptionOfType(KeystoneException.class)
+        .isThrownBy(() -> database.run(statement, Map.of("n", 1L)))
         .matches(failure -> failure.code() == ErrorCode.ARITHMETIC);
   }
 

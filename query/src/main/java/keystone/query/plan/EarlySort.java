@@ -14,7 +14,7 @@ import keystone.cypher.ast.Projection;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A plain WITH, and a projection after it that has ORDER BY and LIMIT. Neo4j sorts before the WITH,
+ * A plain WITH, and a projection after it that has ORDER BY and a literal LIMIT. Neo4j sorts before the WITH,
  * and takes rows only until the limit is reached, so later rows cannot make the WITH's items fail.
  *
  * <p>This is only the form in which it always does so. With a filter or a DISTINCT in between, its
@@ -34,8 +34,8 @@ record EarlySort(Projection first, Projection next, List<Projection.SortKey> key
         || first.limit() != null
         || !isPlain(next)
         || next.orderBy().isEmpty()
-        || next.limit() == null
-        || new Mentions().add(next.skip()).add(next.limit()).unrepeatable) {
+        || !(next.limit() instanceof Expression.Literal(Long limit) && limit > 0)
+        || new Mentions().add(next.skip()).unrepeatable) {
       return null;
     }
     Map<String, Expression> firstItems = byName(first);
@@ -68,20 +68,7 @@ record EarlySort(Projection first, Projection next, List<Projection.SortKey> key
     return new Projection(false, false, next.items(), List.of(), next.skip(), next.limit());
   }
 
-  /** The limit to apply before the WITH. As in Neo4j, one of 0 spares no row of a write. */
-  Expression limit(boolean writes) {
-    Expression limit = Objects.requireNonNull(next.limit());
-    Expression isZero =
-        new Expression.Binary(BinaryOperator.EQUAL, limit, new Expression.Literal(0L));
-    return writes
-        ? new Expression.Case(
-            List.of(new Expression.When(isZero, new Expression.Literal(Long.MAX_VALUE))), limit)
-        : limit;
-  }
-
-  /**
-   * What a key is before some items. Null unless it is one of them, or a property of a variable.
-   */
+  /** What a key is before some items. Null unless it is one of them, or a property of a variable. */
   private static @Nullable Expression through(Expression key, Map<String, Expression> items) {
     return switch (key) {
       case Expression.Variable(String name) -> items.getOrDefault(name, key);

@@ -264,7 +264,8 @@ final class ExpressionCompiler {
       return labels(arguments.getFirst(), apply);
     }
     if (function == ScalarFunction.KEYS || function == ScalarFunction.PROPERTIES) {
-      return onProperties(arguments, VertexId.class::isInstance, apply);
+      return onProperties(
+          arguments, subject -> function == ScalarFunction.KEYS && subject instanceof VertexId, apply);
     }
     return function.deterministic()
         ? pure(arguments, apply)

@@ -14,6 +14,17 @@ final class Failures {
     return Expressions.contains(expression, part -> !isTotal(part));
   }
 
+  /**
+   * Whether its failure must undo a write even if nothing reads it. Not so for the properties of a
+   * variable: those of a deleted vertex are refused only where an empty copy could be taken for them.
+   */
+  static boolean mayGuard(Expression expression) {
+    return mayFail(expression)
+        && !(expression instanceof Expression.FunctionCall(var function, var arguments)
+            && function == ScalarFunction.PROPERTIES
+            && arguments.getFirst() instanceof Expression.Variable);
+  }
+
   /** Whether it computes something that can fail from a variable that passes the test. */
   static boolean mayFailOn(Expression expression, Predicate<String> variables) {
     return isTotal(expression)

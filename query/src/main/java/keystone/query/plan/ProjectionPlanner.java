@@ -37,7 +37,7 @@ final class ProjectionPlanner {
     builder.add(
         SliceStep.withSkipped(
             first.count(clauses.next().skip(), 0),
-            first.count(clauses.limit(builder.context.writes), 0)));
+            first.count(clauses.next().limit(), 0)));
     first.plan(null);
     new ProjectionPlanner(builder, clauses.unsorted()).plan(where);
   }
