@@ -117,7 +117,7 @@ was still there. It also runs a `SET` of two targets item by item, makes an edge
 | 3000 to 3019 | and batches | 17,600 | 0 | 1 | 4 |
 
 Five of the six are the failed `OPTIONAL MATCH p = (a)` again. The other is new: `MATCH p = (a)-[]->(b) RETURN count(b.n)` counts the nulls too, though `size(collect(b.n))` does not.
-Each has a restatement, and the last four were run again with it. Seeds 100 to 299 have not been run with the larger generator.
+Each has a restatement, and the last four were run again with it. [Later runs](differential.md) cover seeds 100 to 299 with the larger generator.
 
 ## Time that grew faster than the job
 

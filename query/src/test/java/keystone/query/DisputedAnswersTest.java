@@ -1,10 +1,10 @@
 package keystone.query;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import java.util.List;
+import java.util.Map;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.query.testing.MemoryDatabase;

@@ -62,7 +62,12 @@ final class SelectorsTest {
           "%s MATCH %s (p = %s%s(m%s)%s%s%s%s) RETURN a.k, b.k, m.k, p, length(p), %s"
               .formatted(
                   any(
-                      List.of("", "MATCH (a)", "MATCH (a) OPTIONAL", "MATCH (b:A) OPTIONAL", "MATCH (a:A), (b), (m:A)"),
+                      List.of(
+                          "",
+                          "MATCH (a)",
+                          "MATCH (a) OPTIONAL",
+                          "MATCH (b:A) OPTIONAL",
+                          "MATCH (a:A), (b), (m:A)"),
                       random),
                   any(List.of("ALL SHORTEST", "SHORTEST 2 GROUPS"), random),
                   any(List.of("(a)", "(a {k: 1})", "(a:A WHERE a.k = 2)"), random),

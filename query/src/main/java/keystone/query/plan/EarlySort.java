@@ -5,17 +5,16 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Projection;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A plain WITH, and a projection after it that has ORDER BY and a literal LIMIT. Neo4j sorts before the WITH,
- * and takes rows only until the limit is reached, so later rows cannot make the WITH's items fail.
+ * A plain WITH, and a projection after it that has ORDER BY and a literal LIMIT. Neo4j sorts before
+ * the WITH, and takes rows only until the limit is reached, so later rows cannot make the WITH's
+ * items fail.
  *
  * <p>This is only the form in which it always does so. With a filter or a DISTINCT in between, its
  * estimates decide, and an item that may be a guard is then worked out for every row.
@@ -68,7 +67,9 @@ record EarlySort(Projection first, Projection next, List<Projection.SortKey> key
     return new Projection(false, false, next.items(), List.of(), next.skip(), next.limit());
   }
 
-  /** What a key is before some items. Null unless it is one of them, or a property of a variable. */
+  /**
+   * What a key is before some items. Null unless it is one of them, or a property of a variable.
+   */
   private static @Nullable Expression through(Expression key, Map<String, Expression> items) {
     return switch (key) {
       case Expression.Variable(String name) -> items.getOrDefault(name, key);

@@ -265,7 +265,9 @@ final class ExpressionCompiler {
     }
     if (function == ScalarFunction.KEYS || function == ScalarFunction.PROPERTIES) {
       return onProperties(
-          arguments, subject -> function == ScalarFunction.KEYS && subject instanceof VertexId, apply);
+          arguments,
+          subject -> function == ScalarFunction.KEYS && subject instanceof VertexId,
+          apply);
     }
     return function.deterministic()
         ? pure(arguments, apply)

@@ -16,7 +16,8 @@ final class Failures {
 
   /**
    * Whether its failure must undo a write even if nothing reads it. Not so for the properties of a
-   * variable: those of a deleted vertex are refused only where an empty copy could be taken for them.
+   * variable: those of a deleted vertex are refused only where an empty copy could be taken for
+   * them.
    */
   static boolean mayGuard(Expression expression) {
     return mayFail(expression)

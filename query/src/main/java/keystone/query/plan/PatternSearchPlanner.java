@@ -1,6 +1,5 @@
 package keystone.query.plan;
 
-import keystone.query.execution.Evaluator;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -11,6 +10,7 @@ import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expressions;
 import keystone.cypher.ast.PathPattern;
 import keystone.model.read.ReadSpec;
+import keystone.query.execution.Evaluator;
 import keystone.query.expression.Infix;
 import keystone.query.expression.Slot;
 import keystone.query.path.Leg;
@@ -127,7 +127,8 @@ final class PatternSearchPlanner {
             conditions.pipeline,
             RepeatPlanner.selection(builder, pattern.selector())));
     // In a slot, which is what an OPTIONAL makes null.
-    after.bind(path, new Binding.Path(new Slot(builder.project(whole, path)), new Slot(lengthSlot)));
+    after.bind(
+        path, new Binding.Path(new Slot(builder.project(whole, path)), new Slot(lengthSlot)));
   }
 
   /** Binds its variables in the scope that follows the search. */

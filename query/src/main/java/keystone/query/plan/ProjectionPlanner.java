@@ -36,8 +36,7 @@ final class ProjectionPlanner {
     first.sort(clauses.keys());
     builder.add(
         SliceStep.withSkipped(
-            first.count(clauses.next().skip(), 0),
-            first.count(clauses.next().limit(), 0)));
+            first.count(clauses.next().skip(), 0), first.count(clauses.next().limit(), 0)));
     first.plan(null);
     new ProjectionPlanner(builder, clauses.unsorted()).plan(where);
   }
