@@ -8,12 +8,16 @@ for five minutes, completed no object, and failed. Smaller segments loaded in 88
 **Cause.** Parts go through the AWS SDK, whose defaults give each 30 s to be written. With 16 or 64 sharing the link, all timed out together,
 and each attempt began again from nothing.
 
-**Fix.** A part has as long as a plain PUT of its size: 15 s, and a second for each 16 KB. The SDK's other requests get 45 s, and the joining
-of the parts about six minutes.
+**Fix.** An upload's first attempt has 30 s, and each that runs out of time doubles the next one's, up to 15 s and a second for each 16 KB
+(`UploadTimeout`). That holds for parts, their joining and plain PUTs. The SDK's other requests get 45 s.
+
+**A regression, since fixed.** At first every attempt got the longest time, as plain PUTs always had. Independent testing of the fix (a model)
+let one connection go silent during a flush's part, and the partition refused writes for the 143 s that it watched. By the code that would
+have lasted nine minutes.
 
 **What was dropped.** Feeding the SDK small buffers would have let its timeout measure progress. But a socket's buffers can hold much of a part,
 and it becomes writable only when a good share has drained, so a slow link would still look dead.
 
-**Cost.** A part on a connection that has gone silent is given up after about nine minutes, and not 30 s.
+**Cost.** On a link so slow that an upload takes over 30 s, the attempts that are given up can treble its time.
 
-**Tests.** `SlowPartTest`.
+**Tests.** `SlowUploadTest`.

@@ -77,9 +77,11 @@ public final class S3BlobStore implements BlobStore {
   @Override
   public CompletableFuture<Void> put(String name, ByteBuffer content, Priority priority) {
     Exchange put = Exchange.put(name, content.slice());
-    long timeoutMillis = timeoutMillisFor(content.remaining());
+    UploadTimeout timeout = new UploadTimeout(content.remaining());
     return Retries.of(() ->
-        guardedFor(name).put(name, () -> send(put.again(), timeoutMillis, 0)).thenRun(() -> {}));
+        guardedFor(name)
+            .put(name, () -> send(put.again(), timeout.nextMillis(), 0))
+            .thenRun(() -> {}));
   }
 
   @Override

@@ -45,7 +45,8 @@ final class S3Upload implements BlobUpload {
     int number = parts.size() + 1;
     ByteBuffer body = part.slice();
     sizeBytes += body.remaining();
-    parts.add(call((s3, id) -> send(s3, id, number, body)));
+    UploadTimeout timeout = new UploadTimeout(body.remaining());
+    parts.add(call((s3, id) -> send(s3, id, number, body, timeout)));
     return parts.getLast().thenRun(() -> {});
   }
 
@@ -69,7 +70,7 @@ final class S3Upload implements BlobUpload {
   }
 
   private CompletableFuture<CompletedPart> send(
-      S3AsyncClient s3, String id, int number, ByteBuffer body) {
+      S3AsyncClient s3, String id, int number, ByteBuffer body, UploadTimeout timeout) {
     String checksum = Signer.checksumOf(body);
     return s3.uploadPart(
             part ->
@@ -78,7 +79,7 @@ final class S3Upload implements BlobUpload {
                     .uploadId(id)
                     .partNumber(number)
                     .checksumCRC32(checksum)
-                    .overrideConfiguration(timeFor(body.remaining())),
+                    .overrideConfiguration(within(timeout)),
             AsyncRequestBody.fromRemainingByteBufferUnsafe(body.slice()))
         .thenApply(reply ->
             CompletedPart.builder()
@@ -88,9 +89,9 @@ final class S3Upload implements BlobUpload {
                 .build());
   }
 
-  private static AwsRequestOverrideConfiguration timeFor(int bytes) {
+  private static AwsRequestOverrideConfiguration within(UploadTimeout timeout) {
     return AwsRequestOverrideConfiguration.builder()
-        .apiCallAttemptTimeout(Duration.ofMillis(S3BlobStore.timeoutMillisFor(bytes)))
+        .apiCallAttemptTimeout(Duration.ofMillis(timeout.nextMillis()))
         .build();
   }
 
@@ -100,6 +101,8 @@ final class S3Upload implements BlobUpload {
 
   private CompletableFuture<Void> complete() {
     List<CompletedPart> stored = parts.stream().map(CompletableFuture::join).toList();
+    // The store may take minutes to join the parts.
+    UploadTimeout timeout = new UploadTimeout(MIN_PART_BYTES);
     return call((s3, id) ->
             s3.completeMultipartUpload(request ->
                 request
@@ -107,8 +110,7 @@ final class S3Upload implements BlobUpload {
                     .key(name)
                     .uploadId(id)
                     .multipartUpload(upload -> upload.parts(stored))
-                    // The store may take minutes to join the parts.
-                    .overrideConfiguration(timeFor(MIN_PART_BYTES))))
+                    .overrideConfiguration(within(timeout))))
         .thenRun(() -> {});
   }
 
