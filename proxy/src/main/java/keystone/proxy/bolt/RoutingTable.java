@@ -19,7 +19,7 @@ final class RoutingTable {
    * connections to a server that is in no role, even under a transaction.
    *
    * <p>A driver gives up on a silent proxy only on a connection that it has already greeted, and
-   * all its work waits while it asks for a table. So each router is first named in another
+   * all its work waits while it asks for a table. So each router is named in another
    * spelling. Drivers pool connections by spelling, and so keep one that no statement can take.
    *
    * @param asked the address in the driver's URI. It stands in where no proxy is known, so that a
@@ -31,13 +31,20 @@ final class RoutingTable {
     if (serving.isEmpty() && asked instanceof String address) {
       serving = List.of(address);
     }
-    List<String> respelled =
-        KnownProxy.addresses(proxies, Standing.SERVING).stream()
-            .map(proxy -> new Address(respell(proxy.host(), encrypted), proxy.port()).toString())
-            .toList();
+    List<Address> servers = KnownProxy.addresses(proxies, Standing.SERVING);
+    // A host without IPv6 cannot dial the other spelling of an IPv4 address, so that stays too.
+    Stream<String> usual =
+        servers.isEmpty()
+            ? serving.stream()
+            : servers.stream()
+                .filter(proxy -> NetUtil.isValidIpV4Address(proxy.host()))
+                .map(Address::toString);
     List<String> routers =
-        Stream.of(respelled, serving, named(proxies, Standing.LEAVING))
-            .flatMap(List::stream)
+        Stream.of(
+                servers.stream().map(proxy -> respell(proxy.host(), encrypted) + ":" + proxy.port()),
+                usual,
+                named(proxies, Standing.LEAVING).stream())
+            .flatMap(addresses -> addresses)
             .distinct()
             .toList();
     return List.of(

@@ -1,5 +1,6 @@
 package keystone.proxy.transaction;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -21,7 +22,16 @@ final class Departure {
   /** By then every driver that is in use has fetched a new table. */
   static final long TABLES_EXPIRE_NANOS = SECONDS.toNanos(Database.ROUTE_TTL_SECONDS + 2);
 
-  /** Long enough for a peer to start. With all the rest it stays under a minute. */
+  /**
+   * A driver keeps an expired table until its next request. One whose table names no other proxy
+   * needs this one for the next, so it is given this long.
+   */
+  private static final long LONE_TABLE_NANOS = SECONDS.toNanos(Database.ROUTE_TTL_SECONDS + 20);
+
+  /** But no longer than this from the start, so that all of it stays under a minute. */
+  private static final long SERVING_NANOS = SECONDS.toNanos(30);
+
+  /** Long enough for a peer to start. */
   private static final long SUCCESSOR_NANOS = SECONDS.toNanos(20);
 
   private static final long WITHDRAW_NANOS = SECONDS.toNanos(2);
@@ -34,11 +44,17 @@ final class Departure {
   private static final long LINGER_NANOS = MILLISECONDS.toNanos(50);
 
   private final List<Lane> lanes = new CopyOnWriteArrayList<>();
+  private volatile @Nullable Long loneTableNanos;
   private volatile boolean refusing;
   private volatile boolean ending;
 
   void add(Lane lane) {
     lanes.add(lane);
+  }
+
+  /** A driver is being given a table in which no other proxy serves. */
+  void noteLoneTable(long nowNanos) {
+    loneTableNanos = nowNanos;
   }
 
   /** Throws once new transactions are refused. Drivers then forget this proxy, and retry. */
@@ -63,6 +79,7 @@ final class Departure {
   }
 
   private boolean run(Lane lane, BooleanSupplier hasClients) {
+    long startNanos = lane.loop.nowNanos();
     awaitSuccessor(lane, hasClients);
     CompletableFuture<Boolean> withdrawn = new CompletableFuture<>();
     lane.directory.submit(new SessionCommand.Withdraw(), _ -> withdrawn.complete(true));
@@ -71,6 +88,9 @@ final class Departure {
         () -> !hasPeers(lane) && (withdrawn.isDone() || !hasClients.getAsBoolean());
     Fiber.pollUntil(() -> withdrawn.isDone() || unneeded.getAsBoolean(), WITHDRAW_NANOS);
     Fiber.pollUntil(unneeded, TABLES_EXPIRE_NANOS);
+    Fiber.pollUntil(
+        () -> unneeded.getAsBoolean() || !isLoneTableHeld(lane.loop.nowNanos()),
+        startNanos + SERVING_NANOS - lane.loop.nowNanos());
     refusing = true;
     BooleanSupplier idle = () -> lanes.stream().allMatch(Departure::isIdle);
     Fiber.pollUntil(idle, FINISH_NANOS - LAST_BATCH_NANOS);
@@ -83,9 +103,14 @@ final class Departure {
   /** In a rolling restart its only peer may still be starting, and clients have nowhere to go. */
   private void awaitSuccessor(Lane lane, BooleanSupplier hasClients) {
     // This list is fresh, and empty if there has never been a peer.
-    if (!lane.proxies().isEmpty()) {
+    if (!lane.freshProxies().isEmpty()) {
       Fiber.pollUntil(() -> hasPeers(lane) || !hasClients.getAsBoolean(), SUCCESSOR_NANOS);
     }
+  }
+
+  private boolean isLoneTableHeld(long nowNanos) {
+    Long givenNanos = loneTableNanos;
+    return givenNanos != null && nowNanos - givenNanos < LONE_TABLE_NANOS;
   }
 
   private static boolean hasPeers(Lane lane) {

@@ -141,6 +141,14 @@ public final class Lane implements Database {
 
   @Override
   public List<KnownProxy> proxies() {
+    List<KnownProxy> proxies = freshProxies();
+    if (!shared.hub().hasPeers()) {
+      shared.departure().noteLoneTable(loop.nowNanos());
+    }
+    return proxies;
+  }
+
+  List<KnownProxy> freshProxies() {
     // An idle proxy's image may lack a proxy that has just started.
     Lifeline lifeline = watchdog.watch(ROUTE_WAIT_MILLIS, () -> {});
     try {

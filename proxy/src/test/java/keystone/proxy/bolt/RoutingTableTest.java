@@ -22,15 +22,15 @@ class RoutingTableTest {
 
     assertThat(RoutingTable.servers(proxies, "gone:1", false))
         .containsExactly(
-            Map.of("role", "ROUTE", "addresses", List.of("SERVING:1", "serving:1", "leaving:1")),
+            Map.of("role", "ROUTE", "addresses", List.of("SERVING:1", "leaving:1")),
             Map.of("role", "READ", "addresses", List.of("serving:1")),
             Map.of("role", "WRITE", "addresses", List.of("serving:1")));
   }
 
   @ParameterizedTest
   @CsvSource({
-    "db1.example, true, DB1.EXAMPLE:1 db1.example:1",
-    "DB1, false, db1:1 DB1:1",
+    "db1.example, true, DB1.EXAMPLE:1",
+    "DB1, false, db1:1",
     "10.0.0.7, false, [::ffff:10.0.0.7]:1 10.0.0.7:1",
     "10.0.0.7, true, 10.0.0.7:1",
     "[fd00::a], false, [fd00::a]:1"

@@ -80,7 +80,8 @@ final class LimitedUserTest {
     load(whole, seed, labels, types, true);
     load(stripped, seed, labels, types, false);
     Random random = new Random(seed);
-    RandomProbes probes = new RandomProbes(random, LABELS, labels, TYPES, types, forbiddenIds());
+    List<String> forbiddenIds = forbiddenIds();
+    RandomProbes probes = new RandomProbes(random, LABELS, labels, TYPES, types, forbiddenIds);
     whole.run(0, "CALL keystone.setUser('root', {password: 'root-secret', role: 'admin'})");
     whole.run(
         0,
@@ -110,6 +111,8 @@ final class LimitedUserTest {
       List<String> seen = rollingBack(whole, ana, check);
       if (source.equals(permitted) || !seen.equals(REFUSED)) {
         answered++;
+        // In the second graph, such an id may belong to something else.
+        forbiddenIds.forEach(id -> check.replaceAll(each -> each.replace("'" + id + "'", "'none'")));
         assertThat(seen)
             .as("%s: %s", limits, text)
             .isEqualTo(rollingBack(stripped, Identity.ANONYMOUS, check));
