@@ -24,3 +24,9 @@ user's scan of edges has storage read forbidden edges, which the proxy drops. Sp
 second cluster without the forbidden parts, and none that names only permitted labels and types is refused. It failed before the fix, but
 only on refusals: with the check of given far ends taken out (broken rule Sec1), its first version still passed, since its long statements were
 nearly all refused for some other part. A third of its reads are now single hops.
+
+Its second graph at first kept edges between two forbidden vertices, and let edges share a stand-in, so a leak of either could not have shown. Now
+it does neither. It also draws users, some limited only by label or only by type, and has 66 more forms of statement (`RandomProbes`): lookups by a
+forbidden element id or unique value, paths, subqueries, `MERGE`s, deletes and the schema's procedures, each with any optimisation off. CI runs
+three such seeds. Sixty (`-Drights.seeds=60`, 42,000 statements) found no leak. Four failed at first through the test's own fault: a forbidden edge's id
+belonged to another edge in the second graph. Writes are compared inside a transaction that is then rolled back, so the commit's own check is left to `ChangedRightsTest`.

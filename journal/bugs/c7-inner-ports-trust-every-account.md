@@ -17,11 +17,16 @@ already knows the answer. Reading `/proc/net/tcp` for it walks every socket of t
 a socket that has been closed, or not yet accepted, can be reported as root's, so only an end with an inode counts, and a dialler asks about
 the listener then. And a dialler's first write comes before its channel is active.
 
-**What is left.** Only Linux can tell. Elsewhere, and where netlink is forbidden, a process warns and trusts loopback as before. Listings and
+**Where the kernel cannot tell.** Outside Linux, and where netlink is forbidden, a process at first warned and trusted loopback. Now it refuses to
+start without `--tls` or `--insecure`. That broke a plain `keystone up` there, so `up` makes certificates in its folder, whose key only the owner can
+read, unless some of its processes already run. This was tried under a seccomp filter that forbids netlink sockets, with `query`, `status` and
+`backup`, and never on another system. The blob service's `/_stats` and `/_faults` then need the certificates.
+
+**What is left.** Listings and
 deletes, which go through the AWS SDK, do not check the blob service's account; the service checks theirs.
 
 **Cost.** Two system calls for each new connection, and linking them at start-up; not measured. Roles that run under different accounts on one
 machine, a command run by `sudo` against another account's cluster, and loopback addresses that are translated by NAT now need `--tls` or
 `--insecure`.
 
-**Tests.** `AccountCheckTest`.
+**Tests.** `AccountCheckTest` and `UnknownAccountsTest`.

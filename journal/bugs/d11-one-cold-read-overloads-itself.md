@@ -17,7 +17,7 @@ cutoff. An import's many workers can still crowd a disk together, so its check f
 **What was tried.** The first fix gave each round a window of 256. Its test passed, but the real hop was still refused 7 times in 10, presumably because
 one hop is several requests at once, hedges included, and those meet on one loop. With the shared window it was still refused once in 10, on a busy machine. A trace showed 27 requests of one
 hop in flight, 18 of them hedges, which filled both the disk's queue and the room for fetched bytes. So each hedge that a read sent before its first
-refusal now lets it ask once more. Ending a round at a count of reads would have missed the steps that want thousands of pages at once, such as those of an
+refusal let it ask once more. [A general rule](found-healed-cluster-refuses.md) has since replaced that. Ending a round at a count of reads would have missed the steps that want thousands of pages at once, such as those of an
 index or a long list, and would have added rounds. Pinning every one of the import's checks would have cost a command in the directory's log for
 each.
 

@@ -1,4 +1,4 @@
-# A paused first router stalls whole drivers (open)
+# A paused first router stalls whole drivers (partly open)
 
 **Found by** independent testing of the clients (a model).
 
@@ -19,15 +19,41 @@ drivers that each start a read twice a second.
 | The driver's timeout for acquiring a connection at 5 s | | 21 s and 100 s | |
 | `proxy --silence-timeout 2s` | 3 s | 99 s | 1 s |
 
-Why Python's driver did not stall was not examined. It may have asked the other router.
-
-- No timeout of the driver's helps reliably, so the examples set none.
+- No timeout of the driver's helps reliably, so the examples set none. JavaScript's driver takes its own timeout for acquiring a connection as
+  fatal to the whole discovery, and starts at the same router next time. Hence the 99 s.
 - The short limit helps only Java's driver. It is not the default, because any stall of 2 s would then lose the answers to commits, and Java's
   and JavaScript's managed transactions repeat such a write.
-- Shuffling the routers would stall one driver in *n* for any paused proxy, instead of all for one proxy in *n*. It was not built.
-- Keeping the first router out of the readers and writers might leave it an idle connection, on which the limit applies. That would take a
-  whole proxy out of service, and was not built.
+- Python's driver did not stall because it asks the proxy in its URI last. Paused at the other proxy, it stalls too.
 
-**Fix.** None. The drivers need a timeout for their handshake. `docs/drivers.md` says how to limit the harm.
+Then the three drivers' source was read, and the table was varied in a patched proxy. Each row is one pause, with four drivers of each kind.
 
-**Tests.** `PausedRouterTest` is expected to fail, and is reported as skipped while it does.
+| Table | Java | JavaScript |
+|---|---|---|
+| It lives 1 s | 22 to 23 s | 20 s once, and 99 s three times |
+| It lives 300 s | 1 s | 1 s |
+| Routers are named `localhost`, and readers and writers `127.0.0.1` | 23 s | 21 to 22 s |
+
+A long life only puts the stall off until the table expires, and a stopping proxy would have to serve as long. The order of routers cannot help:
+Java's driver keeps the order that it first saw, Python's puts them in a set, and any router may be the one that pauses.
+
+**Fix.** Drivers pool connections by the text of an address. So a table names each router in a second spelling, and the driver keeps a connection
+for it that no statement takes. That one has been greeted, so the 20 s apply, and the driver then asks the next router. A host name changes case,
+which DNS and certificates ignore. An IPv4 address takes its IPv6 form, `[::ffff:10.0.0.7]`, and is listed plainly as well for hosts without IPv6.
+`localhost` was not used, since it may mean another socket at `::1`.
+
+| Proxies advertise | Java | JavaScript | Python |
+|---|---|---|---|
+| `127.0.0.1` | 21 s | 21 s | 60 to 81 s, in one process |
+| `localhost`, under TLS | 21 to 22 s | 21 s | Not measured |
+
+Python's driver picks among the spellings by their hashes, so it may try both of the paused proxy's. With host names it resolves routers and not
+readers, so by its source it has a separate connection anyway. That is why a name is not listed twice.
+
+**Cost.** One more connection for each driver. Statements that were sent to the paused proxy still fail or wait, as promised.
+
+**What is left.** A driver that has to dial a paused router: in its first 5 s, after its connection has aged out, and where there is no second
+spelling (IPv6 addresses, and IPv4 under TLS). No server can fix the first two. The table was made before the pause, the kernel completes the
+connection for the paused process, and the driver talks to no other until it gives up. A timer that kills a silent proxy would end the wait, but a
+paused proxy is promised to come back and report its commits. A port for routing alone would cover the third, and every firewall would have to open it.
+
+**Tests.** `RoutingTableTest` and `PausedRouterTest`. The latter's case of a driver that always dials is expected to fail.

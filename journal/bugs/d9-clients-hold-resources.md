@@ -20,8 +20,11 @@ A bound on the queue's length would have refused a pool that opens its connectio
 queue is bounded by time, and a wrong password is remembered like a right one, which covers the usual flood: services with an old password.
 It is remembered for each name. Otherwise a quick refusal would tell that a user does not exist, since absent users share one decoy hash.
 
-**Cost.** Two more threads. Clients that stay connected and send a different wrong password each time can still delay first sign-ins by up to
-20 s, or have them refused as retryable. Not measured.
+**Cost.** Two more threads. Not measured.
+
+**New wrong passwords still delayed others.** The hashers' queue was in order of arrival, so clients that tried a different password each time
+filled it. Now a host has at most two hashes in that queue, and a name at that host one (`SignInQueue`). Putting all absent users in one line was
+rejected, since the wait would tell who exists. Many names from the user's own host, or many hosts, still cost a hash each. `DelayedSignInTest` failed before.
 
 **Tests.** `HeldResourcesTest` and `AcceptorTest` failed before the fix, but for the case of `PULL`s, which the fix for JDBC had already mended.
 `WorkersTest` and `DoorkeeperTest` use the new signatures, and were not run on the old code.

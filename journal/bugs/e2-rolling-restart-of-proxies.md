@@ -8,21 +8,39 @@ none. And about one restart in six, Python's driver sent statements down dead co
 **Cause.** A proxy that found no peer in the routing table took itself to be alone. A leaving proxy stays in the table as a router, so one
 that returned within the table's 5 s was never missing from it. Python's driver drops its idle connections only to an address that is missing.
 
-**Fix.** A proxy that has clients, and has ever had a peer, waits up to 20 s for one to serve, before it leaves the table. Each proxy watches
-the directory's list (`ProxyRoutes`), and leaves an address out for 7 s after its process has ended, unless no other serves. The waiting proxy
-counts a peer only after those 7 s, or its own departure would put that peer back into the table too soon.
+**Fix.** A proxy that has clients, and has ever had a peer, waits up to 20 s for one to serve, before it leaves the table. A proxy that still has
+connections when it has finished closes its ports and its session, and ends only 7 s later. So every driver in use gets a table without it, however
+soon it is started again. All drivers get the same tables.
 
-**Cost.** Stopping the last of several proxies under connected clients takes up to 20 s longer. A restarted proxy gets clients up to 7 s
-later. A Python driver that is idle for the whole gap fetches no table in it, and can still meet a dead connection. Its
-`liveness_check_timeout` covers that.
+**Cost.** Stopping a proxy under connected clients takes 14 s where it took 7, 25 s just after its only peer has returned, and up to 20 s
+longer while that peer is away. Its address is unreachable 7 s longer, which `bolt://` clients and new drivers that name only it notice.
 
-**Tests.** `LastProxyTest`, which failed before the fix, and `ProxyRoutesTest` for the new class.
+**Tests.** `LastProxyTest` and `QuietDriverTest`, and `ProxyRoutesTest` on real processes. The first failed before the fix.
 
-**A regression, and its fix.** Independent testing of this fix (a model) restarted one of two proxies, and killed the other 5.5 s after the first
-served again. Up to 6 of 10 JavaScript drivers never found the survivor. It had been left out even as a router, so tables named only its peer until 12 s
-after it had ended, where before that lasted until 5 s after it served. Now a proxy is held back only from a connection whose HELLO names Python's
-driver. `BoltSessionTest.aRestartedProxyIsHeldBackOnlyFromPythonsDriver` fails if it is held back from all.
+**What was tried first.** Each proxy watched the directory's list, and left an address out of its tables for 7 s after its process had ended.
 
-For Python the longer window remains, since its driver keeps connections to an address in any role. Undoing the fix there would be worse: the old
-errors took only a planned restart, and this takes a crash within seconds of one. `ProxyRoutesTest` shows it as a known issue. A Python driver
-that speaks Bolt before 5.3 and has its own `user_agent` is not recognized, and can meet dead connections as before.
+- Independent testing (a model) restarted one of two proxies, and killed the other 5.5 s after the first served again. Up to 6 of 10 JavaScript
+  drivers never found the survivor.
+- So the proxy was held back only from connections whose `HELLO` named Python's driver. That left the same window for Python, and missed a
+  program with its own `user_agent`.
+
+The gap cannot go, but it can come before the restart. A proxy that serves is then always in the next table. With the same crash, none of 10
+Python drivers and none of 10 JavaScript drivers was stranded.
+
+**A regression of that.** Independent testing (a model) had 32 drivers write every 4 or 10 s through a rolling restart, and 5 to 7 writes
+failed. A driver keeps an expired table until its next request, and the longer gap gave most of them a table with one proxy, which closed 7 s
+after the other was back. Now a proxy notes when it hands out such a table, and serves for 18 s after that. No wait covers every driver. A wait of 25 s was
+tried, and made a stop take 32 s, which is over what `verify` allows.
+
+**A proxy without connections ended at once.** This was a lead from reading. A JavaScript driver fetched a table and had not yet dialled the
+second proxy. That one was stopped, and 1.5 s later a statement failed with `SessionExpired`. A proxy now serves out the 7 s whenever a peer serves.
+
+## Still open: an idle Python driver
+
+No server can fix this in general. Python's driver 6.1 checks an idle socket only if `liveness_check_timeout` is set, and after 35 s it forgets
+its table and asks only the address in its URI. With its debug log on, a driver was left idle while that proxy restarted. It took its old
+connection, sent `ROUTE`, read the end of the stream and raised `ServiceUnavailable`. It dialled nothing, so no running process heard from it.
+Only never closing the socket would help.
+
+For a shorter idle time, a peer could leave the restarted proxy out of one table on each older connection. That was not built: a driver has many
+such connections, and Java's closes its pool to a missing proxy even under a transaction. `IdlePythonDriverTest` is expected to fail.

@@ -24,14 +24,12 @@ final class Departure {
 
   /**
    * A driver keeps an expired table until its next request. One whose table names no other proxy
-   * needs this one for the next, so it is given this long.
+   * needs this one for the next, so it is given this long, but not beyond as long from the start.
+   * With the absence that follows, an ordinary stop then stays under 30 s.
    */
-  private static final long LONE_TABLE_NANOS = SECONDS.toNanos(Database.ROUTE_TTL_SECONDS + 20);
+  private static final long LONE_TABLE_NANOS = SECONDS.toNanos(18);
 
-  /** But no longer than this from the start, so that all of it stays under a minute. */
-  private static final long SERVING_NANOS = SECONDS.toNanos(30);
-
-  /** Long enough for a peer to start. */
+  /** Long enough for a peer to start. With all the rest it stays under a minute. */
   private static final long SUCCESSOR_NANOS = SECONDS.toNanos(20);
 
   private static final long WITHDRAW_NANOS = SECONDS.toNanos(2);
@@ -90,7 +88,7 @@ final class Departure {
     Fiber.pollUntil(unneeded, TABLES_EXPIRE_NANOS);
     Fiber.pollUntil(
         () -> unneeded.getAsBoolean() || !isLoneTableHeld(lane.loop.nowNanos()),
-        startNanos + SERVING_NANOS - lane.loop.nowNanos());
+        startNanos + LONE_TABLE_NANOS - lane.loop.nowNanos());
     refusing = true;
     BooleanSupplier idle = () -> lanes.stream().allMatch(Departure::isIdle);
     Fiber.pollUntil(idle, FINISH_NANOS - LAST_BATCH_NANOS);

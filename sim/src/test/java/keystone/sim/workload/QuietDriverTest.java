@@ -32,7 +32,7 @@ final class QuietDriverTest {
           this::proxyStarted);
 
   @ParameterizedTest
-  @CsvSource({"true, 22, 26", "false, 6, 9"})
+  @CsvSource({"true, 16, 19", "false, 6, 9"})
   void itServesLongerIfATableNamesNoOther(boolean asked, int leastSeconds, int mostSeconds) {
     cluster.machines().forEach(Machine::start);
     simulation.runUntil(() -> cluster.isFullyReplicated() && askForTable.size() == 2, LIMIT);
