@@ -44,7 +44,7 @@ which DNS and certificates ignore. An IPv4 address takes its IPv6 form, `[::ffff
 | Proxies advertise | Java | JavaScript | Python |
 |---|---|---|---|
 | `127.0.0.1` | 21 s | 21 s | 60 to 81 s, in one process |
-| `localhost`, under TLS | 21 to 22 s | 21 s | Not measured |
+| `localhost`, under TLS, beside other tests on the same cores | 28 s | 25 s | Not measured |
 
 Python's driver picks among the spellings by their hashes, so it may try both of the paused proxy's. With host names it resolves routers and not
 readers, so by its source it has a separate connection anyway. That is why a name is not listed twice.

@@ -27,10 +27,8 @@ longer while that peer is away. Its address is unreachable 7 s longer, which `bo
 The gap cannot go, but it can come before the restart. A proxy that serves is then always in the next table. With the same crash, none of 10
 Python drivers and none of 10 JavaScript drivers was stranded.
 
-**A regression of that.** Independent testing (a model) had 32 drivers write every 4 or 10 s through a rolling restart, and 5 to 7 writes
-failed. A driver keeps an expired table until its next request, and the longer gap gave most of them a table with one proxy, which closed 7 s
-after the other was back. Now a proxy notes when it hands out such a table, and serves for 18 s after that. No wait covers every driver. A wait of 25 s was
-tried, and made a stop take 32 s, which is over what `verify` allows.
+That caused two regressions: [one for quiet drivers](found-rolling-restart-strands-quiet-drivers.md), which is fixed, and
+[one after a crash](found-python-keeps-dead-connections-after-a-crash.md), which is not.
 
 **A proxy without connections ended at once.** This was a lead from reading. A JavaScript driver fetched a table and had not yet dialled the
 second proxy. That one was stopped, and 1.5 s later a statement failed with `SessionExpired`. A proxy now serves out the 7 s whenever a peer serves.

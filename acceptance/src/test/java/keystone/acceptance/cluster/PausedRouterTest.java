@@ -1,13 +1,13 @@
 package keystone.acceptance.cluster;
 
-import java.util.concurrent.CompletionStage;
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CountDownLatch;
 import keystone.acceptance.Keystone;
 import keystone.acceptance.TestCluster;

@@ -31,13 +31,15 @@ final class StarvedStartTest {
     long startNanos = System.nanoTime();
     Path launcher = Keystone.HOME.resolve("keystone");
     Keystone.Outcome started =
-        Keystone.runProgram("taskset", "", "-c", anOwnCore(), launcher, "up", "--dir", cluster.folder());
+        Keystone.runProgram(
+            "taskset", "", "-c", anOwnCore(), launcher, "up", "--dir", cluster.folder());
     String late = "Known issue: processes that all start on busy cores answer late";
     assumeTrue(started.exitCode() == 0 || isInTime(startNanos), late);
     started.succeeded();
 
     // The driver tries again, since a starved cluster may also refuse.
-    assertThat(cluster.driver().executableQuery("MATCH (k:Kept) RETURN k").execute().records()).hasSize(1);
+    assertThat(cluster.driver().executableQuery("MATCH (k:Kept) RETURN k").execute().records())
+        .hasSize(1);
     assumeTrue(isInTime(startNanos), late);
   }
 

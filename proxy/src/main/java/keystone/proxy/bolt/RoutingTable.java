@@ -1,8 +1,8 @@
 package keystone.proxy.bolt;
 
 import io.netty.util.NetUtil;
-import java.util.Locale;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 import keystone.wire.Address;
@@ -19,14 +19,15 @@ final class RoutingTable {
    * connections to a server that is in no role, even under a transaction.
    *
    * <p>A driver gives up on a silent proxy only on a connection that it has already greeted, and
-   * all its work waits while it asks for a table. So each router is named in another
-   * spelling. Drivers pool connections by spelling, and so keep one that no statement can take.
+   * all its work waits while it asks for a table. So each router is named in another spelling.
+   * Drivers pool connections by spelling, and so keep one that no statement can take.
    *
    * @param asked the address in the driver's URI. It stands in where no proxy is known, so that a
    *     lone one works through a tunnel
    * @param encrypted whether the driver uses TLS, and so compares hosts with a certificate
    */
-  static List<Map<String, Object>> servers(List<KnownProxy> proxies, @Nullable Object asked, boolean encrypted) {
+  static List<Map<String, Object>> servers(
+      List<KnownProxy> proxies, @Nullable Object asked, boolean encrypted) {
     List<String> serving = named(proxies, Standing.SERVING);
     if (serving.isEmpty() && asked instanceof String address) {
       serving = List.of(address);
@@ -41,7 +42,8 @@ final class RoutingTable {
                 .map(Address::toString);
     List<String> routers =
         Stream.of(
-                servers.stream().map(proxy -> respell(proxy.host(), encrypted) + ":" + proxy.port()),
+                servers.stream()
+                    .map(proxy -> respell(proxy.host(), encrypted) + ":" + proxy.port()),
                 usual,
                 named(proxies, Standing.LEAVING).stream())
             .flatMap(addresses -> addresses)

@@ -1,6 +1,5 @@
 package keystone.proxy.transaction;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -12,6 +11,7 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.runtime.Fiber;
 import keystone.wire.directory.SessionCommand;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A proxy's planned end. Bolt has no way to tell a client to go elsewhere, so the proxy leaves the

@@ -1,7 +1,5 @@
 package keystone.proxy.bolt;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -10,6 +8,8 @@ import keystone.wire.Address;
 import keystone.wire.directory.KnownProxy;
 import keystone.wire.directory.KnownProxy.Standing;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RoutingTableTest {
   @Test

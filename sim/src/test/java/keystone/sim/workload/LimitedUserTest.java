@@ -112,7 +112,8 @@ final class LimitedUserTest {
       if (source.equals(permitted) || !seen.equals(REFUSED)) {
         answered++;
         // In the second graph, such an id may belong to something else.
-        forbiddenIds.forEach(id -> check.replaceAll(each -> each.replace("'" + id + "'", "'none'")));
+        forbiddenIds.forEach(
+            id -> check.replaceAll(each -> each.replace("'" + id + "'", "'none'")));
         assertThat(seen)
             .as("%s: %s", limits, text)
             .isEqualTo(rollingBack(stripped, Identity.ANONYMOUS, check));
