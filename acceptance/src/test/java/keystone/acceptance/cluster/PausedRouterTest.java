@@ -35,7 +35,7 @@ final class PausedRouterTest {
     for (ProcessHandle proxy : cluster.processes(name -> name.startsWith("proxy"))) {
       Driver driver = GraphDatabase.driver(cluster.uri());
       try {
-        for (int table = 0; table < 2; table++) {
+        for (long table = 0; table < 2; table++) {
           SECONDS.sleep(TABLE_EXPIRY_SECONDS * table);
           assertThat(answersWithin(driver, PROMISED_SECONDS)).as("before the pause").isTrue();
         }
