@@ -18,6 +18,6 @@ have lasted nine minutes.
 **What was dropped.** Feeding the SDK small buffers would have let its timeout measure progress. But a socket's buffers can hold much of a part,
 and it becomes writable only when a good share has drained, so a slow link would still look dead.
 
-**Cost.** On a link so slow that an upload takes over 30 s, the attempts that are given up can treble its time.
+**Cost.** On a link so slow that an upload takes over 30 s, the attempts that are given up can treble its time. The import above took 220 s, where its bytes need 80. After a silent connection, writes resumed in 32 s.
 
 **Tests.** `SlowUploadTest`.
