@@ -136,6 +136,13 @@ class FileFormsTest extends ImportFixture {
   }
 
   @Test
+  void readsParquetWithoutRows() throws IOException {
+    nodes("A=" + file("a.parquet", resource("empty.parquet")));
+    load();
+    assertThat(cluster.graph()).isEmpty();
+  }
+
+  @Test
   void judgesAParquetDictionaryByItsLongestEntry() throws IOException {
     nodes("A=" + file("a.parquet", resource("one-long-entry.parquet")));
     assertRefusal().contains("smaller row groups");

@@ -15,13 +15,22 @@ final class MisleadingHeadersTest extends ImportFixture {
     assertRefusalOf(heading + ",:LABEL\n1,A\n").contains(heading, "not supported");
   }
 
-  @Test
-  void anotherColonIsPartOfAName() throws IOException {
-    assertThat(graphOf("id:ID,ratio 1:2\na,b\n")).containsExactly("A(id='a'){ratio 1:2='b'}");
+  @ParameterizedTest
+  @ValueSource(strings = {"ratio 1:2", "dc:date.issued", "Note: type of customer"})
+  void anotherColonIsPartOfAName(String name) throws IOException {
+    assertThat(graphOf("id:ID," + name + "\na,b\n")).containsExactly("A(id='a'){" + name + "='b'}");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"to,from", "Target,Source", "dst_id,src_id", "toId,fromId"})
+  @ValueSource(
+      strings = {
+        "to,from",
+        "Target,Source",
+        "dst_id,src_id",
+        "toId,fromId",
+        "toAccount,fromAccount",
+        "to-id,from-id"
+      })
   void endsThatSeemReversedMustBeNamed(String header) throws IOException {
     String vertices = "A=" + file("a.csv", "id\n1\n2\n");
     String edges = file("t.csv", header + "\n2,1\n");

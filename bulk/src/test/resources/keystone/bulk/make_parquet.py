@@ -1,6 +1,7 @@
 """Writes the Parquet files beside this script. It needs pyarrow.
 
 Arrow cannot write zoned-time.parquet, which is DuckDB's SELECT 1 id, TIMETZ '10:00:00+00' opens.
+empty.parquet is Arrow's file of a table without rows.
 """
 from datetime import date, datetime, timezone
 from decimal import Decimal

@@ -43,7 +43,8 @@ record Field(
 
   private static final Pattern ANNOTATED =
       Pattern.compile("(?s)(.*?):\\s*([A-Za-z_]+(?:\\[])?)(?:\\((.*)\\))?\\s*(\\{[^{}]*}?)?");
-  private static final Pattern AFTER_COLON = Pattern.compile("[:\uFF1A]\\s*([A-Za-z_]+)\\b");
+  private static final Pattern AFTER_COLON =
+      Pattern.compile("[:\uFF1A]\\s*([A-Za-z_]+)\\s*([(\\[{\uFF08\uFF3B\uFF5B]|$)");
   private static final Pattern OPTION = Pattern.compile("([\\w-]+)\\s*:\\s*['\"]?([^'\"]*)['\"]?");
 
   /**

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 record Header(InputFile file, List<Field> fields, boolean isAnnotated) {
   private static final Pattern REVERSED_ENDS =
       Pattern.compile(
-          "(to|target|dst|dest|destination|end)([_ ]\\w+|id)?,(from|source|src|start)([_ ]\\w+|id)?",
+          "(to|target|dst|dest|destination|end)%1$s,(from|source|src|start)%1$s"
+              .formatted("([-_ ]\\w+|id|(?-i:[A-Z][a-z])\\w*)?"),
           Pattern.CASE_INSENSITIVE);
 
   static Header of(InputFile file) {

@@ -63,6 +63,10 @@ final class ParquetTable implements Table {
 
   @Override
   public @Nullable Chunk next() {
+    // The library fails on the empty row group that Arrow writes for a table without rows.
+    if (spans.getFirst().rows() == 0 && file.getFileMetaData().numRows() == 0) {
+      return null;
+    }
     List<@Nullable Object> cells = new ArrayList<>(CELLS_PER_CHUNK + header.size());
     long firstRow = rowsRead + 1;
     long lengthChars = 0;
