@@ -92,6 +92,27 @@ final class PathSearchesTest {
         .isEqualTo("1499");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "(a:U {id: i})-[:UP]->+()<-[:UP]-+(:U {id: i + 1}); 100",
+        "(:Root {id: 0}) (()<-[:UP]-()<-[:UP]-())+ ()<-[:UP]-(a:U {id: i}); 100"
+      })
+  void aTreeIsClimbedFromItsLeaves(String pattern, String count) {
+    database.run("CREATE CONSTRAINT FOR (n:U) REQUIRE n.id IS UNIQUE");
+    database.run("CREATE CONSTRAINT FOR (n:Root) REQUIRE n.id IS UNIQUE");
+    database.run(
+        """
+        CREATE (:Root {id: 0})<-[:UP]-()<-[:UP]-(parent) WITH parent
+        UNWIND range(1, 5000) AS i CREATE (:U {id: i})-[:UP]->(parent)
+        """);
+    database.limitMemory(8 << 20);
+    assertThat(
+            valueOf("UNWIND range(1, 100) AS i MATCH ANY SHORTEST " + pattern + " RETURN count(*)"))
+        .isEqualTo(count);
+  }
+
   private String valueOf(String statement) {
     return String.valueOf(database.run(statement).rows().getFirst().getFirst());
   }

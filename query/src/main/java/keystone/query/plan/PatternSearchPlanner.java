@@ -1,5 +1,6 @@
 package keystone.query.plan;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -44,10 +45,12 @@ final class PatternSearchPlanner {
     this.path = Objects.requireNonNull(pattern.variable());
     this.terms = Expressions.conjuncts(where);
     this.last = pattern.links().size();
-    this.reversed = selectivity(last).compareTo(selectivity(0)) > 0;
+    int preference = selectivity(last).compareTo(selectivity(0));
+    // Given the choice, it follows the arrows, since in-degrees are the ones that grow without bound.
+    this.reversed = preference > 0 || (preference == 0 && longLinksPoint(PathPattern.Arrow.LEFT));
     givenEnds.add(reversed ? last : 0);
     if (selectivity(0) == Selectivity.ONE && selectivity(last) == Selectivity.ONE) {
-      givenEnds.add(last);
+      givenEnds.add(reversed ? 0 : last);
     }
     Set<String> given = builder.scope.names();
     givenEnds.forEach(end -> given.add(Patterns.nodeName(pattern, end)));
@@ -78,6 +81,7 @@ final class PatternSearchPlanner {
       }
     }
     return selectivity(givenEnds.getFirst()) != Selectivity.NONE
+        && !meetsInTheMiddle()
         && !namesRepeat
         && pattern.nodes().stream()
             .allMatch(node -> isLocal(new Mentions().add(node.properties()), Set.of()))
@@ -218,6 +222,21 @@ final class PatternSearchPlanner {
         .filter(
             term -> isLocal(Mentions.of(term), own) && Mentions.of(term).variables.containsAll(own))
         .toList();
+  }
+
+  /** As for a common ancestor. From either end alone, it would read all that lies below those. */
+  private boolean meetsInTheMiddle() {
+    return selectivity(0) != Selectivity.NONE
+        && selectivity(last) != Selectivity.NONE
+        && longLinksPoint(PathPattern.Arrow.LEFT)
+        && longLinksPoint(PathPattern.Arrow.RIGHT);
+  }
+
+  private boolean longLinksPoint(PathPattern.Arrow arrow) {
+    return pattern.links().stream()
+        .filter(SearchedLinks::isLong)
+        .flatMap(link -> link instanceof PathPattern.Group group ? group.body().links().stream() : Stream.of(link))
+        .anyMatch(step -> ((PathPattern.Relationship) step).arrow() == arrow);
   }
 
   /** How well the node at a position is named. */

@@ -44,7 +44,11 @@ final class SearchedLinks {
   static boolean leaveLongLink(PathPattern pattern, BitSet searched) {
     return IntStream.range(0, pattern.links().size())
         .anyMatch(
-            link -> !searched.get(link) && mostRepeats(pattern.links().get(link)) > MOST_LISTED);
+            link -> !searched.get(link) && isLong(pattern.links().get(link)));
+  }
+
+  static boolean isLong(PathPattern.Link link) {
+    return mostRepeats(link) > MOST_LISTED;
   }
 
   private BitSet choose() {
