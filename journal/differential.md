@@ -24,6 +24,30 @@ and resulting graph. Keystone is never asked a restated form, and must also agre
 | `OTHER_RUNTIME` | It uses its legacy runtime. At most one statement in 5,000 may need this |
 | `DIFFERENT` | Never. The test fails |
 
+## The runs
+
+Generated statements ran on 256 different seeds, and stories on 42. The first run of each is of the code before that day's fixes.
+
+| Seeds | `EAGER` or `RESTATED` | `OTHER_RUNTIME` | `DIFFERENT` | Of those, Keystone's fault |
+|---|---|---|---|---|
+| Statements: 100 to 299, but for 229 | 503 | 9 | 3 | 0 |
+| Statements: 1 to 26 | 58 | 0 | 3 | 0 |
+| Statements: 51 to 74, and the 11 that had entries or had been cut off | 64 and 28 | 2 | 5 | 0 |
+| Stories: 1 to 40 | 0 | | 77 | 11 |
+| Stories, with the new shapes: 1 to 4 | Not counted | | Not counted | One kind |
+| Stories, after that fix: 1 to 42 | 55, in seeds 2 to 42 | 0 | 0 | 0 |
+
+- Every `DIFFERENT` and `OTHER_RUNTIME` of the statements was read. The 11 are `DISTINCT` giving equal rows (4), a failed `OPTIONAL MATCH p = (a)`
+  giving a path (3), a selector missing a cycle (2), an `OPTIONAL MATCH` losing a row (1), and an internal error (1). Each now has an entry. Those
+  of seed 182 were run again and agree. The others were judged by reading, against faults that earlier entries confirm.
+- Ten of the 11 `OTHER_RUNTIME`s are `OPTIONAL CALL`'s empty vertex, and one is an internal error.
+- Of the sequences of writes that agreed only under the eager strategy or in a `FOREACH`, about ten were read, and the rest only compared. In the
+  last run of statements the strategy settled 64, and 10 needed the `FOREACH`.
+- The stories' 77 all repeat a grouping key. In 11 Keystone [was wrong](bugs/found-repeated-comprehension-taken-for-key.md). In 56 Neo4j refuses
+  what Keystone answers, and in 10 all of Neo4j's rows tie, so the generator now breaks those ties. The new shapes found
+  [a guard that a fix had begun to skip](bugs/found-unread-item-undid-a-good-write.md).
+- The first run stopped at seed 229, when an import into a cluster that was starved of CPU took its own bucket for a rival's.
+
 ## Where Neo4j contradicts itself
 
 | One answer | The other |
@@ -33,7 +57,6 @@ and resulting graph. Keystone is never asked a restated form, and must also agre
 | Seed 215's `ALL SHORTEST` missed a cycle after 55 other seeds | It found it after one other seed. Its plan follows its statistics |
 | `RETURN DISTINCT` gives two rows | The rows are equal, and it gives one if they are collected and unwound first |
 | `OPTIONAL CALL` gives a vertex with no label and no property | Null in its legacy runtime, and the graph has no such vertex |
-| `MATCH (a) WHERE a.n <> 0 MATCH (a)-[r]->() WHERE r.n < 4 / a.n` divides by zero | It answers with `WITH a SKIP 0` between the clauses |
 | A `WHERE` that repeats a key `COUNT { }` is a syntax error | It is accepted if the key is `toInteger(0 < COUNT { } < 2)` |
 | A failing item undoes a write before `WHERE k.id = 4` | [It does not](bugs/found-unread-item-undid-a-good-write.md) before `WHERE k.id > 3`, on the same rows |
 
@@ -48,12 +71,12 @@ answer.
 | The same on writes of labels | No | Never needed in 200 seeds |
 | The entries of seeds 154 and 186 | No | Not needed in either of two runs |
 | A bound list of edges, `[rs*]`, as `[own*] WHERE own = rs` | Yes | That is what a bound variable means. Neo4j follows the list twice from a self-loop, or backwards |
-| `OPTIONAL MATCH x` as `OPTIONAL CALL (*) { MATCH x RETURN ... }`, 18 entries | Yes | Both give the matches, or one row of nulls. Each names the variables that are used later |
-| `DISTINCT` after `collect` and `UNWIND`, 6 entries | Yes | Values are boxed in lists, so nulls survive, and the same rows reach the same `DISTINCT` |
-| A value passed through a list of one, 3 entries | Yes | It gives the same value, null included, once for each row |
+| `OPTIONAL MATCH x` as `OPTIONAL CALL (*) { MATCH x RETURN ... }`, 22 entries | Yes | Both give the matches, or one row of nulls. Each names the variables that are used later |
+| `DISTINCT` after `collect` and `UNWIND`, 8 entries | Yes | Values are boxed in lists, so nulls survive, and the same rows reach the same `DISTINCT` |
+| A value passed through a list of one, 4 entries | Yes | It gives the same value, null included, once for each row |
 | `count(x)` as `size(collect(x))`, 1 entry | Yes | Both leave out nulls |
 | A selector as a plain `MATCH` with the least length for each pair of ends, 2 entries | Yes | That is its definition. The entry of seed 215 has not been needed since it was written |
-| `WITH a SKIP 0` between two `MATCH` clauses | Yes | It drops no row |
+| `WITH a SKIP 0` between two `MATCH` clauses | Yes | It drops no row. None of these runs needed it, but an earlier one saw Neo4j divide by zero there, and its plans vary |
 | A repeated key by its alias | Yes | Only for `COUNT { }`, which Neo4j refuses. A pattern comprehension, where Keystone [was wrong](bugs/found-repeated-comprehension-taken-for-key.md), is never restated |
 | `SET a.c = x, b.n = y` inside a `FOREACH` of one element | Yes | **It does hide a difference**, as follows |
 

@@ -72,7 +72,11 @@ final class SelectorsTest {
                   any(List.of("ALL SHORTEST", "SHORTEST 2 GROUPS"), random),
                   any(List.of("(a)", "(a {k: 1})", "(a:A WHERE a.k = 2)"), random),
                   any(
-                      List.of("-[r]-+", "-[r:R]->*", "<-[r]-+", " ((x)-[r]-(y)--() WHERE x.k <> y.k)+ "),
+                      List.of(
+                          "-[r]-+",
+                          "-[r:R]->*",
+                          "<-[r]-+",
+                          " ((x)-[r]-(y)--() WHERE x.k <> y.k)+ "),
                       random),
                   any(List.of("", ":A", " WHERE m.k <> 3"), random),
                   any(LINKS, random),

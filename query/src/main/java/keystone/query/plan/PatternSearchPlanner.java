@@ -1,11 +1,11 @@
 package keystone.query.plan;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expressions;
@@ -46,7 +46,8 @@ final class PatternSearchPlanner {
     this.terms = Expressions.conjuncts(where);
     this.last = pattern.links().size();
     int preference = selectivity(last).compareTo(selectivity(0));
-    // Given the choice, it follows the arrows, since in-degrees are the ones that grow without bound.
+    // Given the choice, it follows the arrows, since in-degrees are the ones that grow without
+    // bound.
     this.reversed = preference > 0 || (preference == 0 && longLinksPoint(PathPattern.Arrow.LEFT));
     givenEnds.add(reversed ? last : 0);
     if (selectivity(0) == Selectivity.ONE && selectivity(last) == Selectivity.ONE) {
@@ -235,7 +236,10 @@ final class PatternSearchPlanner {
   private boolean longLinksPoint(PathPattern.Arrow arrow) {
     return pattern.links().stream()
         .filter(SearchedLinks::isLong)
-        .flatMap(link -> link instanceof PathPattern.Group group ? group.body().links().stream() : Stream.of(link))
+        .flatMap(link ->
+            link instanceof PathPattern.Group group
+                ? group.body().links().stream()
+                : Stream.of(link))
         .anyMatch(step -> ((PathPattern.Relationship) step).arrow() == arrow);
   }
 

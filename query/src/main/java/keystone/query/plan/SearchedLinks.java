@@ -43,8 +43,7 @@ final class SearchedLinks {
   /** Whether a link that is not among those searched has too many paths to list. */
   static boolean leaveLongLink(PathPattern pattern, BitSet searched) {
     return IntStream.range(0, pattern.links().size())
-        .anyMatch(
-            link -> !searched.get(link) && isLong(pattern.links().get(link)));
+        .anyMatch(link -> !searched.get(link) && isLong(pattern.links().get(link)));
   }
 
   static boolean isLong(PathPattern.Link link) {
