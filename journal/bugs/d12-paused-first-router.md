@@ -1,4 +1,4 @@
-# A paused first router stalls whole drivers (partly open)
+# A paused first router stalls whole drivers (open)
 
 **Found by** independent testing of the clients (a model).
 
@@ -36,9 +36,9 @@ Then the three drivers' source was read, and the table was varied in a patched p
 A long life only puts the stall off until the table expires, and a stopping proxy would have to serve as long. The order of routers cannot help:
 Java's driver keeps the order that it first saw, Python's puts them in a set, and any router may be the one that pauses.
 
-**Fix.** Drivers pool connections by the text of an address. So a table names each router in a second spelling, and the driver keeps a connection
-for it that no statement takes. That one has been greeted, so the 20 s apply, and the driver then asks the next router. A host name changes case,
-which DNS and certificates ignore. An IPv4 address takes its IPv6 form, `[::ffff:10.0.0.7]`, and is listed plainly as well for hosts without IPv6.
+**A fix that was built, and taken out.** Drivers pool connections by the text of an address. So a table named each router in a second spelling, and the
+driver kept a connection for it that no statement took. That one had been greeted, so the 20 s applied, and the driver then asked the next router. A host name
+changed case, which DNS and certificates ignore. An IPv4 address took its IPv6 form, `[::ffff:10.0.0.7]`, and was listed plainly as well for hosts without IPv6.
 `localhost` was not used, since it may mean another socket at `::1`.
 
 | Proxies advertise | Java | JavaScript | Python |
@@ -46,14 +46,12 @@ which DNS and certificates ignore. An IPv4 address takes its IPv6 form, `[::ffff
 | `127.0.0.1` | 21 s | 21 s | 60 to 81 s, in one process |
 | `localhost`, under TLS, beside other tests on the same cores | 28 s | 25 s | Not measured |
 
-Python's driver picks among the spellings by their hashes, so it may try both of the paused proxy's. With host names it resolves routers and not
-readers, so by its source it has a separate connection anyway. That is why a name is not listed twice.
+It worked for Java and JavaScript, but could break programs that work today. Python's driver passes each router to the program's own `resolver`,
+and one that looks hosts up in a table would not know the new spelling. Hosts without IPv6, and Python under TLS, were not tried. Python's driver also
+picks among the spellings by their hashes, so it could try both of the paused proxy's. And IPv6 addresses, or IPv4 under TLS, have no second spelling.
 
-**Cost.** One more connection for each driver. Statements that were sent to the paused proxy still fail or wait, as promised.
+**What no server can fix.** A driver that has to dial the paused router anyway: in its first 5 s, or after its connection has aged out. The table was made
+before the pause, the kernel completes the connection for the paused process, and the driver talks to no other until it gives up. A timer that kills a silent proxy would end the wait, but a
+paused proxy is promised to come back and report its commits. A port for routing alone would do what the spelling did, but every firewall would have to open it.
 
-**What is left.** A driver that has to dial a paused router: in its first 5 s, after its connection has aged out, and where there is no second
-spelling (IPv6 addresses, and IPv4 under TLS). No server can fix the first two. The table was made before the pause, the kernel completes the
-connection for the paused process, and the driver talks to no other until it gives up. A timer that kills a silent proxy would end the wait, but a
-paused proxy is promised to come back and report its commits. A port for routing alone would cover the third, and every firewall would have to open it.
-
-**Tests.** `RoutingTableTest` and `PausedRouterTest`. The latter's case of a driver that always dials is expected to fail.
+**Tests.** `PausedRouterTest` has a driver that always dials. It is expected to fail, and is reported as skipped while it does.

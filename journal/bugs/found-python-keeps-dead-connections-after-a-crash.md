@@ -11,4 +11,4 @@
 cuts drivers off until that other proxy returns. Or it starts 7 s late after every crash, which fails the requests of all its clients for that long.
 Both are worse than a retryable error on a connection to a proxy that died. `liveness_check_timeout` prevents it, and so does a supervisor that waits 7 s.
 
-**Tests.** `IdlePythonDriverTest` shows the same use of a dead connection, and is expected to fail.
+**Tests.** The case of `IdlePythonDriverTest` that kills the proxy is expected to fail.

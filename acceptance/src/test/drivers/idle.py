@@ -8,8 +8,8 @@ import time
 
 import neo4j
 
-uri, pid, keystone, folder = sys.argv[1:]
-LEFT_OUT_SECONDS = 8
+uri, pid, keystone, folder, ending = sys.argv[1:]
+SETTLE_SECONDS = 8
 
 
 def use_both_proxies(driver):
@@ -37,11 +37,11 @@ def await_both_proxies(driver):
 
 with neo4j.GraphDatabase.driver(uri) as driver:
     await_both_proxies(driver)
-    os.kill(int(pid), signal.SIGTERM)
+    os.kill(int(pid), signal.Signals[ending])
     while runs(pid):
         time.sleep(0.1)
     subprocess.run([keystone, "up", "--dir", folder], check=True, stdout=sys.stderr)
-    time.sleep(LEFT_OUT_SECONDS)
+    time.sleep(SETTLE_SECONDS)
     try:
         await_both_proxies(driver)
         print("ok")

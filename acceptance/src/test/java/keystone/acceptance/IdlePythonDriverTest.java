@@ -5,8 +5,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A known issue, expected to fail: it is reported as skipped for as long as the issue shows. */
 @Tag("known-issue")
@@ -15,10 +16,12 @@ final class IdlePythonDriverTest {
   @AutoClose private final TestCluster cluster = TestCluster.start(2, "--proxies", 2);
 
   /**
-   * Both are tried, since the driver does notice the restart of the one that it asks for routes.
+   * Both are tried, since the driver does notice the restart of the one that it asks for routes. A
+   * killed proxy is back so soon that even a driver in use may fetch no table meanwhile.
    */
-  @Test
-  void aDriverThatIsIdleDuringARestartGetsNoError() {
+  @ParameterizedTest
+  @ValueSource(strings = {"SIGTERM", "SIGKILL"})
+  void aDriverThatIsIdleDuringARestartGetsNoError(String ending) {
     for (ProcessHandle proxy : cluster.processes(name -> name.startsWith("proxy")).reversed()) {
       String outcome =
           Drivers.python(
@@ -26,7 +29,8 @@ final class IdlePythonDriverTest {
                   cluster.uri(),
                   proxy.pid(),
                   Keystone.HOME.resolve("keystone"),
-                  cluster.folder())
+                  cluster.folder(),
+                  ending)
               .strip();
       assertThat(outcome).matches("ok|Failed to (read from defunct|write data to) connection .*");
       assumeTrue(outcome.equals("ok"), "Known issue: an idle Python driver uses a dead connection");

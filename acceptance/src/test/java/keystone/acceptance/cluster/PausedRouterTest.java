@@ -5,9 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CountDownLatch;
 import keystone.acceptance.Keystone;
 import keystone.acceptance.TestCluster;
@@ -21,50 +18,16 @@ import org.neo4j.driver.GraphDatabase;
 import org.neo4j.driver.SessionConfig;
 import org.neo4j.driver.async.AsyncSession;
 
-/** One of two proxies is paused, and a routing driver must go on with the other. */
-@Timeout(600)
+/** A known issue, expected to fail: it is reported as skipped for as long as the issue shows. */
+@Tag("known-issue")
+@Timeout(300)
 final class PausedRouterTest {
   private static final int TABLE_EXPIRY_SECONDS = 6;
   private static final int PROMISED_SECONDS = 25;
 
   @AutoClose private final TestCluster cluster = TestCluster.start(2, "--proxies", 2);
 
-  /** Without a connection for tables alone, it waits a minute for a new one. */
   @Test
-  void aDriverWhoseStatementsHangOnItsConnectionsGoesOn() throws InterruptedException {
-    for (ProcessHandle proxy : cluster.processes(name -> name.startsWith("proxy"))) {
-      Driver driver = GraphDatabase.driver(cluster.uri());
-      try {
-        for (long table = 0; table < 2; table++) {
-          SECONDS.sleep(TABLE_EXPIRY_SECONDS * table);
-          assertThat(answersWithin(driver, PROMISED_SECONDS)).as("before the pause").isTrue();
-        }
-        signal("-STOP", proxy);
-        for (int statement = 0; statement < 20; statement++) {
-          var _ = ask(driver);
-        }
-        SECONDS.sleep(TABLE_EXPIRY_SECONDS);
-        assertThat(answersWithin(driver, 40)).isTrue();
-      } finally {
-        signal("-CONT", proxy);
-        var _ = driver.closeAsync();
-      }
-      awaitBothProxies();
-    }
-  }
-
-  private void awaitBothProxies() throws InterruptedException {
-    Set<String> answered = new HashSet<>();
-    while (answered.size() < 2) {
-      answered.add(
-          cluster.driver().executableQuery("RETURN 1").execute().summary().server().address());
-      MILLISECONDS.sleep(100);
-    }
-  }
-
-  /** Expected to fail: it is reported as skipped for as long as the issue shows. */
-  @Test
-  @Tag("known-issue")
   void aDriverGoesOnWhicheverProxyIsPaused() throws InterruptedException {
     for (ProcessHandle proxy : cluster.processes(name -> name.startsWith("proxy"))) {
       assumeTrue(goesOnWithout(proxy), "Known issue: a paused first router stalls a whole driver");
@@ -92,18 +55,16 @@ final class PausedRouterTest {
   private static boolean answersWithin(Driver driver, int seconds) throws InterruptedException {
     CountDownLatch answered = new CountDownLatch(1);
     for (int second = 0; second < seconds; second++) {
-      var _ = ask(driver).thenRun(answered::countDown);
+      var _ =
+          driver
+              .session(AsyncSession.class, SessionConfig.forDatabase("neo4j"))
+              .runAsync("RETURN 1")
+              .thenRun(answered::countDown);
       if (answered.await(1, SECONDS)) {
         return true;
       }
     }
     return false;
-  }
-
-  private static CompletionStage<?> ask(Driver driver) {
-    return driver
-        .session(AsyncSession.class, SessionConfig.forDatabase("neo4j"))
-        .runAsync("RETURN 1");
   }
 
   private static void signal(String name, ProcessHandle process) {

@@ -305,8 +305,7 @@ final class BoltSession {
    */
   private void route(Request.Route route) {
     List<Map<String, Object>> servers =
-        RoutingTable.servers(
-            database.proxies(), route.context().get("address"), client.isEncrypted());
+        RoutingTable.servers(database.proxies(), route.context().get("address"));
     String name = Extras.database(route.extra());
     client.success(
         Map.of("rt", Map.of("ttl", Database.ROUTE_TTL_SECONDS, "db", name, "servers", servers)));

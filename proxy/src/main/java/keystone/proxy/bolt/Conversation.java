@@ -1,6 +1,5 @@
 package keystone.proxy.bolt;
 
-import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -132,10 +131,6 @@ final class Conversation {
   /** Any thread may ask. */
   boolean hasLeft() {
     return !responses.channel().isActive();
-  }
-
-  boolean isEncrypted() {
-    return responses.channel().pipeline().get(SslHandler.class) != null;
   }
 
   String host() {
