@@ -10,6 +10,9 @@ once, and it now had up to three more.
 **Fix.** Only a delete needs that reading, since an upload is proved afterwards (B7). A throttled look for an object is repeated up to four times.
 In one run of the same load, no job failed.
 
+That first went too far. Another tester (a model) had a throttled marker retried into an old copy of the bucket, which so became the cluster's.
+Nothing proves a marker afterwards, so its retries need the reading too.
+
 **Cost.** None that is known.
 
 **Tests.** `ThrottledProofTest` and `GuardedEndpointTest.aThrottledUploadHoldsNothingBack`.

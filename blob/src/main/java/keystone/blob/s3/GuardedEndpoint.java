@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import keystone.blob.BlobException;
 import keystone.blob.BlobUpload;
 import keystone.blob.WriteGuard;
+import keystone.blob.claim.Markers;
 import org.jspecify.annotations.Nullable;
 
 /** Holds back the changes to one server after a failure, until its guard has confirmed it. */
@@ -37,7 +38,9 @@ final class GuardedEndpoint {
         : confirm().thenCompose(_ -> watch(attempt.get(), counts));
   }
 
-  /** Makes one attempt at storing an object, which is proved afterwards (B7). */
+  /**
+   * Makes one attempt at storing an object. Data is proved afterwards (B7), but a marker is not.
+   */
   <T> CompletableFuture<T> put(String name, Supplier<CompletableFuture<T>> attempt) {
     return change(
         () ->
@@ -48,7 +51,7 @@ final class GuardedEndpoint {
                     guard.unanswered(name);
                   }
                 }),
-        GuardedEndpoint::isSilence);
+        Markers.isMarkerOrVote(name) ? BlobException::retryable : GuardedEndpoint::isSilence);
   }
 
   /** The parts of an upload go through the SDK, whose failures are not seen here. */

@@ -58,6 +58,17 @@ final class GuardedEndpointTest {
     assertThat(send()).isCompleted();
   }
 
+  /** Written into an old copy of the bucket, it would make that the cluster's. */
+  @Test
+  void butAThrottledMarkerDoes() {
+    endpoint.setGuard(_ -> new CompletableFuture<>());
+    BlobException busy = new BlobException(BlobException.Kind.THROTTLED, "slow down");
+    assertThat(endpoint.put("0000000000000007/claim-0", () -> CompletableFuture.failedFuture(busy)))
+        .isCompletedExceptionally();
+
+    assertThat(send()).isNotDone();
+  }
+
   private CompletableFuture<Integer> send() {
     return endpoint.delete(() -> CompletableFuture.completedFuture(++sent));
   }
