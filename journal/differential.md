@@ -38,8 +38,8 @@ Generated statements ran on 256 different seeds, and stories on 42. The first ru
 | Stories, after that fix: 1 to 42 | 55, in seeds 2 to 42 | 0 | 0 | 0 |
 
 - Every `DIFFERENT` and `OTHER_RUNTIME` of the statements was read. The 11 are `DISTINCT` giving equal rows (4), a failed `OPTIONAL MATCH p = (a)`
-  giving a path (3), a selector missing a cycle (2), an `OPTIONAL MATCH` losing a row (1), and an internal error (1). Each now has an entry. Those
-  of seed 182 were run again and agree. The others were judged by reading, against faults that earlier entries confirm.
+  giving a path (3), a selector missing a cycle (2), an `OPTIONAL MATCH` losing a row (1), and an internal error (1). Each now has an entry. Eight
+  were run again with theirs, and agree. Those of seeds 70 and 72 were only read, and in seed 215 Neo4j itself agreed the second time.
 - Ten of the 11 `OTHER_RUNTIME`s are `OPTIONAL CALL`'s empty vertex, and one is an internal error.
 - Of the sequences of writes that agreed only under the eager strategy or in a `FOREACH`, about ten were read, and the rest only compared. In the
   last run of statements the strategy settled 64, and 10 needed the `FOREACH`.
