@@ -31,11 +31,11 @@ share says how fast refused clients come back, and the report's fall from 99% wa
 
 **What is left.** The cores are simply short, and the documented answer to that is a retryable refusal. But fewer reads were answered by each
 later build, and single runs on a shared machine cannot say whether that is noise. Nodes are still benched under such a load, and the directory
-changes its leader often. None of that was fixed, and it has no test.
+changes its leader often. None of that was fixed, and only the next case has a test.
 
 The checker of promises showed the same once more, on 4 cores that a compiler shared. A node that had just restarted was benched within 4 s of
 each return, for 16 s at a time, so 17 partitions were still at two copies two minutes after the heal. P10c does not apply when one node has most
-of the lapses. The leader now asks for a second opinion at a first complaint, which may make that likelier. It was not looked into.
+of the lapses. The leader now asks for a second opinion at a first complaint, which may make that likelier. `RepeatedBenchingTest` is expected to fail for it.
 
 **Cost.** In such a cluster, writes wait for a really slow node for 2 s and not for 25 ms. One that does not answer at all is still removed
 after 600 ms.

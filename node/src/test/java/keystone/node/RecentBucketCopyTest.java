@@ -113,6 +113,23 @@ final class RecentBucketCopyTest {
   }
 
   @Test
+  void norIfOneOfThatPartitionsNodesIsBackWithAnEmptyFolder() {
+    MemoryBlobStore copy = copyThenFlush();
+    List<SimCluster.Machine> holders = flushed.inSync().stream().map(cluster::machineOf).toList();
+    cluster.machines.forEach(SimCluster.Machine::losePower);
+    replace(copy);
+    cluster.runFor(1_000);
+    holders.getLast().disk = cluster.simulation.newDisk();
+    cluster.machines.stream()
+        .filter(at -> !holders.subList(0, 2).contains(at))
+        .forEach(SimCluster.Machine::restart);
+    fillLog(other);
+    cluster.runFor(10_000);
+
+    assertThat(cluster.objects()).isEmpty();
+  }
+
+  @Test
   void besideTheRealBucketTheyFlushThoughThatPartitionStaysDown() {
     copyThenFlush();
     List<SimCluster.Machine> holders = flushed.inSync().stream().map(cluster::machineOf).toList();

@@ -108,9 +108,10 @@ final class NewestReports {
         .orElse(reports);
   }
 
+  /** A member that has restarted may have an empty folder, so only a live copy counts. */
   private boolean isUnheard(NotedObject object) {
     return state.image().placement(object.partition()).inSync().stream()
-        .noneMatch(copy -> byNode.containsKey(copy.node()));
+        .noneMatch(copy -> state.image().isAlive(copy) && byNode.containsKey(copy.node()));
   }
 
   /** The process that reports may have written more since, so only an earlier one's run counts. */

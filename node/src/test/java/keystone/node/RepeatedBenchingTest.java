@@ -1,0 +1,34 @@
+package keystone.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import keystone.node.replica.NodeSettings;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** On busy cores, one node lacks a core for a moment every few seconds (P10c, P13). */
+@Tag("known-issue")
+final class RepeatedBenchingTest {
+  @Test
+  void itsPartitionsReturnToThreeCopies() {
+    SimCluster cluster = new SimCluster(3, 5, 10, NodeSettings.withMemory(64 << 20));
+    Ledger ledger = new Ledger(cluster);
+    ledger.keepWriting(2);
+    SimCluster.Machine starved = cluster.primaryOf(0);
+    boolean whole = false;
+    for (int turn = 0; turn < 40; turn++) {
+      starved.process.pause();
+      cluster.runFor(150);
+      starved.process.resume();
+      cluster.runFor(2_850);
+      whole |=
+          turn >= 30
+              && cluster.image().placements().stream()
+                  .allMatch(at -> cluster.image().liveCopies(at) >= 3);
+    }
+
+    assertThat(cluster.image().placements()).allMatch(at -> cluster.image().liveCopies(at) >= 2);
+    assumeTrue(whole, "Known issue: after two minutes, its partitions still have two copies");
+  }
+}
