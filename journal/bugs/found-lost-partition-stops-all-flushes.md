@@ -11,8 +11,8 @@ out. Nothing was flushed, and `status` gave no reason.
 the live nodes. So that a logged object stays in the bucket, a node deletes nothing while it is out of touch with the directory. A bound on the
 wait, as proposed, would have let the first nodes flush into a copy once it had passed.
 
-At first any running member counted as speaking for its partition. A tester (a model) showed that one with an empty folder so erased the logged
-objects, and the others flushed into a copy. Only a live copy now counts.
+At first any running member counted as speaking for its partition. A tester (a model) suspected that one with an empty folder so erased the
+logged objects, and a simulated test bore that out. Only a live copy now counts.
 
 **Cost.** One more command in the directory's log, and a list in its snapshot. Deletes pause in an outage of the directory.
 

@@ -129,6 +129,28 @@ final class RecentBucketCopyTest {
     assertThat(cluster.objects()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 700, 1_400})
+  void norIfThatPartitionsPrimaryDiedJustBeforeItsBackups(int phaseMillis) {
+    cluster.runFor(phaseMillis);
+    MemoryBlobStore copy = copyThenFlush();
+    List<SimCluster.Machine> holders = flushed.inSync().stream().map(cluster::machineOf).toList();
+    holders.getFirst().losePower();
+    cluster.simulation.runUntil(
+        () -> !cluster.image().isAlive(flushed.primary()), SimCluster.PATIENCE);
+    cluster.runFor(60);
+    cluster.machines.forEach(SimCluster.Machine::losePower);
+    replace(copy);
+    cluster.runFor(1_000);
+    cluster.machines.stream()
+        .filter(at -> !holders.contains(at))
+        .forEach(SimCluster.Machine::restart);
+    fillLog(other);
+    cluster.runFor(10_000);
+
+    assertThat(cluster.objects()).isEmpty();
+  }
+
   @Test
   void besideTheRealBucketTheyFlushThoughThatPartitionStaysDown() {
     copyThenFlush();

@@ -7,7 +7,7 @@ import keystone.node.replica.NodeSettings;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** On busy cores, one node lacks a core for a moment every few seconds (P10c, P13). */
+/** On busy cores, one node lacks a core for a moment every second (P10c, P13). */
 @Tag("known-issue")
 final class RepeatedBenchingTest {
   @Test
@@ -17,13 +17,13 @@ final class RepeatedBenchingTest {
     ledger.keepWriting(2);
     SimCluster.Machine starved = cluster.primaryOf(0);
     boolean whole = false;
-    for (int turn = 0; turn < 40; turn++) {
+    for (int turn = 0; turn < 120; turn++) {
       starved.process.pause();
       cluster.runFor(150);
       starved.process.resume();
-      cluster.runFor(2_850);
+      cluster.runFor(850);
       whole |=
-          turn >= 30
+          turn >= 90
               && cluster.image().placements().stream()
                   .allMatch(at -> cluster.image().liveCopies(at) >= 3);
     }

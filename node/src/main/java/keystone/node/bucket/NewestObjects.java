@@ -55,6 +55,7 @@ final class NewestObjects {
   private final Map<String, Witness> byName = new TreeMap<>();
   private String ownNewest = "";
   private long reviewedImage = -1;
+  private long reviewedManifests;
 
   NewestObjects(
       NodeParts node, NodeAgent agent, ObjectAudit audit, Predicate<String> isOnEndpoint) {
@@ -78,6 +79,7 @@ final class NewestObjects {
    */
   void review() {
     reviewedImage = agent.image().version();
+    reviewedManifests = manifestSum();
     List<Held> held = new ArrayList<>();
     for (Replica replica : node.replicas().all()) {
       int partition = replica.partition();
@@ -112,8 +114,14 @@ final class NewestObjects {
             byName.keySet().stream().filter(this::isMissing).findFirst().or(others::firstMissing));
   }
 
-  /** What the other nodes are to look for, if it is among the cluster's newest. */
+  /**
+   * What the other nodes are to look for, if it is among the cluster's newest. A backup must name a
+   * flush as soon as its primary does, since the leader goes by it once that has died.
+   */
   Stream<NewObject> report(int endpoint) {
+    if (reviewedManifests != manifestSum()) {
+      review();
+    }
     return byName.keySet().stream()
         .filter(this::isEvidence)
         .flatMap(name ->
@@ -139,6 +147,13 @@ final class NewestObjects {
               byName.compute(name, (_, known) -> has ? known : witness);
             },
             node.loop());
+  }
+
+  /** It changes whenever a copy logs a manifest. */
+  private long manifestSum() {
+    return node.replicas().all().stream()
+        .mapToLong(replica -> replica.heldCopy().latestManifestIndex())
+        .sum();
   }
 
   private void add(int partition, String name) {
