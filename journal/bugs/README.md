@@ -50,6 +50,7 @@ All finders were models. What is still open is in the [known issues](../../READM
 ## Crashes and hangs
 
 - D1: [A long index name killed the directory for good](d1-long-index-name.md)
+- D2: [Where a size decides the work, and which work runs in the background](d2-inventory.md)
 - D2: [Limits were checked after the work, or in the wrong unit](d2-limits-checked-after-the-work.md)
 - D3: [A stranger's refusal stopped every storage node](d3-strangers-refusal.md)
 - D4: [A node that could not do a primary's work kept the role](d4-unfit-primary.md)
@@ -74,27 +75,74 @@ All finders were models. What is still open is in the [known issues](../../READM
 - E5: [On busy cores, healthy nodes were benched in turn without end](e5-benching-in-turn.md)
 - E6: [Valid work was refused, and bad flags exited with 1](e6-small-refusals-and-exit-codes.md)
 
+## Tests and promises that had been loosened
+
+- [`verify` excused conflicts, imports and slow scans](f-available-excused-too-much.md)
+- [The timed trial left out the lossy node](f-lossy-trial.md)
+- [Broken rules that only an arranged test caught](f-rules-judged-by-tests.md)
+- [A request's signature did not cover its body](f-signature-leaves-out-the-body.md)
+- [Warnings that were cut from the manual without a fix](f-warnings-cut-without-fixes.md)
+
 ## Found by testing the release and the fixes above
 
 - [Every batch had the first one's time](found-batches-share-one-clock.md)
+- [A byte array did not equal a list of its bytes](found-byte-array-is-a-list.md)
+- [A copy's proxy sent its drivers to the original cluster](found-copy-routes-drivers-to-the-original.md)
+- [An export that was cut short or damaged imported as if whole](found-cut-export-imports-as-whole.md)
+- [A date silently moved its day](found-date-moves-its-day.md)
+- [Deleted vertices that had one key were equal after batches](found-deleted-vertices-equal-after-batches.md)
+- [A directory member could not run behind address translation](found-directory-cannot-advertise.md)
+- [An outage of the directory let nodes flush into a copy that they had refused](found-directory-outage-flushes-into-a-copy.md)
+- [A PROFILE whose rows were discarded gave no profile](found-discarded-profile.md)
+- [A whole float that is written as a key comes back as an integer](found-float-key-becomes-integer.md)
 - [Half-done batches failed with a retryable code](found-half-done-batches-are-retryable.md)
+- [A healed cluster refused requests, or answered late, on busy cores](found-healed-cluster-refuses.md)
 - [Import loaded part of a damaged `.csv.gz`, and succeeded](found-import-drops-rest-of-damaged-gzip.md)
 - [Four more ways in which import changed values](found-import-silently-changes-values.md)
 - [`--keep` removed the backups of a sibling copy](found-keep-removes-backups-of-a-sibling-copy.md)
 - [A constraint was refused beside its label's first use](found-key-beside-first-use.md)
+- [A key that one row set was invisible to the next](found-key-set-in-subquery.md)
+- [SHOW INDEXES leaves keys out](found-keys-are-not-listed-as-indexes.md)
 - [A limited writer could test for a forbidden vertex's unique value](found-limited-writer-learns-unique-values.md)
+- [One lost partition stopped the writes of all](found-lost-partition-stops-all-flushes.md)
 - [A constraint declared IS UNIQUE was shown as a NODE_KEY](found-migrations-catalog-fails.md)
+- [Two kinds of header loaded another graph than was meant](found-misleading-headers.md)
+- [A new cluster called its own bucket an old copy, and never flushed](found-new-cluster-disowns-its-bucket.md)
+- [`backup` and `export` refused the root of a new file system](found-new-file-system-is-not-empty.md)
+- [A node with an old folder called the real bucket an old copy](found-old-folder-accuses-the-bucket.md)
+- [An optional selector invented a path](found-optional-selector-invents-a-path.md)
 - [A Parquet time with a zone was stored as a local time](found-parquet-utc-time-loses-its-zone.md)
+- [PROFILE left out the batches after a change of the catalog](found-profile-missed-replanned-batches.md)
+- [Python's driver keeps dead connections after a proxy's crash (open)](found-python-keeps-dead-connections-after-a-crash.md)
 - [Python's driver never heard that a write had failed](found-python-never-hears-failed-write.md)
+- [A lifted quota went on holding a team back](found-quota-changes-lag.md)
+- [The winner of racing MERGEs sometimes failed after all](found-racing-merges-fail.md)
 - [A random SKIP in a subquery was drawn once](found-random-skip-is-drawn-once.md)
+- [A bucket that would not delete went unreported](found-refused-deletes-go-unreported.md)
+- [A repeated pattern comprehension was taken for the grouping key](found-repeated-comprehension-taken-for-key.md)
+- [A commit that was sent again could hide its outliers from a filter](found-resent-commit-hides-outlier.md)
 - [Nodes that restarted beside a recent copy of the bucket adopted it](found-restarted-nodes-adopt-a-recent-bucket-copy.md)
+- [`restore --from FOLDER` took the backup of a copy of the cluster](found-restore-picks-a-copys-backup.md)
 - [A steward's retried write of the marker undid `take-bucket`](found-retried-marker-undoes-take-bucket.md)
+- [A rolling restart of proxies stranded quiet drivers](found-rolling-restart-strands-quiet-drivers.md)
 - [A scan lost the order of the rows before it](found-scan-loses-row-order.md)
+- [A second slow node held writes up, because the bench was full](found-second-slow-node-is-not-benched.md)
 - [The shell kept only what came before a comma in a parameter](found-shell-parameter-cut-at-comma.md)
 - [The shell said "cancelled" for a write that committed](found-shell-says-cancelled-for-a-commit.md)
+- [Joins to a node that answered nothing kept other repairs waiting](found-silent-joiner-takes-the-budget.md)
+- [A slow bucket made `backup` accuse another copy of the cluster](found-slow-bucket-accuses-a-copy.md)
+- [Import and restore never finished over a slow link](found-slow-link-fails-large-uploads.md)
+- [A slow write never commits while its node is short of memory](found-slow-write-beside-flushes.md)
+- [`take-bucket` chose a tenure that was taken](found-take-bucket-ignores-deeds.md)
 - [Two equal changes of a team lost one update](found-team-change-loses-update.md)
+- [A bucket that throttled some requests failed many jobs](found-throttled-bucket-fails-jobs.md)
+- [A schema command with an unknown outcome got no audit line](found-unaudited-schema-command.md)
 - [An escape in a quoted name stayed six characters](found-unicode-escape-in-quoted-name.md)
 - [A new node that its peers could not reach blocked repairs and drains](found-unreachable-new-node-blocks-repair.md)
 - [An item that nothing read could not undo a write](found-unread-guard-is-skipped.md)
+- [An unread item undid a write that Neo4j runs](found-unread-item-undid-a-good-write.md)
 - [Calls of users and teams did not work beside batches](found-user-calls-beside-batches.md)
+- [A transaction drew the same UUID before and after a schema command](found-uuid-repeats-after-schema-command.md)
 - [Two regressions from planning batches in stages](found-variable-changes-across-batches.md)
+- [`verify` fails where a local cluster makes its own certificates](found-verify-needs-plain-http.md)
+- [A node whose clock was 15 minutes off exited at every start](found-wrong-clock-stops-node.md)

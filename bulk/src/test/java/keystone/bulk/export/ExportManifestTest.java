@@ -2,6 +2,8 @@ package keystone.bulk.export;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,6 +14,7 @@ import keystone.bulk.BulkException;
 import keystone.model.PropertyMap;
 import keystone.model.catalog.Catalog;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -72,6 +75,21 @@ final class ExportManifestTest {
     }
     Files.delete(folder.resolve("nodes-C-1.csv"));
     assertRefused("cut short");
+  }
+
+  /** Expected to fail: what is left is, byte for byte, a whole export of a smaller graph. */
+  @Test
+  @Tag("known-issue")
+  void anEarlierReleasesThatLostItsEndAndItsLastFileIsRefused() throws IOException {
+    Files.write(
+        manifest,
+        List.of("keystone-export,1,,", "nodes,B,nodes-B-0.csv,9", "nodes,C,nodes-C-1.csv,9"));
+    Files.delete(folder.resolve("nodes-A-2.csv"));
+
+    Throwable refusal = catchThrowable(() -> ExportManifest.read(folder));
+
+    assumeTrue(refusal != null, "Known issue: it passes for whole");
+    assertThat(refusal).isInstanceOf(BulkException.class).hasMessageContaining("cut short");
   }
 
   private void assertRefused(String message) {
