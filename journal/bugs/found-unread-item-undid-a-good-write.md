@@ -41,3 +41,7 @@ copy. Where Neo4j varies, Keystone now takes the side that loses nothing.
 **Cost.** An item that the order needs is worked out twice for the rows that are kept. Not measured.
 
 **Tests.** Two paragraphs of `known-answers.txt`, `DisputedAnswersTest`, and the differential test's stories.
+
+Independent testing of that last change (a model) found that it spared `properties()` of any variable, so a string there no longer undid the
+write. It now spares only a variable that is known to be a vertex or an edge. `known-answers.txt` has the case, whose error is that of
+a6e6d399 and was not put to Neo4j.
