@@ -13,6 +13,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.neo4j.driver.exceptions.Neo4jException;
+import org.neo4j.driver.exceptions.RetryableException;
 
 /** A known issue, expected to fail: it is reported as skipped for as long as the issue shows. */
 @Tag("known-issue")
@@ -38,8 +40,13 @@ final class StarvedStartTest {
     started.succeeded();
 
     // The driver tries again, since a starved cluster may also refuse.
-    assertThat(cluster.driver().executableQuery("MATCH (k:Kept) RETURN k").execute().records())
-        .hasSize(1);
+    try {
+      assertThat(cluster.driver().executableQuery("MATCH (k:Kept) RETURN k").execute().records())
+          .hasSize(1);
+    } catch (Neo4jException e) {
+      assumeTrue(isInTime(startNanos) || !(e instanceof RetryableException), late);
+      throw e;
+    }
     assumeTrue(isInTime(startNanos), late);
   }
 
