@@ -73,6 +73,7 @@ product as it is now.
 | Entry | Subject |
 |---|---|
 | [cypher-front-end](cypher-front-end.md) | The grammar, its limits, and the comparison with Neo4j |
+| [differential](differential.md) | Comparing generated statements with Neo4j, and the verdict on each difference |
 | [executor](executor.md) | The executor, and what each optimisation is worth |
 | [fibers](fibers.md) | How a query waits without blocking a thread |
 | [common-values](common-values.md) | Not fetching a property that is nearly always the same |

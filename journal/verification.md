@@ -335,3 +335,22 @@ The simulator passed seeds 1 to 1,500 at a67397b6.
 Each group of fixes was given to a tester that had not written it. Nearly every tester found a regression or a gap, and two of the regressions
 lost data: a [time that changed between batches](bugs/found-variable-changes-across-batches.md), and a proxy's clock that
 [vouched for a jump](bugs/a7-one-proxys-clock.md). The second was itself the cure for an earlier regression.
+
+### Beside the fixes of what those had left
+
+Another model that wrote none of the code ran the promise checker at a6e6d399, on five cores. It replaced the check of a batch in doubt: "the
+first N" now allows N or N + 1 batches, and "Transactions committed: N" exactly N. It also added a scenario, `operators`. No write was lost, and
+no answer was wrong.
+
+| Scenario and seed | Result |
+|---|---|
+| `batches` 69628, `failover` 271846, `supernode` 434239, `cuts` 923347, `expiry` 27454, `fresh` 637748, `clocks` 182014, `damage` 18854, `three-nodes` 316297, `cold` 204072, `directory` 200569, `operators` 891748, and `index` 126292 without faults | Held |
+| `power` 462685, `unique` 93410 | **Failed:** 108 and 18 slow answers after a heal, and 6 refusals in the first. Other clusters shared the cores. Not run again |
+| `index` 940986 | **Failed:** 5 refusals, on shared cores. The same seed held alone. [One cause of that error](bugs/found-healed-cluster-refuses.md) has since been fixed |
+| `operators` 489236 | **Failed** by a mistake in the scenario, which left churn on |
+
+The simulator passed seeds 101 to 1,000 at 13297c10.
+
+The new fixes again went to testers who had not written them, and every tester found a regression. Two of the regressions wrote wrongly: an
+[optional selector's path](bugs/found-optional-selector-invents-a-path.md), and a [skipped guard](bugs/found-unread-item-undid-a-good-write.md).
+One let nodes [use an old copy of the bucket](bugs/found-throttled-bucket-fails-jobs.md), and was itself the cure for a smaller regression.

@@ -103,6 +103,7 @@ All finders were models. What is still open is in the [known issues](../../READM
 - [A constraint was refused beside its label's first use](found-key-beside-first-use.md)
 - [A key that one row set was invisible to the next](found-key-set-in-subquery.md)
 - [SHOW INDEXES leaves keys out](found-keys-are-not-listed-as-indexes.md)
+- [The last flush before a power cut was forgotten](found-last-flush-is-forgotten.md)
 - [A limited writer could test for a forbidden vertex's unique value](found-limited-writer-learns-unique-values.md)
 - [One lost partition stopped the writes of all](found-lost-partition-stops-all-flushes.md)
 - [A constraint declared IS UNIQUE was shown as a NODE_KEY](found-migrations-catalog-fails.md)
@@ -113,6 +114,7 @@ All finders were models. What is still open is in the [known issues](../../READM
 - [An optional selector invented a path](found-optional-selector-invents-a-path.md)
 - [A Parquet time with a zone was stored as a local time](found-parquet-utc-time-loses-its-zone.md)
 - [PROFILE left out the batches after a change of the catalog](found-profile-missed-replanned-batches.md)
+- [Under TLS, Python's driver fails on the healthy proxy when another one stops](found-python-fails-under-tls.md)
 - [Python's driver keeps dead connections after a proxy's crash (open)](found-python-keeps-dead-connections-after-a-crash.md)
 - [Python's driver never heard that a write had failed](found-python-never-hears-failed-write.md)
 - [A lifted quota went on holding a team back](found-quota-changes-lag.md)

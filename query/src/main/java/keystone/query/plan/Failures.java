@@ -16,15 +16,16 @@ final class Failures {
 
   /**
    * Whether its failure must undo a write even if nothing reads it. Not so for the properties of a
-   * vertex or edge: those of a deleted vertex are refused only where an empty copy could be taken for
-   * them.
+   * vertex or edge: those of a deleted vertex are refused only where an empty copy could be taken
+   * for them.
    */
   static boolean mayGuard(Expression expression, Scope scope) {
     return mayFail(expression)
         && !(expression instanceof Expression.FunctionCall(var function, var arguments)
             && function == ScalarFunction.PROPERTIES
             && arguments.getFirst() instanceof Expression.Variable(String name)
-            && (scope.find(name) instanceof Binding.Vertex || scope.find(name) instanceof Binding.Edge));
+            && (scope.find(name) instanceof Binding.Vertex
+                || scope.find(name) instanceof Binding.Edge));
   }
 
   /** Whether it computes something that can fail from a variable that passes the test. */
