@@ -73,6 +73,7 @@ product as it is now.
 | Entry | Subject |
 |---|---|
 | [cypher-front-end](cypher-front-end.md) | The grammar, its limits, and the comparison with Neo4j |
+| [cost-of-fixes](cost-of-fixes.md) | What the fixes of release 0.2.0's bugs cost in CPU and latency |
 | [differential](differential.md) | Comparing generated statements with Neo4j, and the verdict on each difference |
 | [executor](executor.md) | The executor, and what each optimisation is worth |
 | [fibers](fibers.md) | How a query waits without blocking a thread |

@@ -99,6 +99,7 @@ All finders were models. What is still open is in the [known issues](../../READM
 - [A healed cluster refused requests, or answered late, on busy cores](found-healed-cluster-refuses.md)
 - [Import loaded part of a damaged `.csv.gz`, and succeeded](found-import-drops-rest-of-damaged-gzip.md)
 - [Four more ways in which import changed values](found-import-silently-changes-values.md)
+- [An import cannot read the bucket's marker while another fills the link](found-import-times-out-on-the-marker.md)
 - [`--keep` removed the backups of a sibling copy](found-keep-removes-backups-of-a-sibling-copy.md)
 - [A constraint was refused beside its label's first use](found-key-beside-first-use.md)
 - [A key that one row set was invisible to the next](found-key-set-in-subquery.md)
@@ -112,6 +113,7 @@ All finders were models. What is still open is in the [known issues](../../READM
 - [`backup` and `export` refused the root of a new file system](found-new-file-system-is-not-empty.md)
 - [A node with an old folder called the real bucket an old copy](found-old-folder-accuses-the-bucket.md)
 - [An optional selector invented a path](found-optional-selector-invents-a-path.md)
+- [An empty row group among others fails a Parquet import](found-parquet-empty-row-group.md)
 - [A Parquet time with a zone was stored as a local time](found-parquet-utc-time-loses-its-zone.md)
 - [PROFILE left out the batches after a change of the catalog](found-profile-missed-replanned-batches.md)
 - [Under TLS, Python's driver fails on the healthy proxy when another one stops](found-python-fails-under-tls.md)
@@ -129,6 +131,7 @@ All finders were models. What is still open is in the [known issues](../../READM
 - [A rolling restart of proxies stranded quiet drivers](found-rolling-restart-strands-quiet-drivers.md)
 - [A scan lost the order of the rows before it](found-scan-loses-row-order.md)
 - [A second slow node held writes up, because the bench was full](found-second-slow-node-is-not-benched.md)
+- [A selector reads a whole tree whose edges point down](found-selector-reads-top-down-tree.md)
 - [The shell kept only what came before a comma in a parameter](found-shell-parameter-cut-at-comma.md)
 - [The shell said "cancelled" for a write that committed](found-shell-says-cancelled-for-a-commit.md)
 - [Joins to a node that answered nothing kept other repairs waiting](found-silent-joiner-takes-the-budget.md)
@@ -143,6 +146,7 @@ All finders were models. What is still open is in the [known issues](../../READM
 - [A new node that its peers could not reach blocked repairs and drains](found-unreachable-new-node-blocks-repair.md)
 - [An item that nothing read could not undo a write](found-unread-guard-is-skipped.md)
 - [An unread item undid a write that Neo4j runs](found-unread-item-undid-a-good-write.md)
+- [Writes stay refused for minutes after a long hang of the bucket](found-upload-waits-on-after-a-hang.md)
 - [Calls of users and teams did not work beside batches](found-user-calls-beside-batches.md)
 - [A transaction drew the same UUID before and after a schema command](found-uuid-repeats-after-schema-command.md)
 - [Two regressions from planning batches in stages](found-variable-changes-across-batches.md)

@@ -6,10 +6,11 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import keystone.model.KeystoneException;
 import keystone.query.testing.MemoryDatabase;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Selectors that list every path through a grid, of which there are too many. */
+/** Selectors that do far more work than their answers need. */
 @Tag("known-issue")
 final class UnboundedSelectorTest {
   private final MemoryDatabase database = new MemoryDatabase(1);
@@ -31,15 +32,39 @@ final class UnboundedSelectorTest {
         """);
     database.limitCheckpoints(300);
 
-    String outcome;
-    try {
-      outcome =
-          database.run("MATCH p = ANY SHORTEST " + pattern + " RETURN length(p)").rows().toString();
-    } catch (KeystoneException e) {
-      outcome = e.code().name();
-    }
+    String outcome = outcomeOf("MATCH p = ANY SHORTEST " + pattern + " RETURN length(p)");
 
     assertThat(outcome).isIn(right, "TIMED_OUT");
     assumeTrue(outcome.equals(right), "Known issue: the selector lists every path, and times out");
+  }
+
+  @Test
+  void aTreeWhoseEdgesPointDownIsClimbedFromItsLeaves() {
+    database.run("CREATE CONSTRAINT FOR (n:U) REQUIRE n.id IS UNIQUE");
+    database.run("CREATE CONSTRAINT FOR (n:Root) REQUIRE n.id IS UNIQUE");
+    database.run(
+        """
+        CREATE (:Root {id: 0})-[:HAS]->()-[:HAS]->(parent) WITH parent
+        UNWIND range(1, 5000) AS i CREATE (parent)-[:HAS]->(:U {id: i})
+        """);
+    database.limitMemory(8 << 20);
+
+    String outcome =
+        outcomeOf(
+            """
+            UNWIND range(1, 100) AS i
+            MATCH ANY SHORTEST (:U {id: i})<-[:HAS]-+()<-[:HAS]-+(:Root {id: 0}) RETURN count(*)
+            """);
+
+    assertThat(outcome).isIn("[[100]]", "LIMIT_EXCEEDED");
+    assumeTrue(outcome.equals("[[100]]"), "Known issue: it reads the whole tree for each row");
+  }
+
+  private String outcomeOf(String statement) {
+    try {
+      return database.run(statement).rows().toString();
+    } catch (KeystoneException e) {
+      return e.code().name();
+    }
   }
 }
