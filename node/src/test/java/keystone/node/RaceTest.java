@@ -256,6 +256,7 @@ final class RaceTest {
             Heartbeat.Phase.READY,
             image.version(),
             0,
+            List.of(),
             Heartbeat.Bucket.USABLE,
             null,
             false,

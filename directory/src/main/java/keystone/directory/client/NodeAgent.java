@@ -142,6 +142,7 @@ public final class NodeAgent {
   private final int addressCount;
   private final Set<Peer> refusers = new HashSet<>();
   private final MarkFile markFile;
+  private final RetentionAges retentionAges;
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
   private List<PartitionRequest> requests = new ArrayList<>();
   private List<Complaint> complaints = new ArrayList<>();
@@ -178,6 +179,7 @@ public final class NodeAgent {
     this.loop = loop;
     this.disk = disk;
     this.markFile = new MarkFile(loop, disk, diskExecutor);
+    this.retentionAges = new RetentionAges(loop);
     this.profile = profile;
     this.listener = listener;
     this.addressCount = members.size();
@@ -294,6 +296,7 @@ public final class NodeAgent {
               phase,
               image.version(),
               MILLISECONDS.toSeconds(loop.epochMillis()),
+              retentionAges.overdue(),
               listener.bucket(),
               listener.newestObjects(),
               censusWanted,
@@ -385,6 +388,7 @@ public final class NodeAgent {
     if (image.version() == previous.version()) {
       return;
     }
+    retentionAges.follow(image.catalog());
     if (incarnation == 0) {
       awaitRegistration(previous);
     } else if (image.node(node).incarnation() != incarnation) {
