@@ -18,6 +18,9 @@ offset, names keep their letter case, and a column that is all `$12.50` or all E
 colon counted. It also found `toAccount,fromAccount` still loading backwards, and that a Parquet file without rows, as Arrow writes it, had
 always failed the import (`FileFormsTest.readsParquetWithoutRows`).
 
+A second tester found that `n:int]` still loaded as text, since only an opening bracket counted. Any bracket now does. A name such as
+`Note: date (utc)` cannot be told from a mistyped type, so its refusal says to add `:string`.
+
 **What is left.** Where `id:ID（A）` is a header's only annotation, the header counts as plain, and that column is the key under its whole
 heading. The import prints so.
 

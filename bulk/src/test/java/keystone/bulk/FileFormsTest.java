@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -18,7 +16,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.zip.GZIPOutputStream;
 import keystone.bulk.table.ReadOptions;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -146,18 +143,12 @@ class FileFormsTest extends ImportFixture {
   }
 
   /** Arrow writes such a group for an empty batch. */
-  @Test
-  @Tag("known-issue")
-  void readsParquetWithAnEmptyRowGroupAmongOthers() throws IOException {
-    nodes("A=" + file("a.parquet", resource("empty-group.parquet")));
-
-    Throwable failure = catchThrowable(this::load);
-
-    assumeFalse(
-        String.valueOf(failure).contains("Failed to fetch metadata for row group"),
-        "Known issue: the empty group fails the import");
-    assertThat(failure).isNull();
-    assertThat(cluster.graph()).isNotEmpty();
+  @ParameterizedTest
+  @ValueSource(strings = {"empty-group.parquet", "empty-groups.parquet"})
+  void readsParquetWithEmptyRowGroupsAmongOthers(String name) throws IOException {
+    nodes("A=" + file("a.parquet", resource(name)));
+    load();
+    assertThat(cluster.graph()).hasSize(10);
   }
 
   @Test

@@ -10,9 +10,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A header that would load another graph than its writer meant stops the import. */
 final class MisleadingHeadersTest extends ImportFixture {
   @ParameterizedTest
-  @ValueSource(strings = {"id:ID（A）", "id：ID", "id:ID (A)", "amount:double (EUR)"})
+  @ValueSource(
+      strings = {"id:ID（A）", "id：ID", "id:ID (A)", "amount:double (EUR)", "n:int]", "id:ID)"})
   void aMistypedAnnotationIsNotAName(String heading) throws IOException {
     assertRefusalOf(heading + ",:LABEL\n1,A\n").contains(heading, "not supported");
+  }
+
+  @Test
+  void aNameThatLooksLikeAnAnnotationLoadsAsTheRefusalAdvises() throws IOException {
+    assertRefusalOf("id:ID,Note: date (utc)\na,b\n").contains("add :string");
+
+    assertThat(graphOf("id:ID,Note: date (utc):string\na,b\n"))
+        .containsExactly("A(id='a'){Note: date (utc)='b'}");
   }
 
   @ParameterizedTest

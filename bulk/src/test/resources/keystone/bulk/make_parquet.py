@@ -2,6 +2,8 @@
 
 Arrow cannot write zoned-time.parquet, which is DuckDB's SELECT 1 id, TIMETZ '10:00:00+00' opens.
 empty.parquet is Arrow's file of a table without rows.
+empty-group.parquet is its file of tables with 5, 0 and 5 rows. In empty-groups.parquet, that file's footer lists
+the empty group before, between and after the others.
 """
 from datetime import date, datetime, timezone
 from decimal import Decimal

@@ -44,7 +44,7 @@ record Field(
   private static final Pattern ANNOTATED =
       Pattern.compile("(?s)(.*?):\\s*([A-Za-z_]+(?:\\[])?)(?:\\((.*)\\))?\\s*(\\{[^{}]*}?)?");
   private static final Pattern AFTER_COLON =
-      Pattern.compile("[:\uFF1A]\\s*([A-Za-z_]+)\\s*([(\\[{\uFF08\uFF3B\uFF5B]|$)");
+      Pattern.compile("[:\uFF1A]\\s*([A-Za-z_]+)\\s*([\\p{Ps}\\p{Pe}]|$)");
   private static final Pattern OPTION = Pattern.compile("([\\w-]+)\\s*:\\s*['\"]?([^'\"]*)['\"]?");
 
   /**

@@ -43,7 +43,10 @@ record Header(InputFile file, List<Field> fields, boolean isAnnotated) {
     }
     for (Field field : header.fields) {
       if (header.isAnnotated() && field.hasUnknownAnnotation()) {
-        throw header.failure("the type in " + BadCell.quote(field.heading()) + " is not supported");
+        throw header.failure(
+            "the type in "
+                + BadCell.quote(field.heading())
+                + " is not supported. If all of that is the name of a column of text, add :string");
       }
     }
     return header;

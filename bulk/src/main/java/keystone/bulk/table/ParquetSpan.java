@@ -32,7 +32,7 @@ record ParquetSpan(long firstRow, long rows, long bufferBytes) {
   /** What each item of a row's list takes while the row is turned into values. */
   private static final int BOXED_ITEM_BYTES = 48;
 
-  /** Divides a file's row groups. There is always at least one span. */
+  /** Divides row groups, none of them empty. There is always at least one span. */
   static List<ParquetSpan> of(List<RowGroup> groups, FileSchema schema, InputFile file)
       throws IOException {
     int batchRows =
@@ -41,20 +41,18 @@ record ParquetSpan(long firstRow, long rows, long bufferBytes) {
     ParquetSpan span = new ParquetSpan(0, 0, FIXED_BYTES);
     List<Buffers> columns = new ArrayList<>();
     for (RowGroup group : groups) {
-      if (group.numRows() > 0) {
-        List<ParquetPages> pages = new ArrayList<>();
-        for (int i = 0; i < group.columns().size(); i++) {
-          pages.add(new ParquetPages(group.columns().get(i).metaData(), schema.getColumn(i), file));
-        }
-        long bytes = add(pages, columns, batchRows);
-        if (span.rows > 0 && bytes > Math.max(Table.USUAL_BUFFER_BYTES, span.bufferBytes)) {
-          spans.add(span);
-          span = new ParquetSpan(span.firstRow + span.rows, 0, 0);
-          columns.clear();
-          bytes = add(pages, columns, batchRows);
-        }
-        span = new ParquetSpan(span.firstRow, span.rows + group.numRows(), bytes);
+      List<ParquetPages> pages = new ArrayList<>();
+      for (int i = 0; i < group.columns().size(); i++) {
+        pages.add(new ParquetPages(group.columns().get(i).metaData(), schema.getColumn(i), file));
       }
+      long bytes = add(pages, columns, batchRows);
+      if (span.rows > 0 && bytes > Math.max(Table.USUAL_BUFFER_BYTES, span.bufferBytes)) {
+        spans.add(span);
+        span = new ParquetSpan(span.firstRow + span.rows, 0, 0);
+        columns.clear();
+        bytes = add(pages, columns, batchRows);
+      }
+      span = new ParquetSpan(span.firstRow, span.rows + group.numRows(), bytes);
     }
     spans.add(span);
     return spans;

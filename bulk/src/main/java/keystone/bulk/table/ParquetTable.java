@@ -32,6 +32,8 @@ final class ParquetTable implements Table {
     try {
       BoundedParquetFile bytes = new BoundedParquetFile(dev.hardwood.InputFile.of(path));
       file = ParquetFileReader.open(bytes);
+      // The library fails on a group without rows, as Arrow writes for an empty batch.
+      file.getFileMetaData().rowGroups().removeIf(group -> group.numRows() == 0);
       spans =
           known != null
               ? known
@@ -63,10 +65,6 @@ final class ParquetTable implements Table {
 
   @Override
   public @Nullable Chunk next() {
-    // The library fails on the empty row group that Arrow writes for a table without rows.
-    if (spans.getFirst().rows() == 0 && file.getFileMetaData().numRows() == 0) {
-      return null;
-    }
     List<@Nullable Object> cells = new ArrayList<>(CELLS_PER_CHUNK + header.size());
     long firstRow = rowsRead + 1;
     long lengthChars = 0;
