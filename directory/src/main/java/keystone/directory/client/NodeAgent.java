@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
@@ -35,6 +36,9 @@ import keystone.wire.directory.PartitionRequest;
 import keystone.wire.directory.Placement;
 import keystone.wire.directory.Refusal;
 import keystone.wire.directory.Registration;
+import keystone.wire.directory.Seal;
+import keystone.wire.directory.SealReply;
+import keystone.wire.directory.SealRequest;
 import keystone.wire.directory.SessionCensus;
 import keystone.wire.directory.Slowness;
 import keystone.wire.directory.Verdict;
@@ -118,6 +122,9 @@ public final class NodeAgent {
     /** Answers {@link NodeAgent#askForCensus}. */
     default void census(SessionCensus census) {}
 
+    /** Answers {@link NodeAgent#askForSeal}. */
+    default void sealed(SealReply reply) {}
+
     /** For {@link Heartbeat#runs}. */
     default List<LogPosition> logRuns() {
       return List.of();
@@ -157,6 +164,7 @@ public final class NodeAgent {
   private Mark mark = Mark.NONE;
   private long dataVersion;
   private NewestOfAll newest = NewestOfAll.UNKNOWN;
+  private List<Seal> seals = List.of();
   private Heartbeat.Phase phase = Heartbeat.Phase.READY;
   private long heardAtNanos;
   private long beats;
@@ -229,6 +237,18 @@ public final class NodeAgent {
   /** As the leader's latest answer gave them. */
   public NewestOfAll newestOfAll() {
     return newest;
+  }
+
+  /** An endpoint's latest seal, as the leader's latest answer gave it. */
+  public Optional<Seal> latestSeal(int endpoint) {
+    return seals.stream().filter(seal -> seal.endpoint() == endpoint).findAny();
+  }
+
+  /** Sends it at once, and once. */
+  public void askForSeal(SealRequest request) {
+    if (!closed) {
+      link.send(request);
+    }
   }
 
   /** Sets what heartbeats say from now on. There is no way back from leaving. */
@@ -343,6 +363,10 @@ public final class NodeAgent {
       refused(from, Refusal.read(body));
       return;
     }
+    if (tag == SealReply.TAG) {
+      listener.sealed(SealReply.read(body));
+      return;
+    }
     answered = true;
     heardAtNanos = loop.nowNanos();
     if (tag == SessionCensus.TAG) {
@@ -356,6 +380,7 @@ public final class NodeAgent {
       if (incarnation != 0 && !closed) {
         mark = mark.orLater(update.mark());
         newest = update.newest();
+        seals = update.seals();
         update.doubted().forEach(listener::doubted);
         update.verdicts().forEach(listener::verdict);
         moveHorizon(update);

@@ -24,6 +24,7 @@ import keystone.wire.directory.ClusterStatus;
 import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.Refusal;
 import keystone.wire.directory.Registration;
+import keystone.wire.directory.SealRequest;
 import keystone.wire.directory.Tick;
 import keystone.wire.directory.Witness;
 
@@ -140,6 +141,12 @@ public final class Leader implements Receiver {
         Registration registration = Registration.read(body);
         if (belongs(from, registration.clusterId()) && offersOnlyOwnNodes()) {
           nodes.register(from, registration);
+        }
+      }
+      case SealRequest.TAG -> {
+        SealRequest request = SealRequest.read(body);
+        if (belongs(from, request.clusterId())) {
+          nodes.seal(from, request);
         }
       }
       case AdminRequest.TAG -> {

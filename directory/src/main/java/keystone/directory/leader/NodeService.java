@@ -21,6 +21,7 @@ import keystone.wire.directory.NodeUpdate;
 import keystone.wire.directory.PartitionRequest;
 import keystone.wire.directory.Placement;
 import keystone.wire.directory.Registration;
+import keystone.wire.directory.SealRequest;
 import keystone.wire.directory.SessionCensus;
 import keystone.wire.directory.Verdict;
 import org.slf4j.Logger;
@@ -45,6 +46,7 @@ final class NodeService {
   private final LogNotes logNotes;
   private final BucketReach bucketReach;
   private final NewestReports newestReports;
+  private final SealOrders sealOrders;
   private final ExpiredSessions expired;
   private final IndexBuilds indexBuilds;
   private final Set<Long> registering = new HashSet<>();
@@ -73,6 +75,7 @@ final class NodeService {
     logNotes = new LogNotes(loop, state, rounds);
     bucketReach = new BucketReach(state, rounds);
     newestReports = new NewestReports(state, rounds);
+    sealOrders = new SealOrders(loop, state, rounds);
     expired = new ExpiredSessions(state, rounds);
     indexBuilds = new IndexBuilds(loop, state, rounds);
     state.image().nodes().forEach(node -> follower(node.id()));
@@ -130,6 +133,10 @@ final class NodeService {
               state.sessions().lastId(),
               state.sessions().current().stream().map(Session::id).toList()));
     }
+  }
+
+  void seal(Peer from, SealRequest request) {
+    sealOrders.request(from, request);
   }
 
   private void take(NodeInfo node, Heartbeat heartbeat, PartitionRequest request) {
@@ -253,6 +260,7 @@ final class NodeService {
         leader,
         ticks.pins(),
         newestReports.newest(),
+        state.seals().all(),
         doubted,
         delta,
         verdicts);
@@ -271,6 +279,7 @@ final class NodeService {
     logNotes.check();
     bucketReach.check();
     newestReports.check();
+    sealOrders.check();
     reports.check();
     expired.check();
     indexBuilds.check();

@@ -6,6 +6,7 @@ import keystone.wire.Address;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.PartitionRequest;
 import keystone.wire.directory.Registration;
+import keystone.wire.directory.Seal;
 import keystone.wire.directory.SessionWork;
 import keystone.wire.directory.Slowness;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,9 @@ public sealed interface Command {
 
   /** Replaces the list of the cluster's newest objects. */
   record NoteNewestObjects(List<NotedObject> objects) implements Command {}
+
+  /** Makes a seal its endpoint's latest, if it is the next in the bucket's present tenure. */
+  record AddSeal(Seal seal) implements Command {}
 
   /**
    * Marks processes dead, by incarnation, and then fails over every partition that has dead

@@ -26,6 +26,7 @@ import keystone.wire.directory.Outliers;
 import keystone.wire.directory.PartitionRequest;
 import keystone.wire.directory.Placement;
 import keystone.wire.directory.Registration;
+import keystone.wire.directory.Seal;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.SessionWork;
 import keystone.wire.directory.Slowness;
@@ -49,6 +50,7 @@ public final class DirectoryState {
   private final LogPositions logPositions = new LogPositions();
   private final OutlierLog outliers = new OutlierLog();
   private final BitSet anchored = new BitSet();
+  private final SealTable seals = new SealTable();
   private List<NotedObject> newestObjects = List.of();
   private ClusterImage image;
   private Catalog catalog;
@@ -106,6 +108,10 @@ public final class DirectoryState {
 
   public List<NotedObject> newestObjects() {
     return newestObjects;
+  }
+
+  public SealTable seals() {
+    return seals;
   }
 
   public SessionTable sessions() {
@@ -188,7 +194,11 @@ public final class DirectoryState {
       case Command.Found found -> found(found);
       case Command.KeyIds(long secret) -> edit(editor -> editor.keyIds(secret));
       case Command.Locate(List<Address> members) -> claim = claim.locatedAt(members);
-      case Command.TakeBucket(int tenure, long token) -> claim = claim.takenOver(tenure, token);
+      case Command.TakeBucket(int tenure, long token) -> {
+        claim = claim.takenOver(tenure, token);
+        seals.keepOnly(claim.tenure());
+      }
+      case Command.AddSeal(Seal seal) -> seals.add(seal, claim.tenure());
       case Command.Register(Registration registration) -> {
         nodes.register(registration, version);
         logPositions.prune(nodes.all(), placements.all());
@@ -435,6 +445,7 @@ public final class DirectoryState {
     nodes.write(out);
     logPositions.write(out);
     out.writeList(newestObjects, NotedObject::write);
+    seals.write(out);
     sessions.write(out);
     offices.write(out);
     out.writeVarLong(lastSettingVersion);
@@ -461,6 +472,7 @@ public final class DirectoryState {
     if (format >= 3) {
       state.logPositions.read(in);
       state.newestObjects = in.readList(NotedObject::read);
+      state.seals.read(in);
     }
     state.sessions.read(in);
     if (format > 1) {

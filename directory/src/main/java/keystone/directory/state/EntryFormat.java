@@ -9,6 +9,7 @@ import keystone.wire.Address;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.PartitionRequest;
 import keystone.wire.directory.Registration;
+import keystone.wire.directory.Seal;
 import keystone.wire.directory.SessionWork;
 import keystone.wire.directory.Slowness;
 
@@ -60,6 +61,10 @@ public final class EntryFormat {
       case Command.NoteNewestObjects(List<NotedObject> objects) -> {
         out.writeByte(41);
         out.writeList(objects, NotedObject::write);
+      }
+      case Command.AddSeal(Seal seal) -> {
+        out.writeByte(45);
+        seal.write(out);
       }
       case Command.Suspect(int[] incarnations) -> {
         out.writeByte(2);
@@ -166,6 +171,7 @@ public final class EntryFormat {
       case 1 -> new Command.Register(Registration.read(in));
       case 40 -> new Command.NoteLogPositions(LogPositions.readPositions(in));
       case 41 -> new Command.NoteNewestObjects(in.readList(NotedObject::read));
+      case 45 -> new Command.AddSeal(Seal.read(in));
       case 2 -> new Command.Suspect(in.readIntArray());
       case 3 -> new Command.Revive(in.readVarInt(), in.readVarInt());
       case 4 -> new Command.Change(PartitionRequest.read(in));

@@ -12,6 +12,7 @@ import keystone.wire.Message;
  * @param oldestSnapshot no live proxy reads below it, except at a pin. It is 0 while a new leader
  *     does not know
  * @param leader random, and new for each term of office
+ * @param seals the latest of each endpoint that has one
  * @param doubted nodes of which only one peer has complained, so that others should probe them
  * @param delta for {@link ImageDelta#decode}
  */
@@ -21,6 +22,7 @@ public record NodeUpdate(
     long leader,
     List<Long> pins,
     NewestOfAll newest,
+    List<Seal> seals,
     List<Integer> doubted,
     byte[] delta,
     List<Verdict> verdicts)
@@ -39,6 +41,7 @@ public record NodeUpdate(
         in.readLong(),
         in.readList(ByteReader::readVarLong),
         NewestOfAll.read(in),
+        in.readList(Seal::read),
         in.readList(ByteReader::readVarInt),
         in.readBytes(),
         in.readList(Verdict::read));
@@ -51,6 +54,7 @@ public record NodeUpdate(
     out.writeLong(leader);
     out.writeList(pins, (pin, to) -> to.writeVarLong(pin));
     newest.write(out);
+    out.writeList(seals, Seal::write);
     out.writeList(doubted, (node, to) -> to.writeVarInt(node));
     out.writeBytes(delta);
     out.writeList(verdicts, Verdict::write);

@@ -1,0 +1,147 @@
+package keystone.directory.leader;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import keystone.directory.state.Command;
+import keystone.directory.state.DirectoryState;
+import keystone.runtime.Loop;
+import keystone.wire.Peer;
+import keystone.wire.directory.Seal;
+import keystone.wire.directory.SealOrder;
+import keystone.wire.directory.SealReply;
+import keystone.wire.directory.SealRequest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has one of the processes that wait for a seal write it, and logs it (B8). It serves all that had
+ * asked before the order, so the whole cluster writes one seal at a time on each endpoint.
+ */
+final class SealOrders {
+  /** A writer that takes longer may be stuck, so the others race it. */
+  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(300);
+
+  /** One that still waits repeats its request many times in this. */
+  private static final long FORGET_NANOS = SECONDS.toNanos(2);
+
+  private static final class Asker {
+    final long id;
+    final int endpoint;
+    Peer peer;
+    long heardNanos;
+    long ticket;
+    long sealedTicket;
+    @Nullable Seal seal;
+    @Nullable Issued issued;
+    boolean proposed;
+
+    Asker(SealRequest request, Peer peer) {
+      id = request.asker();
+      endpoint = request.endpoint();
+      this.peer = peer;
+    }
+
+    boolean waits() {
+      return ticket > sealedTicket;
+    }
+  }
+
+  /** An order, with each asker's ticket as it was then. */
+  private record Issued(SealOrder order, long atNanos, Map<Long, Long> tickets) {}
+
+  private final Loop loop;
+  private final DirectoryState state;
+  private final Rounds rounds;
+  private final Map<Long, Asker> askers = new LinkedHashMap<>();
+
+  SealOrders(Loop loop, DirectoryState state, Rounds rounds) {
+    this.loop = loop;
+    this.state = state;
+    this.rounds = rounds;
+  }
+
+  void request(Peer from, SealRequest request) {
+    Asker asker = askers.computeIfAbsent(request.asker(), _ -> new Asker(request, from));
+    asker.peer = from;
+    asker.heardNanos = loop.nowNanos();
+    asker.ticket = Math.max(asker.ticket, request.ticket());
+    Issued issued = openOrderOf(asker);
+    SealRequest.Written written = request.written();
+    if (issued != null && written != null && written.order() == issued.order.id()) {
+      propose(asker, issued, issued.order.next(written.nonce()));
+    }
+    answer(asker);
+  }
+
+  void check() {
+    askers.values().removeIf(asker -> loop.nowNanos() - asker.heardNanos > FORGET_NANOS);
+  }
+
+  private void propose(Asker writer, Issued issued, Seal seal) {
+    if (!writer.proposed) {
+      writer.proposed = true;
+      rounds.propose(new Command.AddSeal(seal));
+      rounds.afterNext(_ -> {
+        writer.proposed = false;
+        if (seal.equals(state.seals().latest(seal.endpoint()))) {
+          logged(seal, issued);
+        }
+      });
+    }
+  }
+
+  private void logged(Seal seal, Issued issued) {
+    for (Asker asker : waitingAt(seal.endpoint())) {
+      asker.sealedTicket = Math.max(asker.sealedTicket, issued.tickets.getOrDefault(asker.id, 0L));
+      asker.seal = seal;
+      answer(asker);
+    }
+  }
+
+  private void answer(Asker asker) {
+    if (asker.waits() && openOrderOf(asker) == null && !isAnotherAtWork(asker.endpoint)) {
+      asker.issued = issue(asker.endpoint);
+    }
+    Issued issued = openOrderOf(asker);
+    asker.peer.send(
+        new SealReply(
+            asker.id, asker.sealedTicket, asker.seal, issued == null ? null : issued.order));
+  }
+
+  private Issued issue(int endpoint) {
+    return new Issued(
+        new SealOrder(loop.random().nextLong(), endpoint, tenure(), state.seals().latest(endpoint)),
+        loop.nowNanos(),
+        waitingAt(endpoint).stream().collect(Collectors.toMap(at -> at.id, at -> at.ticket)));
+  }
+
+  private boolean isAnotherAtWork(int endpoint) {
+    List<Issued> open =
+        waitingAt(endpoint).stream().map(this::openOrderOf).filter(Objects::nonNull).toList();
+    return !open.isEmpty()
+        && open.stream().allMatch(issued -> loop.nowNanos() - issued.atNanos < PATIENCE_NANOS);
+  }
+
+  /** An order is void once any seal has followed the one that it names. */
+  private @Nullable Issued openOrderOf(Asker asker) {
+    Issued issued = asker.issued;
+    return issued != null
+            && issued.order.tenure() == tenure()
+            && Objects.equals(issued.order.latest(), state.seals().latest(asker.endpoint))
+        ? issued
+        : null;
+  }
+
+  private List<Asker> waitingAt(int endpoint) {
+    return askers.values().stream().filter(at -> at.endpoint == endpoint && at.waits()).toList();
+  }
+
+  private int tenure() {
+    return state.image().claim().tenure();
+  }
+}
