@@ -308,9 +308,7 @@ public final class StorageNode {
     if (stopped) {
       return;
     }
-    long now = parts.loop().nowNanos();
-    long lateNanos = now - lastTickNanos - TICK_NANOS;
-    lastTickNanos = now;
+    long lateNanos = parts.loop().nowNanos() - lastTickNanos - TICK_NANOS;
     if (agent.incarnation() != 0 && agent.image().partitionCount() > 0) {
       parts.pressure().update();
       membership.tick();
@@ -336,6 +334,7 @@ public final class StorageNode {
       parts.store().maintain();
       heatFile.tick();
     }
+    lastTickNanos = parts.loop().nowNanos();
     parts.loop().schedule(TICK_NANOS, this::tick);
   }
 
