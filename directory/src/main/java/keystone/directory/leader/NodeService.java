@@ -11,6 +11,7 @@ import keystone.directory.balance.Balancer;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
 import keystone.directory.state.Session;
+import keystone.model.catalog.TimeProperty;
 import keystone.runtime.Loop;
 import keystone.wire.Peer;
 import keystone.wire.directory.ClusterImage;
@@ -52,6 +53,7 @@ final class NodeService {
   private final Set<Long> registering = new HashSet<>();
 
   private final Map<Integer, Follower> followers = new TreeMap<>();
+  private List<TimeProperty> timeProperties;
 
   NodeService(
       Loop loop,
@@ -78,6 +80,7 @@ final class NodeService {
     sealOrders = new SealOrders(loop, state, rounds);
     expired = new ExpiredSessions(state, rounds);
     indexBuilds = new IndexBuilds(loop, state, rounds);
+    timeProperties = state.image().catalog().timeProperties();
     state.image().nodes().forEach(node -> follower(node.id()));
   }
 
@@ -207,7 +210,9 @@ final class NodeService {
       }
       touched.or(nodes);
     }
-    if (formed) {
+    // They time the retentions, in case this leader does not last (E2).
+    if (formed || !image.catalog().timeProperties().equals(timeProperties)) {
+      timeProperties = image.catalog().timeProperties();
       followers.keySet().forEach(touched::set);
     }
     touched.stream().forEach(node -> send(follower(node), List.of()));
