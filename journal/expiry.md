@@ -28,7 +28,8 @@ We first planned one cutoff for both kinds of time, with datetimes as seconds. W
 | Only monotonic time since the declaration | Never early, but every election and outage is lost for good, so a short retention would drift visibly |
 | Each member counts monotonic time from its own start, and a quorum must agree | Built. A jump is ignored by every running member, and an outage is made up |
 
-What is left is a majority that starts with wrong clocks, which no member can tell from an outage. Beyond a day the directory believes neither, and waits for an
+That left a majority that starts with wrong clocks, which no member can tell from an outage. So an outage is now made up only
+[if some process has timed it](bugs/a14-clocks-without-a-witness.md). Beyond a day the directory believes neither, and waits for an
 operator. The likelier mistake is a wrong unit, so a retention that would expire every edge at once is refused.
 
 The benchmark's graph runs thousands of times faster than the clock, which is why `expireBefore` exists beside retentions.

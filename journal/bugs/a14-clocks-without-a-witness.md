@@ -24,25 +24,48 @@ check.
 restored for a day. A backup now takes the directory's time if its own is that far ahead. For older backups nothing can tell whose clock was
 wrong, so the refusal stays the default and names a flag that overrides it.
 
-**Every clock ahead alike.** The first fix still believed a leap of up to a day at once if members and nodes agreed on it, as they do on one machine.
-Each retention now has its own clock in the leader (`RetentionClock`). After a leap of over a minute it runs on from its last move by the
-monotonic clock, and catches up only when the leap has lasted for as long as it is long. A leap of over a day still halts
-the retention. A member keeps that count from term to term: at first it did not, and independent testing (a model) saw that frequent elections would then let no leap last. A new log command moves one type's cutoff, so that `setRetention` on one type vouches for no other.
-
-What is left cannot be closed from inside. A cluster that was down for three hours and one that restarts three hours ahead have the same
-disks and clocks, for ever. Never catching up would make each outage add to the lag for good, so edges would outlive their retention with
-every clock right. The minute is there for the same reason: a healed cluster is promised to keep up with the clock.
-
-**The mirror.** A retention that was set under slow clocks halted once they were right. `setRetention` is now refused while members and nodes
-are over a day apart, which asks no proxy's clock. If all were behind alike, putting them right cannot be told from a leap of every clock, and the
-retention halts until it is set again. Letting it run on, late by the leap, was tried and undone: the stop is a released promise, which also keeps an old
-backup's edges, and `RetentionTest.aGapOfOverADayWaitsForAnOperator` failed.
-
 **A step of every clock.** `expireBefore` took the word of its proxy and the nodes against the members', for the sake of machines that had slept. One bad
 time source steps all of those, and `datetime() - duration('PT1H')` then expired fresh edges. It now goes by the agreed time alone, and the refusal says to
 restart the members. A restore still takes the nodes' word, but not for a step of over a day, which could put ids beyond 2^53.
 
-**Cost.** After an outage of the directory of over a minute, edges expire late by its length, for as long again. Not measured.
+## Every clock ahead alike
 
-**Tests.** `AllClocksAheadTest` with the broken rule E2e, 
-`SteppedClocksTest` and `RestoreClockTest`. One case of `AllClocksAheadTest` is expected to fail, for clocks that stay ahead, and one of `RetentionTest`, for clocks that were all behind.
+The first fix still believed a leap of up to a day at once if members and nodes agreed on it, as they do on one machine. The second believed it once it
+had lasted for as long as it was long, which only put the loss off. It also kept its count from term to term, and a reader (a model) suspected that a
+former leader would therefore believe a second leap at once. That count is gone.
+
+We had argued that nothing more could be done: a cluster that was down for three hours, and one that restarts three hours ahead, have the same disks and clocks
+for ever. That is true, but it only forces a choice between late and early, and we had chosen the one that loses data. It also holds only if *no* process outlives the gap.
+
+**Fix.** A retention's clock is its last move plus the time that some process has counted since, by its monotonic clock (`RetentionClock`). Each member and
+storage node times the last move that it has seen (`RetentionAges`), and nodes put overdue ones in their heartbeats. So an outage of the directory is made up for at once, where it
+took as long again. A gap that nobody timed is believed only up to a minute and two steps, which spares a restart any lag. Beyond that the retention runs on, late, and is
+reported until `setRetention` vouches for the clocks. A call for one type vouches for no other.
+
+The first try failed the tests of outages, which kill the members as soon as the retention is acknowledged: no node had heard of it yet. The leader now pushes each change.
+
+**Cost.** After the whole cluster has been down for over a minute and two steps, or a restore, edges expire late by that much until an operator acts. Gaps add up, and at a
+day the cutoff stops. Release 0.2.0 made up for any gap under a day. Each move costs one more message to each node. Not measured.
+
+| Also considered | Why not |
+|---|---|
+| Store the machine's uptime with each move, to time a stop without a reboot | It needs a new stored format and a way to tell boots apart, and a power cut would still leave a gap |
+| Catch up once the retention's length has passed, when only edges from after the leap are left | Their times may come from an application whose clock is right |
+| Run on after a gap of over a day | The stop is a released promise, and keeps an old backup's edges. `RetentionTest.aGapOfOverADayWaitsForAnOperator` holds us to it |
+
+## Every clock behind alike
+
+A retention that was set under clocks over a day slow stops once they are right. Release 0.2.0 stamped it by the proxy's clock, so it caught up if that one was right.
+`setRetention` is now refused if members and nodes are over a day apart, or if the proxy's clock and one of the type's edges are both over a day ahead of them.
+
+What is left is a slow proxy too, as in 0.2.0, or a type with no fresh edge. Then these two histories are the same to every process, but for a shift of the calendar:
+
+| | When the retention is set | Later | What is right |
+|---|---|---|---|
+| 1 | Members and nodes are two days behind. The proxy is right | They are put right | Move the cutoff by two days |
+| 2 | They are right. The proxy is two days ahead | They leap to its time | Do not |
+
+Refusing the call in both would let one proxy's clock block a retention, which [was a bug](a7-one-proxys-clock.md). Moving the cutoff in both was tried, and independent testing (a model)
+lost every edge to the second. So the cutoff stays in both, and `status` says what to do.
+
+**Tests.** `AllClocksAheadTest` with the broken rules E2e to E2g, `SteppedClocksTest` and `RestoreClockTest`. One case of `RetentionTest` is expected to fail, for the first history.

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import keystone.directory.admission.Admission;
+import keystone.directory.client.RetentionAges;
 import keystone.directory.consensus.ClusterIds;
 import keystone.directory.consensus.Confirmations;
 import keystone.directory.consensus.Departure;
@@ -18,7 +19,6 @@ import keystone.directory.consensus.SlowMembers;
 import keystone.directory.consensus.Succession;
 import keystone.directory.leader.HeardNodes;
 import keystone.directory.leader.Leader;
-import keystone.directory.leader.RetentionClocks;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
 import keystone.directory.state.EntryFormat;
@@ -62,7 +62,7 @@ public final class DirectoryCore implements Receiver {
   private final Succession succession;
   private final SlowMembers slowMembers;
   private final QuorumClock clock;
-  private final RetentionClocks retentionClocks = new RetentionClocks();
+  private final RetentionAges retentionAges;
   private final HeldTicks heldTicks = new HeldTicks();
   private final TickForwarder forwarder;
   private final UnheardNodes unheardNodes;
@@ -91,6 +91,7 @@ public final class DirectoryCore implements Receiver {
     this.members = members;
     this.position = position;
     this.shape = shape;
+    retentionAges = new RetentionAges(loop);
     forwarder = new TickForwarder(network);
     unheardNodes = new UnheardNodes(loop);
     electionTimeout = new ElectionTimeout(loop, log::term, log::setElectionTimeout);
@@ -270,7 +271,7 @@ public final class DirectoryCore implements Receiver {
             confirmations,
             slowMembers,
             clock,
-            retentionClocks,
+            retentionAges.all(),
             state,
             members,
             position,
@@ -295,6 +296,7 @@ public final class DirectoryCore implements Receiver {
     @Override
     public void apply(long version, byte[] entry) {
       state.apply(version, entry);
+      retentionAges.follow(state.image().catalog());
       if (leader != null) {
         leader.applied();
       }
@@ -314,6 +316,7 @@ public final class DirectoryCore implements Receiver {
     public void restore(byte[] snapshot) {
       leaveOffice();
       state = DirectoryState.restore(snapshot);
+      retentionAges.follow(state.image().catalog());
     }
 
     @Override

@@ -32,6 +32,10 @@ record DirectoryMetrics(long version, long takeovers, @Nullable ClusterStatus st
       addMembers(out, status);
       addPartitions(out, status);
       addRetentions(out, status.image().catalog());
+      out.gauge(
+          "stalled_jobs",
+          "Background jobs of the directory and the proxies that keep failing or wait for an operator.",
+          status.stalledJobs().size());
       Readings.Metric built =
           out.gauges("index_built_ratio", "The share of partitions that have built it.", "index");
       status

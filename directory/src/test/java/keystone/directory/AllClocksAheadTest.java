@@ -1,23 +1,27 @@
 package keystone.directory;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import java.util.List;
+import java.util.stream.Stream;
 import keystone.directory.client.ProxySession;
 import keystone.model.catalog.Retention;
 import keystone.wire.directory.ClusterStatus;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.SessionCommand;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
- * Clocks that are all ahead look like an outage, and the leap is believed only if it lasts (E2).
+ * Clocks that are all ahead look like an outage, so only time that a process has counted is
+ * believed (E2).
  */
 final class AllClocksAheadTest {
   private static final long KEPT_SECONDS = 100;
+  private static final List<String> MEMBERS = List.of("d0", "d1", "d2");
+  private static final List<String> NODES = List.of("n0", "n1", "n2");
 
   private final SimulatedCluster cluster = SimulatedCluster.ofNodes(4, 3);
   private final ProxySession proxy = cluster.startProxy("proxy", () -> Long.MAX_VALUE);
@@ -52,7 +56,7 @@ final class AllClocksAheadTest {
 
   @Test
   void aLongOutageIsMadeUpForWithinAsLongAgain() {
-    List.of("d0", "d1", "d2").forEach(name -> cluster.process(name).kill());
+    killMembers();
     cluster.runMillis(200_000);
     restartAhead(0);
     cluster.runMillis(200_000);
@@ -61,7 +65,7 @@ final class AllClocksAheadTest {
 
   @Test
   void soItIsBesideFrequentElections() {
-    List.of("d0", "d1", "d2").forEach(name -> cluster.process(name).kill());
+    killMembers();
     cluster.runMillis(120_000);
     restartAhead(0);
     for (int i = 0; i < 8; i++) {
@@ -72,12 +76,81 @@ final class AllClocksAheadTest {
   }
 
   @Test
-  @Tag("known-issue")
   void clocksThatStayAheadForAsLongAsTheyAreAheadExpireNothingEarly() {
     restartAhead(200);
     cluster.runMillis(200_000);
-    assertThat(earlySeconds()).isLessThanOrEqualTo(200);
-    assumeTrue(earlySeconds() <= 0, "Known issue: clocks that stay ahead look like an outage");
+    assertThat(earlySeconds()).isBetween(-5L, 0L);
+  }
+
+  @Test
+  void norDoTheyOnceEveryProcessHasRestartedUnderThem() {
+    restartAhead(200);
+    for (int i = 0; i < 3; i++) {
+      restartNodes(200);
+      restartAhead(200);
+      cluster.runMillis(150_000);
+      assertThat(earlySeconds()).isBetween(-15L, 0L);
+    }
+  }
+
+  @Test
+  void anOutageThatWasMadeUpForVouchesForNoLaterLeap() {
+    killMembers();
+    cluster.runMillis(200_000);
+    restartAhead(0);
+    for (int i = 0; i < 6; i++) {
+      cluster.runMillis(40_000);
+      cluster.group.depose();
+    }
+    restartAhead(200);
+    for (int i = 0; i < 6; i++) {
+      cluster.runMillis(5_000);
+      assertThat(earlySeconds()).isBetween(-8L, 0L);
+      cluster.group.depose();
+    }
+  }
+
+  @Test
+  void aRetentionThatIsSetRightForgetsTheClocksThatItWasSetUnder() {
+    restartAhead(3 * 3_600);
+    declare(0, trueSeconds() + 3 * 3_600);
+    cluster.runMillis(5_000);
+    setClocks(0);
+    cluster.runMillis(5_000);
+    declare(0, trueSeconds());
+    cluster.runMillis(5_000);
+    setClocks(3 * 3_600);
+    cluster.runMillis(5_000);
+    assertThat(retention().clockSeconds()).isBetween(trueSeconds() - 5, trueSeconds());
+  }
+
+  /** The price of the above: on its disks and clocks, this is the same as a leap. */
+  @Test
+  void anOutageThatNoProcessOutlivedIsReportedUntilAnOperatorVouchesForIt() {
+    killMembers();
+    NODES.forEach(name -> cluster.process(name).kill());
+    cluster.runMillis(200_000);
+    restartNodes(0);
+    restartAhead(0);
+    cluster.runMillis(300_000);
+    assertThat(earlySeconds()).isBetween(-205L, -195L);
+    assertThat(cluster.status().stalledJobs())
+        .singleElement(STRING)
+        .contains("'PAID' expire late", "setRetention");
+
+    declare(0, trueSeconds());
+    cluster.runMillis(2_000);
+    assertThat(earlySeconds()).isBetween(-2L, 0L);
+    assertThat(cluster.status().stalledJobs()).isEmpty();
+  }
+
+  @Test
+  void aRetentionThatHasStoppedIsReported() {
+    restartAhead(2 * 86_400);
+    cluster.runMillis(2_000);
+    assertThat(cluster.status().stalledJobs())
+        .singleElement(STRING)
+        .contains("'PAID' have stopped expiring");
   }
 
   private void declare(int type, long nowSeconds) {
@@ -90,9 +163,29 @@ final class AllClocksAheadTest {
   }
 
   private void restartAhead(long seconds) {
-    List.of("n0", "n1", "n2").forEach(name -> cluster.process(name).setClockError(1_000 * seconds));
+    NODES.forEach(name -> cluster.process(name).setClockError(1_000 * seconds));
     List.of(0, 1, 2).forEach(position -> cluster.startMember(position, 1_000 * seconds));
     cluster.await(ClusterStatus::isServing);
+  }
+
+  private void killMembers() {
+    MEMBERS.forEach(name -> cluster.process(name).kill());
+  }
+
+  private void restartNodes(long aheadSeconds) {
+    for (String name : NODES) {
+      cluster.startNode(name, "");
+      cluster.process(name).setClockError(1_000 * aheadSeconds);
+    }
+  }
+
+  private void setClocks(long aheadSeconds) {
+    Stream.concat(MEMBERS.stream(), NODES.stream())
+        .forEach(name -> cluster.process(name).setClockError(1_000 * aheadSeconds));
+  }
+
+  private Retention retention() {
+    return requireNonNull(cluster.image().catalog().timeProperties().getFirst().retention());
   }
 
   private long earlySeconds() {

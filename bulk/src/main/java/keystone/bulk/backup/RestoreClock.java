@@ -6,13 +6,13 @@ import java.util.Collections;
 import java.util.List;
 import keystone.bulk.BulkException;
 import keystone.bulk.cluster.ClusterSession;
+import keystone.model.catalog.Retention;
 import keystone.proxy.transaction.Administration;
 import keystone.wire.directory.ClusterTime;
 
 /** The time that ids resume from. One that is early would give out those of lost writes again. */
 public final class RestoreClock {
   private static final Duration TOLERANCE = Duration.ofMinutes(10);
-  private static final Duration LONGEST_STEP = Duration.ofDays(1);
 
   private RestoreClock() {}
 
@@ -31,7 +31,7 @@ public final class RestoreClock {
 
   /** One bad time source steps every clock but the members', which ignore it while they run. */
   static void requireNoLongStep(ClusterTime time) {
-    if (time.doubtSeconds() > LONGEST_STEP.toSeconds()) {
+    if (time.doubtSeconds() > Retention.MAX_GAP_SECONDS) {
       throw new BulkException(
           "the directory's members say %s, and the storage nodes %s. Ids resume from the time, so put the clocks right first, and restart the members."
               .formatted(

@@ -109,6 +109,7 @@ public final class StatusCommand implements Callable<Integer> {
       cluster.nodes().stream()
           .filter(node -> node.slow() != null)
           .forEach(node -> out.printf("%s is slow, and benched: %s.%n", node.name(), node.slow()));
+      cluster.stalledJobs().forEach(job -> out.println(job + "."));
       out.printf(
           "Version %d. %s stored in %d partitions: %d take writes, %d are under-replicated, %d are moving.%n",
           cluster.version(),

@@ -51,6 +51,7 @@ record StatusReport(
       long oldestMoveMillis,
       boolean balanced,
       long storedBytes,
+      List<String> stalledJobs,
       List<Node> nodes) {}
 
   /**
@@ -136,6 +137,7 @@ record StatusReport(
         status.oldestMoveMillis(),
         status.balanced(),
         status.partitionBytes().stream().mapToLong(Long::longValue).sum(),
+        status.stalledJobs(),
         status.image().nodes().stream()
             .map(node -> node(node, status, details.get(node.id())))
             .sorted(Comparator.comparing(Node::name))

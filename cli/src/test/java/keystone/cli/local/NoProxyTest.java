@@ -26,7 +26,8 @@ final class NoProxyTest {
         new ClusterImage(
             1, 1, List.of(), List.of(), Catalog.EMPTY, proxies, List.of(), BucketClaim.NONE);
     ClusterStatus status =
-        new ClusterStatus(0, 0, List.of(), Mark.NONE, 0, image, true, true, 0, 0, 0, List.of());
+        new ClusterStatus(
+            0, 0, List.of(), Mark.NONE, 0, image, true, true, 0, 0, 0, List.of(), List.of());
     return StatusReport.of(status, null, null).serving();
   }
 }

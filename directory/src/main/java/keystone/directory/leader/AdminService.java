@@ -3,6 +3,7 @@ package keystone.directory.leader;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import keystone.directory.balance.Balancer;
 import keystone.directory.balance.Planner;
@@ -34,6 +35,7 @@ final class AdminService {
   private final Balancer balancer;
   private final FailureDetector detector;
   private final SlowMembers slowMembers;
+  private final Supplier<List<String>> stalledJobs;
 
   /** By id, why each of the latest commands was refused, or nothing if it was applied. */
   private final LinkedHashMap<Long, String> answered = new LinkedHashMap<>();
@@ -45,7 +47,8 @@ final class AdminService {
       Rounds rounds,
       Balancer balancer,
       FailureDetector detector,
-      SlowMembers slowMembers) {
+      SlowMembers slowMembers,
+      Supplier<List<String>> stalledJobs) {
     this.position = position;
     this.office = office;
     this.state = state;
@@ -53,6 +56,7 @@ final class AdminService {
     this.balancer = balancer;
     this.detector = detector;
     this.slowMembers = slowMembers;
+    this.stalledJobs = stalledJobs;
   }
 
   void receive(Peer from, AdminRequest request) {
@@ -98,7 +102,8 @@ final class AdminService {
         state.churnPercent(),
         balancer.movesCompleted(),
         balancer.oldestMoveMillis(),
-        balancer.partitionBytes());
+        balancer.partitionBytes(),
+        stalledJobs.get());
   }
 
   /** Returns why the command is refused, or nothing. */

@@ -24,6 +24,7 @@ import keystone.wire.directory.ClusterStatus;
 import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.Refusal;
 import keystone.wire.directory.Registration;
+import keystone.wire.directory.RetentionAge;
 import keystone.wire.directory.SealRequest;
 import keystone.wire.directory.Tick;
 import keystone.wire.directory.Witness;
@@ -55,6 +56,7 @@ public final class Leader implements Receiver {
    * Takes office.
    *
    * @param planning runs the balancer's plans
+   * @param retentionAges as this member has timed them
    * @param position this member's place among the members
    * @param founding what to propose if the cluster is new
    * @param refuted is told of a witness who shows that the directory has gone back in time
@@ -66,7 +68,7 @@ public final class Leader implements Receiver {
       Confirmations confirmations,
       SlowMembers slowMembers,
       QuorumClock membersClock,
-      RetentionClocks retentionClocks,
+      List<RetentionAge> retentionAges,
       DirectoryState state,
       List<Address> members,
       int position,
@@ -91,10 +93,18 @@ public final class Leader implements Receiver {
     clock = new ClusterClock(loop, state, membersClock);
     ticks = new TickService(loop, state, rounds, deltas, clock, position);
     nodes = new NodeService(loop, state, rounds, deltas, ticks, balancer, detector);
+    retentions = new Retentions(loop, state, rounds, clock);
+    retentions.hear(retentionAges);
     admin =
         new AdminService(
-            position, loop.random().nextLong() | 1, state, rounds, balancer, detector, slowMembers);
-    retentions = new Retentions(loop, state, rounds, clock, retentionClocks);
+            position,
+            loop.random().nextLong() | 1,
+            state,
+            rounds,
+            balancer,
+            detector,
+            slowMembers,
+            retentions::stalled);
     // The ticks that waited out the election come first.
     long waitNanos = isLocated() ? CHECK_NANOS : 0;
     long dueNanos = loop.nowNanos() + waitNanos;
@@ -134,6 +144,7 @@ public final class Leader implements Receiver {
         heardNodes.hear(heartbeat);
         if (accepts(from, heartbeat.witness())) {
           clock.heard(heartbeat);
+          retentions.hear(heartbeat.overdue());
           nodes.heartbeat(from, heartbeat);
         }
       }

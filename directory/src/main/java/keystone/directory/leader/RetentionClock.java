@@ -1,50 +1,64 @@
 package keystone.directory.leader;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import keystone.model.catalog.Retention;
+import keystone.wire.directory.RetentionAge;
 
 /**
- * The time that one retention goes by (E2). Clocks that are all ahead look like an outage, and
- * expiring late loses nothing. So after a leap the retention runs on from its last move, by the
- * monotonic clock, until the leap has lasted for as long as it is long. After one of over a day it
- * stops.
+ * The time that one retention goes by (E2): that of its last move, plus what some process has
+ * counted since by its monotonic clock. Clocks that have all leapt ahead look like an outage of the
+ * whole cluster, and expiring late loses nothing, so only an operator can vouch for the rest.
  */
 final class RetentionClock {
-  /** So short a leap is believed at once, so that a restart leaves no lag. */
+  /** So short a leap is believed, so that a restart leaves no lag. */
   private static final long SLACK_SECONDS = 60;
 
-  /** The length of the leap that is in doubt, or 0. */
-  private long leapSeconds;
+  private Retention retention;
 
-  private long fromSeconds;
-  private long sinceNanos;
+  /** A time since 1970 that had come at {@link #reachedAtNanos}. */
+  private long reachedSeconds;
+
+  private long reachedAtNanos;
+
+  RetentionClock(Retention retention, long nowNanos) {
+    this.retention = retention;
+    reachedSeconds = retention.clockSeconds();
+    reachedAtNanos = nowNanos;
+  }
+
+  /** A retention that is set back disowns what was counted before. */
+  void follow(Retention next, long nowNanos) {
+    if (next.clockSeconds() < retention.clockSeconds()
+        || next.clockSeconds() > countedSeconds(nowNanos)) {
+      reachedSeconds = next.clockSeconds();
+      reachedAtNanos = nowNanos;
+    }
+    retention = next;
+  }
+
+  void hear(RetentionAge age, long nowNanos) {
+    if (age.clockSeconds() <= retention.clockSeconds()
+        && age.clockSeconds() + MILLISECONDS.toSeconds(age.ageMillis())
+            > countedSeconds(nowNanos)) {
+      reachedSeconds = age.clockSeconds();
+      reachedAtNanos = nowNanos - MILLISECONDS.toNanos(age.ageMillis());
+    }
+  }
 
   /** In seconds since 1970, and never after the agreed time. */
-  long read(Retention retention, long agreedSeconds, long nowNanos) {
-    if (agreedSeconds - retention.clockSeconds() <= SLACK_SECONDS + retention.usualLagSeconds()) {
-      leapSeconds = 0;
-      return agreedSeconds;
-    }
-    if (leapSeconds == 0
-        || Math.abs(agreedSeconds - countedSeconds(nowNanos) - leapSeconds) > SLACK_SECONDS) {
-      fromSeconds = retention.clockSeconds();
-      sinceNanos = nowNanos;
-      leapSeconds = agreedSeconds - fromSeconds;
-    }
+  long read(long agreedSeconds, long nowNanos) {
     if (retention.disbelieves(agreedSeconds)) {
       return retention.clockSeconds();
     }
     long countedSeconds = countedSeconds(nowNanos);
-    boolean lasted = countedSeconds - fromSeconds >= leapSeconds - SLACK_SECONDS;
-    return lasted ? agreedSeconds : Math.min(countedSeconds, agreedSeconds);
-  }
-
-  long leapSeconds() {
-    return leapSeconds;
+    return agreedSeconds - countedSeconds <= SLACK_SECONDS + retention.usualLagSeconds()
+        ? agreedSeconds
+        : countedSeconds;
   }
 
   private long countedSeconds(long nowNanos) {
-    return fromSeconds + NANOSECONDS.toSeconds(nowNanos - sinceNanos);
+    return reachedSeconds + NANOSECONDS.toSeconds(nowNanos - reachedAtNanos);
   }
 }

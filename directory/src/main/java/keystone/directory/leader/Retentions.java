@@ -1,11 +1,16 @@
 package keystone.directory.leader;
 
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Retention;
 import keystone.model.catalog.TimeProperty;
 import keystone.runtime.Loop;
+import keystone.wire.directory.RetentionAge;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,19 +18,30 @@ import org.slf4j.LoggerFactory;
 final class Retentions {
   private static final Logger LOG = LoggerFactory.getLogger(Retentions.class);
 
+  /** How far a retention's clock is behind the agreed time. */
+  private record Lag(long seconds, boolean stopped) {}
+
   private final Loop loop;
   private final DirectoryState state;
   private final Rounds rounds;
   private final ClusterClock clock;
-  private final RetentionClocks clocks;
+  private final Map<Integer, RetentionClock> clocks = new HashMap<>();
+  private final Map<Integer, Lag> lags = new TreeMap<>();
 
-  Retentions(
-      Loop loop, DirectoryState state, Rounds rounds, ClusterClock clock, RetentionClocks clocks) {
-    this.clocks = clocks;
+  Retentions(Loop loop, DirectoryState state, Rounds rounds, ClusterClock clock) {
     this.loop = loop;
     this.state = state;
     this.rounds = rounds;
     this.clock = clock;
+  }
+
+  void hear(List<RetentionAge> ages) {
+    for (RetentionAge age : ages) {
+      TimeProperty time = state.image().catalog().time(age.type());
+      if (time != null && time.retention() != null) {
+        clockOf(age.type(), time.retention()).hear(age, loop.nowNanos());
+      }
+    }
   }
 
   void check() {
@@ -41,25 +57,49 @@ final class Retentions {
       Retention retention = time.retention();
       if (retention != null) {
         move(time.type(), retention, agreedSeconds);
+      } else {
+        clocks.remove(time.type());
+        lags.remove(time.type());
       }
     }
   }
 
+  /** A sentence for each retention that waits for an operator. */
+  List<String> stalled() {
+    return lags.entrySet().stream().map(lag -> describe(lag.getKey(), lag.getValue())).toList();
+  }
+
   private void move(int type, Retention retention, long agreedSeconds) {
-    RetentionClock own = clocks.of(type);
-    long knownLeapSeconds = own.leapSeconds();
-    long nowSeconds = own.read(retention, agreedSeconds, loop.nowNanos());
-    if (own.leapSeconds() != 0 && own.leapSeconds() != knownLeapSeconds) {
-      LOG.warn(
-          "Edges of '{}' {}, since the cluster's clocks are {} s past the last cutoff's. If they are right, call keystone.setRetention again",
-          state.image().catalog().types().name(type),
-          retention.disbelieves(agreedSeconds)
-              ? "have stopped expiring"
-              : "expire late for a while",
-          own.leapSeconds());
-    }
+    long nowSeconds = clockOf(type, retention).read(agreedSeconds, loop.nowNanos());
+    note(type, new Lag(agreedSeconds - nowSeconds, retention.disbelieves(agreedSeconds)));
     if (retention.isDue(nowSeconds)) {
       rounds.propose(new Command.MoveCutoff(type, nowSeconds));
     }
+  }
+
+  private RetentionClock clockOf(int type, Retention retention) {
+    RetentionClock own =
+        clocks.computeIfAbsent(type, _ -> new RetentionClock(retention, loop.nowNanos()));
+    own.follow(retention, loop.nowNanos());
+    return own;
+  }
+
+  private void note(int type, Lag lag) {
+    if (lag.seconds == 0) {
+      lags.remove(type);
+      return;
+    }
+    Lag known = lags.put(type, lag);
+    if (known == null || known.stopped != lag.stopped) {
+      LOG.warn(describe(type, lag));
+    }
+  }
+
+  private String describe(int type, Lag lag) {
+    return "Edges of '%s' %s, since their retention is %d s behind the clocks, after an outage, a restore or a leap. If the clocks are right, call keystone.setRetention again"
+        .formatted(
+            state.image().catalog().types().name(type),
+            lag.stopped ? "have stopped expiring" : "expire late",
+            lag.seconds);
   }
 }

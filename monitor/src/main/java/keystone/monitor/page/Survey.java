@@ -19,6 +19,7 @@ record Survey(
     int directoryMembers,
     int absentMembers,
     List<ClusterStatus.SlowMember> slowMembers,
+    List<String> stalledJobs,
     int proxies,
     List<Node> nodes,
     Partitions partitions) {
@@ -71,6 +72,7 @@ record Survey(
         directoryMembers,
         status.absentMembers(),
         status.slowMembers(),
+        status.stalledJobs(),
         status.image().proxyCount(),
         status.image().nodes().stream().map(node -> node(node, details.get(node.id()))).toList(),
         partitions(status, held));

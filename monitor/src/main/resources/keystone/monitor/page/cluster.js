@@ -23,9 +23,10 @@ export function verdictOn(cluster) {
     const { address, reason } = cluster.slowMembers[0];
     return ["warn", `The directory member at ${address} is slow: ${reason}`];
   }
-  return inState(cluster, SHORT) > 0 || cluster.absentMembers > 0
-    ? ["warn", "Serving, with copies missing"]
-    : ["good", "Serving"];
+  if (inState(cluster, SHORT) > 0 || cluster.absentMembers > 0) {
+    return ["warn", "Serving, with copies missing"];
+  }
+  return cluster.stalledJobs.length > 0 ? ["warn", cluster.stalledJobs[0]] : ["good", "Serving"];
 }
 
 /** @param {Survey} cluster */

@@ -31,6 +31,7 @@ interface Survey {
   directoryMembers: number;
   absentMembers: number;
   slowMembers: { address: string; reason: string }[];
+  stalledJobs: string[];
   proxies: number;
   nodes: StorageNode[];
   partitions: {

@@ -110,7 +110,11 @@ public final class Administration implements Transactor, AutoCloseable {
 
   /** What the cluster has to say for this process's clock. See {@link ClusterTime#nearestTo}. */
   public long secondsNearestOwn() {
-    return time().nearestTo(MILLISECONDS.toSeconds(lane.loop.epochMillis()));
+    return time().nearestTo(ownSeconds());
+  }
+
+  long ownSeconds() {
+    return MILLISECONDS.toSeconds(lane.loop.epochMillis());
   }
 
   @Override

@@ -93,6 +93,7 @@ record ExpiryChanges(Administration administration, Lifeline lifeline) {
     }
     Retention retention =
         Retention.declared(retain.seconds(), retain.unit(), now.agreedSeconds()).withFloats(floats);
+    requireNoSlowClocks(now, retention, type, property);
     Expiry atMost = retention.movedAt(now.membersSeconds()).expiry(type, property);
     if (hasEdge(type, List.of()) && !hasEdge(type, List.of(atMost))) {
       throw new KeystoneException(
@@ -102,6 +103,24 @@ record ExpiryChanges(Administration administration, Lifeline lifeline) {
     }
     set(new SessionCommand.SetRetention(type, property, retention));
     return retention;
+  }
+
+  /**
+   * The cluster's clocks outvote a proxy's that is over a day ahead, unless the type's edges bear
+   * it out. Then it is the cluster's that are wrong, and putting them right would stop the
+   * retention.
+   */
+  private void requireNoSlowClocks(ClusterTime now, Retention retention, int type, int property) {
+    long dayOnSeconds = now.agreedSeconds() + Retention.MAX_GAP_SECONDS;
+    Expiry earlier = retention.movedAt(dayOnSeconds + retention.seconds()).expiry(type, property);
+    if (administration.ownSeconds() > dayOnSeconds && hasEdge(type, List.of(earlier))) {
+      throw new KeystoneException(
+          ErrorCode.ARGUMENT,
+          "A retention needs clocks that agree to within a day. The cluster's time is %s, and this proxy's %s. Put the clocks right, and restart the directory's members if theirs were behind"
+              .formatted(
+                  Instant.ofEpochSecond(now.agreedSeconds()),
+                  Instant.ofEpochSecond(administration.ownSeconds())));
+    }
   }
 
   private static String describe(ClusterTime now) {

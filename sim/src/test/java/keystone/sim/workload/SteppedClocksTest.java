@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import keystone.sim.cluster.Machine;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,14 @@ final class SteppedClocksTest {
   @Test
   void norByTheNodes() {
     assertRetentionWaitsForTheClocksOf(cluster.cluster.storage());
+  }
+
+  @Test
+  void norByBothIfTheProxyAndTheEdgesContradictThem() {
+    assertRetentionWaitsForTheClocksOf(
+        Stream.concat(
+                cluster.cluster.membersFromLeader().stream(), cluster.cluster.storage().stream())
+            .toList());
   }
 
   private void assertRetentionWaitsForTheClocksOf(List<Machine> slow) {

@@ -19,6 +19,8 @@ import keystone.wire.Address;
  * @param movesCompleted since this member became leader
  * @param oldestMoveMillis the age of the oldest move under way, or 0
  * @param partitionBytes each partition's size, as last reported to this leader, or 0
+ * @param stalledJobs a sentence for each background job of the directory or a proxy that keeps
+ *     failing or waits for an operator
  */
 public record ClusterStatus(
     int leader,
@@ -32,7 +34,8 @@ public record ClusterStatus(
     double churnPercent,
     long movesCompleted,
     long oldestMoveMillis,
-    List<Long> partitionBytes) {
+    List<Long> partitionBytes,
+    List<String> stalledJobs) {
 
   /** A member of the directory that is slow, and why, in words for operators. */
   public record SlowMember(String address, String reason) {}
@@ -96,7 +99,8 @@ public record ClusterStatus(
         in.readDouble(),
         in.readVarLong(),
         in.readVarLong(),
-        in.readList(ByteReader::readVarLong));
+        in.readList(ByteReader::readVarLong),
+        in.readList(ByteReader::readString));
   }
 
   public void write(ByteWriter out) {
@@ -112,5 +116,6 @@ public record ClusterStatus(
     out.writeVarLong(movesCompleted);
     out.writeVarLong(oldestMoveMillis);
     out.writeList(partitionBytes, (bytes, to) -> to.writeVarLong(bytes));
+    out.writeList(stalledJobs, (job, to) -> to.writeString(job));
   }
 }
