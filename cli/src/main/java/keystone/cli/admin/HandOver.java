@@ -29,7 +29,7 @@ public final class HandOver {
     this(admin.status(REPLY_TIMEOUT).join().image(), admin, blobs);
   }
 
-  private HandOver(ClusterImage image, AdminClient admin, BlobStore blobs) {
+  public HandOver(ClusterImage image, AdminClient admin, BlobStore blobs) {
     this(
         image.clusterId(),
         image.claim(),
@@ -44,12 +44,22 @@ public final class HandOver {
     this.markers = new Markers(blobs, clusterId);
   }
 
-  /** Whether the bucket would be the cluster's, but that its directory has other addresses now. */
-  public boolean hasOnlyMoved() {
+  /**
+   * Takes the bucket if it would be the cluster's, but that its directory has other addresses now.
+   *
+   * @return why that cannot be told yet, if so
+   */
+  public Optional<String> followMove() throws InterruptedException {
     BucketClaim asHolder = claim.locatedAt(claim.holder());
     Standing standing = markers.judge(() -> asHolder, Runnable::run).join();
-    return claim.isDisplaced()
-        && (standing.permitsWrites() || standing.kind() == Standing.Kind.CHOSEN);
+    Standing.Kind kind = standing.kind();
+    if (kind == Standing.Kind.UNKNOWN || kind == Standing.Kind.MOSTLY_OURS) {
+      return Optional.of(standing.reason());
+    }
+    if (standing.permitsWrites() || kind == Standing.Kind.CHOSEN) {
+      run(false, Duration.ZERO);
+    }
+    return Optional.empty();
   }
 
   /**

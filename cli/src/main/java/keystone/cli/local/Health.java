@@ -79,17 +79,20 @@ final class Health implements AutoCloseable {
   /**
    * A local cluster's bucket is in its own folder. So if the folder was copied and given other
    * ports, the bucket was copied with it, and nobody else uses it.
+   *
+   * @return why it cannot be told yet whether that is so
    */
-  void followPorts(Layout layout) throws InterruptedException {
-    if (status().filter(status -> status.image().claim().isDisplaced()).isEmpty()) {
-      return;
+  Optional<String> followPorts(Layout layout) throws InterruptedException {
+    ClusterStatus status = status().orElse(null);
+    if (status == null) {
+      return Optional.of("the directory does not answer");
+    }
+    if (!status.image().claim().isDisplaced()) {
+      return Optional.empty();
     }
     List<URI> endpoints = layout.blobEndpoints().stream().map(URI::create).toList();
     try (BlobStore blobs = S3BlobStore.open(S3Settings.local(endpoints))) {
-      HandOver handOver = new HandOver(admin, blobs);
-      if (handOver.hasOnlyMoved()) {
-        handOver.run(false, Duration.ZERO);
-      }
+      return new HandOver(status.image(), admin, blobs).followMove();
     }
   }
 

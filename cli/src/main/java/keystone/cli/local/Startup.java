@@ -23,6 +23,7 @@ final class Startup {
   private final Layout layout;
   private final Processes processes;
   private final Map<Member, Process> started = new LinkedHashMap<>();
+  private Optional<String> obstacle = Optional.empty();
 
   Startup(ClusterFolder folder, Layout layout) {
     this.folder = folder;
@@ -46,10 +47,9 @@ final class Startup {
             "the cluster does not serve after %d s: %s. Its processes still run; see their logs in %s"
                 .formatted(
                     SERVE_LIMIT.toSeconds(),
-                    health.obstacle(layout).orElse("it is unsteady"),
+                    obstacle.orElseThrow(),
                     folder.root().resolve("logs")));
       }
-      health.followPorts(layout);
       // A short repair is worth waiting for, so that the next fault meets three copies.
       Polling.until(health::isFullyReplicated, REPAIR_LIMIT);
     }
@@ -86,9 +86,12 @@ final class Startup {
       awaitPorts(member);
       started.put(member, processes.start(member, layout));
     }
-    Optional<String> obstacle = health.obstacle(layout);
+    obstacle = health.obstacle(layout);
     if (obstacle.isPresent() && health.standstill().filter(Standstill::needsRepair).isPresent()) {
       throw new CommandFailure(obstacle.get() + ". The cluster's processes still run");
+    }
+    if (obstacle.isEmpty()) {
+      obstacle = health.followPorts(layout);
     }
     return obstacle.isEmpty();
   }

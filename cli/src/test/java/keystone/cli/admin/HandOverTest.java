@@ -3,7 +3,15 @@ package keystone.cli.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import keystone.blob.BlobException;
+import keystone.blob.BlobStore;
+import keystone.blob.ForwardingBlobStore;
+import keystone.blob.Urgency;
+import keystone.wire.directory.AdminCommand;
+import org.junit.jupiter.api.Test;
 import keystone.blob.MemoryBlobStore;
 import keystone.blob.claim.Markers;
 import keystone.blob.claim.Standing;
@@ -34,6 +42,28 @@ final class HandOverTest {
     markers.write(original).join();
 
     assertIsStoppedByAnotherCopy(holder, false);
+  }
+
+  @Test
+  void aMoveIsFollowedOnceTheBucketAnswers() throws InterruptedException {
+    markers.write(original).join();
+    BucketClaim moved = at("copy", original);
+    List<AdminCommand> commands = new ArrayList<>();
+    BlobStore silent =
+        new ForwardingBlobStore(bucket) {
+          @Override
+          public CompletableFuture<byte[]> get(String name, long at, int length, Urgency urgency) {
+            return CompletableFuture.failedFuture(
+                new BlobException(BlobException.Kind.UNAVAILABLE, "no answer"));
+          }
+        };
+
+    assertThat(new HandOver(7, moved, commands::add, silent).followMove())
+        .hasValueSatisfying(why -> assertThat(why).contains("no answer"));
+    assertThat(commands).isEmpty();
+
+    assertThat(new HandOver(7, moved, commands::add, bucket).followMove()).isEmpty();
+    assertThat(commands).singleElement().isInstanceOf(AdminCommand.TakeBucket.class);
   }
 
   private BucketClaim handedOver(int tenures) {
