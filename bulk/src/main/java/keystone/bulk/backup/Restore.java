@@ -102,6 +102,11 @@ public final class Restore {
     return backup.summary(file, needed.stream().mapToLong(Copy::sizeBytes).sum());
   }
 
+  /** An earlier release's common value may be a user's text, which erasure could not reach. */
+  Catalog catalog() {
+    return backup.graph().catalog().withoutCommonValues();
+  }
+
   static long firstId(long nextIdOfBackup, Instant now) {
     return Math.max(
         nextIdOfBackup, IDS_PER_SECOND * Duration.between(LINE_STARTS, now).toSeconds());
@@ -124,7 +129,7 @@ public final class Restore {
   private void publish(
       ClusterSession session, SortedMap<Integer, List<Change>> attachments, long firstId) {
     Catalog.Fence everything =
-        session.call(cluster -> cluster.adoptCatalog(backup.graph().catalog(), firstId));
+        session.call(cluster -> cluster.adoptCatalog(catalog(), firstId));
     try {
       session.run(cluster -> cluster.commit(List.of(everything), attachments));
     } catch (KeystoneException e) {

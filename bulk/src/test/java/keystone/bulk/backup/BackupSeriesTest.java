@@ -18,6 +18,9 @@ import keystone.bulk.Progress;
 import keystone.bulk.backup.BackupFile.Copy;
 import keystone.bulk.backup.BackupFile.Source;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.CommonValue;
+import keystone.model.catalog.Index;
+import keystone.model.catalog.Tokens;
 import keystone.store.manifest.Manifest;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.page.MemorySink;
@@ -34,6 +37,7 @@ final class BackupSeriesTest {
 
   @TempDir private Path folder;
   private final MemoryBlobStore bucket = new MemoryBlobStore(Runnable::run);
+  private Catalog catalog = Catalog.EMPTY;
   private long version;
   private long office = 1;
   private Source source = CLUSTER;
@@ -55,6 +59,19 @@ final class BackupSeriesTest {
     assertThat(check(folder)).isEqualTo(first);
     assertThat(backUp(second).file()).isEqualTo(check(folder));
     assertThat(backUp(second).copiedBytes()).isZero();
+  }
+
+  /** The directory's log is beyond the reach of erasure. */
+  @Test
+  void anEarlierReleasesCommonTextIsNotRestored() throws IOException {
+    Index plain = new Index(1, "wards", false, 0, List.of(0), 100);
+    Tokens names = new Tokens(List.of("ward"));
+    List<Index> indexes = List.of(plain.withCommon(new CommonValue("Oncology")));
+    catalog = Catalog.ofSchema(1, names, names, names, List.of(), List.of(), indexes, List.of());
+
+    Restore restore = new Restore(addUnvetted(segment("a", "first")), Progress.SILENT);
+
+    assertThat(restore.catalog().indexes()).containsExactly(plain);
   }
 
   @Test
@@ -172,7 +189,7 @@ final class BackupSeriesTest {
   private PinnedGraph graphOf(Stored object) {
     version++;
     return new PinnedGraph(
-        version, 1, Catalog.EMPTY, List.of(new Manifest(version, List.of(object.ref))));
+        version, 1, catalog, List.of(new Manifest(version, List.of(object.ref))));
   }
 
   private BackupSummary backUp(Stored object) throws IOException {

@@ -288,6 +288,26 @@ public record Catalog(
         fenceHistory);
   }
 
+  /** This one with no index's {@link CommonValue}. Proxies declare again those that still hold. */
+  public Catalog withoutCommonValues() {
+    return new Catalog(
+        version,
+        fenceVersion,
+        labels,
+        types,
+        properties,
+        keys,
+        timeProperties,
+        fences,
+        indexes.stream().map(index -> index.withCommon(null)).toList(),
+        uniques,
+        users,
+        teams,
+        idSecret,
+        closures,
+        fenceHistory);
+  }
+
   public static Catalog read(ByteReader in) {
     return CatalogFormat.read(in);
   }
