@@ -128,8 +128,7 @@ public final class Restore {
 
   private void publish(
       ClusterSession session, SortedMap<Integer, List<Change>> attachments, long firstId) {
-    Catalog.Fence everything =
-        session.call(cluster -> cluster.adoptCatalog(catalog(), firstId));
+    Catalog.Fence everything = session.call(cluster -> cluster.adoptCatalog(catalog(), firstId));
     try {
       session.run(cluster -> cluster.commit(List.of(everything), attachments));
     } catch (KeystoneException e) {

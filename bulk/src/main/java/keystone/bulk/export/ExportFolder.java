@@ -22,6 +22,7 @@ final class ExportFolder {
   private final Path folder;
   private final List<Path> created = new ArrayList<>();
   private final List<ExportManifest.Entry> entries = new ArrayList<>();
+  private final ExportedNames names = new ExportedNames();
 
   ExportFolder(Path folder) throws IOException {
     if (!Folders.isUnused(folder)) {
@@ -40,15 +41,19 @@ final class ExportFolder {
    * Whether these can be all the files of the export in a folder. An export numbers its files from
    * 0, so one that is not among them shows as a gap, or lies beside them.
    */
-  static boolean areAll(List<String> names, Path folder) throws IOException {
-    Set<String> listed = Set.copyOf(names);
-    try (Stream<Path> files = Files.list(folder)) {
-      return Stream.concat(names.stream(), files.map(file -> file.getFileName().toString()))
+  static boolean areAll(List<String> files, Path folder) throws IOException {
+    Set<String> listed = Set.copyOf(files);
+    try (Stream<Path> found = Files.list(folder)) {
+      return Stream.concat(files.stream(), found.map(file -> file.getFileName().toString()))
           .map(FILE_NAME::matcher)
           .filter(Matcher::matches)
           .allMatch(name ->
               listed.contains(name.group()) && Long.parseLong(name.group(1)) < listed.size());
     }
+  }
+
+  ExportedNames names() {
+    return names;
   }
 
   synchronized Path newFile(boolean edges, String name) {
@@ -63,6 +68,7 @@ final class ExportFolder {
   }
 
   synchronized void complete() throws IOException {
+    names.requireImportable();
     entries.sort(Comparator.comparing(ExportManifest.Entry::file));
     ExportManifest.write(folder, entries);
   }
@@ -73,5 +79,6 @@ final class ExportFolder {
     }
     created.clear();
     entries.clear();
+    names.clear();
   }
 }

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import keystone.bulk.BulkException;
 import keystone.bulk.cell.BadCell;
-import keystone.bulk.mapping.Headings;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
@@ -108,7 +107,9 @@ final class ExportWriter {
       String role =
           "ID(%s){id-type:%s}".formatted(nameOf(kind.first), kind.first.text ? "string" : "long");
       ids.add(
-          key == Catalog.UNKNOWN ? ":" + role : Headings.of(catalog.properties().name(key), role));
+          key == Catalog.UNKNOWN
+              ? ":" + role
+              : folder.names().heading(catalog.properties().name(key), role));
     } else {
       ids.add(":START_ID(" + nameOf(kind.first) + ")");
       ids.add(":END_ID(" + nameOf(kind.second) + ")");
@@ -130,13 +131,14 @@ final class ExportWriter {
         + (space.text ? "-text" : "");
   }
 
-  private static String labelCell(List<String> labels) {
+  private String labelCell(List<String> labels) {
     for (String label : labels) {
       if (label.contains(";") || !label.equals(label.strip())) {
         throw new BulkException(
             "the label " + BadCell.quote(label) + " cannot be listed in a CSV cell. Rename it.");
       }
     }
+    folder.names().labels.addAll(labels);
     return String.join(";", labels);
   }
 

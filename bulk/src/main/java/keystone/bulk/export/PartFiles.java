@@ -22,7 +22,6 @@ import java.util.zip.CheckedOutputStream;
 import keystone.bulk.BulkException;
 import keystone.bulk.cell.BadCell;
 import keystone.bulk.cell.CellParser;
-import keystone.bulk.mapping.Headings;
 import keystone.bulk.table.ReadOptions;
 import keystone.bulk.table.Table;
 import keystone.model.PropertyMap;
@@ -55,6 +54,7 @@ final class PartFiles {
     this.name = name;
     this.idColumns = ids.size();
     this.header = new ArrayList<>(ids);
+    (edges ? folder.names().types : folder.names().labels).add(name);
   }
 
   /** Writes a row, without its hidden properties. The ids beyond the header's are ignored. */
@@ -149,7 +149,8 @@ final class PartFiles {
   }
 
   private int addColumn(Column column) {
-    header.add(Headings.of(catalog.properties().name(column.property), column.type.toString()));
+    header.add(
+        folder.names().heading(catalog.properties().name(column.property), column.type.toString()));
     return header.size() - 1;
   }
 }

@@ -9,14 +9,14 @@ import java.util.concurrent.CompletableFuture;
 import keystone.blob.BlobException;
 import keystone.blob.BlobStore;
 import keystone.blob.ForwardingBlobStore;
-import keystone.blob.Urgency;
-import keystone.wire.directory.AdminCommand;
-import org.junit.jupiter.api.Test;
 import keystone.blob.MemoryBlobStore;
+import keystone.blob.Urgency;
 import keystone.blob.claim.Markers;
 import keystone.blob.claim.Standing;
 import keystone.wire.Address;
+import keystone.wire.directory.AdminCommand;
 import keystone.wire.directory.BucketClaim;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.List;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.Strings;
 import keystone.model.value.ValueTooLarge;
 
 /**
@@ -60,7 +61,9 @@ public final class NameLimits {
 
   private static void checkLength(String name) {
     if (name.length() > MAX_CHARS) {
-      throw new ValueTooLarge("A name may have at most " + MAX_CHARS + " characters");
+      throw new ValueTooLarge(
+          "A name may have at most %d characters, and the one that starts with '%s' has more"
+              .formatted(MAX_CHARS, Strings.cut(name, 40)));
     }
   }
 
