@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import keystone.blob.BlobException;
 import keystone.blob.BlobStore;
+import keystone.blob.Endpoint;
 import keystone.blob.ForwardingBlobStore;
 import keystone.blob.MemoryBlobStore;
 import keystone.blob.Urgency;
@@ -55,6 +56,11 @@ final class HandOverTest {
           public CompletableFuture<byte[]> get(String name, long at, int length, Urgency urgency) {
             return CompletableFuture.failedFuture(
                 new BlobException(BlobException.Kind.UNAVAILABLE, "no answer"));
+          }
+
+          @Override
+          public List<Endpoint> endpoints() {
+            return List.of(new Endpoint("", "the blob store", this));
           }
         };
 
