@@ -19,12 +19,12 @@ record Script(List<String> entries, boolean complete) {
     while (at < text.length()) {
       char next = text.charAt(at);
       if (text.startsWith("//", at)) {
-        at = after(text, "\n", at);
+        at = endOfLine(text, at);
       } else if (text.startsWith("/*", at)) {
         start = start == NONE && text.indexOf("*/", at + 2) < 0 ? at : start;
         at = after(text, "*/", at + 2);
       } else if (next == ':' && start == NONE) {
-        int end = after(text, "\n", at);
+        int end = endOfLine(text, at);
         entries.add(text.substring(at, end).strip().replaceFirst(";$", ""));
         at = end;
       } else if (next == ';') {
@@ -42,6 +42,15 @@ record Script(List<String> entries, boolean complete) {
       entries.add(text.substring(start).strip());
     }
     return new Script(entries, start == NONE);
+  }
+
+  /** The proxy too ends a comment at either character. */
+  private static int endOfLine(String text, int from) {
+    int at = from;
+    while (at < text.length() && text.charAt(at) != '\n' && text.charAt(at) != '\r') {
+      at++;
+    }
+    return at;
   }
 
   private static int after(String text, String end, int from) {

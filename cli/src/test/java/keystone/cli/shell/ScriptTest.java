@@ -3,6 +3,8 @@ package keystone.cli.shell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ScriptTest {
   @Test
@@ -13,6 +15,13 @@ class ScriptTest {
     assertThat(script.entries())
         .containsExactly("RETURN 'a;\\';' AS `;`", ":begin", "RETURN 2 // ;");
     assertThat(script.complete()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", "\r"})
+  void anyLineEndEndsACommentAndACommand(String end) {
+    Script script = Script.of(String.join(end, "// a note", ":begin", "RETURN 1;", ":commit"));
+    assertThat(script.entries()).containsExactly(":begin", "RETURN 1", ":commit");
   }
 
   @Test
