@@ -13,7 +13,8 @@ import java.util.Arrays;
  * stall leaves must be worked off.
  *
  * <p>Statements may also be slow by nature, as with many hops over a long network. Cuts that do not
- * shorten the waits show that. They are undone, and such waits no longer count as slow.
+ * shorten the waits show that. They are undone, and such waits no longer count as slow. Cuts are
+ * also undone if the waits leap up or down by themselves, since they then have another cause.
  */
 final class ConcurrencyLimit {
   private static final int FIRST = 64;
@@ -30,11 +31,20 @@ final class ConcurrencyLimit {
    */
   private static final int SLOW_STEPS_ALLOWED = STEPS_PER_REVIEW / 10;
 
+  /**
+   * Statements that wait for each other have a tail within this of their median. A longer one comes
+   * from stalls, as on busy cores, and fewer at once would only leave the time between those unused.
+   */
+  private static final int TAIL_PER_MEDIAN = 2;
+
   /** How far above their natural length waits may be, before they count as slow. */
   private static final double NATURAL_MARGIN = 1.5;
 
   /** Halving the limit has helped if the waits fell to this part. */
   private static final double HELPED = 0.75;
+
+  /** From one review to the next, waits that only the limit governs vary by less than this. */
+  private static final double LEAP = 1.5;
 
   /** The least limit leaves no cut to judge, so this often it is doubled, and halved again. */
   private static final int REVIEWS_PER_TRIAL = 20;
@@ -53,6 +63,10 @@ final class ConcurrencyLimit {
   private double limitBeforeCuts;
   private long waitBeforeCutsNanos;
 
+  // As of the last review.
+  private double lastLimit;
+  private long lastWaitNanos;
+
   private long reviewsAtLeast;
   private boolean onTrial;
 
@@ -62,6 +76,7 @@ final class ConcurrencyLimit {
   ConcurrencyLimit(int most) {
     this.most = most;
     this.limit = Math.min(most, FIRST);
+    this.lastLimit = limit;
   }
 
   int limit() {
@@ -81,7 +96,8 @@ final class ConcurrencyLimit {
     waitsNanos[steps++] = waitedNanos;
     if (steps == STEPS_PER_REVIEW) {
       Arrays.sort(waitsNanos);
-      review(Math.max(0, waitsNanos[STEPS_PER_REVIEW - 1 - SLOW_STEPS_ALLOWED]));
+      long tailNanos = waitsNanos[STEPS_PER_REVIEW - 1 - SLOW_STEPS_ALLOWED];
+      review(Math.max(0, Math.min(tailNanos, TAIL_PER_MEDIAN * waitsNanos[STEPS_PER_REVIEW / 2])));
       steps = 0;
       queued = false;
       refused = false;
@@ -89,22 +105,35 @@ final class ConcurrencyLimit {
   }
 
   private void review(long waitNanos) {
+    boolean leapt = hasLeapt(waitNanos);
+    lastWaitNanos = waitNanos;
+    lastLimit = limit;
     naturalNanos = Math.min(naturalNanos, waitNanos);
     if (waitNanos <= Math.max(SLOW_NANOS, (long) (NATURAL_MARGIN * (double) naturalNanos))) {
       limitBeforeCuts = 0;
       onTrial = false;
-      scale(refused ? OVERLOADED_RISE : queued ? RISE : 1);
+      boolean nearlySlow = waitNanos > SLOW_NANOS / 2;
+      scale(refused && nearlySlow ? OVERLOADED_RISE : refused || queued ? RISE : 1);
+    } else if (leapt) {
+      onTrial = false;
+      undoCuts(Math.max(limit, Math.min(most, FIRST)));
     } else if (refused) {
       cutOrUndo(waitNanos);
     }
+  }
+
+  /** Whether the waits have changed by much more than the last change of the limit explains. */
+  private boolean hasLeapt(long waitNanos) {
+    double change = (double) waitNanos / (double) lastWaitNanos;
+    double explained = limit / lastLimit;
+    return change > LEAP * Math.max(1, explained) || change < Math.min(1, explained) / LEAP;
   }
 
   private void cutOrUndo(long waitNanos) {
     boolean halved = limit <= limitBeforeCuts / 2;
     if (halved && (double) waitNanos > HELPED * (double) waitBeforeCutsNanos) {
       naturalNanos = waitNanos;
-      limit = limitBeforeCuts;
-      limitBeforeCuts = 0;
+      undoCuts(limit);
     } else if (limit <= LEAST) {
       limitBeforeCuts = 0;
       onTrial = ++reviewsAtLeast % REVIEWS_PER_TRIAL == 0;
@@ -117,6 +146,11 @@ final class ConcurrencyLimit {
       scale(onTrial ? 0.5 : CUT);
       onTrial = false;
     }
+  }
+
+  private void undoCuts(double leastLimit) {
+    limit = Math.max(limitBeforeCuts, leastLimit);
+    limitBeforeCuts = 0;
   }
 
   private void scale(double factor) {

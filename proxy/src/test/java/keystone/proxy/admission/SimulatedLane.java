@@ -20,7 +20,7 @@ import keystone.runtime.Fiber;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
 
-/** One simulated loop with ten places, and a record of what became of its statements. */
+/** One simulated loop with ten places unless told otherwise, and a record of what became of its statements. */
 final class SimulatedLane {
   record Answer(String team, long millis) {}
 
@@ -33,10 +33,18 @@ final class SimulatedLane {
   final List<Refusal> refusals = new ArrayList<>();
 
   private final Watchdog watchdog = new Watchdog(loop);
-  private final Admission admission = new Admission(loop, ledger, 10, () -> {});
+  private final Admission admission;
   private long version;
 
   private TeamLedger.Settings settings = new TeamLedger.Settings(Catalog.EMPTY, 1);
+
+  SimulatedLane() {
+    this(10);
+  }
+
+  SimulatedLane(int mostPlaces) {
+    admission = new Admission(loop, ledger, mostPlaces, () -> {});
+  }
 
   private TeamLedger.Settings settings() {
     return settings;
