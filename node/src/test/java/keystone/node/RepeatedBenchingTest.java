@@ -1,14 +1,11 @@
 package keystone.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import keystone.node.replica.NodeSettings;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** On busy cores, one node lacks a core for a moment every second (P10c, P13). */
-@Tag("known-issue")
+/** On busy cores, one node lacks a core for a moment every second (P12, P13). */
 final class RepeatedBenchingTest {
   @Test
   void itsPartitionsReturnToThreeCopies() {
@@ -29,6 +26,7 @@ final class RepeatedBenchingTest {
     }
 
     assertThat(cluster.image().placements()).allMatch(at -> cluster.image().liveCopies(at) >= 2);
-    assumeTrue(whole, "Known issue: after two minutes, its partitions still have two copies");
+    assertThat(whole).as("three copies within two minutes").isTrue();
+    assertThat(cluster.image().placements()).allMatch(at -> cluster.image().liveCopies(at) >= 3);
   }
 }

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import keystone.directory.state.Command;
@@ -35,11 +36,16 @@ public final class Balancer {
   private static final long REPAIR_AFTER_NANOS = SECONDS.toNanos(8);
 
   /**
-   * The same for a benched node, which still takes every write, and for a whole zone, which is more
-   * likely cut off than lost. Its copies would load the other zones when they are busiest, and
-   * would all have to move back.
+   * The same for a benched node, which still takes every write. It leaves a minute for the repair,
+   * of the two in which partitions should be back at three copies.
    */
-  private static final long REPAIR_RELUCTANTLY_AFTER_NANOS = SECONDS.toNanos(300);
+  private static final long REPAIR_BENCHED_AFTER_NANOS = SECONDS.toNanos(60);
+
+  /**
+   * The same for a whole zone, which is more likely cut off than lost. Its copies would load the
+   * other zones when they are busiest, and would all have to move back.
+   */
+  private static final long REPAIR_ZONE_AFTER_NANOS = SECONDS.toNanos(300);
 
   /** A node that starts so often in a row is failing, though it is never down for long. */
   private static final int FAILING_STARTS = 4;
@@ -62,10 +68,10 @@ public final class Balancer {
   private static final long BURST_NANOS = MILLISECONDS.toNanos(300);
 
   /**
-   * A node's latest process, whether it is alive, whether it is benched or its zone is down, and
-   * since when.
+   * A node's latest process, whether it is alive, how long a repair would wait for it, and since
+   * when.
    */
-  private record Spell(int incarnation, boolean alive, boolean reluctant, long sinceNanos) {}
+  private record Spell(int incarnation, boolean alive, long waitNanos, long sinceNanos) {}
 
   /** A node's restarts since it last ran for as long as a repair waits. */
   private record Restarts(int incarnation, int count, long firstNanos, long lastNanos) {}
@@ -118,8 +124,8 @@ public final class Balancer {
     spells.computeIfPresent(
         node,
         (_, spell) ->
-            spell.alive && !spell.reluctant
-                ? new Spell(spell.incarnation, true, false, loop.nowNanos() + DISTRUST_NANOS)
+            spell.alive && spell.waitNanos == REPAIR_AFTER_NANOS
+                ? new Spell(spell.incarnation, true, REPAIR_AFTER_NANOS, loop.nowNanos() + DISTRUST_NANOS)
                 : spell);
   }
 
@@ -165,9 +171,10 @@ public final class Balancer {
     allowance = allowance % 1 + perNano * Math.min(now - plannedAtNanos, BURST_NANOS);
     plannedAtNanos = now;
     awaitingPlan = true;
-    Set<String> zonesDown = zonesDown(image);
+    Set<String> zonesDown = zonesOut(image, node -> !node.alive());
+    Set<String> zonesSlow = zonesOut(image, node -> !node.alive() || node.isBenched());
     List<Planner.Standing> standings =
-        image.nodes().stream().map(node -> standing(node, zonesDown, now)).toList();
+        image.nodes().stream().map(node -> standing(node, zonesDown, zonesSlow, now)).toList();
     Orders orders = Orders.of(state);
     PartitionWeights copied = weights.copy(image.partitionCount());
     RandomGenerator random = new SplittableRandom(loop.random().nextLong());
@@ -220,23 +227,23 @@ public final class Balancer {
     return whole && weights.isBusy(image.nodes().size()) ? BUSY_SWEEP_NANOS : SWEEP_NANOS;
   }
 
-  /** The zones in which none is alive, of several nodes that ought to hold something. */
-  private static Set<String> zonesDown(ClusterImage image) {
+  /** The zones in which all are out, of several nodes that ought to hold something. */
+  private static Set<String> zonesOut(ClusterImage image, Predicate<NodeInfo> isOut) {
     BitSet used = new BitSet();
     if (image.nodes().stream()
-        .anyMatch(node -> !node.alive() && !node.profile().zone().isEmpty())) {
+        .anyMatch(node -> isOut.test(node) && !node.profile().zone().isEmpty())) {
       image.placements().forEach(placement -> placement.targets().forEach(used::set));
     }
-    Set<String> withDead = new HashSet<>();
+    Set<String> withOneOut = new HashSet<>();
     Set<String> down = new HashSet<>();
     for (NodeInfo node : image.nodes()) {
       String zone = node.profile().zone();
-      if (!node.alive() && used.get(node.id()) && !zone.isEmpty() && !withDead.add(zone)) {
+      if (isOut.test(node) && used.get(node.id()) && !zone.isEmpty() && !withOneOut.add(zone)) {
         down.add(zone);
       }
     }
     image.nodes().stream()
-        .filter(NodeInfo::alive)
+        .filter(isOut.negate())
         .forEach(node -> down.remove(node.profile().zone()));
     return down;
   }
@@ -267,20 +274,23 @@ public final class Balancer {
     return known.count >= FAILING_STARTS && now - known.firstNanos >= REPAIR_AFTER_NANOS;
   }
 
-  private Planner.Standing standing(NodeInfo node, Set<String> zonesDown, long now) {
-    boolean reluctant =
-        (hasHeldCopies(node) && node.isBenched()) || zonesDown.contains(node.profile().zone());
+  private Planner.Standing standing(NodeInfo node, Set<String> zonesDown, Set<String> zonesSlow, long now) {
+    boolean benched = hasHeldCopies(node) && node.isBenched();
+    long waitNanos =
+        (benched ? zonesSlow : zonesDown).contains(node.profile().zone())
+            ? REPAIR_ZONE_AFTER_NANOS
+            : benched ? REPAIR_BENCHED_AFTER_NANOS : REPAIR_AFTER_NANOS;
     Spell spell = spells.get(node.id());
     if (spell == null
         || spell.incarnation != node.incarnation()
         || spell.alive != node.alive()
-        || spell.reluctant != reluctant) {
-      spell = new Spell(node.incarnation(), node.alive(), reluctant, now);
+        || spell.waitNanos != waitNanos) {
+      spell = new Spell(node.incarnation(), node.alive(), waitNanos, now);
       spells.put(node.id(), spell);
     }
     long ageNanos = now - spell.sinceNanos;
 
-    boolean overdue = ageNanos >= (reluctant ? REPAIR_RELUCTANTLY_AFTER_NANOS : REPAIR_AFTER_NANOS);
+    boolean overdue = ageNanos >= waitNanos;
     if (keepsRestarting(node, now)
         || node.draining()
         || (overdue && (!node.alive() || node.isBenched()))) {
