@@ -102,7 +102,7 @@ public final class DirectoryCore implements Receiver {
     confirmations = new Confirmations(loop, rollCall, log::leadingTerm);
     departure = new Departure(loop, rollCall, log);
     clock = new QuorumClock(loop, rollCall);
-    slowMembers = new SlowMembers(loop, rollCall, log);
+    slowMembers = new SlowMembers(loop, rollCall, log, electionTimeout);
     succession =
         new Succession(
             loop,
@@ -252,6 +252,7 @@ public final class DirectoryCore implements Receiver {
         log.isFed(),
         succession.accuses(),
         slowMembers.hasStalled(),
+        slowMembers.shortage().isOn(),
         slowMembers.isLossy(),
         slowMembers.yields(),
         electionTimeout.millis(),

@@ -66,7 +66,8 @@ final class CopiedDirectoryTest {
           return true;
         });
     RollCall.Report report =
-        new RollCall.Report(1, true, false, false, false, false, 0, 0, 0, Departure.Intent.STAYING);
+        new RollCall.Report(
+            1, true, false, false, false, false, false, 0, 0, 0, Departure.Intent.STAYING);
     RollCall rollCall = new RollCall(stranger, cluster.members, 2, () -> clusterId, () -> report);
     new Confirmations(stranger, rollCall, () -> 1).confirm(_ -> {});
     cluster.runMillis(100);

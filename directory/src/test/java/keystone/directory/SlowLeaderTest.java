@@ -190,6 +190,27 @@ final class SlowLeaderTest {
   }
 
   @Test
+  void aLeaderIsNotReplacedForItsLoadWhileItsFollowersWaitForCoresToo() {
+    int leader = cluster.group.leader();
+    stutter(cluster.process("d" + (leader + 1) % 3), 16, 18);
+    cluster.runMillis(17);
+    stutter(cluster.process("d" + (leader + 2) % 3), 16, 18);
+    cluster.runMillis(3_000);
+    for (int stall = 0; stall < 10; stall++) {
+      cluster.process("d" + leader).pause();
+      cluster.runMillis(200);
+      cluster.process("d" + leader).resume();
+      cluster.runMillis(500);
+    }
+    assertThat(takeovers()).isZero();
+    assertThat(cluster.group.leader()).isEqualTo(leader);
+
+    inflict(Fault.KILL, "d" + leader);
+    cluster.runMillis(200);
+    assertThat(takeovers()).as("a dead one still is, at once").isEqualTo(1);
+  }
+
+  @Test
   void aDeposedLeaderThatOneProxyStillReachesGivesItNoOldVersion() {
     String leader = "d" + cluster.group.leader();
     for (String other : List.of("d0", "d1", "d2", "p1")) {

@@ -43,6 +43,7 @@ final class SimCluster {
   static final Duration PATIENCE = Duration.ofMinutes(2);
 
   final Simulation simulation;
+  final SimProcess directoryProcess;
   final MemoryBlobStore blobs = new MemoryBlobStore(Runnable::run);
   final List<Machine> machines = new ArrayList<>();
   StoreSettings storeSettings = StoreSettings.defaults();
@@ -133,6 +134,7 @@ final class SimCluster {
     this.simulation = new Simulation(seed);
     this.settings = settings;
     SimProcess process = simulation.newProcess("directory");
+    directoryProcess = process;
     directory =
         DirectoryCore.start(
             process,

@@ -125,7 +125,8 @@ public final class Balancer {
         node,
         (_, spell) ->
             spell.alive && spell.waitNanos == REPAIR_AFTER_NANOS
-                ? new Spell(spell.incarnation, true, REPAIR_AFTER_NANOS, loop.nowNanos() + DISTRUST_NANOS)
+                ? new Spell(
+                    spell.incarnation, true, REPAIR_AFTER_NANOS, loop.nowNanos() + DISTRUST_NANOS)
                 : spell);
   }
 
@@ -274,7 +275,8 @@ public final class Balancer {
     return known.count >= FAILING_STARTS && now - known.firstNanos >= REPAIR_AFTER_NANOS;
   }
 
-  private Planner.Standing standing(NodeInfo node, Set<String> zonesDown, Set<String> zonesSlow, long now) {
+  private Planner.Standing standing(
+      NodeInfo node, Set<String> zonesDown, Set<String> zonesSlow, long now) {
     boolean benched = hasHeldCopies(node) && node.isBenched();
     long waitNanos =
         (benched ? zonesSlow : zonesDown).contains(node.profile().zone())

@@ -11,7 +11,7 @@ import keystone.runtime.Loop;
  * Succession}). It is short, since every query waits out an election, but doubles when leaders keep
  * falling, as on a starved machine, or elections keep failing, as with slow disks, and halves again
  * in quiet times. It also starts long: a new process runs uncompiled, and after a power loss its
- * first work is its heaviest.
+ * first work is its heaviest. While cores are short, Raft keeps a leader for the longest.
  */
 public final class ElectionTimeout {
   public static final int SHORTEST_MILLIS = 150;
@@ -39,6 +39,7 @@ public final class ElectionTimeout {
   private boolean everLed;
   private boolean led;
   private int extraVoteMillis;
+  private boolean shortOfCores;
 
   /** The term when there last was a leader, or the timeout was last doubled for want of one. */
   private long judgedTerm;
@@ -65,15 +66,20 @@ public final class ElectionTimeout {
       judgedTerm = now;
       set(Math.min(LONGEST_MILLIS, 2 * millis));
       extraVoteMillis = 2 * millis;
-      apply.set(millis, extraVoteMillis);
+      tellRaft();
     }
     loop.schedule(WATCH_NANOS, this::watchElections);
+  }
+
+  public void setShortOfCores(boolean isShort) {
+    shortOfCores = isShort;
+    tellRaft();
   }
 
   public void leaderFound() {
     led = true;
     extraVoteMillis = 0;
-    apply.set(millis, extraVoteMillis);
+    tellRaft();
     if (!everLed) {
       everLed = true;
       set(STARTING_MILLIS);
@@ -87,12 +93,17 @@ public final class ElectionTimeout {
     boolean flapping = loop.nowNanos() - lastLossNanos < FLAPPING_NANOS;
     lastLossNanos = loop.nowNanos();
     set(flapping ? Math.min(LONGEST_MILLIS, 2 * millis) : millis);
+    tellRaft();
+  }
+
+  private void tellRaft() {
+    apply.set(shortOfCores && led ? LONGEST_MILLIS : millis, extraVoteMillis);
   }
 
   private void set(int newMillis) {
     if (newMillis != millis) {
       millis = newMillis;
-      apply.set(millis, extraVoteMillis);
+      tellRaft();
     }
     calming.cancel();
     if (millis > SHORTEST_MILLIS) {

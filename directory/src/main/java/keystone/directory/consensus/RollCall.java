@@ -27,6 +27,7 @@ public final class RollCall implements Receiver {
    * @param term as {@link ReplicatedLog#term} gives it
    * @param accuses whether it finds the leader of that term late
    * @param stalled whether its process has lately stood still
+   * @param shortOfCores as its {@link keystone.wire.health.CoreShortage} has it
    * @param lossy whether it has lately lost packets
    * @param yields whether it leads, and asks to be replaced for that
    * @param timeoutMillis its {@link ElectionTimeout}
@@ -38,6 +39,7 @@ public final class RollCall implements Receiver {
       boolean fed,
       boolean accuses,
       boolean stalled,
+      boolean shortOfCores,
       boolean lossy,
       boolean yields,
       int timeoutMillis,
@@ -45,7 +47,7 @@ public final class RollCall implements Receiver {
       long clockSeconds,
       Departure.Intent intent) {
     static final Report NONE =
-        new Report(0, false, false, false, false, false, 0, 0, 0, Departure.Intent.STAYING);
+        new Report(0, false, false, false, false, false, false, 0, 0, 0, Departure.Intent.STAYING);
   }
 
   /** Is told what the roll call hears. */
@@ -86,6 +88,7 @@ public final class RollCall implements Receiver {
               in.readBoolean(),
               in.readBoolean(),
               in.readBoolean(),
+              in.readBoolean(),
               in.readVarInt(),
               in.readVarLong(),
               in.readSignedVarLong(),
@@ -101,6 +104,7 @@ public final class RollCall implements Receiver {
       out.writeBoolean(report.fed);
       out.writeBoolean(report.accuses);
       out.writeBoolean(report.stalled);
+      out.writeBoolean(report.shortOfCores);
       out.writeBoolean(report.lossy);
       out.writeBoolean(report.yields);
       out.writeVarInt(report.timeoutMillis);

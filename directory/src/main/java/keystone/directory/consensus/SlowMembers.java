@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import keystone.runtime.Loop;
 import keystone.wire.directory.Slowness;
+import keystone.wire.health.CoreShortage;
 import keystone.wire.health.HealthMonitor;
 import keystone.wire.health.PeerHealth;
 
@@ -19,32 +20,26 @@ import keystone.wire.health.PeerHealth;
 public final class SlowMembers implements RollCall.Listener {
   private static final long ROUND_NANOS = MILLISECONDS.toNanos(100);
   private static final long MARGIN_NANOS = MILLISECONDS.toNanos(25);
-  private static final int REMEMBERED_ROUNDS = 32;
 
   /** How much slower than the followers' a leader's disk must be for it to yield. */
   private static final int STALL_RATIO = 4;
 
-  /** So many late rounds are overlooked, since a collection or two is no starvation. */
-  private static final int HICCUPS = 2;
-
   private final Loop loop;
   private final RollCall rollCall;
   private final ReplicatedLog log;
+  private final ElectionTimeout timeout;
 
   /** By position. This member's own is never sent anything. */
   private final List<PeerHealth> health = new ArrayList<>();
 
-  /** How late the latest rounds began, as a ring. */
-  private final long[] delaysNanos = new long[REMEMBERED_ROUNDS];
-
+  private final CoreShortage shortage = new CoreShortage();
   private final OwnLoss ownLoss = new OwnLoss();
-  private int nextDelay;
-  private long ownDelayNanos;
 
-  public SlowMembers(Loop loop, RollCall rollCall, ReplicatedLog log) {
+  public SlowMembers(Loop loop, RollCall rollCall, ReplicatedLog log, ElectionTimeout timeout) {
     this.loop = loop;
     this.rollCall = rollCall;
     this.log = log;
+    this.timeout = timeout;
     HealthMonitor monitor = new HealthMonitor(loop, MARGIN_NANOS, () -> {});
     for (int position = 0; position < rollCall.size(); position++) {
       health.add(monitor.add(""));
@@ -57,13 +52,13 @@ public final class SlowMembers implements RollCall.Listener {
     round(loop.nowNanos());
   }
 
-  /** How long this process has lately had to wait to be run, more than a couple of times. */
-  long ownDelayNanos() {
-    return ownDelayNanos;
+  /** This member's own. */
+  public CoreShortage shortage() {
+    return shortage;
   }
 
   public boolean hasStalled() {
-    return ownDelayNanos > MARGIN_NANOS;
+    return shortage.delayNanos() > MARGIN_NANOS;
   }
 
   public boolean isLossy() {
@@ -131,12 +126,19 @@ public final class SlowMembers implements RollCall.Listener {
     health.get(member.position).broke();
   }
 
+  /** Such a follower would take long to replace a leader that gave up waiting for it. */
+  private boolean hasFollowerShortOfCores() {
+    return log.leadingTerm() != 0
+        && rollCall.others().stream()
+            .anyMatch(
+                other -> other.answer.shortOfCores() && !health.get(other.position).isBroken());
+  }
+
   /** The gaps vary, so that the rounds cannot keep step with a member's stalls. */
   private void round(long dueNanos) {
     long now = loop.nowNanos();
-    delaysNanos[nextDelay] = Math.max(0, now - dueNanos);
-    nextDelay = (nextDelay + 1) % REMEMBERED_ROUNDS;
-    ownDelayNanos = Arrays.stream(delaysNanos).sorted().toArray()[REMEMBERED_ROUNDS - 1 - HICCUPS];
+    shortage.note(now - dueNanos, now);
+    timeout.setShortOfCores(shortage.isOn() || hasFollowerShortOfCores());
     ownLoss.note(log.lossShare(), log.leadingTerm(), now);
     long number = rollCall.ask();
     rollCall.others().forEach(other -> health.get(other.position).sent(number, now));

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import keystone.runtime.Loop;
+import keystone.wire.health.CoreShortage;
 import keystone.wire.health.HealthMonitor;
 import keystone.wire.health.PeerHealth;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +47,7 @@ public final class Succession implements RollCall.Listener {
   private final RollCall rollCall;
   private final ReplicatedLog log;
   private final ElectionTimeout timeout;
-  private final SlowMembers slowMembers;
+  private final CoreShortage shortage;
   private final BooleanSupplier isCutOffFromNodes;
   private int leader = ReplicatedLog.NOBODY;
   private @Nullable Watch watch;
@@ -60,8 +61,9 @@ public final class Succession implements RollCall.Listener {
   private final class Watch {
     final long term = log.term();
     final long marginNanos =
-        leadersTimeoutNanos() / MARGINS_PER_TIMEOUT
-            + OWN_DELAYS_ALLOWED * slowMembers.ownDelayNanos();
+        shortage.patienceNanos(
+            leadersTimeoutNanos() / MARGINS_PER_TIMEOUT
+                + OWN_DELAYS_ALLOWED * shortage.delayNanos());
     final HealthMonitor monitor = new HealthMonitor(loop, marginNanos, Succession.this::judge);
     final Map<Integer, PeerHealth> health = new TreeMap<>();
     final BitSet accusers = new BitSet();
@@ -83,7 +85,7 @@ public final class Succession implements RollCall.Listener {
       SlowMembers slowMembers,
       BooleanSupplier isCutOffFromNodes) {
     this.isCutOffFromNodes = isCutOffFromNodes;
-    this.slowMembers = slowMembers;
+    this.shortage = slowMembers.shortage();
     this.loop = loop;
     this.rollCall = rollCall;
     this.log = log;

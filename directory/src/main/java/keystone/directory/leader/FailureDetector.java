@@ -16,6 +16,7 @@ import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.NodeInfo;
+import keystone.wire.health.CoreShortage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,15 +56,17 @@ final class FailureDetector {
   private final Loop loop;
   private final DirectoryState state;
   private final Rounds rounds;
+  private final CoreShortage shortage;
   private final Map<Integer, Watch> watches = new HashMap<>();
   private boolean proposing;
   private boolean sweepWanted = true;
   private long sweepAtNanos;
 
-  FailureDetector(Loop loop, DirectoryState state, Rounds rounds) {
+  FailureDetector(Loop loop, DirectoryState state, Rounds rounds, CoreShortage shortage) {
     this.loop = loop;
     this.state = state;
     this.rounds = rounds;
+    this.shortage = shortage;
     for (NodeInfo node : state.image().nodes()) {
       watches.put(
           node.id(),
@@ -122,7 +125,10 @@ final class FailureDetector {
     boolean overdue = false;
     List<NodeInfo> silent = new ArrayList<>();
     for (NodeInfo node : state.image().nodes()) {
-      long remainingNanos = watch(node).patience.remainingNanos(now);
+      Watch watch = watch(node);
+      // After a restart of everything, all wait for the dead processes to be suspected.
+      long leastNanos = watch.heard ? shortage.patienceNanos(0) : 0;
+      long remainingNanos = watch.patience.remainingNanos(now, leastNanos);
       if (node.alive() && remainingNanos < TOGETHER_NANOS) {
         silent.add(node);
         overdue |= remainingNanos <= 0;

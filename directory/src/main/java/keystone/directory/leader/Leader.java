@@ -89,7 +89,7 @@ public final class Leader implements Receiver {
     }
     deltas = new Deltas(loop, state.image());
     balancer = new Balancer(loop, planning, state);
-    detector = new FailureDetector(loop, state, rounds);
+    detector = new FailureDetector(loop, state, rounds, slowMembers.shortage());
     clock = new ClusterClock(loop, state, membersClock);
     ticks = new TickService(loop, state, rounds, deltas, clock, position);
     nodes = new NodeService(loop, state, rounds, deltas, ticks, balancer, detector);

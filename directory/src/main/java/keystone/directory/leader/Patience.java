@@ -21,6 +21,7 @@ final class Patience {
   private long extendedUntilNanos;
   private long heardAtNanos;
   private long deadlineNanos;
+  private boolean broken;
 
   /** Starts out with extra patience, which lapses by itself. */
   Patience(long baseNanos, long firstNanos, long nowNanos) {
@@ -40,6 +41,7 @@ final class Patience {
     } else if (silenceNanos > limitNanos / 2) {
       extend(2 * silenceNanos, nowNanos);
     }
+    broken = false;
     heardAtNanos = nowNanos;
     deadlineNanos = nowNanos + limitNanos(nowNanos);
   }
@@ -49,6 +51,7 @@ final class Patience {
   }
 
   void disconnected(long nowNanos, long graceNanos) {
+    broken = true;
     deadlineNanos = nowNanos + Math.min(remainingNanos(nowNanos), graceNanos);
   }
 
@@ -60,6 +63,13 @@ final class Patience {
 
   long remainingNanos(long nowNanos) {
     return deadlineNanos - nowNanos;
+  }
+
+  /** The same, if a process whose connection is whole may be silent for at least this long. */
+  long remainingNanos(long nowNanos, long leastNanos) {
+    return broken
+        ? remainingNanos(nowNanos)
+        : Math.max(remainingNanos(nowNanos), heardAtNanos + leastNanos - nowNanos);
   }
 
   private long limitNanos(long nowNanos) {

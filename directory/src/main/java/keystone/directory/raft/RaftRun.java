@@ -226,7 +226,7 @@ final class RaftRun extends StateMachineAdapter {
   void setElectionTimeout(int millis, int extraVoteMillis) {
     // JRaft fixes a candidate's wait when it starts, but for the random part.
     raftOptions.setMaxElectionDelayMs(ELECTION_JITTER_MILLIS + extraVoteMillis);
-    if (!stopped && millis != electionMillis) {
+    if (started && !stopped && millis != electionMillis) {
       electionMillis = millis;
       raftOptions.setElectionHeartbeatFactor(millis / HEARTBEAT_MILLIS);
       node.resetElectionTimeoutMs(millis);

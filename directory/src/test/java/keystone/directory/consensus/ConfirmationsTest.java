@@ -40,6 +40,7 @@ final class ConfirmationsTest {
                       false,
                       false,
                       false,
+                      false,
                       0,
                       0,
                       0,

@@ -10,10 +10,16 @@ import org.junit.jupiter.api.Test;
 final class ElectionTimeoutTest {
   private final Simulation simulation = new Simulation(1);
   private long term = 1;
+  private int raftMillis;
   private int extraVoteMillis;
   private final ElectionTimeout timeout =
       new ElectionTimeout(
-          simulation.newProcess("member"), () -> term, (_, extra) -> extraVoteMillis = extra);
+          simulation.newProcess("member"),
+          () -> term,
+          (millis, extra) -> {
+            raftMillis = millis;
+            extraVoteMillis = extra;
+          });
 
   @BeforeEach
   void loseALeader() {
@@ -38,6 +44,18 @@ final class ElectionTimeoutTest {
     failElections(2);
     simulation.runFor(Duration.ofSeconds(5));
     assertThat(timeout.millis()).isEqualTo(ElectionTimeout.SHORTEST_MILLIS);
+  }
+
+  @Test
+  void aShortageOfCoresKeepsALeaderForLongerButDelaysNoElection() {
+    timeout.setShortOfCores(true);
+    assertThat(raftMillis).isEqualTo(ElectionTimeout.SHORTEST_MILLIS);
+
+    timeout.leaderFound();
+    assertThat(raftMillis).isGreaterThan(2_000);
+
+    timeout.setShortOfCores(false);
+    assertThat(raftMillis).isEqualTo(ElectionTimeout.SHORTEST_MILLIS);
   }
 
   private void failElections(int count) {

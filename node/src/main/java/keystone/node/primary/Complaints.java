@@ -6,6 +6,7 @@ import keystone.node.replica.NodeParts;
 import keystone.runtime.Loop;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.directory.Slowness;
+import keystone.wire.health.CoreShortage;
 import keystone.wire.health.HealthMonitor;
 import keystone.wire.health.PeerHealth;
 
@@ -21,6 +22,7 @@ final class Complaints {
   private final Loop loop;
   private final HealthMonitor monitor;
   private final PeerHealth disk;
+  private final CoreShortage shortage = new CoreShortage();
   private long hurriedAtNanos;
 
   Complaints(Primaries node, NodeParts parts) {
@@ -40,8 +42,13 @@ final class Complaints {
     return disk;
   }
 
+  CoreShortage shortage() {
+    return shortage;
+  }
+
   /** A benched node says if it has stood still, which explains what the others have seen. */
   void tick(long lateNanos) {
+    shortage.note(lateNanos, loop.nowNanos());
     NodeInfo self = node.image().node(node.agent().node());
     if (self.isBenched() && lateNanos > MARGIN_NANOS) {
       node.agent().complain(self, Slowness.STALLS);
@@ -58,16 +65,20 @@ final class Complaints {
     if (node.agent().incarnation() == 0) {
       return;
     }
-    if (disk.isOverdue()) {
+    if (isToBlame(disk)) {
       complain(node.agent().node(), Slowness.DISK);
     }
     for (int id = 0; id < node.peers().all().size(); id++) {
-      if (node.peers().ofNode(id).health().isOverdue()) {
+      if (isToBlame(node.peers().ofNode(id).health())) {
         complain(id, Slowness.LATE);
         node.peers().ofNode(id).probeNow();
         node.requestRound();
       }
     }
+  }
+
+  private boolean isToBlame(PeerHealth peer) {
+    return peer.isOverdue() && peer.lateNanos(loop.nowNanos()) >= shortage.patienceNanos(0);
   }
 
   /** Each review adds one, so that their number says for how long it was late. */

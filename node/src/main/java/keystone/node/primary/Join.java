@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 final class Join {
   private static final int RESEND_TICKS = 3;
   private static final int SILENT_TICKS = 30;
-  private static final int STALLED_TICKS = 6;
 
   /** A move outlasts a short benching of a member, which would otherwise keep restarting it. */
   private static final int SHORT_TICKS = 30;
@@ -233,7 +232,7 @@ final class Join {
     boolean gone =
         !node.image().isAlive(id()) || !primary.placement().targets().contains(joinerNode);
     int quietTicks = Math.max(silentTicks, follower == null ? 0 : follower.stalledTicks());
-    return gone || quietTicks > (isAwaited() ? STALLED_TICKS : SILENT_TICKS);
+    return gone || (isAwaited() ? node.removals().isStall(quietTicks) : quietTicks > SILENT_TICKS);
   }
 
   private boolean isAwaited() {

@@ -20,6 +20,7 @@ import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.LogPosition;
 import keystone.wire.directory.Placement;
+import keystone.wire.health.CoreShortage;
 import keystone.wire.health.PeerHealth;
 import keystone.wire.storage.AppendReply;
 import keystone.wire.storage.ImageReply;
@@ -191,6 +192,10 @@ public final class Primaries {
 
   Removals removals() {
     return removals;
+  }
+
+  CoreShortage shortage() {
+    return complaints.shortage();
   }
 
   PeerHealth disk() {

@@ -10,7 +10,7 @@ import keystone.wire.directory.PartitionRequest;
  * is cut, too many nodes are out, or the set could not spare the node until now.
  */
 record Removals(Primaries node) {
-  private static final int STALLED_TICKS = 6;
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
   private static final long STALLED_NANOS = MILLISECONDS.toNanos(600);
 
   /** A term lasts this long before it is given up, so that the role does not race round. */
@@ -18,7 +18,7 @@ record Removals(Primaries node) {
 
   void check(Primary primary) {
     List<Follower> backups = primary.backups();
-    boolean ownDiskStalled = node.disk().owesAnswer() && node.disk().delayNanos() > STALLED_NANOS;
+    boolean ownDiskStalled = node.disk().owesAnswer() && node.disk().delayNanos() > stalledNanos();
     // If the backups' disks are as slow as its own, no change would gain anything.
     boolean ownFault =
         ownDiskStalled ? noBackupOwes(backups) : allBackupsStalled(primary) && !hasJoiner(primary);
@@ -54,8 +54,17 @@ record Removals(Primaries node) {
     return !backups.isEmpty();
   }
 
+  /** Whether writes have waited too long for a copy that has been quiet for this many ticks. */
+  boolean isStall(int quietTicks) {
+    return quietTicks * TICK_NANOS > stalledNanos();
+  }
+
   private boolean isStalled(Follower backup) {
-    return backup.stalledTicks() > STALLED_TICKS && node.image().isAlive(backup.id());
+    return isStall(backup.stalledTicks()) && node.image().isAlive(backup.id());
+  }
+
+  private long stalledNanos() {
+    return node.shortage().patienceNanos(STALLED_NANOS);
   }
 
   /** A joiner that answers can take the stalled backup's place. */

@@ -33,7 +33,8 @@ final class ConcurrencyLimit {
 
   /**
    * Statements that wait for each other have a tail within this of their median. A longer one comes
-   * from stalls, as on busy cores, and fewer at once would only leave the time between those unused.
+   * from stalls, as on busy cores, and fewer at once would only leave the time between those
+   * unused.
    */
   private static final int TAIL_PER_MEDIAN = 2;
 

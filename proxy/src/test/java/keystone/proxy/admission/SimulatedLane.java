@@ -20,7 +20,10 @@ import keystone.runtime.Fiber;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
 
-/** One simulated loop with ten places unless told otherwise, and a record of what became of its statements. */
+/**
+ * One simulated loop with ten places unless told otherwise, and a record of what became of its
+ * statements.
+ */
 final class SimulatedLane {
   record Answer(String team, long millis) {}
 

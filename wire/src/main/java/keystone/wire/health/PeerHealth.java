@@ -38,6 +38,7 @@ public final class PeerHealth {
   // On the loop's own clock, and not the monitor's.
   private long lastSentNanos;
   private long unhealthySinceNanos;
+  private long lateSinceNanos;
   private long latenessNanos;
   private long latenessAsOfNanos;
 
@@ -46,6 +47,7 @@ public final class PeerHealth {
     this.zone = zone;
     lastSentNanos = nowNanos - PROBE_GAP_NANOS;
     unhealthySinceNanos = nowNanos;
+    lateSinceNanos = nowNanos;
     latenessAsOfNanos = nowNanos;
     hold = new Hold(nowNanos);
   }
@@ -117,6 +119,11 @@ public final class PeerHealth {
     return nowNanos - unhealthySinceNanos;
   }
 
+  /** For how long a peer that is overdue has given no answer in time. */
+  public long lateNanos(long nowNanos) {
+    return nowNanos - lateSinceNanos;
+  }
+
   public boolean owesAnswer() {
     return !unanswered.isEmpty();
   }
@@ -157,6 +164,7 @@ public final class PeerHealth {
   /** Counts more time for which it has owed too long, and returns whether that makes it slow. */
   boolean addLateness(long nanos, long nowNanos) {
     unhealthySinceNanos = isHealthy() ? nowNanos : unhealthySinceNanos;
+    lateSinceNanos = late ? lateSinceNanos : nowNanos;
     late = true;
     long earlierNanos = remainingLatenessNanos(nowNanos - nanos);
     latenessNanos = Math.min(earlierNanos + nanos, SLOW_AFTER_LATE_NANOS);

@@ -1,0 +1,63 @@
+package keystone.wire.health;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.Arrays;
+
+/**
+ * Whether this process keeps having to wait for a core, as its own late timers show (P10d).
+ *
+ * <p>If so, its peers most likely share its machine or its load, and are late whenever they have
+ * some work to do. Replacing one would give all of them more. So it blames another only after
+ * {@link #PATIENCE_NANOS}. Each process knows this of itself, so no election can lose it.
+ */
+public final class CoreShortage {
+  /** Well over what a failover's work takes on starved cores, and well under a client's 5 s. */
+  public static final long PATIENCE_NANOS = SECONDS.toNanos(2);
+
+  /** What the collectors aim to stay under. */
+  private static final long LATE_NANOS = MILLISECONDS.toNanos(10);
+
+  private static final int REMEMBERED_TIMERS = 32;
+
+  /** So many late timers are overlooked, since a collection or two is no shortage. */
+  private static final int HICCUPS = 2;
+
+  /** A starved process is on time for a while by luck. */
+  private static final long LINGER_NANOS = SECONDS.toNanos(15);
+
+  /** A ring. */
+  private final long[] delaysNanos = new long[REMEMBERED_TIMERS];
+
+  private int next;
+  private long delayNanos;
+  private long untilNanos;
+  private boolean on;
+
+  /** Takes how late a timer has fired. Call it about ten times a second. */
+  public void note(long lateNanos, long nowNanos) {
+    delaysNanos[next] = Math.max(0, lateNanos);
+    next = (next + 1) % REMEMBERED_TIMERS;
+    delayNanos = Arrays.stream(delaysNanos).sorted().toArray()[REMEMBERED_TIMERS - 1 - HICCUPS];
+    if (delayNanos > LATE_NANOS) {
+      on = true;
+      untilNanos = nowNanos + LINGER_NANOS;
+    }
+    on = on && nowNanos - untilNanos < 0;
+  }
+
+  public boolean isOn() {
+    return on;
+  }
+
+  /** How long this process has lately had to wait to be run, more than a couple of times. */
+  public long delayNanos() {
+    return delayNanos;
+  }
+
+  /** How long to wait before blaming another, given how long that is with cores to spare. */
+  public long patienceNanos(long usualNanos) {
+    return on ? Math.max(usualNanos, PATIENCE_NANOS) : usualNanos;
+  }
+}
