@@ -34,6 +34,7 @@ import keystone.wire.directory.CopyId;
 import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.NodeProfile;
 import keystone.wire.directory.Placement;
+import keystone.wire.directory.Seal;
 import keystone.wire.storage.NodeStatus;
 import org.jspecify.annotations.Nullable;
 
@@ -178,9 +179,17 @@ final class SimCluster {
     return directory.state().image();
   }
 
+  List<Seal> seals() {
+    return directory.state().seals().all();
+  }
+
   /** As in the directory of an earlier release. */
   void forgetLogPositions() {
     directory.state().logPositions().prune(List.of(), List.of());
+  }
+
+  long directoryVersion() {
+    return directory.state().version();
   }
 
   Machine machineOf(CopyId copy) {
@@ -198,6 +207,21 @@ final class SimCluster {
 
   void admin(AdminCommand command) {
     simulation.await(admin.call(command, PATIENCE), PATIENCE);
+  }
+
+  /** As {@code take-bucket} does, for the first time. */
+  void takeBucket() {
+    new Markers(blobs, image().clusterId()).write(image().claim().takenOver(1, 9));
+    admin(new AdminCommand.TakeBucket(1, 9));
+  }
+
+  /** Returns a list that gathers the messages of one kind from now on. It replaces any tap. */
+  <T extends Message> List<T> gather(Class<T> kind) {
+    List<T> gathered = new ArrayList<>();
+    simulation
+        .network()
+        .setTap((_, _, sent) -> !kind.isInstance(sent) || gathered.add(kind.cast(sent)));
+    return gathered;
   }
 
   /** A test that holds these back keeps the directory from benching anyone. */
