@@ -1,13 +1,16 @@
 # `verify` fails where a local cluster makes its own certificates
 
-**Found by** independent testing of the proxy's fixes (a model). **Open.** It came with the fix for [C7](c7-inner-ports-trust-every-account.md).
+**Found by** independent testing of the proxy's fixes (a model). It came with the fix for [C7](c7-inner-ports-trust-every-account.md).
 
 With `-Dos.name=FreeBSD`, `keystone verify` ended with "HTTP/1.1 header parser received no bytes", at its first fault of the blob service.
 
-Where accounts cannot be told apart, `up` now gives its cluster TLS. `verify` shares no code with the server, and speaks plain HTTP to the
-blob service and to the members' metrics. By reading, `bench` does so too wherever it reads either. `keystone demo` was tried, and works.
+**Cause.** Where accounts cannot be told apart, `up` gives its cluster TLS. `verify` shares no code with the server, and spoke plain HTTP to the
+blob service and to the members' metrics. `bench` did so for the blob service unless it had `--tls`, and for the proxies' metrics always. Its audit
+and the members of `bench directory` had no certificates either.
 
-Passing `--insecure` to `up` would hide it, by turning the guard off, and was not done. The cure is for both tools to show the certificates
-in the cluster's folder. No data is at risk.
+**Fix.** Both show the certificates in the cluster's folder, if it has any. `bench` uses TLS for Bolt only if they include one for clients, and
+`bench directory` makes its own. Passing `--insecure` to `up` would have turned the guard off, and was not done.
 
-**Test.** `VerifyElsewhereTest`, which is expected to fail.
+**Cost.** None on a cluster without certificates. Figures that `bench` takes on such a system include TLS between processes.
+
+**Tests.** `VerifyElsewhereTest` and `BenchElsewhereTest`. The audit at the end of `bench soak` has no test.

@@ -1,17 +1,13 @@
 package keystone.acceptance.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.nio.file.Path;
 import keystone.acceptance.Keystone;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A known issue, expected to fail: it is reported as skipped for as long as the issue shows. */
-@Tag("known-issue")
 @Timeout(600)
 final class VerifyElsewhereTest {
   @TempDir private Path folder;
@@ -31,9 +27,7 @@ final class VerifyElsewhereTest {
             "--faults=blob_trouble",
             "--dir=" + folder);
 
-    assumeFalse(
-        run.exitCode() == 2 && run.out().contains("trouble blob-0"),
-        "Known issue: verify speaks plain HTTP to a cluster that has TLS");
     assertThat(run.exitCode()).as(run.out() + run.err()).isZero();
+    assertThat(run.out()).contains("trouble blob-0");
   }
 }

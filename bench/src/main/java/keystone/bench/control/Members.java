@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import keystone.bench.host.Cores;
 import keystone.bench.host.Programs;
 import keystone.wire.Address;
+import keystone.wire.netty.Security;
 
 /** Three real directory processes. */
 final class Members implements Closeable {
@@ -25,10 +26,15 @@ final class Members implements Closeable {
     }
     String launcher = Programs.home().resolve("keystone").toString();
     Programs.run(List.of(launcher, "--version"));
+    Path certificates = folder.resolve("tls");
+    if (Security.needsCertificates()) {
+      Programs.run(List.of(launcher, "certificates", "--out=" + certificates));
+      Security.useCertificates(certificates);
+    }
     for (Address address : addresses) {
       Path own = folder.resolve("directory-" + processes.size());
       List<String> command =
-          List.of(
+          new ArrayList<>(List.of(
               launcher,
               "directory",
               "--dir=" + own,
@@ -36,7 +42,10 @@ final class Members implements Closeable {
               "--partitions=" + partitions,
               "--expect-nodes=" + nodes,
               "--members="
-                  + addresses.stream().map(Address::toString).collect(Collectors.joining(",")));
+                  + addresses.stream().map(Address::toString).collect(Collectors.joining(","))));
+      if (Security.isOn()) {
+        command.add("--tls=" + certificates);
+      }
       ProcessBuilder program = new ProcessBuilder(cores.confine(command));
       program.environment().put("KEYSTONE_NO_BUILD", "1");
       program.environment().put("KEYSTONE_JAVA_OPTIONS", javaOptions);

@@ -3,18 +3,12 @@ package keystone.bench.system;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.time.Duration;
 import java.util.Locale;
-import javax.net.ssl.HttpsURLConnection;
 import keystone.bench.report.Result;
 import keystone.bench.workload.Traffic;
-import keystone.blob.s3.S3Settings;
 import keystone.blob.service.Faults;
-import keystone.wire.netty.Security;
 
 /** The counters and the faults of a local cluster's blob service. */
 public record BlobService(InetSocketAddress address) {
@@ -50,7 +44,7 @@ public record BlobService(InetSocketAddress address) {
   }
 
   public Totals totals() throws IOException {
-    JsonNode json = new ObjectMapper().readTree(call("GET", "/_stats"));
+    JsonNode json = new ObjectMapper().readTree(HttpPorts.call("GET", address, "/_stats"));
     return new Totals(
         json.path("gets").asLong(),
         json.path("getBytes").asLong(),
@@ -60,8 +54,8 @@ public record BlobService(InetSocketAddress address) {
   }
 
   public void setFaults(Faults faults) throws IOException {
-    call(
-        "PUT",
+    HttpPorts.call(
+        "PUT", address,
         "/_faults?medianLatencyMillis=%s&p99LatencyMillis=%s&bytesPerSecond=%s&errorRate=%s"
             .formatted(
                 faults.medianLatencyMillis(),
@@ -79,26 +73,5 @@ public record BlobService(InetSocketAddress address) {
       before = now;
       now = totals();
     } while (now.since(before).getBytes + now.since(before).putBytes > TRICKLE_BYTES);
-  }
-
-  private byte[] call(String method, String path) throws IOException {
-    URI uri =
-        S3Settings.asHttp(
-            URI.create(
-                S3Settings.OWN_SCHEME
-                    + "://"
-                    + address.getHostString()
-                    + ":"
-                    + address.getPort()
-                    + path));
-    HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection();
-    if (connection instanceof HttpsURLConnection secure) {
-      secure.setSSLSocketFactory(
-          Security.membership().orElseThrow().jdkContext().getSocketFactory());
-    }
-    connection.setRequestMethod(method);
-    try (InputStream answer = connection.getInputStream()) {
-      return answer.readAllBytes();
-    }
   }
 }

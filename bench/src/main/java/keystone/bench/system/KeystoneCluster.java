@@ -5,9 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -59,7 +57,7 @@ public final class KeystoneCluster implements BoltTarget {
 
   @Override
   public void prepare() throws IOException {
-    keystone("up", upFlags);
+    up(upFlags);
   }
 
   @Override
@@ -75,7 +73,19 @@ public final class KeystoneCluster implements BoltTarget {
   /** Starts whichever processes are missing. */
   @Override
   public void resume() throws IOException {
-    keystone("up", List.of());
+    up(List.of());
+  }
+
+  /** Where accounts cannot be told apart, {@code up} makes certificates by itself. */
+  private void up(List<String> flags) throws IOException {
+    keystone("up", flags);
+    if (Files.exists(certificates())) {
+      Security.useCertificates(certificates());
+    }
+  }
+
+  private Path certificates() {
+    return folder.resolve("tls");
   }
 
   @Override
@@ -100,16 +110,14 @@ public final class KeystoneCluster implements BoltTarget {
   public double proxyMetric(String name) throws IOException {
     double sum = 0;
     for (JsonNode proxy : status("proxy")) {
-      URI metrics = URI.create("http://" + proxy.path("monitor").asText() + "/metrics");
-      try (InputStream in = metrics.toURL().openStream()) {
-        sum +=
-            new String(in.readAllBytes(), UTF_8)
-                .lines()
-                .filter(line -> line.startsWith(name + " "))
-                .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
-                .findFirst()
-                .orElseThrow(() -> new IOException("a proxy has no metric " + name));
-      }
+      InetSocketAddress monitor = Endpoint.address(proxy.path("monitor").asText());
+      sum +=
+          new String(HttpPorts.call("GET", monitor, "/metrics"), UTF_8)
+              .lines()
+              .filter(line -> line.startsWith(name + " "))
+              .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
+              .findFirst()
+              .orElseThrow(() -> new IOException("a proxy has no metric " + name));
     }
     return sum;
   }
@@ -120,13 +128,17 @@ public final class KeystoneCluster implements BoltTarget {
 
   /** Runs {@code bench audit}, with lookups through a proxy, and throws if it fails. */
   public String audit() throws IOException {
-    return launcher.run(
+    List<String> command = new ArrayList<>(
         List.of(
             "bench",
             "audit",
             "--directory=" + addresses("directory", ""),
             "--blob-endpoint=" + addresses("blob", S3Settings.OWN_SCHEME + "://"),
             "--attach=" + status("proxy").getFirst().path("address").asText()));
+    if (Files.exists(certificates())) {
+      command.add("--tls=" + certificates());
+    }
+    return launcher.run(command);
   }
 
   private String addresses(String role, String prefix) throws IOException {
@@ -165,16 +177,16 @@ public final class KeystoneCluster implements BoltTarget {
 
   /** Gives the cluster certificates, for its processes and its clients, unless it has them. */
   public void useTls() throws IOException {
-    Path certificates = folder.resolve("tls");
-    if (!Files.exists(certificates)) {
+    if (!Files.exists(certificates())) {
       launcher.run(
-          List.of("certificates", "--out", certificates.toString(), "--proxy-hosts", "127.0.0.1"));
+          List.of("certificates", "--out", certificates().toString(), "--proxy-hosts", "127.0.0.1"));
     }
-    Security.useCertificates(certificates);
+    Security.useCertificates(certificates());
   }
 
   private static UnaryOperator<Codec> transport() {
-    return Security.membership()
+    return Security.boltCertificates()
+        .flatMap(_ -> Security.membership())
         .map(PeerIdentity::jdkContext)
         .<UnaryOperator<Codec>>map(context -> codec -> new TlsCodec(codec, context))
         .orElse(UnaryOperator.identity());

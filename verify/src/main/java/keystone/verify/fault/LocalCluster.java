@@ -35,6 +35,10 @@ public final class LocalCluster implements Closeable {
     return keystone;
   }
 
+  HttpPorts httpPorts() {
+    return new HttpPorts(folder.resolve("tls"));
+  }
+
   /** Returns another cluster of the same programs, not yet started. */
   LocalCluster sibling(Path otherFolder) {
     return new LocalCluster(home, otherFolder);

@@ -3,11 +3,7 @@ package keystone.verify.fault;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse.BodyHandlers;
+import java.net.HttpURLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -179,7 +175,7 @@ final class Round {
     }
   }
 
-  private void troubleBlobs() throws IOException, InterruptedException {
+  private void troubleBlobs() throws IOException {
     Member blob = status.members("blob").getFirst();
     if (!runs(blob)) {
       return;
@@ -187,11 +183,13 @@ final class Round {
     recorder.note("trouble " + blob.name());
     blobsTroubled = true;
     String faults = "medianLatencyMillis=50&p99LatencyMillis=1500&bytesPerSecond=0&errorRate=0.5";
-    URI uri = URI.create("http://" + blob.address() + "/_faults?" + faults);
-    try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      HttpRequest request = HttpRequest.newBuilder(uri).PUT(BodyPublishers.noBody()).build();
-      int code = client.send(request, BodyHandlers.discarding()).statusCode();
+    HttpURLConnection request = cluster.httpPorts().open(blob.address(), "/_faults?" + faults);
+    try {
+      request.setRequestMethod("PUT");
+      int code = request.getResponseCode();
       recorder.observe(Promise.COVERAGE, code / 100 == 2, "the blob service answered " + code);
+    } finally {
+      request.disconnect();
     }
   }
 

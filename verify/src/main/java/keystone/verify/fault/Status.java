@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.URI;
 import java.net.URLConnection;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,11 +21,10 @@ record Status(JsonNode json) {
       String monitor,
       Path dataDir) {
     /** Returns how far a directory member has applied the log, or -1 if it does not say. */
-    long appliedVersion() {
+    long appliedVersion(HttpPorts ports) {
       String series = "keystone_directory_version ";
       try {
-        URLConnection connection =
-            URI.create("http://" + monitor + "/metrics").toURL().openConnection();
+        URLConnection connection = ports.open(monitor, "/metrics");
         connection.setReadTimeout(10_000);
         try (InputStream metrics = connection.getInputStream()) {
           return new String(metrics.readAllBytes(), UTF_8)
