@@ -79,16 +79,15 @@ final class Responses {
     boolean gql = minorVersion >= FIRST_MINOR_WITH_GQL;
     start(FAILURE, 1).writeMapHeader(gql ? 5 : 2);
     writer.writeEntry(gql ? "neo4j_code" : "code", failure.code().status());
-    String message = failure.getMessage();
-    writer.writeEntry(
-        "message",
-        message.length() <= MAX_FAILURE_CHARS
-            ? message
-            : Strings.cut(message, MAX_FAILURE_CHARS) + "...");
+    String whole = failure.getMessage();
+    String message =
+        whole.length() <= MAX_FAILURE_CHARS ? whole : Strings.cut(whole, MAX_FAILURE_CHARS) + "...";
+    writer.writeEntry("message", message);
     if (gql) {
       GqlStatus status = GqlStatus.of(failure.code());
       writer.writeEntry("gql_status", status.code());
-      writer.writeEntry("description", "error: " + status.condition());
+      // JDBC's driver shows this in place of the message.
+      writer.writeEntry("description", "error: " + status.condition() + ". " + message);
       writer.writeEntry(
           "diagnostic_record", Map.of("_classification", GqlStatus.classify(failure.code())));
     }
