@@ -10,12 +10,13 @@ that returned within the table's 5 s was never missing from it. Python's driver 
 
 **Fix.** A proxy that has clients, and has ever had a peer, waits up to 20 s for one to serve, before it leaves the table. A proxy that still has
 connections when it has finished closes its ports and its session, and ends only 7 s later. So every driver in use gets a table without it, however
-soon it is started again. All drivers get the same tables.
+soon it is started again.
 
 **Cost.** Stopping a proxy under connected clients takes 14 s where it took 7, 25 s just after its only peer has returned, and up to 20 s
 longer while that peer is away. Its address is unreachable 7 s longer, which `bolt://` clients and new drivers that name only it notice.
 
 **Tests.** `LastProxyTest` and `QuietDriverTest`, and `ProxyRoutesTest` on real processes. The first failed before the fix.
+Independent review (a model) found that only timings of real processes then covered a stop's steps. `ProxyTablesTest` checks each on a simulated clock.
 
 **What was tried first.** Each proxy watched the directory's list, and left an address out of its tables for 7 s after its process had ended.
 
@@ -27,8 +28,8 @@ longer while that peer is away. Its address is unreachable 7 s longer, which `bo
 The gap cannot go, but it can come before the restart. A proxy that serves is then always in the next table. With the same crash, none of 10
 Python drivers and none of 10 JavaScript drivers was stranded.
 
-That caused two regressions: [one for quiet drivers](found-rolling-restart-strands-quiet-drivers.md), which is fixed, and
-[one after a crash](found-python-keeps-dead-connections-after-a-crash.md), which is not.
+That caused two regressions: [one for quiet drivers](found-rolling-restart-strands-quiet-drivers.md) and
+[one after a crash](found-python-keeps-dead-connections-after-a-crash.md). Both are fixed.
 
 **A proxy without connections ended at once.** This was a lead from reading. A JavaScript driver fetched a table and had not yet dialled the
 second proxy. That one was stopped, and 1.5 s later a statement failed with `SessionExpired`. A proxy now serves out the 7 s whenever a peer serves.
@@ -40,5 +41,5 @@ its table and asks only the address in its URI. With its debug log on, a driver 
 connection, sent `ROUTE`, read the end of the stream and raised `ServiceUnavailable`. It dialled nothing, so no running process heard from it.
 Only never closing the socket would help.
 
-For a shorter idle time, a peer could leave the restarted proxy out of one table on each older connection. That was not built: a driver has many
-such connections, and Java's closes its pool to a missing proxy even under a transaction. `IdlePythonDriverTest` is expected to fail.
+The same goes for a driver that is idle while every proxy restarts. For a shorter idle time, a peer now
+[leaves the restarted proxy out of one table](found-python-keeps-dead-connections-after-a-crash.md). The last case of `IdlePythonDriverTest` is expected to fail.

@@ -1,4 +1,4 @@
-# Python's driver keeps dead connections after a proxy's crash (open)
+# Python's driver keeps dead connections after a proxy's crash
 
 **Found by** independent testing of [the second fix for rolling restarts](e2-rolling-restart-of-proxies.md) (a model). The first fix had prevented it.
 
@@ -7,8 +7,25 @@
 
 **Cause.** The driver does not watch idle sockets, and drops them only for a table that lacks their address. A proxy that crashes cannot stay away first.
 
-**Why it is left.** Every cure needs a table without a proxy that could serve. Either its peers hide it, as they first did, and then a second crash
-cuts drivers off until that other proxy returns. Or it starts 7 s late after every crash, which fails the requests of all its clients for that long.
-Both are worse than a retryable error on a connection to a proxy that died. `liveness_check_timeout` prevents it, and so does a supervisor that waits 7 s.
+**Why it was first left.** Every cure needs a table without a proxy that could serve. Hiding it from all Python drivers for 7 s had let a second crash
+cut them off, and starting 7 s late fails all of its own clients.
 
-**Tests.** The case of `IdlePythonDriverTest` that kills the proxy is expected to fail.
+**Fix.** The gap need only last one request, and only for drivers that can have such connections. The directory's list of proxies now carries each
+one's session, and a connection from Python's driver remembers the list that it last saw. If a peer's session has changed, the next table lacks that
+peer and lives 0 s. The driver drops its idle connections to it, runs one request, and fetches a whole table for the next (`DeadConnections`).
+
+The peer is not left out if only the proxy in the driver's URI would remain. The driver would then know of no other. It also needs no help there: it
+asks the URI's address last, so it has already met the dead connection while asking for routes, where that does no harm.
+
+The same rule serves a driver that is idle through a planned restart. It was once put aside because Java's driver might close a busy connection, and
+a driver has many connections. But Python's closes only idle ones, names itself in `bolt_agent`, and asks for routes on its first idle connection.
+
+**Cost.** One more `ROUTE` for each such connection and restart. With two proxies, a URI that is another name for the survivor alone is not recognised. If
+the survivor then crashes before that driver's next request, the driver waits for its return, as one does that fetched a table during the outage.
+
+**What is left.** Within 5 s of a crash a driver still uses its old table. A driver that is [idle for over 35 s](e2-rolling-restart-of-proxies.md#still-open-an-idle-python-driver)
+is out of reach. By reading, so is one that uses two database names, since it keeps every address of either table, and one that has no older
+connection to the router that it asks.
+
+**Tests.** `DeadConnectionsTest`, `ProxyTablesTest`, and `IdlePythonDriverTest`, whose two cases failed before the fix. The tester's script had one
+error, and none after the proxy was back.

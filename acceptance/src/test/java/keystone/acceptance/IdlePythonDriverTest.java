@@ -5,12 +5,11 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A known issue, expected to fail: it is reported as skipped for as long as the issue shows. */
-@Tag("known-issue")
 @Timeout(900)
 final class IdlePythonDriverTest {
   @AutoClose private final TestCluster cluster = TestCluster.start(2, "--proxies", 2);
@@ -23,17 +22,29 @@ final class IdlePythonDriverTest {
   @ValueSource(strings = {"SIGTERM", "SIGKILL"})
   void aDriverThatIsIdleDuringARestartGetsNoError(String ending) {
     for (ProcessHandle proxy : cluster.processes(name -> name.startsWith("proxy")).reversed()) {
-      String outcome =
-          Drivers.python(
-                  "acceptance/src/test/drivers/idle.py",
-                  cluster.uri(),
-                  proxy.pid(),
-                  Keystone.HOME.resolve("keystone"),
-                  cluster.folder(),
-                  ending)
-              .strip();
-      assertThat(outcome).matches("ok|Failed to (read from defunct|write data to) connection .*");
-      assumeTrue(outcome.equals("ok"), "Known issue: an idle Python driver uses a dead connection");
+      assertThat(afterRestartOf(proxy, ending, "kept")).isEqualTo("ok");
     }
+  }
+
+  /** Expected to fail: it is reported as skipped for as long as the issue shows. */
+  @Test
+  @Tag("known-issue")
+  void norDoesOneThatIsIdleUntilItKnowsOnlyItsUri() {
+    ProcessHandle inUri = cluster.processes("proxy-0"::equals).getFirst();
+    String outcome = afterRestartOf(inUri, "SIGKILL", "forgotten");
+    assertThat(outcome).matches("ok|Unable to retrieve routing information");
+    assumeTrue(outcome.equals("ok"), "Known issue: an idle Python driver uses a dead connection");
+  }
+
+  private String afterRestartOf(ProcessHandle proxy, String ending, String table) {
+    return Drivers.python(
+            "acceptance/src/test/drivers/idle.py",
+            cluster.uri(),
+            proxy.pid(),
+            Keystone.HOME.resolve("keystone"),
+            cluster.folder(),
+            ending,
+            table)
+        .strip();
   }
 }

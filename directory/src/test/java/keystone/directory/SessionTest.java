@@ -82,18 +82,19 @@ final class SessionTest {
 
   @Test
   void aProxyIsKnownWhileItLeavesAndAfterItIsGone() {
-    KnownProxy staying = new KnownProxy(new Address("reader", 7687), Standing.SERVING);
+    KnownProxy staying = new KnownProxy(new Address("reader", 7687), Standing.SERVING, read(reader).session());
+    long session = read(writer).session();
     Address leaver = new Address("writer", 7687);
     writer.submit(new SessionCommand.Withdraw(), _ -> {});
     cluster.runMillis(50);
     assertThat(read(reader).image().knownProxies())
-        .containsExactly(staying, new KnownProxy(leaver, Standing.LEAVING));
+        .containsExactly(staying, new KnownProxy(leaver, Standing.LEAVING, session));
 
     cluster.process("writer").kill();
     cluster.runMillis(3_000);
     assertThat(read(reader).image().expiredSessions()).isEmpty();
     assertThat(read(reader).image().knownProxies())
-        .containsExactly(staying, new KnownProxy(leaver, Standing.GONE));
+        .containsExactly(staying, new KnownProxy(leaver, Standing.GONE, session));
   }
 
   @Test

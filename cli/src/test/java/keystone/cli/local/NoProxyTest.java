@@ -21,7 +21,7 @@ final class NoProxyTest {
   }
 
   private static boolean isServingWith(KnownProxy.Standing standing) throws IOException {
-    List<KnownProxy> proxies = List.of(new KnownProxy(Address.loopback(7687), standing));
+    List<KnownProxy> proxies = List.of(new KnownProxy(Address.loopback(7687), standing, 1));
     ClusterImage image =
         new ClusterImage(
             1, 1, List.of(), List.of(), Catalog.EMPTY, proxies, List.of(), BucketClaim.NONE);

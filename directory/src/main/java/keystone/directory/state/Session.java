@@ -75,7 +75,7 @@ public final class Session {
   /** Null for a process that takes no clients. */
   public @Nullable KnownProxy asProxy() {
     Standing standing = !isLive() ? Standing.GONE : withdrawn ? Standing.LEAVING : Standing.SERVING;
-    return boltAddress == null ? null : new KnownProxy(boltAddress, standing);
+    return boltAddress == null ? null : new KnownProxy(boltAddress, standing, id);
   }
 
   void withdraw() {

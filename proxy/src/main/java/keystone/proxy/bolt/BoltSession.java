@@ -1,6 +1,5 @@
 package keystone.proxy.bolt;
 
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -40,6 +39,7 @@ final class BoltSession {
   }
 
   private final Conversation client;
+  private final RoutingTable routingTable = new RoutingTable();
   private final ActiveLoops.Member member;
   private final long silenceSeconds;
 
@@ -207,6 +207,7 @@ final class BoltSession {
         signInWith(hello.extra());
       }
       warnings = warnings.with(hello.extra());
+      routingTable.greet(database, hello);
       // Bolt 5.0 has no LOGON. Without the hint, a driver asks for a route before every query.
       state = minorVersion == 0 ? State.READY : State.AWAITING_LOGON;
       client.success(
@@ -266,7 +267,7 @@ final class BoltSession {
         begin(Extras.isImplicit(begin.extra()) ? Mode.IMPLICIT : Mode.EXPLICIT, begin.extra());
         client.success(Map.of("db", Extras.database(begin.extra())));
       }
-      case Request.Route route -> route(route);
+      case Request.Route route -> client.success(Map.of("rt", routingTable.next(database, route)));
       case Request.Signal.TELEMETRY -> client.success(Map.of());
       default -> throw Request.invalid("That message cannot be sent outside a transaction");
     }
@@ -296,19 +297,6 @@ final class BoltSession {
     beganNanos = loop.nowNanos();
     transaction = new TransactionBlock(mode, () -> database.begin(options, identity), outlet);
     return transaction;
-  }
-
-  /**
-   * Every proxy does everything. A lone one is named as the client knows it, which also works
-   * through a tunnel or a mapped port. A survivor is not: the client names the address that it was
-   * first given, which may be the dead proxy's.
-   */
-  private void route(Request.Route route) {
-    List<Map<String, Object>> servers =
-        RoutingTable.servers(database.proxies(), route.context().get("address"));
-    String name = Extras.database(route.extra());
-    client.success(
-        Map.of("rt", Map.of("ttl", Database.ROUTE_TTL_SECONDS, "db", name, "servers", servers)));
   }
 
   /** A client that hears this in answer to a RUN must not take that statement for committed. */

@@ -12,6 +12,7 @@ import keystone.runtime.Loop;
 import keystone.wire.Address;
 import keystone.wire.Network;
 import keystone.wire.directory.ClusterImage;
+import keystone.wire.directory.KnownProxy;
 import keystone.wire.directory.ClusterTime;
 import org.jspecify.annotations.Nullable;
 
@@ -79,7 +80,11 @@ public final class DirectoryHub {
 
   /** Whether another proxy takes clients now. Any thread may call. */
   public boolean hasPeers() {
-    return routing.image().proxies().stream().anyMatch(address -> !address.equals(boltAddress));
+    return hasPeerAmong(routing.image().knownProxies());
+  }
+
+  public boolean hasPeerAmong(List<KnownProxy> proxies) {
+    return KnownProxy.addresses(proxies, KnownProxy.Standing.SERVING).stream().anyMatch(address -> !address.equals(boltAddress));
   }
 
   /** Whether the directory remembers one at another address. Any thread may call. */

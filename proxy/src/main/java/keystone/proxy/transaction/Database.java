@@ -3,6 +3,7 @@ package keystone.proxy.transaction;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import keystone.model.ErrorCode;
 import keystone.proxy.access.Identity;
 import keystone.proxy.admission.TeamAccount;
@@ -40,6 +41,13 @@ public interface Database {
   /** How long to leave a client unanswered after telling it of an overload. */
   long restAfterRefusalNanos();
 
-  /** The cluster's proxies, or nothing if there has only ever been this one. */
-  List<KnownProxy> proxies();
+  /**
+   * The proxies for a driver's table, or nothing if there has only ever been this one.
+   *
+   * @param choice picks them from all of the cluster's
+   */
+  List<KnownProxy> proxies(UnaryOperator<List<KnownProxy>> choice);
+
+  /** The cluster's proxies as last heard of, without waiting. */
+  List<KnownProxy> lastKnownProxies();
 }

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.function.Supplier;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -140,12 +141,17 @@ public final class Lane implements Database {
   }
 
   @Override
-  public List<KnownProxy> proxies() {
-    List<KnownProxy> proxies = freshProxies();
-    if (!shared.hub().hasPeers()) {
+  public List<KnownProxy> proxies(UnaryOperator<List<KnownProxy>> choice) {
+    List<KnownProxy> proxies = choice.apply(freshProxies());
+    if (!shared.hub().hasPeerAmong(proxies)) {
       shared.departure().noteLoneTable(loop.nowNanos());
     }
     return proxies;
+  }
+
+  @Override
+  public List<KnownProxy> lastKnownProxies() {
+    return directory.latestImage().knownProxies();
   }
 
   List<KnownProxy> freshProxies() {
@@ -158,7 +164,7 @@ public final class Lane implements Database {
     } finally {
       watchdog.forget(lifeline);
     }
-    return shared.hub().hasHadPeers() ? directory.latestImage().knownProxies() : List.of();
+    return shared.hub().hasHadPeers() ? lastKnownProxies() : List.of();
   }
 
   /** Starts work on the catalog or on whole labels, for one fiber at a time. */

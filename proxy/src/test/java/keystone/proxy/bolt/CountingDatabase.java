@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.proxy.access.Identity;
@@ -35,6 +36,11 @@ final class CountingDatabase implements Database {
   int open;
   boolean dropsUser;
   TransactionOptions latestOptions = TransactionOptions.DEFAULT;
+
+  List<KnownProxy> proxies =
+      List.of(
+          new KnownProxy(Address.loopback(1), Standing.SERVING, 1),
+          new KnownProxy(Address.loopback(2), Standing.SERVING, 2));
 
   /** Who began each transaction. */
   final List<String> users = new ArrayList<>();
@@ -69,10 +75,13 @@ final class CountingDatabase implements Database {
   }
 
   @Override
-  public List<KnownProxy> proxies() {
-    return List.of(
-        new KnownProxy(Address.loopback(1), Standing.SERVING),
-        new KnownProxy(Address.loopback(2), Standing.SERVING));
+  public List<KnownProxy> proxies(UnaryOperator<List<KnownProxy>> choice) {
+    return choice.apply(proxies);
+  }
+
+  @Override
+  public List<KnownProxy> lastKnownProxies() {
+    return proxies;
   }
 
   private record Named(String text) implements PreparedStatement {

@@ -14,9 +14,9 @@ class RoutingTableTest {
   void aLeavingProxyIsOnlyARouterAndOneThatIsGoneIsNothing() {
     List<KnownProxy> proxies =
         List.of(
-            new KnownProxy(new Address("leaving", 1), Standing.LEAVING),
-            new KnownProxy(new Address("serving", 1), Standing.SERVING),
-            new KnownProxy(new Address("gone", 1), Standing.GONE));
+            new KnownProxy(new Address("leaving", 1), Standing.LEAVING, 1),
+            new KnownProxy(new Address("serving", 1), Standing.SERVING, 2),
+            new KnownProxy(new Address("gone", 1), Standing.GONE, 3));
 
     assertThat(RoutingTable.servers(proxies, "gone:1"))
         .containsExactly(

@@ -5,8 +5,12 @@ import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.wire.Address;
 
-/** A Bolt address that the directory has seen a proxy at. */
-public record KnownProxy(Address address, Standing standing) {
+/**
+ * A Bolt address that the directory has seen a proxy at.
+ *
+ * @param session differs after each restart
+ */
+public record KnownProxy(Address address, Standing standing, long session) {
   /** In the order in which a proxy passes through them. */
   public enum Standing {
     SERVING,
@@ -23,11 +27,12 @@ public record KnownProxy(Address address, Standing standing) {
   }
 
   static KnownProxy read(ByteReader in) {
-    return new KnownProxy(Address.read(in), in.readEnum(Standing.values()));
+    return new KnownProxy(Address.read(in), in.readEnum(Standing.values()), in.readLong());
   }
 
   void write(ByteWriter out) {
     address.write(out);
     out.writeEnum(standing);
+    out.writeLong(session);
   }
 }

@@ -1,0 +1,60 @@
+package keystone.proxy.bolt;
+
+import java.util.List;
+import java.util.Map;
+import keystone.wire.directory.KnownProxy;
+import keystone.wire.directory.KnownProxy.Standing;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes Python's driver drop its connections to a proxy that has restarted. It does not watch idle
+ * sockets, and closes them only for a table that lacks their address. So one table on each older
+ * connection lacks that proxy. Other drivers need no such table, and may close a busy connection
+ * for it.
+ */
+final class DeadConnections {
+  private List<KnownProxy> seen;
+  private boolean hasHadTable;
+
+  /**
+   * @param known the proxies when the connection was made
+   */
+  DeadConnections(List<KnownProxy> known) {
+    seen = known;
+  }
+
+  /** A program can set its {@code user_agent}, but not this. */
+  static boolean areKeptBy(Map<String, @Nullable Object> hello) {
+    return hello.get("bolt_agent") instanceof Map<?, ?> agent
+        && agent.get("product") instanceof String product
+        && product.startsWith("neo4j-python/");
+  }
+
+  /**
+   * Returns the proxies to name in the connection's next table.
+   *
+   * @param asked the address in the driver's URI. The driver turns to it when no router answers, so
+   *     a table of that one alone would leave it no other. It also asks that one last, and so has
+   *     met any dead connection to the others on its way here
+   */
+  List<KnownProxy> toName(List<KnownProxy> proxies, @Nullable Object asked) {
+    List<KnownProxy> others = proxies.stream().filter(proxy -> !hasRestarted(proxy)).toList();
+    seen = proxies;
+    hasHadTable = true;
+    boolean leavesAnother =
+        KnownProxy.addresses(others, Standing.SERVING).stream()
+            .anyMatch(address -> !address.toString().equals(asked));
+    return leavesAnother ? others : proxies;
+  }
+
+  /** If the last table lacked a proxy, the driver dropped its connections then. */
+  private boolean hasRestarted(KnownProxy proxy) {
+    return proxy.standing() == Standing.SERVING
+        && !seen.contains(proxy)
+        && (!hasHadTable || seen.stream().anyMatch(earlier -> wasNamedAs(earlier, proxy)));
+  }
+
+  private static boolean wasNamedAs(KnownProxy earlier, KnownProxy proxy) {
+    return earlier.standing() != Standing.GONE && earlier.address().equals(proxy.address());
+  }
+}
