@@ -1,4 +1,4 @@
-# A paused first router stalls whole drivers (open)
+# A paused first router stalls whole drivers (fixed where the kernel allows a socket filter)
 
 **Found by** independent testing of the clients (a model).
 
@@ -50,8 +50,45 @@ It worked for Java and JavaScript, but could break programs that work today. Pyt
 and one that looks hosts up in a table would not know the new spelling. Hosts without IPv6, and Python under TLS, were not tried. Python's driver also
 picks among the spellings by their hashes, so it could try both of the paused proxy's. And IPv6 addresses, or IPv4 under TLS, have no second spelling.
 
-**What no server can fix.** A driver that has to dial the paused router anyway: in its first 5 s, or after its connection has aged out. The table was made
-before the pause, the kernel completes the connection for the paused process, and the driver talks to no other until it gives up. A timer that kills a silent proxy would end the wait, but a
-paused proxy is promised to come back and report its commits. A port for routing alone would do what the spelling did, but every firewall would have to open it.
+The conclusion then was that no server could help a driver that dials the paused router, since the kernel completes the connection. That was wrong.
 
-**Tests.** `PausedRouterTest` has a driver that always dials. It is expected to fail, and is reported as skipped while it does.
+## The fix: the kernel ends the wait
+
+A connection in the listener's queue is a full socket, and inherits the listener's options. Its keep-alive timer runs in the kernel, whatever
+the process does. The client's kernel answers the probe, so the Bolt port also has a packet filter of ten instructions that drops bare
+acknowledgements. The probe after 15 s, three quarters of `--silence-timeout`, then seems unanswered, and a second later the kernel sends a reset.
+All three drivers take that as a dead router, and ask the next. The proxy takes the filter off each connection that it accepts (`AcceptDeadline`).
+
+Each row is one pause of each of two proxies, with three or four drivers of each kind on two cores. The figures are the longest time without an
+answer. No read failed.
+
+| Drivers | Java | JavaScript | Python |
+|---|---|---|---|
+| Defaults | 20.7 s | 20.6 s | 21.7 s |
+| Under TLS | 21.3 s | 20.9 s | 22.1 s |
+| Under TLS, dialling for every request | 17.5 s | 19.6 s | 18.5 s |
+
+The original script, which pauses for 100 s, gave 17 s for all eight of its drivers.
+
+Other ideas were rejected by reading, and not built:
+
+| Idea | Why not |
+|---|---|
+| `TCP_DEFER_ACCEPT` | Drivers speak first, which completes the connection |
+| A backlog so small that it is soon full | The first connections still hang, and later ones wait 30 s for an answer to their `SYN` |
+| `TCP_USER_TIMEOUT` or keep-alive alone | The client's kernel acknowledges everything |
+| A second process that holds the port | It is frozen with the proxy's container, and doubles what must be supervised |
+
+**Cost.** A new connection to a lone proxy that pauses for over 16 s now fails, where it used to wait. The filter cannot tell the last packet of TCP's
+handshake from an answer to a probe. So a client that connects and sends nothing is never seen by the proxy, and is no longer hung up on after 30 s.
+`ProxyRoutesTest` used such a socket for a client, and now sends Bolt's handshake on it. Speed was not measured: it is one system call for each connection.
+
+## Still open: a proxy without the filter
+
+On Linux 7.3, an ordinary account got `EPERM` for a filter on a TCP socket, and succeeded with `CAP_NET_ADMIN`. No older kernel was
+tried. The figures above were taken as root. A proxy that is refused, or is not on Linux, logs that and behaves as before.
+
+A pause that falls between a connection's acceptance and the answer to its `HELLO` is not covered either. That is about a millisecond for each new connection.
+
+**Tests.** `AcceptDeadlineTest`, and `PausedRouterTest` with a driver that always dials. Its second case runs proxies without the filter. That one is
+expected to fail, and is reported as skipped while it does.

@@ -82,7 +82,8 @@ final class SessionTest {
 
   @Test
   void aProxyIsKnownWhileItLeavesAndAfterItIsGone() {
-    KnownProxy staying = new KnownProxy(new Address("reader", 7687), Standing.SERVING, read(reader).session());
+    KnownProxy staying =
+        new KnownProxy(new Address("reader", 7687), Standing.SERVING, read(reader).session());
     long session = read(writer).session();
     Address leaver = new Address("writer", 7687);
     writer.submit(new SessionCommand.Withdraw(), _ -> {});

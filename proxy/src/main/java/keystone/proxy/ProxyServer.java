@@ -2,9 +2,13 @@ package keystone.proxy;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,6 +53,8 @@ public final class ProxyServer implements Server, Monitored {
   private static final String WARM_UP =
       "MATCH (a:A {id: $id})-[t:T]->(b) WHERE t.x > 1 RETURN b.id AS id, count(*) ORDER BY id LIMIT 1";
 
+  private static final long CLOSE_NOTIFY_MILLIS = 1000;
+
   private static final int DOOR_CLOSED = Integer.MIN_VALUE / 2;
 
   /** Up to six storage nodes, at two addresses each, every loop has its own connections. */
@@ -66,6 +72,8 @@ public final class ProxyServer implements Server, Monitored {
   private final ExecutorService hashers =
       Executors.newFixedThreadPool(SignInQueue.HASHERS, new DefaultThreadFactory("hasher", true));
   private final AtomicInteger connections = new AtomicInteger();
+  private final ChannelGroup encrypted =
+      new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
   private final @Nullable SslContext clientTls;
   private final ProxyCore core;
   private final ActiveLoops activeLoops;
@@ -120,6 +128,9 @@ public final class ProxyServer implements Server, Monitored {
       Sockets.listen(
           settings.listen(),
           tls != null,
+          // The kernel's timers run late, and a new connection should fail no later than an old
+          // one.
+          Duration.ofSeconds(settings.silenceSeconds()).multipliedBy(3).dividedBy(4),
           server.loops,
           (channel, at) -> {
             channel.closeFuture().addListener(_ -> server.connections.decrementAndGet());
@@ -129,7 +140,9 @@ public final class ProxyServer implements Server, Monitored {
               return;
             }
             if (tls != null) {
-              channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+              SslHandler handler = tls.newHandler(channel.alloc());
+              handler.handshakeFuture().addListener(_ -> server.encrypted.add(channel));
+              channel.pipeline().addLast(handler);
             }
             BoltConnection.serve(channel, server.services, server.activeLoops.join(at));
           });
@@ -190,6 +203,9 @@ public final class ProxyServer implements Server, Monitored {
 
   @Override
   public void close() {
+    // A loop would close them without TLS's close_notify. OpenSSL answers that with an alert, which
+    // cannot be sent, and Python then reports the failure on its next connection too.
+    encrypted.close().awaitUninterruptibly(CLOSE_NOTIFY_MILLIS);
     CompletableFuture.runAsync(core::close, loops.getFirst()).join();
     loops.forEach(NettyLoop::close);
     ioLoops.forEach(NettyLoop::close);

@@ -3,8 +3,11 @@ package keystone.acceptance.cluster;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.util.concurrent.CountDownLatch;
 import keystone.acceptance.Keystone;
 import keystone.acceptance.TestCluster;
@@ -18,8 +21,6 @@ import org.neo4j.driver.GraphDatabase;
 import org.neo4j.driver.SessionConfig;
 import org.neo4j.driver.async.AsyncSession;
 
-/** A known issue, expected to fail: it is reported as skipped for as long as the issue shows. */
-@Tag("known-issue")
 @Timeout(300)
 final class PausedRouterTest {
   private static final int TABLE_EXPIRY_SECONDS = 6;
@@ -28,10 +29,35 @@ final class PausedRouterTest {
   @AutoClose private final TestCluster cluster = TestCluster.start(2, "--proxies", 2);
 
   @Test
-  void aDriverGoesOnWhicheverProxyIsPaused() throws InterruptedException {
+  void aDriverGoesOnWhicheverProxyIsPaused() throws IOException, InterruptedException {
+    assumeFalse(lacksTheFilter(), "This system does not let this account attach a socket filter");
+    for (ProcessHandle proxy : cluster.processes(name -> name.startsWith("proxy"))) {
+      assertThat(goesOnWithout(proxy)).isTrue();
+    }
+  }
+
+  /** Expected to fail: it is reported as skipped for as long as the issue shows. */
+  @Test
+  @Tag("known-issue")
+  void alsoWhereProxiesCanHaveNoSocketFilter() throws IOException, InterruptedException {
+    cluster.kill(name -> name.startsWith("proxy"));
+    Keystone.runProgram(
+            "env",
+            "",
+            "KEYSTONE_JAVA_OPTIONS=-Dio.netty.transport.noNative=true",
+            Keystone.HOME.resolve("keystone"),
+            "up",
+            "--dir",
+            cluster.folder())
+        .succeeded();
+    assertThat(lacksTheFilter()).isTrue();
     for (ProcessHandle proxy : cluster.processes(name -> name.startsWith("proxy"))) {
       assumeTrue(goesOnWithout(proxy), "Known issue: a paused first router stalls a whole driver");
     }
+  }
+
+  private boolean lacksTheFilter() throws IOException {
+    return Files.readString(cluster.folder().resolve("logs/proxy-0.log")).contains("socket filter");
   }
 
   /** Either way, the driver must work before the pause and after it. */

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -97,6 +98,8 @@ final class ProxyRoutesTest {
     ProcessHandle proxy = cluster.processes("proxy-0"::equals).getFirst();
     long startNanos = System.nanoTime();
     try (Socket client = new Socket(InetAddress.getLoopbackAddress(), cluster.port())) {
+      client.getOutputStream().write(HexFormat.of().parseHex("6060b01700000805" + "00".repeat(12)));
+      assertThat(client.getInputStream().readNBytes(4)).containsExactly(0, 0, 8, 5);
       assertThat(proxy.destroy()).isTrue();
       assertThat(client.getInputStream().read()).isNegative();
       assertThat(proxy.isAlive()).as("when it has hung up").isTrue();

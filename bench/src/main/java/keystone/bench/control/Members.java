@@ -34,15 +34,18 @@ final class Members implements Closeable {
     for (Address address : addresses) {
       Path own = folder.resolve("directory-" + processes.size());
       List<String> command =
-          new ArrayList<>(List.of(
-              launcher,
-              "directory",
-              "--dir=" + own,
-              "--listen=" + address,
-              "--partitions=" + partitions,
-              "--expect-nodes=" + nodes,
-              "--members="
-                  + addresses.stream().map(Address::toString).collect(Collectors.joining(","))));
+          new ArrayList<>(
+              List.of(
+                  launcher,
+                  "directory",
+                  "--dir=" + own,
+                  "--listen=" + address,
+                  "--partitions=" + partitions,
+                  "--expect-nodes=" + nodes,
+                  "--members="
+                      + addresses.stream()
+                          .map(Address::toString)
+                          .collect(Collectors.joining(","))));
       if (Security.isOn()) {
         command.add("--tls=" + certificates);
       }

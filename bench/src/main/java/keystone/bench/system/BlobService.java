@@ -55,7 +55,8 @@ public record BlobService(InetSocketAddress address) {
 
   public void setFaults(Faults faults) throws IOException {
     HttpPorts.call(
-        "PUT", address,
+        "PUT",
+        address,
         "/_faults?medianLatencyMillis=%s&p99LatencyMillis=%s&bytesPerSecond=%s&errorRate=%s"
             .formatted(
                 faults.medianLatencyMillis(),

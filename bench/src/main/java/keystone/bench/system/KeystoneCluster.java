@@ -128,13 +128,14 @@ public final class KeystoneCluster implements BoltTarget {
 
   /** Runs {@code bench audit}, with lookups through a proxy, and throws if it fails. */
   public String audit() throws IOException {
-    List<String> command = new ArrayList<>(
-        List.of(
-            "bench",
-            "audit",
-            "--directory=" + addresses("directory", ""),
-            "--blob-endpoint=" + addresses("blob", S3Settings.OWN_SCHEME + "://"),
-            "--attach=" + status("proxy").getFirst().path("address").asText()));
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                "bench",
+                "audit",
+                "--directory=" + addresses("directory", ""),
+                "--blob-endpoint=" + addresses("blob", S3Settings.OWN_SCHEME + "://"),
+                "--attach=" + status("proxy").getFirst().path("address").asText()));
     if (Files.exists(certificates())) {
       command.add("--tls=" + certificates());
     }
@@ -179,7 +180,8 @@ public final class KeystoneCluster implements BoltTarget {
   public void useTls() throws IOException {
     if (!Files.exists(certificates())) {
       launcher.run(
-          List.of("certificates", "--out", certificates().toString(), "--proxy-hosts", "127.0.0.1"));
+          List.of(
+              "certificates", "--out", certificates().toString(), "--proxy-hosts", "127.0.0.1"));
     }
     Security.useCertificates(certificates());
   }

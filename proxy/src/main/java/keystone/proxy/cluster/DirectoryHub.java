@@ -12,8 +12,8 @@ import keystone.runtime.Loop;
 import keystone.wire.Address;
 import keystone.wire.Network;
 import keystone.wire.directory.ClusterImage;
-import keystone.wire.directory.KnownProxy;
 import keystone.wire.directory.ClusterTime;
+import keystone.wire.directory.KnownProxy;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,7 +84,8 @@ public final class DirectoryHub {
   }
 
   public boolean hasPeerAmong(List<KnownProxy> proxies) {
-    return KnownProxy.addresses(proxies, KnownProxy.Standing.SERVING).stream().anyMatch(address -> !address.equals(boltAddress));
+    return KnownProxy.addresses(proxies, KnownProxy.Standing.SERVING).stream()
+        .anyMatch(address -> !address.equals(boltAddress));
   }
 
   /** Whether the directory remembers one at another address. Any thread may call. */

@@ -64,7 +64,8 @@ class DeadConnectionsTest {
   @Test
   void notIfItIsTheOnlyOneThatServes() {
     connect(PYTHON, A, B);
-    assertThat(table("a:1", NEW_A, proxy("b", LEAVING, 2))).isEqualTo("5 s: [a:1, b:1] [a:1] [a:1]");
+    assertThat(table("a:1", NEW_A, proxy("b", LEAVING, 2)))
+        .isEqualTo("5 s: [a:1, b:1] [a:1] [a:1]");
   }
 
   @Test

@@ -55,6 +55,7 @@ final class QuietDriverTest {
   }
 
   private void proxyStarted(SimProcess process, Database database) {
-    askForTable.add(() -> simulation.await(Fiber.submit(process, () -> database.proxies(all -> all)), LIMIT));
+    askForTable.add(
+        () -> simulation.await(Fiber.submit(process, () -> database.proxies(all -> all)), LIMIT));
   }
 }

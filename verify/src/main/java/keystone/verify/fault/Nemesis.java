@@ -118,7 +118,8 @@ public final class Nemesis {
     Instant deadline = Instant.now().plus(patience);
     for (Status.Member member : status.members("directory")) {
       long applied;
-      while ((applied = member.appliedVersion(cluster.httpPorts())) < version && Instant.now().isBefore(deadline)) {
+      while ((applied = member.appliedVersion(cluster.httpPorts())) < version
+          && Instant.now().isBefore(deadline)) {
         Thread.sleep(200);
       }
       recorder.observe(

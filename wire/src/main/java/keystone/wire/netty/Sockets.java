@@ -22,11 +22,13 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ObjIntConsumer;
 import keystone.wire.Address;
 import keystone.wire.Packets;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,13 +69,35 @@ public final class Sockets {
       boolean authenticated,
       List<NettyLoop> loops,
       ObjIntConsumer<Channel> setUp) {
+    return listen(address, authenticated, null, loops, setUp);
+  }
+
+  /**
+   * The same, for a port whose clients speak first.
+   *
+   * @param acceptLimit after about this long, a connection that has not been accepted is reset,
+   *     even if the process is paused. It is only logged if the system does not allow that
+   */
+  public static Channel listen(
+      Address address,
+      boolean authenticated,
+      @Nullable Duration acceptLimit,
+      List<NettyLoop> loops,
+      ObjIntConsumer<Channel> setUp) {
     InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
     Security.checkExposure(address, resolved, authenticated);
     Channel server =
         Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+    boolean hasDeadline = acceptLimit != null && AcceptDeadline.impose(server, acceptLimit);
+    if (acceptLimit != null && !hasDeadline) {
+      LOG.info(
+          "New connections to {} will wait out a pause of this process. Resetting them takes a"
+              + " socket filter, which needs Linux, and on recent kernels CAP_NET_ADMIN",
+          address);
+    }
     server.config().setOption(ChannelOption.SO_REUSEADDR, true);
     server.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
-    server.pipeline().addLast(new Acceptor(loops, setUp));
+    server.pipeline().addLast(new Acceptor(loops, hasDeadline, setUp));
     loops.getFirst().eventLoop().register(server).syncUninterruptibly();
     ChannelFuture bound = server.bind(resolved).awaitUninterruptibly();
     if (!bound.isSuccess()) {
@@ -135,10 +159,12 @@ public final class Sockets {
   private static final class Acceptor extends ChannelInboundHandlerAdapter {
     private final List<NettyLoop> loops;
     private final ObjIntConsumer<Channel> setUp;
+    private final boolean hasDeadline;
     private int next;
 
-    Acceptor(List<NettyLoop> loops, ObjIntConsumer<Channel> setUp) {
+    Acceptor(List<NettyLoop> loops, boolean hasDeadline, ObjIntConsumer<Channel> setUp) {
       this.loops = loops;
+      this.hasDeadline = hasDeadline;
       this.setUp = setUp;
     }
 
@@ -149,6 +175,10 @@ public final class Sockets {
       next = (next + 1) % loops.size();
       NettyLoop loop = loops.get(position);
       loop.execute(() -> {
+        // Not sooner, since the deadline should also cover a loop that stands still.
+        if (hasDeadline) {
+          AcceptDeadline.lift(channel);
+        }
         probeWhenIdle(channel);
         setUp.accept(channel, position);
         loop.eventLoop().register(channel);
