@@ -57,6 +57,7 @@ import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.LogPosition;
 import keystone.wire.directory.NewObject;
 import keystone.wire.directory.NodeProfile;
+import keystone.wire.directory.SealReply;
 import keystone.wire.directory.SessionCensus;
 import keystone.wire.directory.Verdict;
 import keystone.wire.storage.Append;
@@ -152,7 +153,8 @@ public final class StorageNode {
     audit = new ObjectAudit(parts, agent, host.blobs);
     bucket = new BucketWatch(parts, agent, host.blobs, audit, why -> fail(new IOException(why)));
     garbage =
-        new Garbage(host.loop, host.blobs, this::mayDelete, settings.deletionGrace().toNanos());
+        new Garbage(
+            host.loop, host.blobs, bucket::permitsDeletes, settings.deletionGrace().toNanos());
     host.blobs.origin().guardWrites(new BucketGuard(bucket, garbage));
     importSweeps = new ImportSweeps(garbage);
     stragglers = new Stragglers(primaries, agent, settings, importSweeps::request);
@@ -338,12 +340,6 @@ public final class StorageNode {
     parts.loop().schedule(TICK_NANOS, this::tick);
   }
 
-  /** What the directory last heard of must stay, since others go by it if this node fails (B2). */
-  private boolean mayDelete() {
-    return bucket.permitsWrites()
-        && agent.silenceNanos() < parts.settings().bucketLease().toNanos();
-  }
-
   private void fail(Exception cause) {
     if (!stopped) {
       stopped = true;
@@ -408,6 +404,11 @@ public final class StorageNode {
     @Override
     public @Nullable List<NewObject> newestObjects() {
       return bucket.newestObjects();
+    }
+
+    @Override
+    public void sealed(SealReply reply) {
+      bucket.sealed(reply);
     }
 
     @Override

@@ -9,8 +9,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import keystone.blob.BlobException;
-import keystone.blob.BlobStore;
-import keystone.blob.ForwardingBlobStore;
 import keystone.blob.Priority;
 import keystone.blob.claim.Markers;
 import org.junit.jupiter.api.Test;
@@ -91,12 +89,7 @@ final class HangingUploadsTest {
     for (SimCluster.Machine machine : machines) {
       machine.blobLayers =
           (store, _) ->
-              new ForwardingBlobStore(store) {
-                @Override
-                public BlobStore origin() {
-                  return this;
-                }
-
+              new Origin(store) {
                 @Override
                 public CompletableFuture<Void> put(
                     String name, ByteBuffer content, Priority priority) {

@@ -2,7 +2,6 @@ package keystone.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import keystone.directory.client.ReadVersion;
@@ -107,11 +106,7 @@ final class MoveTest {
     Machine backup = cluster.backupOf(0, 0);
     backup.process.kill();
     ledger.write(3);
-    List<ImageChunk> chunks = new ArrayList<>();
-    cluster
-        .simulation
-        .network()
-        .setTap((_, _, sent) -> !(sent instanceof ImageChunk chunk) || chunks.add(chunk));
+    List<ImageChunk> chunks = cluster.gather(ImageChunk.class);
     backup.restart();
     ledger.checkAll();
     assertThat(holds(backup)).isTrue();

@@ -7,11 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import keystone.blob.BlobStore;
-import keystone.blob.ForwardingBlobStore;
 import keystone.blob.Priority;
 import keystone.blob.WriteGuard;
-import keystone.blob.claim.Markers;
 import keystone.node.upkeep.ErasurePoll;
 import keystone.runtime.Fiber;
 import keystone.store.manifest.BucketLayout;
@@ -47,7 +44,7 @@ final class OrphanTest {
   void whatTheFormerHolderOfTheBucketWroteLaterGoes() {
     put(layout.jobPrefix(0, 99, 1, 7) + "0.seg");
     put(layout.uploadPrefix(1_000, 1, 7) + "0.seg");
-    takeBucket();
+    cluster.takeBucket();
     String successors =
         put(new BucketLayout(layout.clusterId(), 1).jobPrefix(0, 99, 1, 7) + "0.seg");
 
@@ -117,7 +114,7 @@ final class OrphanTest {
   @Test
   void aFormerHoldersImportGoesThoughItsSessionsNumberIsLiveHere() {
     put(layout.uploadPrefix(client.await(client.version()).session(), 1, 7) + "0.seg");
-    takeBucket();
+    cluster.takeBucket();
 
     erase();
 
@@ -130,7 +127,7 @@ final class OrphanTest {
     importer.submit(new SessionCommand.CloseFence(new int[0], new int[0]));
     String name =
         put(layout.uploadPrefix(importer.await(importer.version()).session(), 1, 7) + "0.seg");
-    takeBucket();
+    cluster.takeBucket();
 
     CompletableFuture<ErasurePoll> erasure = startErasure();
     cluster.runFor(20_000);
@@ -148,12 +145,7 @@ final class OrphanTest {
     for (SimCluster.Machine machine : cluster.machines) {
       machine.blobLayers =
           (store, _) ->
-              new ForwardingBlobStore(store) {
-                @Override
-                public BlobStore origin() {
-                  return this;
-                }
-
+              new Origin(store) {
                 @Override
                 public void guardWrites(WriteGuard guard) {
                   guards.add(guard);
@@ -162,11 +154,6 @@ final class OrphanTest {
       machine.restart();
     }
     return List.copyOf(guards);
-  }
-
-  private void takeBucket() {
-    new Markers(cluster.blobs, layout.clusterId()).write(cluster.image().claim().takenOver(1, 9));
-    cluster.admin(new AdminCommand.TakeBucket(1, 9));
   }
 
   private String put(String name) {

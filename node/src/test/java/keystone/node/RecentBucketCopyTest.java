@@ -1,101 +1,63 @@
 package keystone.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.nio.ByteBuffer;
-import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import keystone.blob.BlobInfo;
 import keystone.blob.MemoryBlobStore;
-import keystone.blob.Priority;
-import keystone.blob.Urgency;
-import keystone.model.PropertyMap;
-import keystone.model.VertexId;
-import keystone.model.change.Change;
-import keystone.node.replica.NodeSettings;
+import keystone.blob.claim.Seals;
 import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.NodeUpdate;
-import keystone.wire.directory.Placement;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The endpoint gets a copy of the bucket that has a good marker, and lacks only the latest flush of
- * one partition. The nodes that do not hold that partition must refuse it too (B2).
+ * one partition. The nodes that do not hold that partition must refuse it too (B2), even if it was
+ * made object by object, and has caught that flush's seal.
  */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 final class RecentBucketCopyTest {
-  private static final int PARTITIONS = 8;
+  private final DistantPartitions two = new DistantPartitions();
+  private final SimCluster cluster = two.cluster;
+  private final List<SimCluster.Machine> holders = two.holders;
+  private final boolean copyHasTheSeal;
 
-  /** Small logs, with the usual times. */
-  private static final NodeSettings SETTINGS =
-      new NodeSettings(
-          16 << 20,
-          1 << 10,
-          4 << 10,
-          256,
-          Duration.ofMillis(500),
-          Duration.ofSeconds(30),
-          Duration.ofSeconds(30));
-
-  private final SimCluster cluster = new SimCluster(1, 8, PARTITIONS, SETTINGS);
-  private final TestClient client = cluster.newClient();
-  private final Placement flushed = cluster.image().placement(1);
-  private final Placement other =
-      cluster.image().placements().stream()
-          .filter(at -> at.targets().stream().noneMatch(flushed::involves))
-          .findFirst()
-          .orElseThrow();
-  private long nextKey;
+  RecentBucketCopyTest(boolean copyHasTheSeal) {
+    this.copyHasTheSeal = copyHasTheSeal;
+  }
 
   @Test
   void runningNodesFlushNothingIntoIt() {
-    MemoryBlobStore copy = copyThenFlush();
-    MemoryBlobStore real = copyOf(cluster.blobs);
-    replace(copy);
-    fillLog(other);
+    MemoryBlobStore real = two.swapTo(copyThenFlush());
+    two.fillLog(two.other);
     cluster.runFor(30_000);
 
-    replace(real);
-    assertTheRealBucketIsWholeAndInUse();
+    two.swapTo(real);
+    two.assertTheBucketIsWholeAndInUse();
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 15_000})
   void norDoNodesThatStartBesideItEvenLongBeforeThatPartitions(int headStartMillis) {
-    MemoryBlobStore copy = copyThenFlush();
-    MemoryBlobStore real = copyOf(cluster.blobs);
-    List<SimCluster.Machine> holders = flushed.inSync().stream().map(cluster::machineOf).toList();
-    cluster.machines.forEach(SimCluster.Machine::losePower);
-    replace(copy);
-    cluster.runFor(1_000);
-    cluster.machines.stream()
-        .filter(at -> !holders.contains(at))
-        .forEach(SimCluster.Machine::restart);
-    fillLog(other);
+    MemoryBlobStore real = two.cutPowerAndSwapTo(copyThenFlush());
+    two.restartAllBut(holders);
+    two.fillLog(two.other);
     cluster.runFor(headStartMillis);
     holders.forEach(SimCluster.Machine::restart);
     cluster.runFor(30_000);
 
-    replace(real);
-    assertTheRealBucketIsWholeAndInUse();
+    two.swapTo(real);
+    two.assertTheBucketIsWholeAndInUse();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void norOnceThoseWhoKnowBetterCanNoLongerBeHeard(boolean holdersDie) {
-    MemoryBlobStore copy = copyThenFlush();
-    MemoryBlobStore real = copyOf(cluster.blobs);
-    List<SimCluster.Machine> holders = flushed.inSync().stream().map(cluster::machineOf).toList();
-    replace(copy);
-    fillLog(other);
+    MemoryBlobStore real = two.swapTo(copyThenFlush());
+    two.fillLog(two.other);
     cluster.runFor(5_000);
     if (holdersDie) {
       holders.forEach(SimCluster.Machine::losePower);
@@ -103,27 +65,21 @@ final class RecentBucketCopyTest {
       cluster.simulation.network().setTap((_, _, sent) -> !(sent instanceof NodeUpdate));
     }
     cluster.runFor(30_000);
-    assertThat(real.names()).containsAll(neededObjects());
+    assertThat(real.names()).containsAll(two.neededObjects());
 
     cluster.simulation.network().setTap((_, _, _) -> true);
-    replace(real);
+    two.swapTo(real);
     holders.forEach(SimCluster.Machine::restart);
     cluster.runFor(10_000);
-    assertThat(cluster.objects()).containsAll(neededObjects()).hasSizeGreaterThan(1);
+    assertThat(cluster.objects()).containsAll(two.neededObjects()).hasSizeGreaterThan(1);
   }
 
   @Test
   void norIfOneOfThatPartitionsNodesIsBackWithAnEmptyFolder() {
-    MemoryBlobStore copy = copyThenFlush();
-    List<SimCluster.Machine> holders = flushed.inSync().stream().map(cluster::machineOf).toList();
-    cluster.machines.forEach(SimCluster.Machine::losePower);
-    replace(copy);
-    cluster.runFor(1_000);
+    two.cutPowerAndSwapTo(copyThenFlush());
     holders.getLast().disk = cluster.simulation.newDisk();
-    cluster.machines.stream()
-        .filter(at -> !holders.subList(0, 2).contains(at))
-        .forEach(SimCluster.Machine::restart);
-    fillLog(other);
+    two.restartAllBut(holders.subList(0, 2));
+    two.fillLog(two.other);
     cluster.runFor(10_000);
 
     assertThat(cluster.objects()).isEmpty();
@@ -134,134 +90,78 @@ final class RecentBucketCopyTest {
   void norIfThatPartitionsPrimaryDiedJustBeforeItsBackups(int phaseMillis) {
     cluster.runFor(phaseMillis);
     MemoryBlobStore copy = copyThenFlush();
-    List<SimCluster.Machine> holders = flushed.inSync().stream().map(cluster::machineOf).toList();
     holders.getFirst().losePower();
     cluster.simulation.runUntil(
-        () -> !cluster.image().isAlive(flushed.primary()), SimCluster.PATIENCE);
+        () -> !cluster.image().isAlive(two.first.primary()), SimCluster.PATIENCE);
     cluster.runFor(60);
-    cluster.machines.forEach(SimCluster.Machine::losePower);
-    replace(copy);
-    cluster.runFor(1_000);
-    cluster.machines.stream()
-        .filter(at -> !holders.contains(at))
-        .forEach(SimCluster.Machine::restart);
-    fillLog(other);
+    two.cutPowerAndSwapTo(copy);
+    two.restartAllBut(holders);
+    two.fillLog(two.other);
     cluster.runFor(10_000);
 
     assertThat(cluster.objects()).isEmpty();
   }
 
+  /** The leader has logged nothing of that flush, as after an upgrade. */
+  @Test
+  void norHasAnyAProofBeforeEachLiveNodeHasNamedItsObjects() {
+    cluster.simulation.network().setTap((_, _, sent) -> !namesObjects(sent));
+    MemoryBlobStore copy = two.copyThenFlush();
+    cluster.runFor(50);
+    two.cutPowerAndSwapTo(asMade(copy));
+    cluster.machines.forEach(SimCluster.Machine::restart);
+    cluster.simulation.runUntil(
+        () -> cluster.image().nodes().stream().allMatch(node -> node.alive()), SimCluster.PATIENCE);
+
+    SimCluster.Machine stranger = cluster.machineOf(two.other.primary());
+    int looks = 0;
+    for (; cluster.image().node(two.first.primary().node()).alive(); looks++) {
+      assertThat(cluster.bucketOf(stranger.node).proven()).isFalse();
+      cluster.runFor(10);
+    }
+    assertThat(looks).isGreaterThan(10);
+  }
+
   @Test
   void besideTheRealBucketTheyFlushThoughThatPartitionStaysDown() {
     copyThenFlush();
-    List<SimCluster.Machine> holders = flushed.inSync().stream().map(cluster::machineOf).toList();
     cluster.machines.forEach(SimCluster.Machine::losePower);
     cluster.runFor(1_000);
-    cluster.machines.stream()
-        .filter(at -> !holders.contains(at))
-        .forEach(SimCluster.Machine::restart);
-    fillLog(other);
+    two.restartAllBut(holders);
+    two.fillLog(two.other);
     cluster.runFor(5_000);
 
-    assertThat(neededObjects()).hasSize(2);
+    assertThat(two.neededObjects()).hasSize(2);
   }
 
   /** Nothing tells such a copy from the bucket, so the cluster moves there, and only once. */
   @Test
   void aCopyThatLacksNothingBecomesTheBucket() {
     copyThenFlush();
-    MemoryBlobStore former = copyOf(cluster.blobs);
-    fillLog(other);
+    MemoryBlobStore former = Buckets.copyOf(cluster.blobs);
+    two.fillLog(two.other);
     cluster.runFor(1_000);
-    MemoryBlobStore adopted = copyOf(cluster.blobs);
 
-    replace(former);
-    fillLog(flushed);
+    MemoryBlobStore adopted = two.swapTo(asMade(former));
+    two.fillLog(two.first);
     cluster.runFor(30_000);
 
-    replace(adopted);
-    assertTheRealBucketIsWholeAndInUse();
-  }
-
-  @Test
-  @Tag("known-issue")
-  void norIntoOneThatTakesItsPlaceBeforeTheyHearOfThatFlush() {
-    MemoryBlobStore copy = copyThenFlush(0);
-    MemoryBlobStore real = copyOf(cluster.blobs);
-    replace(copy);
-    List<String> holders = flushed.inSync().stream().map(at -> cluster.machineOf(at).name).toList();
-    cluster
-        .simulation
-        .network()
-        .setTap((from, _, sent) -> !(holders.contains(from) && sent instanceof Heartbeat));
-    fillLog(other);
-    cluster.runFor(300);
-    cluster.simulation.network().setTap((_, _, _) -> true);
-    cluster.runFor(30_000);
-
-    Set<String> inEither = new HashSet<>(cluster.objects());
-    inEither.addAll(real.names());
-    assertThat(inEither).containsAll(neededObjects());
-    assumeTrue(real.names().containsAll(neededObjects()), "Known issue: each bucket lacks a flush");
+    two.swapTo(adopted);
+    two.assertTheBucketIsWholeAndInUse();
   }
 
   /** Every node has heard of the flush by then. */
   private MemoryBlobStore copyThenFlush() {
-    return copyThenFlush(400);
+    MemoryBlobStore copy = two.copyThenFlush();
+    cluster.runFor(400);
+    return asMade(copy);
   }
 
-  private MemoryBlobStore copyThenFlush(int thenMillis) {
-    cluster.runFor(1_000);
-    MemoryBlobStore copy = copyOf(cluster.blobs);
-    fillLog(flushed);
-    cluster.simulation.runUntil(() -> !neededObjects().isEmpty(), SimCluster.PATIENCE);
-    cluster.runFor(thenMillis);
-    return copy;
+  private MemoryBlobStore asMade(MemoryBlobStore copy) {
+    return Buckets.copy(cluster.blobs, copy, name -> copyHasTheSeal && Seals.isSeal(name));
   }
 
-  private void assertTheRealBucketIsWholeAndInUse() {
-    assertThat(cluster.objects()).containsAll(neededObjects());
-    Set<String> before = Set.copyOf(neededObjects());
-    cluster.runFor(10_000);
-    assertThat(neededObjects()).as("flushes go on").anyMatch(name -> !before.contains(name));
-  }
-
-  /** One transaction, which is enough for a flush. */
-  private void fillLog(Placement placement) {
-    List<Change> changes =
-        LongStream.iterate(nextKey, key -> key + 1)
-            .mapToObj(key -> VertexId.of(1, key))
-            .filter(vertex -> vertex.partition(PARTITIONS) == placement.partition())
-            .limit(500)
-            .<Change>map(vertex -> new Change.PutVertex(vertex, PropertyMap.EMPTY))
-            .toList();
-    nextKey += 1_000_000;
-    assertThat(client.await(client.write(Map.of(placement.partition(), changes)))).isPositive();
-  }
-
-  private List<String> neededObjects() {
-    return IntStream.range(0, PARTITIONS)
-        .mapToObj(partition -> cluster.primaryOf(partition).node.replicas().get(partition))
-        .flatMap(replica -> replica.heldCopy().latestManifest().objectNames().stream())
-        .toList();
-  }
-
-  private void replace(MemoryBlobStore contents) {
-    List.copyOf(cluster.blobs.names()).forEach(cluster.blobs::delete);
-    copy(contents, cluster.blobs);
-  }
-
-  private static MemoryBlobStore copyOf(MemoryBlobStore bucket) {
-    MemoryBlobStore copy = new MemoryBlobStore(Runnable::run);
-    copy(bucket, copy);
-    return copy;
-  }
-
-  private static void copy(MemoryBlobStore from, MemoryBlobStore to) {
-    for (BlobInfo object : from.list("").join()) {
-      byte[] bytes =
-          from.get(object.name(), 0, (int) object.sizeBytes(), Urgency.BACKGROUND).join();
-      to.put(object.name(), ByteBuffer.wrap(bytes), Priority.BACKGROUND).join();
-    }
+  private static boolean namesObjects(Object sent) {
+    return sent instanceof Heartbeat beat && beat.newest() != null && !beat.newest().isEmpty();
   }
 }

@@ -2,7 +2,6 @@ package keystone.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import keystone.node.SimCluster.Machine;
@@ -29,11 +28,7 @@ final class ShortOutageTest {
     backup.process.kill();
     ledger.write(6);
     cluster.runFor(1_000);
-    List<ImageChunk> chunks = new ArrayList<>();
-    cluster
-        .simulation
-        .network()
-        .setTap((_, _, sent) -> !(sent instanceof ImageChunk chunk) || chunks.add(chunk));
+    List<ImageChunk> chunks = cluster.gather(ImageChunk.class);
 
     backup.restart();
 

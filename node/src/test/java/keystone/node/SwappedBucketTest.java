@@ -2,16 +2,9 @@ package keystone.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.ByteBuffer;
-import java.util.Map;
-import java.util.TreeMap;
-import keystone.blob.BlobInfo;
 import keystone.blob.MemoryBlobStore;
-import keystone.blob.Priority;
-import keystone.blob.Urgency;
 import keystone.blob.claim.Markers;
 import keystone.store.manifest.Manifest;
-import keystone.wire.directory.AdminCommand;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,7 +21,7 @@ final class SwappedBucketTest {
     ledger.keepWriting(16);
     cluster.runFor(1_000);
     for (int round = 0; round < 10; round++) {
-      Map<String, byte[]> real = swapTo(Map.of());
+      MemoryBlobStore real = swapTo(Buckets.empty());
       cluster.runFor(millis);
       swapTo(real);
       assertEveryManifestIsWhole();
@@ -43,14 +36,14 @@ final class SwappedBucketTest {
   @Test
   void anOldCopyIsNeitherMendedNorFlushedTo() {
     cluster.runFor(1_000);
-    Map<String, byte[]> old = contents();
+    MemoryBlobStore old = Buckets.copyOf(bucket);
     cluster.runFor(5_000);
 
     swapTo(old);
     cluster.runFor(2_000);
     ledger.write(40);
 
-    assertThat(bucket.names()).containsExactlyElementsOf(old.keySet());
+    assertThat(bucket.names()).containsExactlyElementsOf(old.names());
     assertThat(troubleOf(cluster.machines.getFirst())).contains("old copy");
   }
 
@@ -59,10 +52,9 @@ final class SwappedBucketTest {
     cluster.runFor(1_000);
     ledger.keepWriting(16);
     cluster.runFor(1_000);
-    Map<String, byte[]> young = contents();
-    young.keySet().removeIf(name -> !Markers.isMarkerOrVote(name));
+    MemoryBlobStore young = markersOnly();
 
-    Map<String, byte[]> real = swapTo(young);
+    MemoryBlobStore real = swapTo(young);
     cluster.runFor(3_000);
     assertThat(troubleOf(cluster.primaryOf(0))).contains("may be an old copy");
     swapTo(real);
@@ -77,8 +69,7 @@ final class SwappedBucketTest {
     ledger.write(200);
     cluster.runFor(5_000);
     cluster.machines.forEach(SimCluster.Machine::losePower);
-    Map<String, byte[]> young = contents();
-    young.keySet().removeIf(name -> !Markers.isMarkerOrVote(name));
+    MemoryBlobStore young = markersOnly();
     swapTo(young);
 
     cluster.machines.forEach(SimCluster.Machine::restart);
@@ -88,8 +79,7 @@ final class SwappedBucketTest {
       assertThat(troubleOf(machine)).contains("may be an old copy");
     }
 
-    new Markers(bucket, cluster.image().clusterId()).write(cluster.image().claim().takenOver(1, 9));
-    cluster.admin(new AdminCommand.TakeBucket(1, 9));
+    cluster.takeBucket();
     cluster.runFor(2_000);
     assertThat(cluster.bucketOf(cluster.primaryOf(0).node).proven()).isTrue();
   }
@@ -106,21 +96,13 @@ final class SwappedBucketTest {
     }
   }
 
-  private Map<String, byte[]> contents() {
-    Map<String, byte[]> contents = new TreeMap<>();
-    for (BlobInfo object : bucket.list("").join()) {
-      contents.put(
-          object.name(),
-          bucket.get(object.name(), 0, (int) object.sizeBytes(), Urgency.BACKGROUND).join());
-    }
-    return contents;
+  /** A copy with the markers and seals, and no data. */
+  private MemoryBlobStore markersOnly() {
+    return Buckets.copy(bucket, Buckets.empty(), Markers::isMarkerOrVote);
   }
 
   /** Returns what the bucket held. */
-  private Map<String, byte[]> swapTo(Map<String, byte[]> next) {
-    Map<String, byte[]> before = contents();
-    before.keySet().forEach(bucket::delete);
-    next.forEach((name, bytes) -> bucket.put(name, ByteBuffer.wrap(bytes), Priority.BACKGROUND));
-    return before;
+  private MemoryBlobStore swapTo(MemoryBlobStore next) {
+    return Buckets.swap(bucket, next);
   }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.concurrent.CompletableFuture;
 import keystone.blob.BlobException;
 import keystone.blob.BlobStore;
-import keystone.blob.ForwardingBlobStore;
 import keystone.blob.Urgency;
 import org.junit.jupiter.api.Test;
 
@@ -27,16 +26,11 @@ final class ThrottledProofTest {
     assertThat(ledger.committed() - committed).isGreaterThan(100);
   }
 
-  private static final class Throttling extends ForwardingBlobStore {
+  private static final class Throttling extends Origin {
     private int looks;
 
     Throttling(BlobStore store) {
       super(store);
-    }
-
-    @Override
-    public BlobStore origin() {
-      return this;
     }
 
     @Override

@@ -21,7 +21,7 @@ import keystone.wire.directory.BucketClaim;
 /** Reads and writes one cluster's markers and votes, on every endpoint. Any thread may call. */
 public final class Markers {
   /** Under half of a node's proof, which so outlasts two readings that wait for one endpoint. */
-  private static final Urgency PROMPT = new Urgency(Priority.DURABILITY, 4000);
+  static final Urgency PROMPT = new Urgency(Priority.DURABILITY, 4000);
 
   private static final Pattern DEED_OR_STAMP =
       Pattern.compile(".*/claim-\\d+-(?:tenure-)?(\\d{1,9})(?:-\\d+)?");
@@ -158,13 +158,13 @@ public final class Markers {
     return folderOf(clusterId) + "claim-trial-" + node + "-" + number;
   }
 
-  private static String folderOf(long clusterId) {
+  static String folderOf(long clusterId) {
     return "%016x/".formatted(clusterId);
   }
 
   /**
-   * Whether a name is a marker's, a stamp's, a deed's, a trial's or a vote's, and so not that of
-   * any data.
+   * Whether a name is a marker's, a stamp's, a deed's, a seal's, a trial's or a vote's, and so not
+   * that of any data.
    */
   public static boolean isMarkerOrVote(String name) {
     return name.matches("[0-9a-f]{16}/(claim|vote)-[^/]*");
@@ -191,14 +191,17 @@ public final class Markers {
   }
 
   private CompletableFuture<Optional<byte[]>> get(int position, String name, int length) {
-    return store(position)
-        .get(name, 0, length, PROMPT)
-        .handle((bytes, failure) -> {
-          if (failure != null && !BlobException.of(failure).isLoss()) {
-            throw BlobException.of(failure);
-          }
-          return Optional.ofNullable(bytes);
-        });
+    return found(store(position).get(name, 0, length, PROMPT));
+  }
+
+  /** What a read gives, or nothing if the store says that the bytes are not there. */
+  public static CompletableFuture<Optional<byte[]>> found(CompletableFuture<byte[]> read) {
+    return read.handle((bytes, failure) -> {
+      if (failure != null && !BlobException.of(failure).isLoss()) {
+        throw BlobException.of(failure);
+      }
+      return Optional.ofNullable(bytes);
+    });
   }
 
   private <T> CompletableFuture<List<T>> onEach(IntFunction<CompletableFuture<T>> request) {

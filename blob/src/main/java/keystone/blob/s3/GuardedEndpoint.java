@@ -7,8 +7,10 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import keystone.blob.BlobException;
 import keystone.blob.BlobUpload;
+import keystone.blob.Retries;
 import keystone.blob.WriteGuard;
 import keystone.blob.claim.Markers;
+import keystone.blob.claim.Seals;
 import org.jspecify.annotations.Nullable;
 
 /** Holds back the changes to one server after a failure, until its guard has confirmed it. */
@@ -39,7 +41,8 @@ final class GuardedEndpoint {
   }
 
   /**
-   * Makes one attempt at storing an object. Data is proved afterwards (B7), but a marker is not.
+   * Makes one attempt at storing an object. Data and seals are proved afterwards (B7, B8), but a
+   * marker is not.
    */
   <T> CompletableFuture<T> put(String name, Supplier<CompletableFuture<T>> attempt) {
     return change(
@@ -51,7 +54,9 @@ final class GuardedEndpoint {
                     guard.unanswered(name);
                   }
                 }),
-        Markers.isMarkerOrVote(name) ? BlobException::retryable : GuardedEndpoint::isSilence);
+        Markers.isMarkerOrVote(name) && !Seals.isSeal(name)
+            ? BlobException::retryable
+            : GuardedEndpoint::isSilence);
   }
 
   /** The parts of an upload go through the SDK, whose failures are not seen here. */

@@ -16,6 +16,7 @@ import keystone.blob.BlobStore;
 import keystone.blob.BlobUpload;
 import keystone.blob.Endpoint;
 import keystone.blob.Priority;
+import keystone.blob.Retries;
 import keystone.blob.Urgency;
 import keystone.blob.WriteGuard;
 import keystone.wire.netty.NettyLoop;

@@ -3,6 +3,7 @@ package keystone.blob.s3;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import keystone.blob.Retries;
 import software.amazon.awssdk.services.s3.S3AsyncClient;
 
 /**

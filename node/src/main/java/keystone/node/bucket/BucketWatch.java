@@ -13,6 +13,8 @@ import keystone.blob.BlobStore;
 import keystone.blob.Endpoint;
 import keystone.blob.Priority;
 import keystone.blob.claim.Markers;
+import keystone.blob.claim.Sealer;
+import keystone.blob.claim.Seals;
 import keystone.blob.claim.Standing;
 import keystone.blob.claim.Standing.Kind;
 import keystone.directory.client.NodeAgent;
@@ -22,6 +24,8 @@ import keystone.store.manifest.ManifestEdit;
 import keystone.wire.directory.BucketClaim;
 import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.NewObject;
+import keystone.wire.directory.SealReply;
+import keystone.wire.directory.SealRequest;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,6 +72,7 @@ public final class BucketWatch {
   private final long leaseNanos;
   private final UploadCheck uploads;
   private List<EndpointCheck> endpoints = List.of();
+  private List<Sealer> sealers = List.of();
   private @Nullable Steward steward;
   private @Nullable List<NewObject> newestObjects;
   private Standing standing = new Standing(Kind.UNKNOWN, "it has yet to read the bucket's marker");
@@ -104,6 +109,15 @@ public final class BucketWatch {
 
   public boolean permitsWrites() {
     return leaseEndNanos - loop.nowNanos() > 0;
+  }
+
+  /** What the directory last heard of must stay, since others go by it if this node fails (B2). */
+  public boolean permitsDeletes() {
+    return permitsWrites() && agent.silenceNanos() < leaseNanos;
+  }
+
+  public void sealed(SealReply reply) {
+    sealers.forEach(sealer -> sealer.heard(reply));
   }
 
   /**
@@ -173,10 +187,8 @@ public final class BucketWatch {
       markers.guardWrites(at -> confirm(at, true));
       List<Endpoint> all = blobs.endpoints();
       endpoints =
-          IntStream.range(0, all.size())
-              .mapToObj(
-                  at -> new EndpointCheck(loop, agent, markers, newestOn(at), all.get(at), at))
-              .toList();
+          IntStream.range(0, all.size()).mapToObj(at -> checkOf(markers, all.get(at), at)).toList();
+      sealers = IntStream.range(0, all.size()).mapToObj(this::sealerOn).toList();
       steward = new Steward(loop, agent, markers, audit, leaseNanos);
     }
     if (agent.silenceNanos() > SILENCE_NANOS) {
@@ -190,6 +202,8 @@ public final class BucketWatch {
       check(steward);
     }
     uploads.tick(permitsWrites());
+    sealers.forEach(Sealer::ask);
+    endpoints.forEach(endpoint -> endpoint.seal().sweep(this::permitsDeletes));
     newestObjects =
         IntStream.range(0, endpoints.size())
             .boxed()
@@ -219,7 +233,9 @@ public final class BucketWatch {
             loop);
   }
 
-  /** Follows a job, and succeeds once its objects are known to be in the cluster's bucket (B7). */
+  /**
+   * Follows a job, and succeeds once its objects are known to be in the cluster's bucket (B7, B8).
+   */
   public CompletableFuture<ManifestEdit> confirmJob(
       int partition, CompletableFuture<ManifestEdit> job) {
     uploads.jobStarted();
@@ -238,18 +254,40 @@ public final class BucketWatch {
 
   private CompletableFuture<Void> confirmUploads(int partition, List<String> names) {
     return CompletableFuture.allOf(
-            names.stream()
-                .map(name ->
-                    new UploadProof(loop, () -> confirm(endpointOf(name)), audit, name, leaseNanos)
-                        .start())
-                .toArray(CompletableFuture<?>[]::new))
+            names.stream().map(this::confirmUpload).toArray(CompletableFuture<?>[]::new))
         .thenRun(() ->
             names.forEach(
                 name -> endpoints.get(endpointOf(name)).newest().uploaded(partition, name)));
   }
 
-  private NewestObjects newestOn(int endpoint) {
-    return new NewestObjects(node, agent, audit, name -> endpointOf(name) == endpoint);
+  private CompletableFuture<?> confirmUpload(String name) {
+    int at = endpointOf(name);
+    Seals seals = endpoints.get(at).seal().seals();
+    return sealers
+        .get(at)
+        .seal()
+        .thenCompose(seal ->
+            new UploadProof(
+                    loop, () -> confirm(at), audit, name, () -> seals.require(seal), leaseNanos)
+                .start());
+  }
+
+  private EndpointCheck checkOf(Markers markers, Endpoint endpoint, int position) {
+    endpoint.store().guardWrites(_ -> confirm(position));
+    Seals seals = new Seals(loop, endpoint.store(), agent.image().clusterId(), position);
+    return new EndpointCheck(
+        loop,
+        agent,
+        markers,
+        new NewestObjects(node, agent, audit, name -> endpointOf(name) == position),
+        new LatestSeal(node, agent, blobs, seals, position),
+        endpoint,
+        position);
+  }
+
+  private Sealer sealerOn(int endpoint) {
+    Seals seals = endpoints.get(endpoint).seal().seals();
+    return new Sealer(loop, seals, new SealHost(endpoint), loop.random().nextLong(), leaseNanos);
   }
 
   private int endpointOf(String name) {
@@ -314,5 +352,34 @@ public final class BucketWatch {
       LOG.error("Flushes, merges and deletes are suspended: {}", fault);
     }
     logged = fault;
+  }
+
+  private final class SealHost implements Sealer.Host {
+    private final int endpoint;
+
+    SealHost(int endpoint) {
+      this.endpoint = endpoint;
+    }
+
+    @Override
+    public void send(SealRequest request) {
+      agent.askForSeal(request);
+    }
+
+    @Override
+    public boolean permitsWrites() {
+      return BucketWatch.this.permitsWrites();
+    }
+
+    @Override
+    public CompletableFuture<?> confirm() {
+      return BucketWatch.this.confirm(endpoint);
+    }
+
+    @Override
+    public void uploading(CompletableFuture<?> upload) {
+      uploads.jobStarted();
+      upload.whenCompleteAsync((_, failure) -> uploads.jobEnded(failure == null), loop);
+    }
   }
 }

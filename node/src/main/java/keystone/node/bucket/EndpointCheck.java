@@ -1,5 +1,6 @@
 package keystone.node.bucket;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import keystone.blob.Endpoint;
 import keystone.blob.claim.Markers;
@@ -9,14 +10,15 @@ import keystone.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds out whether one endpoint holds the cluster's bucket now, by its marker and its newest
- * objects (B2). Call it on the node's loop only.
+ * Finds out whether one endpoint holds the cluster's bucket now, by its marker, its latest seal and
+ * its newest objects (B2). Call it on the node's loop only.
  */
 final class EndpointCheck {
   private final Loop loop;
   private final NodeAgent agent;
   private final Markers markers;
   private final NewestObjects newest;
+  private final LatestSeal seal;
   private final Endpoint endpoint;
   private final int position;
   private boolean reading;
@@ -27,18 +29,24 @@ final class EndpointCheck {
       NodeAgent agent,
       Markers markers,
       NewestObjects newest,
+      LatestSeal seal,
       Endpoint endpoint,
       int position) {
     this.loop = loop;
     this.agent = agent;
     this.markers = markers;
     this.newest = newest;
+    this.seal = seal;
     this.endpoint = endpoint;
     this.position = position;
   }
 
   NewestObjects newest() {
     return newest;
+  }
+
+  LatestSeal seal() {
+    return seal;
   }
 
   /** The result of a reading that begins after this call, and that other callers may share. */
@@ -70,14 +78,20 @@ final class EndpointCheck {
         .thenCompose(found ->
             !found.permitsWrites()
                 ? CompletableFuture.completedFuture(found)
-                : newest
-                    .firstMissing()
+                : firstMissing()
                     .handleAsync(
                         (missing, failure) ->
                             failure != null
                                 ? Standing.ofFailure(failure)
                                 : missing.map(this::lacking).orElse(found),
                         loop));
+  }
+
+  private CompletableFuture<Optional<String>> firstMissing() {
+    CompletableFuture<Optional<String>> ofSeal = seal.missing();
+    return newest
+        .firstMissing()
+        .thenCompose(name -> name.isPresent() ? CompletableFuture.completedFuture(name) : ofSeal);
   }
 
   private Standing lacking(String name) {

@@ -79,7 +79,7 @@ final class NewestObjects {
    */
   void review() {
     reviewedImage = agent.image().version();
-    reviewedManifests = manifestSum();
+    reviewedManifests = node.replicas().manifestChanges();
     List<Held> held = new ArrayList<>();
     for (Replica replica : node.replicas().all()) {
       int partition = replica.partition();
@@ -119,7 +119,7 @@ final class NewestObjects {
    * flush as soon as its primary does, since the leader goes by it once that has died.
    */
   Stream<NewObject> report(int endpoint) {
-    if (reviewedManifests != manifestSum()) {
+    if (reviewedManifests != node.replicas().manifestChanges()) {
       review();
     }
     return byName.keySet().stream()
@@ -147,13 +147,6 @@ final class NewestObjects {
               byName.compute(name, (_, known) -> has ? known : witness);
             },
             node.loop());
-  }
-
-  /** It changes whenever a copy logs a manifest. */
-  private long manifestSum() {
-    return node.replicas().all().stream()
-        .mapToLong(replica -> replica.heldCopy().latestManifestIndex())
-        .sum();
   }
 
   private void add(int partition, String name) {

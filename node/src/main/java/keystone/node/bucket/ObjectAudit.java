@@ -1,7 +1,5 @@
 package keystone.node.bucket;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -12,10 +10,11 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import keystone.blob.BlobException;
 import keystone.blob.BlobStore;
 import keystone.blob.Priority;
+import keystone.blob.Retries;
 import keystone.blob.Urgency;
+import keystone.blob.claim.Markers;
 import keystone.directory.client.NodeAgent;
 import keystone.node.replica.Copy;
 import keystone.node.replica.NodeParts;
@@ -34,8 +33,6 @@ public final class ObjectAudit {
   private static final Urgency PROMPT = new Urgency(Priority.BACKGROUND, 5000);
   private static final int SAMPLE_OBJECTS = 32;
   private static final int MAX_SUSPECTS = 64;
-  private static final int THROTTLED_RETRIES = 4;
-  private static final long RETRY_NANOS = MILLISECONDS.toNanos(25);
 
   private record Stored(int partition, String name, long sizeBytes) {}
 
@@ -156,27 +153,9 @@ public final class ObjectAudit {
 
   /** Asks the bucket itself. The future fails if that does not answer. */
   CompletableFuture<Boolean> hasByte(String name, long offset) {
-    return readByte(name, offset, THROTTLED_RETRIES)
-        .handle((_, failure) -> {
-          if (failure != null && !BlobException.of(failure).isLoss()) {
-            throw BlobException.of(failure);
-          }
-          return failure == null;
-        });
-  }
-
-  /** A reading of the marker needs several of these, and fails as a whole if any does. */
-  private CompletableFuture<byte[]> readByte(String name, long offset, int retries) {
-    return origin
-        .get(name, offset, 1, PROMPT)
-        .exceptionallyCompose(failure -> {
-          if (retries == 0 || BlobException.of(failure).kind() != BlobException.Kind.THROTTLED) {
-            return CompletableFuture.failedFuture(failure);
-          }
-          CompletableFuture<Boolean> pause = new CompletableFuture<>();
-          node.loop().execute(() -> node.loop().schedule(RETRY_NANOS, () -> pause.complete(true)));
-          return pause.thenCompose(_ -> readByte(name, offset, retries - 1));
-        });
+    return Markers.found(
+            Retries.ifThrottled(node.loop(), () -> origin.get(name, offset, 1, PROMPT)))
+        .thenApply(Optional::isPresent);
   }
 
   private boolean isNeeded(Stored object) {

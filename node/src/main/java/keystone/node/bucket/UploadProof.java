@@ -10,7 +10,8 @@ import keystone.runtime.Loop;
 /**
  * Shows that one object has reached the cluster's bucket, before a manifest names it (B7). The
  * marker is read first and the object second, both after the upload: if the endpoint had another
- * bucket at any time in between, one of them fails. Call it on the node's loop only.
+ * bucket at any time in between, one of them fails. Last comes its seal, which no other bucket has
+ * (B8). Call it on the node's loop only.
  */
 final class UploadProof {
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(50);
@@ -19,6 +20,7 @@ final class UploadProof {
   private final Supplier<CompletableFuture<?>> confirmEndpoint;
   private final ObjectAudit audit;
   private final String name;
+  private final Supplier<CompletableFuture<?>> confirmSeal;
   private final long deadlineNanos;
   private final CompletableFuture<Boolean> result = new CompletableFuture<>();
 
@@ -27,11 +29,13 @@ final class UploadProof {
       Supplier<CompletableFuture<?>> confirmEndpoint,
       ObjectAudit audit,
       String name,
+      Supplier<CompletableFuture<?>> confirmSeal,
       long patienceNanos) {
     this.loop = loop;
     this.confirmEndpoint = confirmEndpoint;
     this.audit = audit;
     this.name = name;
+    this.confirmSeal = confirmSeal;
     deadlineNanos = loop.nowNanos() + patienceNanos;
   }
 
@@ -40,6 +44,7 @@ final class UploadProof {
     confirmEndpoint
         .get()
         .thenCompose(_ -> audit.hasByte(name, 0))
+        .thenCompose(present -> confirmSeal.get().thenApply(_ -> present))
         .whenCompleteAsync(
             (present, failure) -> {
               if (failure == null && present) {

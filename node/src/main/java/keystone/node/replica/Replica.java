@@ -23,6 +23,7 @@ public final class Replica {
   private @Nullable Copy copy;
   private long imageFile;
   private long memoryBytes;
+  private long manifestIndex;
   private int reads;
   private volatile @Nullable Served served;
 
@@ -196,5 +197,9 @@ public final class Replica {
     long now = copy == null ? 0 : copy.memoryBytes();
     node.addMemory(now - memoryBytes);
     memoryBytes = now;
+    if (copy != null && copy.latestManifestIndex() != manifestIndex) {
+      manifestIndex = copy.latestManifestIndex();
+      node.manifestChanged();
+    }
   }
 }

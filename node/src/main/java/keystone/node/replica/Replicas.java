@@ -18,6 +18,7 @@ public final class Replicas {
   private volatile long process;
   private @Nullable List<Replica> holding;
   private long memoryBytes;
+  private long manifestChanges;
 
   /** Replays what the write-ahead log held. */
   public Replicas(LogEntries entries, Store store, LogEntries.Replay recovered) {
@@ -86,6 +87,15 @@ public final class Replicas {
     return memoryBytes;
   }
 
+  /** It rises whenever any copy has another latest manifest. */
+  public long manifestChanges() {
+    return manifestChanges;
+  }
+
+  void manifestChanged() {
+    manifestChanges++;
+  }
+
   LogEntries entries() {
     return entries;
   }
@@ -96,6 +106,7 @@ public final class Replicas {
 
   void copyReplaced() {
     holding = null;
+    manifestChanged();
   }
 
   void addMemory(long bytes) {

@@ -1,0 +1,206 @@
+package keystone.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import keystone.blob.MemoryBlobStore;
+import keystone.blob.claim.Seals;
+import keystone.wire.directory.Heartbeat;
+import keystone.wire.directory.NodeUpdate;
+import keystone.wire.directory.Placement;
+import keystone.wire.directory.SealReply;
+import keystone.wire.directory.SealRequest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** However a copy and the bucket take turns at the endpoint, one of them stays whole (B8). */
+final class SealTest {
+  private final DistantPartitions two = new DistantPartitions();
+  private final SimCluster cluster = two.cluster;
+
+  @Test
+  void nobodyFlushesIntoACopyThatTakesOverBeforeTheyHearOfAFlushThatItLacks() {
+    MemoryBlobStore real = two.swapTo(two.copyThenFlush());
+    List<String> holders = two.holders.stream().map(machine -> machine.name).toList();
+    cluster
+        .simulation
+        .network()
+        .setTap((from, _, sent) -> !(holders.contains(from) && sent instanceof Heartbeat));
+    two.fillLog(two.other);
+    cluster.runFor(300);
+    cluster.simulation.network().setTap((_, _, _) -> true);
+    cluster.runFor(30_000);
+
+    two.swapTo(real);
+    two.assertTheBucketIsWholeAndInUse();
+  }
+
+  static IntStream stepsMillis() {
+    return IntStream.of(5, 10, 15, 20, 30, 45, 70, 110);
+  }
+
+  /** All nodes flush at once, so the copy and the swaps fall at every stage of some flush. */
+  @ParameterizedTest
+  @MethodSource("stepsMillis")
+  void norDoTheyWhileAllFlush(int stepMillis) {
+    cluster.runFor(1_000);
+    for (int round = 0; round < 6; round++) {
+      cluster.image().placements().forEach(two::fillLog);
+      cluster.runFor(round * stepMillis);
+      MemoryBlobStore away = Buckets.copyOf(cluster.blobs);
+      for (int swap = 0; swap < 2; swap++) {
+        cluster.runFor(stepMillis);
+        away = two.swapTo(away);
+        cluster.runFor(swap * 300);
+      }
+      if (!isWholeAndAccepted()) {
+        two.swapTo(away);
+        assertThat(isWholeAndAccepted()).as("round %d", round).isTrue();
+      }
+    }
+  }
+
+  /** The directory must not take both, though each writer has found the seal before its own. */
+  @Test
+  void norIfTwoWriteTheNextSealInDifferentBuckets() {
+    MemoryBlobStore copy = two.copyThenFlush();
+    cluster.runFor(1_000);
+    Buckets.copy(cluster.blobs, copy, _ -> true);
+    cluster
+        .simulation
+        .network()
+        .setTap((_, _, sent) -> !(sent instanceof SealRequest ask && ask.written() != null));
+    two.fillLog(two.first);
+    cluster.runFor(1_000);
+    MemoryBlobStore away = two.swapTo(copy);
+    two.fillLog(two.other);
+    cluster.runFor(1_000);
+    cluster.simulation.network().setTap((_, _, _) -> true);
+
+    if (!isWholeAndAccepted()) {
+      two.swapTo(away);
+      assertThat(isWholeAndAccepted()).isTrue();
+    }
+  }
+
+  @Test
+  void aSealDoesNotServeWhatWasUploadedAfterIt() {
+    cluster.runFor(1_000);
+    cluster
+        .simulation
+        .network()
+        .setTap((_, _, sent) -> !(sent instanceof SealRequest ask && ask.written() != null));
+    two.fillLog(two.first);
+    cluster.simulation.runUntil(() -> !seals().isEmpty(), SimCluster.PATIENCE);
+    cluster.runFor(30);
+    MemoryBlobStore copy = Buckets.copyOf(cluster.blobs);
+    two.fillLog(two.other);
+    cluster.simulation.runUntil(() -> cluster.objects().size() == 2, SimCluster.PATIENCE);
+    cluster.runFor(10);
+    cluster.simulation.network().setTap((_, _, _) -> true);
+    cluster.simulation.runUntil(() -> two.neededObjects().size() == 2, SimCluster.PATIENCE);
+
+    assertThat(copy.names()).doesNotContain(latestSeal());
+  }
+
+  @Test
+  void norIfAnUploadAndItsSealLieInDifferentBuckets() {
+    MemoryBlobStore copy = two.copyThenFlush();
+    cluster.runFor(1_000);
+    Buckets.copy(cluster.blobs, copy, _ -> true);
+    String uploader = cluster.machineOf(two.other.primary()).name;
+    two.fillLog(two.other);
+    cluster.simulation.runUntil(() -> cluster.objects().size() == 2, SimCluster.PATIENCE);
+    cluster.simulation.network().setTap((_, to, sent) -> !to.equals(uploader) || !isNews(sent));
+    cluster.runFor(10);
+    MemoryBlobStore real = two.swapTo(copy);
+    List<String> before = two.neededObjects();
+    two.fillLog(two.first);
+    cluster.simulation.runUntil(() -> !two.neededObjects().equals(before), SimCluster.PATIENCE);
+    MemoryBlobStore adopted = two.swapTo(real);
+    cluster
+        .simulation
+        .network()
+        .setTap((_, to, sent) -> !to.equals(uploader) || !(sent instanceof NodeUpdate));
+    cluster.runFor(1_000);
+
+    assertThat(adopted.names()).containsAll(two.neededObjects());
+  }
+
+  @Test
+  void aWriterThatIsStuckHoldsNobodyUpForLong() {
+    String stuck = two.holders.getFirst().name;
+    cluster
+        .simulation
+        .network()
+        .setTap((_, to, sent) -> !(to.equals(stuck) && sent instanceof SealReply));
+    two.fillLog(two.first);
+    cluster.runFor(1_000);
+    two.fillLog(two.other);
+    cluster.runFor(1_000);
+    assertThat(two.neededObjects()).hasSize(1);
+
+    cluster.simulation.network().setTap((_, _, _) -> true);
+    cluster.runFor(1_000);
+    assertThat(two.neededObjects()).hasSize(2);
+  }
+
+  @Test
+  void anOutageOfTheDirectoryCostsNoSecondUpload() {
+    cluster.simulation.network().setTap((_, _, sent) -> !(sent instanceof SealRequest));
+    two.fillLog(two.first);
+    cluster.runFor(60_000);
+
+    assertThat(two.neededObjects()).isEmpty();
+    assertThat(cluster.objects()).hasSize(1);
+  }
+
+  @Test
+  void onlyTheLatestIsKept() {
+    for (Placement placement : cluster.image().placements()) {
+      two.fillLog(placement);
+      cluster.runFor(500);
+    }
+    assertThat(seals()).hasSize(8);
+    cluster.runFor(61_000);
+
+    assertThat(seals()).hasSize(1);
+    two.fillLog(two.first);
+    two.assertTheBucketIsWholeAndInUse();
+  }
+
+  @Test
+  void aLostSealIsReportedAndAHandOverEndsThat() {
+    two.copyThenFlush();
+    seals().forEach(cluster.blobs::delete);
+    cluster.runFor(3_000);
+    assertThat(cluster.bucketOf(two.holders.getFirst().node).trouble().orElse(""))
+        .contains("claim-seal", "take-bucket");
+
+    cluster.takeBucket();
+    two.fillLog(two.other);
+    two.assertTheBucketIsWholeAndInUse();
+  }
+
+  private boolean isWholeAndAccepted() {
+    cluster.runFor(3_000);
+    return cluster.objects().containsAll(two.neededObjects())
+        && cluster.machines.stream().allMatch(at -> cluster.bucketOf(at.node).proven());
+  }
+
+  private static boolean isNews(Object sent) {
+    return sent instanceof SealReply || sent instanceof NodeUpdate;
+  }
+
+  private String latestSeal() {
+    return new Seals(
+            cluster.machines.getFirst().process, cluster.blobs, cluster.image().clusterId(), 0)
+        .nameOf(cluster.seals().getFirst());
+  }
+
+  private List<String> seals() {
+    return cluster.blobs.names().stream().filter(Seals::isSeal).toList();
+  }
+}
