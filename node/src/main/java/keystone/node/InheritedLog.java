@@ -1,11 +1,16 @@
 package keystone.node;
 
 import java.util.Optional;
+import keystone.node.log.LogDigests;
+import keystone.node.log.PartitionLog;
 import keystone.node.replica.Copy;
 import keystone.node.replica.Replica;
 import keystone.node.replica.Replicas;
 import keystone.store.manifest.BucketLayout;
 import keystone.wire.directory.ClusterImage;
+import keystone.wire.directory.CopyId;
+import keystone.wire.directory.PartitionRequest;
+import keystone.wire.directory.Placement;
 
 /**
  * An earlier release tied its log to no folder, so only the log's contents can show that it is
@@ -22,6 +27,22 @@ final class InheritedLog {
         .map(replica ->
             "the log in the node's folder is another cluster's, as partition %d shows. Start the node with its own folder, or with an empty one"
                 .formatted(replica.partition()));
+  }
+
+  /** What the directory's leader needs, to set a copy against its peers'. */
+  static PartitionRequest.ReportHistory historyOf(Copy copy, Placement placement, CopyId id) {
+    PartitionLog log = copy.log();
+    return new PartitionRequest.ReportHistory(
+        placement.partition(),
+        placement.epoch(),
+        id,
+        Math.max(copy.commitVersion(), copy.latestManifest().version()),
+        log.baseIndex(),
+        log.termAt(log.baseIndex()),
+        log.lastIndex(),
+        log.lastTerm(),
+        copy.latestManifestIndex() > 0,
+        LogDigests.of(log));
   }
 
   private static boolean isForeign(Replica replica, Replicas replicas, ClusterImage image) {

@@ -1,6 +1,10 @@
 package keystone.node;
 
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import keystone.directory.client.NodeAgent;
 import keystone.node.backup.Joiners;
 import keystone.node.log.PartitionLog;
@@ -25,6 +29,7 @@ final class Membership {
   private final Primaries primaries;
   private final Joiners joiners;
   private final BitSet orphaned = new BitSet();
+  private final Map<Integer, PartitionRequest.ReportHistory> histories = new HashMap<>();
   private long ticks;
 
   Membership(NodeParts node, NodeAgent agent, Primaries primaries, Joiners joiners) {
@@ -119,19 +124,40 @@ final class Membership {
       report(placement);
     }
     orphaned.set(placement.partition(), now);
+    if (!now) {
+      histories.remove(placement.partition());
+    }
   }
 
   private void report(Placement placement) {
     Replica replica = node.replicas().get(placement.partition());
     Copy copy = replica.copy();
-    PartitionRequest report =
+    CopyId id = new CopyId(agent.node(), agent.incarnation(), replica.serial());
+    List<PartitionRequest> reports = new ArrayList<>();
+    if (copy != null && isInherited(placement)) {
+      reports.add(
+          histories.compute(
+              placement.partition(),
+              (_, known) ->
+                  known != null && known.epoch() == placement.epoch()
+                      ? known
+                      : InheritedLog.historyOf(copy, placement, id)));
+    }
+    reports.add(
         new PartitionRequest.ReportCopy(
             placement.partition(),
             placement.epoch(),
-            new CopyId(agent.node(), agent.incarnation(), replica.serial()),
+            id,
             copy != null,
             copy == null ? 0 : copy.log().lastTerm(),
-            copy == null ? 0 : copy.log().lastIndex());
-    node.wal().whenDurable(() -> agent.send(report));
+            copy == null ? 0 : copy.log().lastIndex()));
+    node.wal().whenDurable(() -> reports.forEach(agent::send));
+  }
+
+  /** Whether the log has no position for the process that the set names. */
+  private boolean isInherited(Placement placement) {
+    CopyId named = placement.copyOn(agent.node());
+    return named != null
+        && node.wal().runs().stream().noneMatch(run -> run.incarnation() == named.incarnation());
   }
 }

@@ -7,16 +7,19 @@ import java.io.IOException;
 import java.util.List;
 import keystone.node.replica.NodeSettings;
 import keystone.simkit.SimDisk;
+import keystone.wire.directory.AdminCommand;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An earlier release kept no list of its log's files, and no positions in the directory (P7). */
 final class EarlierReleaseFolderTest {
   private static final NodeSettings NO_FLUSHES = NodeSettings.withMemory(64 << 20);
 
-  private final SimCluster cluster = new SimCluster(1, 3, 2, NO_FLUSHES);
-  private final Ledger ledger = new Ledger(cluster);
-  private final List<SimCluster.Machine> all = cluster.machines;
+  private SimCluster cluster = new SimCluster(1, 3, 2, NO_FLUSHES);
+  private Ledger ledger = new Ledger(cluster);
+  private List<SimCluster.Machine> all = cluster.machines;
 
   @Test
   void wholeFoldersOpen() throws IOException {
@@ -30,7 +33,7 @@ final class EarlierReleaseFolderTest {
   void twoThatLackTheirNewestFileWaitForTheThird() throws IOException {
     writeTwoFilesAndStop();
     for (SimCluster.Machine machine : all.subList(0, 2)) {
-      machine.disk.delete(EarlierRelease.logFiles(machine.disk).getLast());
+      deleteNewestFile(machine);
       machine.restart();
     }
     assertStaysDown();
@@ -88,29 +91,100 @@ final class EarlierReleaseFolderTest {
     assertIsRefused(other);
   }
 
-  @Test
-  @Tag("known-issue")
-  void soIsOneWithNeither() throws IOException {
+  /** Its log is shorter than its peers', or longer. */
+  @ParameterizedTest
+  @ValueSource(ints = {20, 600})
+  void oneWithNeitherKeepsItsPartitionsDownUntilItIsGone(int foreignWrites) throws IOException {
     SimCluster other = new SimCluster(2, 3, 2, NO_FLUSHES);
-    new Ledger(other).write(20);
+    new Ledger(other).write(foreignWrites);
+    outrun(other);
     startWithALogOf(other);
 
-    assertThat(all.subList(1, 3)).allMatch(machine -> machine.process.isAlive());
-    assumeTrue(all.getFirst().failure != null, "Known issue: another cluster's log is trusted");
+    assertStaysDownUntilTheFirstIsEmptied();
   }
 
   @Test
-  @Tag("known-issue")
+  void soItDoesBesidePeersThatHaveFlushed() throws IOException {
+    use(new SimCluster(1, 3, 2));
+    SimCluster other = new SimCluster(2, 3, 2, NO_FLUSHES);
+    new Ledger(other).write(600);
+    outrun(other);
+    startWithALogOf(other);
+
+    assertStaysDownUntilTheFirstIsEmptied();
+  }
+
+  /** Its members' logs then differ in their tails, and in how far they are sealed. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void aClusterThatFellApartUnderLoadRaisesNoFalseAlarm(int seed) throws IOException {
+    use(new SimCluster(seed, 4, 6, seed % 2 == 0 ? NO_FLUSHES : NodeSettings.tiny()));
+    ledger.keepWriting(8);
+    cluster.runFor(40L * seed);
+    all.get(seed % 4).process.pause();
+    cluster.runFor(90L * seed);
+    all.get(seed % 4).process.resume();
+    for (SimCluster.Machine machine : all) {
+      cluster.runFor(5L * seed * seed);
+      machine.losePower();
+    }
+    EarlierRelease.leave(cluster);
+    all.forEach(SimCluster.Machine::restart);
+    ledger.stopWriting();
+
+    ledger.checkAll();
+  }
+
+  @Test
   void threeThatLackTheirNewestFileStayDown() throws IOException {
     writeTwoFilesAndStop();
-    for (SimCluster.Machine machine : all) {
-      machine.disk.delete(EarlierRelease.logFiles(machine.disk).getLast());
-      machine.restart();
-    }
-    cluster.runFor(5_000);
+    all.forEach(EarlierReleaseFolderTest::deleteNewestFile);
+    all.forEach(SimCluster.Machine::restart);
+    cluster.runFor(10_000);
+
+    assertStaysDown();
+  }
+
+  /** It is the same if the directory has made a snapshot since that commit, as it does in 10 s. */
+  @Test
+  @Tag("known-issue")
+  void alsoIfOtherNodesHaveTheLastCommit() throws IOException {
+    use(new SimCluster(1, 8, 8, NO_FLUSHES));
+    writeTwoFilesAndStop();
+    List<SimCluster.Machine> holders =
+        cluster.image().placement(0).inSync().stream().map(cluster::machineOf).toList();
+    holders.forEach(EarlierReleaseFolderTest::deleteNewestFile);
+    all.forEach(SimCluster.Machine::restart);
+    cluster.runFor(15_000);
 
     assertThat(all).allMatch(machine -> machine.process.isAlive());
-    assumeTrue(isDown(), "Known issue: the partitions serve without their last writes");
+    assumeTrue(
+        cluster.image().liveCopies(cluster.image().placement(0)) == 0,
+        "Known issue: the partition serves without its last writes");
+  }
+
+  private void use(SimCluster next) {
+    cluster = next;
+    ledger = new Ledger(next);
+    all = next.machines;
+  }
+
+  /** Takes the directory past the other's, with entries that write nothing. */
+  private void outrun(SimCluster other) {
+    while (cluster.directoryVersion() < other.directoryVersion()) {
+      cluster.admin(new AdminCommand.Pin(0, false));
+    }
+  }
+
+  private static void deleteNewestFile(SimCluster.Machine machine) {
+    machine.disk.delete(EarlierRelease.logFiles(machine.disk).getLast());
+  }
+
+  private void assertStaysDownUntilTheFirstIsEmptied() {
+    assertStaysDown();
+    all.getFirst().disk = cluster.simulation.newDisk();
+    all.getFirst().restart();
+    ledger.checkAll();
   }
 
   private void assertIsRefused(SimCluster other) throws IOException {

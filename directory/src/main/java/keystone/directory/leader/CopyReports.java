@@ -62,6 +62,7 @@ final class CopyReports {
   private final Loop loop;
   private final DirectoryState state;
   private final Rounds rounds;
+  private final InheritedCopies inherited;
   private final Map<Integer, Reports> byPartition = new TreeMap<>();
   private final Set<String> warnings = new HashSet<>();
 
@@ -69,6 +70,12 @@ final class CopyReports {
     this.loop = loop;
     this.state = state;
     this.rounds = rounds;
+    inherited = new InheritedCopies(loop, state);
+  }
+
+  /** Takes a report that names the current epoch. */
+  void add(PartitionRequest.ReportHistory report) {
+    inherited.add(report);
   }
 
   /** Takes a report that names the current epoch. */
@@ -95,9 +102,40 @@ final class CopyReports {
   void check() {
     byPartition
         .entrySet()
-        .removeIf(entry ->
-            !state.isCurrent(entry.getKey(), entry.getValue().epoch)
-                || recover(state.image().placement(entry.getKey()), entry.getValue()));
+        .removeIf(entry -> !state.isCurrent(entry.getKey(), entry.getValue().epoch));
+    if (byPartition.isEmpty()) {
+      return;
+    }
+    if (inherited.haveLostACommit()) {
+      warn(
+          state.image().placement(0),
+          "stays down, like all others, since no node's log has the write that was committed at version "
+              + state.lastFinishedVersion());
+    } else if (!inherited.mayHaveLostACommit()) {
+      Set<String> disputants = inherited.disputants();
+      byPartition
+          .entrySet()
+          .removeIf(entry -> {
+            Placement placement = state.image().placement(entry.getKey());
+            return !isDisputed(placement, disputants) && recover(placement, entry.getValue());
+          });
+    }
+  }
+
+  /** A log that is foreign in one partition is so in all, whether or not they show it. */
+  private boolean isDisputed(Placement placement, Set<String> disputants) {
+    boolean disputed =
+        placement.inSync().stream()
+            .anyMatch(copy ->
+                inherited.isInherited(copy)
+                    && disputants.contains(state.image().node(copy.node()).name()));
+    if (disputed) {
+      warn(
+          placement,
+          "stays down, since the logs of %s are not all of one cluster. Start the node that has another's log with its own folder, or with an empty one"
+              .formatted(disputants));
+    }
+    return disputed;
   }
 
   private boolean recover(Placement placement, Reports reports) {

@@ -145,6 +145,7 @@ final class NodeService {
   private void take(NodeInfo node, Heartbeat heartbeat, PartitionRequest request) {
     switch (request) {
       case PartitionRequest.ReportCopy report -> reports.add(report, heartbeat.runs());
+      case PartitionRequest.ReportHistory report -> reports.add(report);
       case PartitionRequest.ConfirmClean confirmation -> expired.confirm(confirmation);
       case PartitionRequest.IndexBuilt built -> indexBuilds.add(built);
       case PartitionRequest.ReportLoad load -> balancer.reportLoad(load);

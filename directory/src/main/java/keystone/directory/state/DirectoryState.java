@@ -20,6 +20,7 @@ import keystone.wire.directory.BucketClaim;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.CopyId;
+import keystone.wire.directory.Decisions;
 import keystone.wire.directory.ImageDelta;
 import keystone.wire.directory.Mark;
 import keystone.wire.directory.Outliers;
@@ -63,6 +64,7 @@ public final class DirectoryState {
   private int lastIndexId;
   private double churnPercent;
   private long lastSettingVersion;
+  private long lastFinishedVersion;
 
   /** The same, as it was before the entry that is being applied. */
   private long earlierSettingVersion;
@@ -112,6 +114,14 @@ public final class DirectoryState {
 
   public SealTable seals() {
     return seals;
+  }
+
+  /**
+   * The version of a commit whose outcome is in the logs of all its replicas, or 0. An earlier
+   * release's snapshot does not hold it, so it may be far from the latest.
+   */
+  public long lastFinishedVersion() {
+    return lastFinishedVersion;
   }
 
   public SessionTable sessions() {
@@ -271,6 +281,7 @@ public final class DirectoryState {
       case PartitionRequest.RenewClaim next -> claim = claim.renewed(next.serial(), next.token());
       case PartitionRequest.Inquire inquiry -> sessions.abort(inquiry.transaction());
       case PartitionRequest.ConfirmClean _,
+          PartitionRequest.ReportHistory _,
           PartitionRequest.ReportLoad _,
           PartitionRequest.OfferToLead _,
           PartitionRequest.IndexBuilt _ -> {}
@@ -281,6 +292,12 @@ public final class DirectoryState {
   private void work(@Nullable Session session, SessionWork work) {
     if (session == null || !session.isLive()) {
       return;
+    }
+    for (Decisions.Batch batch : session.decisions().batches()) {
+      if (batch.version() > lastFinishedVersion
+          && batch.sequences().minus(work.finished()).isEmpty()) {
+        lastFinishedVersion = batch.version();
+      }
     }
     session.finish(work.finished());
     for (SessionWork.Commits commits : work.commits()) {
@@ -446,6 +463,7 @@ public final class DirectoryState {
     logPositions.write(out);
     out.writeList(newestObjects, NotedObject::write);
     seals.write(out);
+    out.writeVarLong(lastFinishedVersion);
     sessions.write(out);
     offices.write(out);
     out.writeVarLong(lastSettingVersion);
@@ -473,6 +491,7 @@ public final class DirectoryState {
       state.logPositions.read(in);
       state.newestObjects = in.readList(NotedObject::read);
       state.seals.read(in);
+      state.lastFinishedVersion = in.readVarLong();
     }
     state.sessions.read(in);
     if (format > 1) {

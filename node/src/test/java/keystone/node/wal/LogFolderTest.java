@@ -22,11 +22,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A folder's log is trusted only if it is whole, and its identity's own. */
 final class LogFolderTest {
-  private static final int FILE_BYTES = 4096;
-
   private final Simulation simulation = new Simulation(1);
   private final List<Long> recovered = new ArrayList<>();
   private SimProcess process = simulation.newProcess("node");
+  private int fileBytes = 4096;
   private long next;
   private long acknowledged = -1;
 
@@ -67,15 +66,27 @@ final class LogFolderTest {
   @Test
   void anEarlierReleasesFolderIsTrustedOnlyOnce() throws Exception {
     SimDisk disk = used();
-    byte[] identity = requireNonNull(Checked.readFile(disk, NodeIdentity.FILE));
-    identity[0] = 1;
-    Checked.writeFile(disk, NodeIdentity.FILE, identity);
-    disk.delete(WalIndex.FILE);
+    makeEarlierReleases(disk);
 
     open(disk);
     assertThat(recovered).hasSize(12);
     disk.delete(WalIndex.FILE);
     assertThatThrownBy(() -> open(disk)).isInstanceOf(CorruptLogException.class);
+  }
+
+  @Test
+  void oneThatLacksTheFileAfterAWellFilledOneIsNoticedEvenSo() throws Exception {
+    fileBytes = 2_500_000;
+    SimDisk disk = simulation.newDisk();
+    write(open(disk), 2_300);
+    makeEarlierReleases(disk);
+    String newest = WalFile.name(WalRecovery.fileNumbers(disk).getLast());
+    disk.rename(newest, "away");
+    assertThatThrownBy(() -> open(disk)).hasMessageContaining("newest file is missing");
+
+    disk.rename("away", newest);
+    open(disk);
+    assertThat(recovered).hasSize(2_300);
   }
 
   @Test
@@ -146,6 +157,13 @@ final class LogFolderTest {
     assertThat(runs.getFirst().end()).isLessThan(written);
   }
 
+  private static void makeEarlierReleases(SimDisk disk) throws IOException {
+    byte[] identity = requireNonNull(Checked.readFile(disk, NodeIdentity.FILE));
+    identity[0] = 1;
+    Checked.writeFile(disk, NodeIdentity.FILE, identity);
+    disk.delete(WalIndex.FILE);
+  }
+
   /** A folder with an identity, and twelve frames in several files. */
   private SimDisk used() throws IOException, CorruptLogException {
     SimDisk disk = simulation.newDisk();
@@ -168,7 +186,7 @@ final class LogFolderTest {
     next = recovered.isEmpty() ? 0 : recovered.getLast() + 1;
     WriteAheadLog wal =
         new WriteAheadLog(
-            process, disk, process.newWorker(1_000_000), FILE_BYTES, position, _ -> {});
+            process, disk, process.newWorker(1_000_000), fileBytes, position, _ -> {});
     if (NodeIdentity.load(disk) == null) {
       new NodeIdentity(1, wal.index().diskId(), "node", true).store(disk);
     }

@@ -1,5 +1,6 @@
 package keystone.wire.directory;
 
+import java.util.List;
 import keystone.model.TransactionId;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
@@ -60,6 +61,40 @@ public sealed interface PartitionRequest {
       out.writeBoolean(hasCopy);
       out.writeVarLong(lastEpoch);
       out.writeVarLong(lastIndex);
+    }
+  }
+
+  /**
+   * Goes before the {@link ReportCopy} of a copy that an earlier release wrote. It is never logged.
+   *
+   * @param version the highest of any commit or manifest in the log
+   * @param baseIndex that of the manifest record in effect, or 0
+   * @param hasManifest whether it has any, in effect or not
+   * @param digests of the log's first records, which all members have alike
+   */
+  record ReportHistory(
+      int partition,
+      long epoch,
+      CopyId copy,
+      long version,
+      long baseIndex,
+      long baseTerm,
+      long lastIndex,
+      long lastTerm,
+      boolean hasManifest,
+      List<Integer> digests)
+      implements PartitionRequest {
+    @Override
+    public void write(ByteWriter out) {
+      writeHead(out, 31, this);
+      copy.write(out);
+      out.writeVarLong(version);
+      out.writeVarLong(baseIndex);
+      out.writeVarLong(baseTerm);
+      out.writeVarLong(lastIndex);
+      out.writeVarLong(lastTerm);
+      out.writeBoolean(hasManifest);
+      out.writeList(digests, (digest, to) -> to.writeInt(digest));
     }
   }
 
@@ -156,6 +191,18 @@ public sealed interface PartitionRequest {
       case 7 -> new IndexBuilt(partition, epoch, in.readVarInt());
       case 12 -> new OfferToLead(partition, epoch);
       case 30 -> new RenewClaim(partition, epoch, in.readVarLong(), in.readLong());
+      case 31 ->
+          new ReportHistory(
+              partition,
+              epoch,
+              CopyId.read(in),
+              in.readVarLong(),
+              in.readVarLong(),
+              in.readVarLong(),
+              in.readVarLong(),
+              in.readVarLong(),
+              in.readBoolean(),
+              in.readList(ByteReader::readInt));
       default -> throw new FormatException("unknown partition request: " + kind);
     };
   }

@@ -1,0 +1,115 @@
+package keystone.directory.leader;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import keystone.directory.state.DirectoryState;
+import keystone.runtime.Loop;
+import keystone.wire.directory.CopyId;
+import keystone.wire.directory.PartitionRequest.ReportHistory;
+import keystone.wire.directory.Placement;
+
+/**
+ * An earlier release noted no positions, and tied no log to its folder. At the first start after
+ * it, such logs can only be set against each other, and against the commits that the directory
+ * remembers (P7).
+ */
+final class InheritedCopies {
+  /** Nodes that stay away for longer do not hold back the partitions of the others. */
+  private static final long PATIENCE_NANOS = SECONDS.toNanos(10);
+
+  private final Loop loop;
+  private final DirectoryState state;
+  private final Map<Integer, Map<Integer, ReportHistory>> byPartition = new TreeMap<>();
+  private long firstHeardNanos;
+
+  InheritedCopies(Loop loop, DirectoryState state) {
+    this.loop = loop;
+    this.state = state;
+  }
+
+  /** Takes a report that names the current epoch. */
+  void add(ReportHistory report) {
+    CopyId named = state.image().placement(report.partition()).copyOn(report.copy().node());
+    if (named == null || !isInherited(named)) {
+      return;
+    }
+    firstHeardNanos = byPartition.isEmpty() ? loop.nowNanos() : firstHeardNanos;
+    byPartition
+        .computeIfAbsent(report.partition(), _ -> new TreeMap<>())
+        .put(report.copy().node(), report);
+  }
+
+  /** Whether it was a process of an earlier release that held it. */
+  boolean isInherited(CopyId named) {
+    return named.incarnation() != 0
+        && state.logPositions().of(named.incarnation()) == 0
+        && !state.image().isAlive(named);
+  }
+
+  /** The names of the nodes of which two cannot both have this cluster's log. */
+  Set<String> disputants() {
+    Set<String> names = new TreeSet<>();
+    for (int partition : byPartition.keySet()) {
+      List<ReportHistory> reports = currentOf(partition);
+      for (ReportHistory one : reports) {
+        if (reports.stream().anyMatch(other -> belies(one, other) || belies(other, one))) {
+          names.add(state.image().node(one.copy().node()).name());
+        }
+      }
+    }
+    return names;
+  }
+
+  /** Whether every member of every set is back, and none has the last commit that finished. */
+  boolean haveLostACommit() {
+    return lackLastCommit() && areAllBack();
+  }
+
+  /** Whether a node that is about to start may yet show that. */
+  boolean mayHaveLostACommit() {
+    return lackLastCommit() && loop.nowNanos() - firstHeardNanos < PATIENCE_NANOS;
+  }
+
+  /** Once any partition has come back, the commit may be one that only it holds. */
+  private boolean lackLastCommit() {
+    List<Placement> all = state.image().placements();
+    return !byPartition.isEmpty()
+        && all.stream()
+            .flatMap(placement -> placement.inSync().stream())
+            .allMatch(this::isInherited)
+        && all.stream()
+            .flatMap(placement -> currentOf(placement.partition()).stream())
+            .allMatch(report -> report.version() < state.lastFinishedVersion());
+  }
+
+  private boolean areAllBack() {
+    return state.image().placements().stream()
+        .allMatch(at -> currentOf(at.partition()).size() == at.inSync().size());
+  }
+
+  private List<ReportHistory> currentOf(int partition) {
+    return byPartition.getOrDefault(partition, Map.of()).values().stream()
+        .filter(at -> state.isCurrent(partition, at.epoch()) && state.image().isAlive(at.copy()))
+        .toList();
+  }
+
+  /**
+   * What one member knows to be replicated, the other has too, unless its log ends before that. So
+   * it is with a manifest that has taken effect, and with the records up to a commit's prepare.
+   */
+  private static boolean belies(ReportHistory one, ReportHistory other) {
+    boolean lacksManifest =
+        one.baseIndex() > 0
+            && !other.hasManifest()
+            && (other.lastIndex() >= one.baseIndex() || other.lastTerm() > one.baseTerm());
+    return lacksManifest
+        || IntStream.range(0, Math.min(one.digests().size(), other.digests().size()))
+            .anyMatch(at -> !one.digests().get(at).equals(other.digests().get(at)));
+  }
+}
