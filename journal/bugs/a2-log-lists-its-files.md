@@ -28,19 +28,38 @@ which an earlier build refuses before it recycles anything.
 |---|---|---|
 | Lacks its oldest file | Entries of a partition that no image or drop follows | It is set aside |
 | Lacks every trace of a partition | The set names the node, so it must have made a copy | It counts as old |
-| Lacks its newest file | Nothing | Its partitions wait for all their nodes, and the longest log wins |
+| Lacks its newest file, as its peers do not | Their longer logs | Its partitions wait for all their nodes, and the longest log wins |
+| Lacks the file after one that filled up | 1,000 frames past the middle of its last file, where every release makes the next | It is set aside |
+| Lacks its newest file, like all others | The directory's log has a finished commit that no node has (`InheritedCopies`) | All partitions stay down |
 | Is another cluster's | That cluster's objects in a manifest, or an epoch that this one has not reached (`InheritedLog`) | The node stops, and says so |
+| Is that of another cluster, which never flushed | Its first committed records differ from a peer's (`LogDigests`), or it runs past a peer's manifest without having it | Its partitions stay down until it has its own folder or an empty one |
 
 The second row needs the directory to tell an earlier release's process from a new one that died early, so a process's first position is
 logged before any set can name it.
 
-**What is left.** If all of a partition's folders lack their newest file, nothing anywhere records that it existed. Another cluster's log that
-was never flushed, and has seen no more epochs than this one, holds nothing that names a cluster. Letting its peers outvote it was considered:
-the second longest of three logs is right then, but wrong when two lack their newest file, and a foreign log that is shorter is extended by a
-join as if it were the start of the right one. Telling those apart takes a digest of the records in every report and join.
+Letting two peers outvote a third was considered, but a set often has only two members after an orderly stop. Staying down needs no change to joins, and the
+leader names the nodes. The checksums cover only records up to a committed prepare, since a deposed primary's tail may rightly differ.
 
-**Cost.** The first start after an upgrade needs every node of each set, if only with an empty folder. Two more syncs for each file that is made or retired, off the loop, and a few at each start. Not measured.
+**What is left, and why.** All of a partition's folders may lack their newest file unnoticed if that file began at a restart or
+followed few large frames, and either the directory has made a snapshot since the last commit, which it does every 10 s, or a node that is whole has that
+commit or a later flush. Compare such a cluster with one whose nodes were killed just after that restart, and whose later writes all timed out.
+These are all that 271d43c0 and 0.1.0 store:
+
+| Record | Why it does not tell the two apart |
+|---|---|
+| The log's earlier files | A file points back to the one before it, never forward, and is not changed when the next begins |
+| `identity` | It is written once |
+| `mark` | It says what the node had heard, and is written beside the log with no order between them. A node can hear of an epoch and die before it has logged its promise |
+| The directory's epochs and terms | They rise when the directory decides, before any node logs them. Stopping a cluster node by node usually leaves them ahead of every log |
+| The directory's sessions | A snapshot has one set of finished transactions, committed and aborted alike, with no versions or partitions |
+| The directory's log | A commit names no partition, and those before the snapshot are not replayed |
+| The bucket | Writes that were never flushed leave nothing there. An object that no manifest names is also what a job leaves when its node is killed |
+
+A rule that refused the first cluster would so refuse the second, which is whole, and it would stay down for good. Likewise a foreign log passes if its
+peers' logs have no commit and no flush in any partition that they share with it: they then look just as if they lacked their newest file.
+
+**Cost.** The first start after an upgrade needs every node of each set, if only with an empty folder, and waits up to 10 s for a node that has the last commit. Two more syncs for each file that is made or retired, off the loop, and a few at each start. Not measured.
 
 **Tests.** `LogFolderTest` removes each part in turn, mixes two folders, and crashes at every step of a life that rolls, retires and scrubs.
-`OldFoldersTest` covers a whole cluster without logs. The broken variants are P7e, P7f, P7j and P7k, and `EarlierReleaseFolderTest` covers the upgrade. `WriteAheadLogTest` now takes version 4 as the
+`OldFoldersTest` covers a whole cluster without logs. The broken variants are P7e, P7f and P7j to P7n, and `EarlierReleaseFolderTest` covers the upgrade. `WriteAheadLogTest` now takes version 4 as the
 unknown one.

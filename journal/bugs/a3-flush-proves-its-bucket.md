@@ -38,18 +38,16 @@ and [throttling failed many jobs](found-throttled-bucket-fails-jobs.md).
 **What cannot be fixed.** A copy that lacks nothing gives the same answer to every request as the bucket. The cluster then moves there, which
 loses nothing, and the former bucket is refused as the old copy. The first test of this issue demanded that such a copy be refused.
 
-**What is left.** The news of an upload takes up to 0.4 s to reach every node. If the bucket is swapped within that time, and another node
-flushes before it has heard, each bucket lacks one's objects. Putting both buckets' objects together mends it. Three ways to close
-it were worked through, and none was built. Asking the leader before each proof is exact only if a node checks every upload that is in flight
-in the cluster. Having each flush wait for two renewals of the claim is exact, but takes six writes in a row, one of them to a single hot
-object. A fixed wait before each proof would hold every flush's memory for several times as long.
+**The last 0.4 s.** News of an upload took that long to reach every node, and a swap within it still left neither bucket whole.
+[Seals](found-copy-swapped-in-just-after-a-flush.md) closed that.
 
 **Cost.** Each job ends two round trips later, and costs a 1-byte read for each object and a share of a marker's read. A renewal costs one
 more write and a delete. A primary that is cut off from the directory logs no manifest. A reading looks for up to three more objects. If one
 of the newest objects is really lost, all nodes stop flushing until it is back, or until `take-bucket`. The directory logs up to 20 more entries
 a second while nodes flush. Not measured.
 
-**Tests.** `SwappedBucketTest`, `RecentBucketCopyTest` and `GuardedEndpointTest`, with the broken variants B2c, B2d, B3a, B7a and B7b.
+**Tests.** `SwappedBucketTest`, `RecentBucketCopyTest` and `GuardedEndpointTest`, with the broken variants B2c to B2e, B3a, B7a and B7b. B2e, the wait for every live node's
+report, once had the name B2c, and was dropped by mistake when that rule changed.
 
 Three tests had to change. `BucketTest` counted the bucket's objects after a late write, and now checks the marker's serial. `StallTest`
 took a deposed primary's late upload from its manifest, which it no longer logs, and now takes it from the bucket. `MoveTest` assumed that no

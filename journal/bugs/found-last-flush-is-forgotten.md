@@ -10,6 +10,6 @@ leader took the backup's word for the partition, and dropped the object from its
 
 **Fix.** A node looks through its manifests in the tick after any has changed.
 
-**Cost.** While flushes go on, a node walks all its segments ten times a second, on its core loop. Not measured.
+**Cost.** While flushes go on, and only then, a node walks all its segments ten times a second, on its core loop. Not measured.
 
 **Tests.** `RecentBucketCopyTest.norIfThatPartitionsPrimaryDiedJustBeforeItsBackups`.

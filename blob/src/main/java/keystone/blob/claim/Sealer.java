@@ -27,6 +27,9 @@ public final class Sealer {
     /** Reads the endpoint's marker, and fails unless that permits writes. */
     CompletableFuture<?> confirm();
 
+    /** Fails if the endpoint lacks a recent object, as a copy made object by object may. */
+    CompletableFuture<?> requireNewest();
+
     /** Is shown each upload of a seal. */
     default void uploading(CompletableFuture<?> upload) {}
   }
@@ -101,9 +104,8 @@ public final class Sealer {
   }
 
   /**
-   * The marker and the seal before are read first and the new one second, all after the upload, so
-   * that they are in one bucket. An attempt that fails may lie in another, so the next takes a new
-   * name.
+   * The seal before is read beside the upload, and again beside the new one, so that they are in
+   * one bucket. An attempt that fails may lie in another, so the next takes a new name.
    */
   private void obey(SealOrder order) {
     obeyed = order;
@@ -111,12 +113,8 @@ public final class Sealer {
     Seal next = order.next(loop.random().nextLong());
     CompletableFuture<Void> upload = seals.write(next);
     host.uploading(upload);
-    upload
-        .thenCompose(_ ->
-            latest == null
-                ? CompletableFuture.allOf(host.confirm())
-                : CompletableFuture.allOf(host.confirm(), seals.require(latest)))
-        .thenCompose(_ -> seals.require(next))
+    CompletableFuture.allOf(upload, follows(latest), host.requireNewest())
+        .thenCompose(_ -> CompletableFuture.allOf(follows(latest), seals.require(next)))
         .whenCompleteAsync(
             (_, failure) -> {
               if (!order.equals(obeyed)) {
@@ -130,5 +128,9 @@ public final class Sealer {
               }
             },
             loop);
+  }
+
+  private CompletableFuture<?> follows(@Nullable Seal latest) {
+    return latest == null ? host.confirm() : seals.require(latest);
   }
 }

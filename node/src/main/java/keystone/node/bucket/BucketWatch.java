@@ -24,6 +24,7 @@ import keystone.store.manifest.ManifestEdit;
 import keystone.wire.directory.BucketClaim;
 import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.NewObject;
+import keystone.wire.directory.Seal;
 import keystone.wire.directory.SealReply;
 import keystone.wire.directory.SealRequest;
 import org.jspecify.annotations.Nullable;
@@ -263,13 +264,15 @@ public final class BucketWatch {
   private CompletableFuture<?> confirmUpload(String name) {
     int at = endpointOf(name);
     Seals seals = endpoints.get(at).seal().seals();
-    return sealers
-        .get(at)
-        .seal()
-        .thenCompose(seal ->
-            new UploadProof(
-                    loop, () -> confirm(at), audit, name, () -> seals.require(seal), leaseNanos)
-                .start());
+    CompletableFuture<Seal> sealed = sealers.get(at).seal();
+    return new UploadProof(
+            loop,
+            () -> confirm(at).thenCompose(_ -> sealed),
+            audit,
+            name,
+            () -> sealed.thenCompose(seals::require),
+            leaseNanos)
+        .start();
   }
 
   private EndpointCheck checkOf(Markers markers, Endpoint endpoint, int position) {
@@ -374,6 +377,11 @@ public final class BucketWatch {
     @Override
     public CompletableFuture<?> confirm() {
       return BucketWatch.this.confirm(endpoint);
+    }
+
+    @Override
+    public CompletableFuture<?> requireNewest() {
+      return endpoints.get(endpoint).requireNewest();
     }
 
     @Override

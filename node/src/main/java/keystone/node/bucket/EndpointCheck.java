@@ -2,6 +2,7 @@ package keystone.node.bucket;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import keystone.blob.BlobException;
 import keystone.blob.Endpoint;
 import keystone.blob.claim.Markers;
 import keystone.blob.claim.Standing;
@@ -85,6 +86,18 @@ final class EndpointCheck {
                                 ? Standing.ofFailure(failure)
                                 : missing.map(this::lacking).orElse(found),
                         loop));
+  }
+
+  /** Fails unless the endpoint has the newest objects. */
+  CompletableFuture<Void> requireNewest() {
+    return newest
+        .firstMissing()
+        .thenAccept(missing -> {
+          if (missing.isPresent()) {
+            throw new BlobException(
+                BlobException.Kind.UNAVAILABLE, lacking(missing.get()).reason());
+          }
+        });
   }
 
   private CompletableFuture<Optional<String>> firstMissing() {

@@ -10,8 +10,8 @@ import keystone.runtime.Loop;
 /**
  * Shows that one object has reached the cluster's bucket, before a manifest names it (B7). The
  * marker is read first and the object second, both after the upload: if the endpoint had another
- * bucket at any time in between, one of them fails. Last comes its seal, which no other bucket has
- * (B8). Call it on the node's loop only.
+ * bucket at any time in between, one of them fails. Its seal, which no other bucket has, is logged
+ * before the object is read, and is read last (B8). Call it on the node's loop only.
  */
 final class UploadProof {
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(50);

@@ -75,6 +75,8 @@ public final class Jobs {
     final Primary primary;
     boolean hasRunJobs;
     boolean flushing;
+    // Its flush has uploaded, and only waits for its proof, so it leaves room for another.
+    boolean proving;
     boolean merging;
     // The log's size when its flush began, until that flush is installed.
     int flushingBytes;
@@ -174,8 +176,8 @@ public final class Jobs {
       pins.releaseEnded(term.primary);
       boolean installed = term.primary.copy().uninstalled().isEmpty();
       term.flushingBytes = term.flushing || !installed ? term.flushingBytes : 0;
-      flushes += term.flushing ? 1 : 0;
-      flushingBytes += term.flushingBytes;
+      flushes += term.flushing && !term.proving ? 1 : 0;
+      flushingBytes += term.proving ? 0 : term.flushingBytes;
       if (bucketProven && mayStart(term)) {
         boolean mayFlush = !term.flushing && term.flushFailures.mayStart(now);
         if (mayFlush && needsFlush(term, now)) {
@@ -290,9 +292,13 @@ public final class Jobs {
     run(
         term,
         term.flushFailures,
-        prefix -> node.store().flush(copy.data(), version, pins.versions(), prefix, catalog()),
+        prefix ->
+            node.store()
+                .flush(copy.data(), version, pins.versions(), prefix, catalog())
+                .whenCompleteAsync((_, _) -> term.proving = true, node.loop()),
         () -> {
           term.flushing = false;
+          term.proving = false;
           term.flushedAtNanos = node.loop().nowNanos();
           primary.setUnflushable(term.flushFailures.setAside() != null);
           flushCount++;

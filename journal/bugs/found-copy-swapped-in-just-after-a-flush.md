@@ -1,0 +1,45 @@
+# A copy that took the bucket's place just after a flush left neither whole
+
+**Found by** the author of [the fix for A3](a3-flush-proves-its-bucket.md) (a model), and shown in a simulated cluster. It was a known issue for a while.
+
+**How it showed.** A node flushed, and within 0.4 s the endpoint got a copy of the bucket that lacked the new segment. Another node had not yet heard
+of it, flushed into the copy, and cut its log. Each bucket then lacked acknowledged writes, and putting the original back did not help.
+
+**Cause.** Nodes learnt of each other's newest objects by heartbeat, after the manifest was logged. Nothing put two nodes' flushes in an order.
+
+**Fix.** The directory orders them (B8). Each endpoint has a chain of *seals*, objects of one byte whose latest the directory logs.
+
+1. A job that has uploaded asks the leader for a seal.
+2. The leader orders one of those who wait to write the next. That process uploads it under a new name, and then reads it back beside
+   the seal before. The directory logs only the first to follow the latest.
+3. That seal serves all who had asked before the order. Each reads its object and then the seal, and only then logs its manifest.
+
+So a seal lies in one bucket, which held the seal before it, and was written after the objects that it serves. By induction, a copy made at any
+moment that has the latest seal has every object that a manifest names. One that lacks it can get no further seal, and so no manifest.
+
+**What was considered.**
+
+| Idea | Why not |
+|---|---|
+| Cut the log only some time after the flush | The memory is held as long, and no time is long enough if a heartbeat is lost |
+| Tell the leader of each upload, and check the one before | Uploads overlap, so the last to be told need not be the last that the bucket took. To be exact, each job would read every upload of the last moments, which grows with the square of the cluster |
+| Every node writes a seal, and the first wins | Up to two more uploads for each batch of jobs. It is kept as the fallback, after 300 ms, for a writer that is stuck |
+| Drop the look for the newest objects, which seals seem to replace | A copy that is made object by object can catch a seal and miss a segment, and an upgraded cluster has no seal yet |
+
+**What went wrong on the way.** At first a writer read only the seal before, and not the newest objects. `SwappedBucketTest`, whose
+copy has the seals but no data, then moved the chain into that copy, and the real bucket was refused for good. A job at first waited for its seal
+without a limit, which a silent endpoint would have made endless. It now gives up after 10 s, unless it is the directory that is silent: uploading
+again would then only pile up garbage that nobody may delete.
+
+The first version made a job take about 350 ms in the simulator, where each request takes 30 ms, and `FullRoomTest` failed: a node with little
+memory no longer worked off its backlog in time. Reads that need no order now run side by side, which brings that to about 230 ms, and a flush that
+only waits for its proof no longer counts against the limit on running flushes.
+
+**What it assumes.** As before, the endpoint does not change buckets twice within three round trips, or while one upload is being retried. A copy that is
+made object by object while nodes flush is no state that the bucket ever had, and is found out only by its newest objects.
+
+**Cost.** A job ends two round trips to the bucket and two to the directory later, and up to twice that if a seal is under way. Flushes wait while the
+directory is down. Each seal is an entry in the directory's log, and is deleted within a minute of the next. A reading of the marker makes one more request. If the
+latest seal is lost, nothing is flushed until `take-bucket`. The directory's log and snapshot, in their unreleased version 3, hold the seals. Not measured on real processes.
+
+**Tests.** `SealTest` and `SealTableTest`, with the broken variants B8a to B8e. `RecentBucketCopyTest` now also runs with a copy that has the seal.
