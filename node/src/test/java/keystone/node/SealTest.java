@@ -48,12 +48,12 @@ final class SealTest {
     cluster.runFor(1_000);
     for (int round = 0; round < 6; round++) {
       cluster.image().placements().forEach(two::fillLog);
-      cluster.runFor(round * stepMillis);
+      cluster.runFor((long) round * stepMillis);
       MemoryBlobStore away = Buckets.copyOf(cluster.blobs);
       for (int swap = 0; swap < 2; swap++) {
         cluster.runFor(stepMillis);
         away = two.swapTo(away);
-        cluster.runFor(swap * 300);
+        cluster.runFor(swap * 300L);
       }
       if (!isWholeAndAccepted()) {
         two.swapTo(away);
