@@ -1,5 +1,6 @@
 package keystone.acceptance;
 
+import java.util.function.Function;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import java.io.IOException;
@@ -105,19 +106,34 @@ public final class Servers implements AutoCloseable {
     return answerOrRefusal(statement, ".Schema.Constraint").differenceFromNeo4j(statement);
   }
 
+  /** As {@link #difference}, but both may refuse the statement's values, with any code. */
+  public Optional<String> differenceInValue(
+      String statement, Map<String, ? extends @Nullable Object> parameters) {
+    return answerOrRefusal(statement, parameters, ".ClientError.Statement.", _ -> "refused")
+        .differenceFromNeo4j(statement);
+  }
+
   /** A refusal counts as an answer, if its code contains a text. */
   public Reply answerOrRefusal(String statement, String allowed) {
+    return answerOrRefusal(statement, Map.of(), allowed, Neo4jException::code);
+  }
+
+  private Reply answerOrRefusal(
+      String statement,
+      Map<String, ? extends @Nullable Object> parameters,
+      String allowed,
+      Function<Neo4jException, String> compared) {
     return reply(
         statement,
-        Map.of(),
+        parameters,
         (driver, text) -> {
           try {
-            return answer(driver, text, Map.of(), false);
+            return answer(driver, text, parameters, false);
           } catch (Neo4jException e) {
             if (!e.code().contains(allowed)) {
               throw e;
             }
-            return new Answer(List.of(e.code()), List.of(), List.of());
+            return new Answer(List.of(compared.apply(e)), List.of(), List.of());
           }
         });
   }

@@ -20,6 +20,7 @@ class DifferentialTest {
   private static final int STATEMENTS_PER_EXCUSE = 5000;
 
   private static final int STORIES_PER_SEED = 30;
+  private static final int TEMPORAL_CALLS_PER_SEED = 4000;
 
   private final long first = Long.getLong("differential.firstSeed", 1);
   // A higher -Ddifferential.seeds finds rarer bugs, by how much was not measured. It is low to keep
@@ -34,6 +35,20 @@ class DifferentialTest {
       for (long seed = first; seed < first + seeds; seed++) {
         assertThat(new UniqueCampaign(servers, seed).run()).as("seed %d", seed).isEmpty();
       }
+    }
+  }
+
+  @Test
+  void datesAndTimesAgreeWithNeo4j() throws IOException {
+    try (Servers servers = Servers.start()) {
+      for (long seed = first; seed < first + seeds; seed++) {
+        Dice dice = new Dice(seed);
+        for (int i = 0; i < TEMPORAL_CALLS_PER_SEED; i++) {
+          RandomTemporals.Call call = RandomTemporals.generate(dice);
+          verdicts.agree("seed " + seed, servers.differenceInValue(call.text(), call.parameters()));
+        }
+      }
+      assertThat(verdicts.of(Verdict.DIFFERENT)).isEmpty();
     }
   }
 

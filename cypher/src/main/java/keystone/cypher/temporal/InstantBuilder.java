@@ -1,5 +1,6 @@
 package keystone.cypher.temporal;
 
+import java.time.OffsetTime;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -33,7 +34,7 @@ public final class InstantBuilder {
   private static final List<List<Field>> OTHER_CALENDARS =
       List.of(
           List.of(
-              new Field("year", IsoFields.WEEK_BASED_YEAR),
+              YEAR,
               new Field("week", IsoFields.WEEK_OF_WEEK_BASED_YEAR),
               new Field("dayOfWeek", ChronoField.DAY_OF_WEEK)),
           List.of(
@@ -60,47 +61,48 @@ public final class InstantBuilder {
     }
     Object zoneName = type.hasZone ? fields.take("timezone") : null;
     ZoneId zone = zoneName == null ? null : InstantText.zone(zoneName);
-    Object whole = fields.take("datetime");
+    Object whole = type.hasDate && type.hasTime ? fields.take("datetime") : null;
     if (whole == null && type == InstantType.DATE_TIME) {
       whole = epoch(fields, zone == null ? ZoneOffset.UTC : zone);
     }
     Object dateSource = !type.hasDate ? null : whole != null ? whole : fields.take("date");
     Object timeSource = !type.hasTime ? null : whole != null ? whole : fields.take("time");
 
-    LocalDate date = dateSource == null ? BLANK : Parts.of(dateSource).requireDate();
+    ZoneId own = timeSource == null ? null : type.zoneOf(timeSource);
+    // A time that has no zone gets one only after its fields are set.
+    ZoneId meanwhile = timeSource == null ? zone : own;
+    Temporal value =
+        type == InstantType.DATE_TIME && whole instanceof ZonedDateTime exact
+            ? exact
+            : type.assemble(
+                dateSource == null ? BLANK : Parts.of(dateSource).requireDate(),
+                timeSource == null ? LocalTime.MIDNIGHT : Parts.of(timeSource).requireTime(),
+                Objects.requireNonNullElse(meanwhile, ZoneOffset.UTC),
+                now);
     if (type.hasDate) {
-      date = withDate(date, fields, dateSource == null);
-    }
-    LocalTime time = timeSource == null ? LocalTime.MIDNIGHT : Parts.of(timeSource).requireTime();
-    if (type.hasTime) {
-      if (!type.hasDate && timeSource == null && !fields.has("hour")) {
-        throw new DateTimeException("hour must be specified");
+      if (dateSource == null && (timeSource != null || fields.has("hour"))) {
+        requireAll(calendarOf(fields), fields);
       }
-      time = withTime(time, fields, timeSource == null);
+      value = withDate(value, fields, dateSource == null);
+    }
+    if (type.hasTime) {
+      if (!type.hasDate && timeSource == null) {
+        requireAll(CLOCK.subList(0, 1), fields);
+      }
+      value = withTime(value, fields, timeSource == null);
     }
     fields.finish();
-    return inZone(type, date, time, timeSource, zone, now);
+    return zone == null ? value : inZone(value, zone, own != null, now);
   }
 
-  /** A time that was taken from a zoned value keeps its instant when another zone is asked for. */
-  private static Temporal inZone(
-      InstantType type,
-      LocalDate date,
-      LocalTime time,
-      @Nullable Object timeSource,
-      @Nullable ZoneId zone,
-      Instant now) {
-    ZoneId own = timeSource == null ? null : Parts.of(timeSource).zone();
-    if (own == null || !type.hasZone) {
-      return type.assemble(date, time, zone == null ? ZoneOffset.UTC : zone, now);
+  /** A time that was taken from a zoned value keeps its instant, and any other its reading. */
+  private static Temporal inZone(Temporal value, ZoneId zone, boolean sameInstant, Instant now) {
+    if (value instanceof ZonedDateTime full) {
+      return sameInstant ? full.withZoneSameInstant(zone) : full.withZoneSameLocal(zone);
     }
-    ZoneOffset offset = ZoneOffset.from((Temporal) Objects.requireNonNull(timeSource));
-    if (type == InstantType.TIME) {
-      return time.atOffset(offset)
-          .withOffsetSameInstant(zone == null ? offset : zone.getRules().getOffset(now));
-    }
-    return ZonedDateTime.ofLocal(date.atTime(time), own, offset)
-        .withZoneSameInstant(zone == null ? own : zone);
+    ZoneOffset offset = zone.getRules().getOffset(now);
+    OffsetTime time = (OffsetTime) value;
+    return sameInstant ? time.withOffsetSameInstant(offset) : time.withOffsetSameLocal(offset);
   }
 
   private static @Nullable Temporal epoch(Fields fields, ZoneId zone) {
@@ -113,42 +115,63 @@ public final class InstantBuilder {
   }
 
   /** With {@code blank}, there is no date to start from, so no larger field may be missing. */
-  static LocalDate withDate(LocalDate start, Fields fields, boolean blank) {
-    if (blank && !fields.has("year")) {
-      throw new DateTimeException("year must be specified");
+  static Temporal withDate(Temporal start, Fields fields, boolean blank) {
+    if (blank) {
+      requireAll(List.of(YEAR), fields);
     }
-    List<Field> calendar =
-        OTHER_CALENDARS.stream()
-            .filter(other -> other.stream().skip(1).anyMatch(field -> fields.has(field.name())))
-            .findFirst()
-            .orElse(BY_MONTH);
+    List<Field> calendar = calendarOf(fields);
     boolean keepsDay = !fields.has(calendar.getLast().name());
-    LocalDate date = (LocalDate) with(start, calendar, fields, blank);
+    boolean byWeek = fields.has("week");
+    Temporal date = with(start, calendar, fields, blank);
     // A new year or month moves a day that it lacks to its last, and that must be refused.
     if (keepsDay && calendar.equals(BY_MONTH)) {
-      return date.withDayOfMonth(start.getDayOfMonth());
+      return date.with(ChronoField.DAY_OF_MONTH, start.get(ChronoField.DAY_OF_MONTH));
     }
-    if (keepsDay && calendar.contains(YEAR) && !MonthDay.from(start).isValidYear(date.getYear())) {
-      throw new DateTimeException(date.getYear() + " is not a leap year");
+    int year = date.get(ChronoField.YEAR);
+    if (keepsDay && !byWeek && !MonthDay.from(start).isValidYear(year)) {
+      throw new DateTimeException(year + " is not a leap year");
     }
     return date;
   }
 
-  static LocalTime withTime(LocalTime start, Fields fields, boolean blank) {
+  private static List<Field> calendarOf(Fields fields) {
+    return OTHER_CALENDARS.stream()
+        .filter(other -> other.stream().skip(1).anyMatch(field -> fields.has(field.name())))
+        .findFirst()
+        .orElse(BY_MONTH);
+  }
+
+  private static void requireAll(List<Field> wanted, Fields fields) {
+    for (Field field : wanted) {
+      if (!fields.has(field.name())) {
+        throw new DateTimeException(field.name() + " must be specified");
+      }
+    }
+  }
+
+  static Temporal withTime(Temporal start, Fields fields, boolean blank) {
     if (blank && !fields.has("second") && FRACTIONS.stream().anyMatch(fields::has)) {
       throw new DateTimeException("A fraction of a second cannot be specified without second");
     }
-    LocalTime time = (LocalTime) with(start, CLOCK, fields, blank);
-    return FRACTIONS.stream().anyMatch(fields::has) ? time.withNano(takeNanos(fields)) : time;
+    Temporal time = with(start, CLOCK, fields, blank);
+    return FRACTIONS.stream().anyMatch(fields::has)
+        ? time.with(ChronoField.NANO_OF_SECOND, takeNanos(fields, CypherDuration.NANOS_PER_SECOND))
+        : time;
   }
 
-  /** Each fraction is counted within the next larger one that is given. */
-  static int takeNanos(Fields fields) {
+  /**
+   * Takes the fractions below a length. Each is counted within the next larger one, or within the
+   * next that is given if the length is a second.
+   */
+  static int takeNanos(Fields fields, long belowNanos) {
     long nanos = 0;
-    long room = CypherDuration.NANOS_PER_SECOND;
+    long room = belowNanos;
     long unit = CypherDuration.NANOS_PER_SECOND;
     for (String name : FRACTIONS) {
       unit /= 1_000;
+      if (unit >= belowNanos) {
+        continue;
+      }
       fields.replaceNull(name, 0);
       Long amount = fields.takeInteger(name);
       if (amount != null) {
@@ -156,6 +179,8 @@ public final class InstantBuilder {
           throw new DateTimeException("Invalid value for " + name + ": " + amount);
         }
         nanos += amount * unit;
+      }
+      if (amount != null || belowNanos < CypherDuration.NANOS_PER_SECOND) {
         room = unit;
       }
     }
@@ -175,8 +200,9 @@ public final class InstantBuilder {
       } else if (blank && missing != null) {
         throw new DateTimeException(field.name() + " cannot be specified without " + missing);
       } else {
-        result.range(field.field()).checkValidValue(value, field.field());
-        result = result.with(field.field(), value);
+        // Only beside a week is it the year that the week belongs to.
+        boolean ofWeeks = field.equals(YEAR) && fields.has("week");
+        result = result.with(ofWeeks ? IsoFields.WEEK_BASED_YEAR : field.field(), value);
       }
     }
     return result;

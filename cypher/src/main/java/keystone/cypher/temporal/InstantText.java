@@ -1,5 +1,6 @@
 package keystone.cypher.temporal;
 
+import java.util.List;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -29,11 +30,12 @@ public final class InstantText {
               + "-?(?<month>\\d{2})(?:-?(?<day>\\d{2}))?"
               + "|-(?<shortMonth>\\d{1,2})(?:-(?<shortDay>\\d{1,2}))?"
               + "|-?W(?<week>\\d{2})(?:-?(?<dayOfWeek>\\d))?"
-              + "|-?Q(?<quarter>\\d)(?:-?(?<dayOfQuarter>\\d{2}))?"
+              + "|-?Q(?<quarter>\\d)(?:-?(?<dayOfQuarter>\\d{2}|(?<=-)\\d))?"
               + "|-?(?<ordinalDay>\\d{3}))?");
   private static final Pattern TIME =
       Pattern.compile(
-          "T?(?<hour>\\d{2}|\\d(?=:))(?::?(?<minute>\\d{2})(?::?(?<second>\\d{2})"
+          "T?(?<hour>\\d{2}|\\d(?!\\d))(?::?(?<minute>%1$s)(?::?(?<second>%1$s)"
+                  .formatted("\\d{2}|(?<=:)\\d(?!\\d)")
               + "(?:[.,](?<fraction>\\d{1,9}))?)?)?"
               + "(?<offset>Z|[+-]\\d{2}(?::?\\d{2}){0,2})?(?:\\[(?<zone>[^]]+)])?",
           Pattern.CASE_INSENSITIVE);
@@ -72,7 +74,10 @@ public final class InstantText {
             ? null
             : ZoneOffset.of(time.group("offset").toUpperCase(Locale.ROOT));
     ZoneId named = time.group("zone") == null ? null : zone(time.group("zone"));
-    if (offset != null && named != null && type.hasDate) {
+    if (named != null && !type.hasDate) {
+      throw new DateTimeException("A time without a date takes an offset, not a named time zone");
+    }
+    if (offset != null && named != null) {
       return ZonedDateTime.ofStrict(day.atTime(time(time)), offset, named);
     }
     return type.assemble(
@@ -95,7 +100,15 @@ public final class InstantText {
         fields.put(group.replace("short", ""), Long.valueOf(matcher.group(group)));
       }
     }
-    return (LocalDate) InstantBuilder.fromMap(InstantType.DATE, fields, now);
+    LocalDate date = (LocalDate) InstantBuilder.fromMap(InstantType.DATE, fields, now);
+    // A map's 53rd week or 92nd day may run on into the next year or quarter. A text's may not.
+    for (String name : List.of("week", "dayOfQuarter")) {
+      Long given = fields.get(name);
+      if (given != null && !given.equals(Components.of(date, name))) {
+        throw new DateTimeException("Invalid value for " + name + ": " + given);
+      }
+    }
+    return date;
   }
 
   private static LocalTime time(Matcher matcher) {

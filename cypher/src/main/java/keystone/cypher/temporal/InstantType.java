@@ -60,6 +60,12 @@ public enum InstantType {
     };
   }
 
+  /** The zone that this type takes from a value, if that has one. Without a date it is an offset. */
+  @Nullable ZoneId zoneOf(Object value) {
+    ZoneId zone = Parts.of(value).zone();
+    return hasDate || zone == null ? zone : ZoneOffset.from((Temporal) value);
+  }
+
   /** Puts parts together. A time without a date takes the offset that its zone has {@code now}. */
   Temporal assemble(LocalDate date, LocalTime time, ZoneId zone, Instant now) {
     return switch (this) {

@@ -7,7 +7,6 @@ import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.IsoFields;
 import java.time.temporal.Temporal;
@@ -40,26 +39,25 @@ public final class Truncation {
     LocalDate date = LocalDate.EPOCH;
     if (type.hasDate) {
       date = timeUnit == null ? truncateDate(parts.requireDate(), unit) : parts.requireDate();
-      date = InstantBuilder.withDate(date, fields, false);
     }
     LocalTime time = LocalTime.MIDNIGHT;
-    if (type.hasTime) {
-      if (timeUnit != null && timeUnit != ChronoUnit.DAYS) {
-        time = parts.requireTime().truncatedTo(timeUnit);
-      }
-      time = time.plusNanos(InstantBuilder.takeNanos(fields));
-      time = InstantBuilder.withTime(time, fields, false);
+    if (timeUnit != null && (timeUnit != ChronoUnit.DAYS || !type.hasDate)) {
+      time = withFinerFractions(parts.requireTime().truncatedTo(timeUnit), timeUnit, fields);
     }
     Object zoneName = type.hasZone ? fields.take("timezone") : null;
+    ZoneId zone = zoneName == null ? type.zoneOf(value) : InstantText.zone(zoneName);
+    Temporal result = type.assemble(date, time, zone == null ? ZoneOffset.UTC : zone, now);
+    result = type.hasDate ? InstantBuilder.withDate(result, fields, false) : result;
+    result = type.hasTime ? InstantBuilder.withTime(result, fields, false) : result;
     fields.finish();
-    if (zoneName != null || parts.zone() == null) {
-      ZoneId zone = zoneName == null ? ZoneOffset.UTC : InstantText.zone(zoneName);
-      return type.assemble(date, time, zone, now);
-    }
-    ZoneOffset offset = ZoneOffset.from(value);
-    return type == InstantType.DATE_TIME
-        ? ZonedDateTime.ofLocal(date.atTime(time), parts.zone(), offset)
-        : type.assemble(date, time, offset, now);
+    return result;
+  }
+
+  /** Fractions below the unit are counted within it. Any other replaces the whole fraction. */
+  private static LocalTime withFinerFractions(LocalTime time, ChronoUnit unit, Fields fields) {
+    return unit.compareTo(ChronoUnit.SECONDS) < 0
+        ? time.plusNanos(InstantBuilder.takeNanos(fields, unit.getDuration().toNanos()))
+        : time;
   }
 
   private static LocalDate truncateDate(LocalDate date, String unit) {
