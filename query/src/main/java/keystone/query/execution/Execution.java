@@ -165,14 +165,17 @@ public final class Execution implements Environment, AutoCloseable {
     return constants;
   }
 
-  /** Runs a stage's plan, which has constants of its own. */
+  /** Runs a plan that has constants of its own. Meanwhile no task beside it has a turn. */
   public void withConstants(Constants other, Runnable part) {
     Constants own = constants;
+    Runnable ownPassTurn = passTurn;
     constants = other;
+    passTurn = null;
     try {
       part.run();
     } finally {
       constants = own;
+      passTurn = ownPassTurn;
     }
   }
 

@@ -1,5 +1,6 @@
 package keystone.query.execution;
 
+import keystone.model.KeystoneException;
 import java.util.stream.IntStream;
 import keystone.query.batch.Batch;
 
@@ -30,12 +31,12 @@ public abstract class StreamingStep implements Step {
       public boolean accept(Batch batch) {
         int from = 0;
         for (; (batch.size() - from) / 2 >= sliceRows; sliceRows *= SLICE_GROWTH) {
-          if (!process(execution, slice(batch, from, from + sliceRows), next)) {
+          if (!processUpToFailure(execution, slice(batch, from, from + sliceRows), next)) {
             return false;
           }
           from += sliceRows;
         }
-        return process(execution, from == 0 ? batch : slice(batch, from, batch.size()), next);
+        return processUpToFailure(execution, from == 0 ? batch : slice(batch, from, batch.size()), next);
       }
 
       @Override
@@ -43,6 +44,33 @@ public abstract class StreamingStep implements Step {
         next.finish();
       }
     };
+  }
+
+  /**
+   * Passes on the rows before one that fails, since later steps may then want no more. Once the
+   * statement has written, every row's failure must undo that.
+   */
+  private boolean processUpToFailure(Execution execution, Batch batch, Sink next) {
+    if (batch.size() == 1) {
+      return process(execution, batch, next);
+    }
+    boolean[] passedOn = {false};
+    try (Memory.Scope _ = execution.memory().enter()) {
+      return process(
+          execution,
+          batch,
+          rows -> {
+            passedOn[0] = true;
+            return next.accept(rows);
+          });
+    } catch (KeystoneException e) {
+      if (passedOn[0] || !e.isFaultOfData() || execution.hasMutations()) {
+        throw e;
+      }
+    }
+    int half = batch.size() / 2;
+    return processUpToFailure(execution, slice(batch, 0, half), next)
+        && processUpToFailure(execution, slice(batch, half, batch.size()), next);
   }
 
   protected static Batch slice(Batch batch, int from, int to) {

@@ -169,7 +169,7 @@ final class Builder {
     if (context.writes
         && !inExpression
         && !(value instanceof Slot)
-        && Failures.mayGuard(expression, source)) {
+        && Failures.mayFail(expression, source)) {
       // Its failure undoes the statement's writes, so it is worked out even if nothing reads it.
       int slot = project(value, name);
       ((ProjectStep) Objects.requireNonNull(pipeline.lastStep())).keep(slot);

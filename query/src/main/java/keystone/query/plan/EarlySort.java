@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 record EarlySort(Projection first, Projection next, List<Projection.SortKey> keys) {
 
   /** Null unless the clauses have that form, and an item whose failure it would spare. */
-  static @Nullable EarlySort of(Clause.With with, Projection next) {
+  static @Nullable EarlySort of(Clause.With with, Projection next, Scope scope) {
     Projection first = with.projection();
     if (with.where() != null
         || !isPlain(first)
@@ -51,7 +51,7 @@ record EarlySort(Projection first, Projection next, List<Projection.SortKey> key
     EarlySort both = new EarlySort(first, next, keys);
     Set<String> needed = both.namesInOrder();
     return first.items().stream()
-            .anyMatch(item -> !needed.contains(item.name()) && Failures.mayFail(item.expression()))
+            .anyMatch(item -> !needed.contains(item.name()) && Failures.mayFail(item.expression(), scope))
         ? both
         : null;
   }

@@ -3,40 +3,29 @@ package keystone.query.plan;
 import java.util.function.Predicate;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expressions;
-import keystone.cypher.function.ScalarFunction;
 
 /** Tells which expressions some rows may make fail, so that none is computed before its guard. */
 final class Failures {
   private Failures() {}
 
   /** Whether it computes anything that can fail. */
-  static boolean mayFail(Expression expression) {
-    return Expressions.contains(expression, part -> !isTotal(part));
-  }
-
-  /**
-   * Whether its failure must undo a write even if nothing reads it. Not so for the properties of a
-   * vertex or edge: those of a deleted vertex are refused only where an empty copy could be taken
-   * for them.
-   */
-  static boolean mayGuard(Expression expression, Scope scope) {
-    return mayFail(expression)
-        && !(expression instanceof Expression.FunctionCall(var function, var arguments)
-            && function == ScalarFunction.PROPERTIES
-            && arguments.getFirst() instanceof Expression.Variable(String name)
-            && (scope.find(name) instanceof Binding.Vertex
-                || scope.find(name) instanceof Binding.Edge));
+  static boolean mayFail(Expression expression, Scope scope) {
+    return Expressions.contains(expression, part -> !isTotal(part, scope));
   }
 
   /** Whether it computes something that can fail from a variable that passes the test. */
-  static boolean mayFailOn(Expression expression, Predicate<String> variables) {
-    return isTotal(expression)
-        ? Expressions.children(expression).stream().anyMatch(part -> mayFailOn(part, variables))
+  static boolean mayFailOn(Expression expression, Scope scope, Predicate<String> variables) {
+    return isTotal(expression, scope)
+        ? Expressions.children(expression).stream()
+            .anyMatch(part -> mayFailOn(part, scope, variables))
         : Mentions.of(expression).variables.stream().anyMatch(variables);
   }
 
-  /** Whether this node gives a value for all operands of the types that the checker allows. */
-  private static boolean isTotal(Expression expression) {
+  /**
+   * Whether this node gives a value for all operands of the types that the checker allows. Reading
+   * a vertex's properties, one or all, counts as that, though a deleted one's are refused.
+   */
+  private static boolean isTotal(Expression expression, Scope scope) {
     return switch (expression) {
       case Expression.Literal _,
           Expression.Parameter _,
@@ -62,8 +51,14 @@ final class Failures {
                 right instanceof Expression.ListLiteral || right instanceof Expression.Parameter;
             default -> false;
           };
-      case Expression.FunctionCall(var function, _) ->
-          function == ScalarFunction.ID || function == ScalarFunction.ELEMENT_ID;
+      case Expression.FunctionCall(var function, var arguments) ->
+          switch (function) {
+            case ID, ELEMENT_ID -> true;
+            case PROPERTIES ->
+                arguments.getFirst() instanceof Expression.Variable(String name)
+                    && scope.find(name) instanceof Binding.Vertex;
+            default -> false;
+          };
       default -> false;
     };
   }

@@ -110,6 +110,7 @@ final class MatchPattern {
         term ->
             Failures.mayFailOn(
                 term,
+                builder.scope,
                 name ->
                     earlier.contains(name)
                         || (builder.scope.has(name) && mentioned.contains(name)));

@@ -69,15 +69,16 @@ final class MatchPlanner {
     pattern.nodes.stream().filter(builder.scope::has).forEach(this::reuse);
     do {
       do {
+        bindPaths();
         if (starts.seekMayFail()) {
           predicates.applyReady();
         }
-        starts.seekAll();
-        bindPaths();
-      } while (releaseGuarded());
+        predicates.screenOperands();
+      } while (starts.seekAll() || releaseGuarded());
       if (builder.context.uses(Optimisation.EARLY_PREDICATES)) {
         predicates.applyReady();
       }
+      predicates.screenOperands();
     } while ((pattern.links.size() > 1 && remaining.stream().anyMatch(repeats::bindReachable))
         || follow(false)
         || remaining.stream()

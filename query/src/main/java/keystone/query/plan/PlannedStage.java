@@ -50,7 +50,8 @@ final class PlannedStage implements Stage {
     outer.include(first);
   }
 
-  private static void bindInput(Builder builder, String name, Binding outer) {
+  /** Gives a variable of another plan the next slot of this one. */
+  static void bindInput(Builder builder, String name, Binding outer) {
     int slot = builder.newSlot();
     builder.scope.bind(
         name,

@@ -1,5 +1,10 @@
 package keystone.query.plan;
 
+import keystone.query.relational.ScreenStep;
+import keystone.query.relational.Screen;
+import keystone.query.relational.FilterStep;
+import keystone.query.execution.Evaluator;
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -27,14 +32,30 @@ import org.jspecify.annotations.Nullable;
 
 /** The predicates of a MATCH that no step has taken yet. Each is applied as early as it can be. */
 final class Predicates {
+  private static final Set<BinaryOperator> COMPARISONS =
+      Set.of(
+          BinaryOperator.EQUAL,
+          BinaryOperator.LESS,
+          BinaryOperator.LESS_OR_EQUAL,
+          BinaryOperator.GREATER,
+          BinaryOperator.GREATER_OR_EQUAL,
+          BinaryOperator.IN,
+          BinaryOperator.STARTS_WITH);
+
   /** One term of the WHERE, or one label or property of the pattern. */
   static final class Term {
     final Expression expression;
     final Mentions mentions;
+    boolean screened;
 
     Term(Expression expression) {
       this.expression = expression;
       this.mentions = Mentions.of(expression);
+    }
+
+    /** Whether it is cheap to work out again, and gives the same. */
+    boolean isPlain() {
+      return !mentions.subquery && !mentions.unrepeatable;
     }
   }
 
@@ -47,6 +68,7 @@ final class Predicates {
   }
 
   private final Builder builder;
+  private final MatchPattern pattern;
   private final Set<String> fresh;
   // Each node's tests of labels as they were written, before any became a test of marks.
   private final Map<String, List<LabelExpression>> labelTests = new HashMap<>();
@@ -55,6 +77,7 @@ final class Predicates {
 
   Predicates(Builder builder, MatchPattern pattern) {
     this.builder = builder;
+    this.pattern = pattern;
     this.fresh = pattern.fresh;
     pattern.predicates.forEach(this::add);
     for (String node : pattern.nodes) {
@@ -176,7 +199,7 @@ final class Predicates {
   List<Test> testsOn(String variable) {
     List<Test> tests = new ArrayList<>();
     for (Term term : mentioning(variable)) {
-      if (term.mentions.subquery || term.mentions.unrepeatable) {
+      if (!term.isPlain()) {
         continue;
       }
       Test test = asTest(term, variable);
@@ -289,9 +312,56 @@ final class Predicates {
           name,
           new Binding.Vertex(
               slot, label == ReadSpec.ANY_LABEL ? labels.soleLabel(List.of(test)) : label, false));
+    } else if (term.isPlain() && Failures.mayFail(term.expression, builder.scope)) {
+      Evaluator predicate = builder.compile(term.expression);
+      RestOfMatch rest = rest(List.of(term.expression));
+      builder.add(new FilterStep(predicate, Text.of(term.expression), rest.isEmpty() ? null : rest));
     } else {
       builder.filter(term.expression);
     }
+  }
+
+  /** Screens the rows for operands that may fail, and that a read may take from now on. */
+  void screenOperands() {
+    List<Expression> terms = new ArrayList<>();
+    List<Evaluator> operands = new ArrayList<>();
+    for (Term term : pending) {
+      Expression operand = term.screened ? null : fallibleOperand(term);
+      if (operand != null) {
+        term.screened = true;
+        terms.add(term.expression);
+        operands.add(builder.compile(operand));
+      }
+    }
+    if (!terms.isEmpty()) {
+      builder.add(new ScreenStep(new Screen(operands, rest(terms))));
+    }
+  }
+
+  /** A constant, or a value that is known by now and that names an element or bounds an edge. */
+  private @Nullable Expression fallibleOperand(Term term) {
+    if (!term.isPlain()
+        || !(term.expression instanceof Expression.Binary(var operator, var left, var right))
+        || !COMPARISONS.contains(operator)) {
+      return null;
+    }
+    boolean seeks =
+        !areBound(term.mentions.variables, Set.of())
+            && (operator == BinaryOperator.EQUAL
+                || operator == BinaryOperator.IN
+                || pattern.links.stream().anyMatch(link -> asTest(term, link.name()) != null));
+    return Stream.of(right, left)
+        .filter(side -> Failures.mayFail(side, builder.scope))
+        .filter(side -> seeks ? areBound(Mentions.of(side).variables, Set.of()) : isConstant(side))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private RestOfMatch rest(List<Expression> screened) {
+    List<Expression> unapplied = new ArrayList<>();
+    pending.forEach(term -> unapplied.add(term.expression));
+    pattern.guarded.forEach(later -> unapplied.addAll(later.terms()));
+    return new RestOfMatch(builder, pattern, unapplied, screened);
   }
 
   private boolean mayRead(Term term) {

@@ -99,8 +99,8 @@ final class QueryPlanner {
   private void with(Clause.With with, Deque<Clause> rest) {
     EarlySort both =
         switch (rest.peek()) {
-          case Clause.With next -> EarlySort.of(with, next.projection());
-          case Clause.Return last -> EarlySort.of(with, last.projection());
+          case Clause.With next -> EarlySort.of(with, next.projection(), builder.scope);
+          case Clause.Return last -> EarlySort.of(with, last.projection(), builder.scope);
           case null, default -> null;
         };
     if (both != null) {

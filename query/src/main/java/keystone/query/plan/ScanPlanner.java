@@ -166,7 +166,11 @@ final class ScanPlanner {
     if (labels.cardinality() > MOST_LABELS_APART || (!byKey && labels.cardinality() == all)) {
       return false;
     }
-    tests.forEach(test -> taken.add(test.term()));
+    // A term that may yet fail stays, since the rest of the MATCH may reject its row.
+    tests.stream()
+        .map(Predicates.Test::term)
+        .filter(term -> term.screened || !Failures.mayFail(term.expression, builder.scope))
+        .forEach(taken::add);
     taken.forEach(predicates::remove);
     List<Expression> terms = taken.stream().map(term -> term.expression).toList();
     Builder union = builder.nested(builder.scope.copy());

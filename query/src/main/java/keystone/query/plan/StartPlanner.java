@@ -1,6 +1,7 @@
 package keystone.query.plan;
 
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -44,22 +45,23 @@ final class StartPlanner {
   boolean seekMayFail() {
     return unbound().stream()
         .flatMap(node -> Stream.ofNullable(keyTest(node, Comparison.EQUAL)))
-        .anyMatch(test -> Failures.mayFailOn(test.operand(), _ -> true));
+        .anyMatch(test -> Failures.mayFailOn(test.operand(), builder.scope, _ -> true));
   }
 
-  /** Binds every node whose key is known. Those that must be checked share one round. */
-  void seekAll() {
-    List<String> found = new ArrayList<>();
-    for (String node : unbound()) {
-      Predicates.Test test = keyTest(node, Comparison.EQUAL);
-      if (test != null) {
-        int label = predicates.labelOf(node);
-        Evaluator id = new VertexByKey(label, predicates.take(test).operand());
-        bind(node, builder.project(id, node + " by key"), label);
-        found.add(node);
-      }
-    }
-    found.forEach(this::checkExists);
+  /**
+   * Binds every node whose key is known, and returns whether there was one. Those that must be
+   * checked share one round.
+   */
+  boolean seekAll() {
+    Map<String, Predicates.Test> found = new LinkedHashMap<>();
+    unbound().forEach(node -> found.computeIfAbsent(node, _ -> keyTest(node, Comparison.EQUAL)));
+    found.forEach((node, test) -> {
+      int label = predicates.labelOf(node);
+      Evaluator id = new VertexByKey(label, predicates.take(test).operand());
+      bind(node, builder.project(id, node + " by key"), label);
+    });
+    found.keySet().forEach(this::checkExists);
+    return !found.isEmpty();
   }
 
   /**

@@ -1,5 +1,9 @@
 package keystone.query.relational;
 
+import org.jspecify.annotations.Nullable;
+import keystone.model.column.Column;
+import keystone.model.KeystoneException;
+import java.util.List;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import keystone.query.batch.Batch;
 import keystone.query.execution.Demand;
@@ -13,9 +17,16 @@ import keystone.query.expression.Truth;
 public final class FilterStep extends StreamingStep {
   private final Evaluator predicate;
   private final String details;
+  private final Screen.@Nullable Rest rest;
 
   public FilterStep(Evaluator predicate, String details) {
+    this(predicate, details, null);
+  }
+
+  /** Takes the rest of the MATCH that it is a term of, if that may reject a row in which it fails. */
+  public FilterStep(Evaluator predicate, String details, Screen.@Nullable Rest rest) {
     this.predicate = predicate;
+    this.rest = rest;
     this.details = details;
   }
 
@@ -23,11 +34,28 @@ public final class FilterStep extends StreamingStep {
   public void require(Demand demand) {
     demand.mayDropRows();
     predicate.require(demand);
+    if (rest != null) {
+      rest.require(demand);
+    }
   }
 
   @Override
   protected boolean process(Execution execution, Batch batch, Sink next) {
-    IntArrayList rows = Truth.trueRows(predicate.evaluate(batch, execution));
+    Column truths;
+    try {
+      truths = predicate.evaluate(batch, execution);
+    } catch (KeystoneException e) {
+      if (rest == null || !e.isFaultOfData()) {
+        throw e;
+      }
+      Batch kept = new Screen(List.of(predicate), rest).apply(execution, batch);
+      return kept.size() == 0 || pass(kept, predicate.evaluate(kept, execution), next);
+    }
+    return pass(batch, truths, next);
+  }
+
+  private static boolean pass(Batch batch, Column truths, Sink next) {
+    IntArrayList rows = Truth.trueRows(truths);
     return rows.isEmpty() || next.accept(batch.keep(rows.elements(), rows.size()));
   }
 
