@@ -10,8 +10,7 @@ import java.util.stream.Stream;
  * plan that takes its rows together where it must not leaves another graph behind.
  *
  * <p>Neo4j refuses subqueries in a MERGE, and makes an edge before it works out that edge's
- * properties, so those places get none. It runs a SET of two targets item by item, where Keystone
- * promises to go row by row, as Neo4j does within a FOREACH.
+ * properties, so those places get none.
  */
 final class RandomSequence {
   private final Dice dice;
@@ -47,7 +46,7 @@ final class RandomSequence {
     return fill(
         dice.of(
             "SET #.c = ?",
-            "«¦FOREACH (@ IN [1] | »SET #.c = ?, #.n = ?«¦)»",
+            "SET #.c = ?, #.n = ?",
             "SET a.c = ?, a.n = ?",
             "SET # += {c: ?}",
             "SET #[['c', 'n'][i % 2]] = ?",

@@ -1,5 +1,6 @@
 package keystone.query.plan;
 
+import keystone.query.write.UpdateStep;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -22,8 +23,41 @@ final class AssignmentPlanner {
   private AssignmentPlanner() {}
 
   /** The caller has marked the plan as written, so that values are read as they then are. */
-  static Assignments plan(Builder builder, List<Assignment> assignments) {
-    return plan(builder, assignments, List.of());
+  static UpdateStep plan(Builder builder, List<Assignment> assignments) {
+    return new UpdateStep(plan(builder, assignments, List.of()), stageSizes(builder, assignments));
+  }
+
+  /**
+   * As in Neo4j, an item starts a new stage if it reads what the stage so far writes, or writes
+   * what that reads. Neighbouring properties of one element count as one item.
+   */
+  private static List<Integer> stageSizes(Builder builder, List<Assignment> assignments) {
+    List<Integer> sizes = new ArrayList<>();
+    Effects stage = new Effects(builder.context, builder.scope);
+    int start = 0;
+    for (int from = 0, to; from < assignments.size(); from = to) {
+      to = from + 1;
+      while (to < assignments.size() && areOneItem(assignments.get(from), assignments.get(to))) {
+        to++;
+      }
+      List<Assignment> item = assignments.subList(from, to);
+      Effects own = new Effects(builder.context, builder.scope).addAssignments(item);
+      if (own.disturbs(stage) || stage.disturbs(own)) {
+        sizes.add(from - start);
+        start = from;
+        stage = own;
+      } else {
+        stage.addAssignments(item);
+      }
+    }
+    sizes.add(assignments.size() - start);
+    return sizes;
+  }
+
+  private static boolean areOneItem(Assignment one, Assignment other) {
+    return one instanceof Assignment.SetProperty
+        && other instanceof Assignment.SetProperty
+        && one.target().equals(other.target());
   }
 
   /**

@@ -22,7 +22,6 @@ import keystone.query.relational.DistinctStep;
 import keystone.query.relational.UnionStep;
 import keystone.query.write.Batching;
 import keystone.query.write.DeleteStep;
-import keystone.query.write.UpdateStep;
 import keystone.query.write.WritingApplyStep;
 
 /** Plans a query's clauses, one after another, on to a builder. */
@@ -61,7 +60,7 @@ final class QueryPlanner {
         case Clause.Merge merge -> merge(merge);
         case Clause.Update update -> {
           builder.markWritten();
-          builder.add(new UpdateStep(AssignmentPlanner.plan(builder, update.assignments())));
+          builder.add(AssignmentPlanner.plan(builder, update.assignments()));
         }
         case Clause.Delete delete -> delete(delete);
         case Clause.Foreach foreach -> foreach(foreach);

@@ -68,20 +68,28 @@ public record Assignments(
       }
       return row -> all.forEach(item -> item.apply(row));
     }
+    load(execution, batch);
+    int since = execution.replacements().count();
+    return row -> applyInTurn(execution, items, batch, row, since);
+  }
+
+  /** Fetches the vertices that dependent items read. */
+  void load(Execution execution, Batch batch) {
     if (batch.size() > 1) {
       execution.entities().load(Evaluator.evaluateAll(vertices, batch, execution));
     }
-    int since = execution.replacements().count();
-    return row -> {
-      for (Item item : items) {
-        Batch one = batch.select(new int[] {row}, 1);
-        if (seeks) {
-          Creation.takeOfferedKeys(execution);
-          execution.replacements().update(one, _ -> true, since);
-        }
-        prepare(execution, one, item).apply(0);
+  }
+
+  /** Takes the count of replacements at which the batch's vertices were right. */
+  void applyInTurn(Execution execution, List<Item> some, Batch batch, int row, int since) {
+    for (Item item : some) {
+      Batch one = batch.select(new int[] {row}, 1);
+      if (seeks) {
+        Creation.takeOfferedKeys(execution);
+        execution.replacements().update(one, _ -> true, since);
       }
-    };
+      prepare(execution, one, item).apply(0);
+    }
   }
 
   private static Prepared prepare(Execution execution, Batch batch, Item item) {

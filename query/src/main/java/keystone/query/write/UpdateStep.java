@@ -1,16 +1,30 @@
 package keystone.query.write;
 
+import keystone.query.execution.Sink;
+import keystone.query.execution.Memory;
+import java.util.stream.IntStream;
+import java.util.ArrayList;
 import java.util.List;
 import keystone.query.batch.Batch;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Execution;
 
-/** SET and REMOVE. */
+/**
+ * SET and REMOVE. Their items come in stages, and a stage is run for all the rows of an origin
+ * before the next, as if it were a clause of its own.
+ */
 public final class UpdateStep extends WritingStep {
   private final Assignments assignments;
+  private final List<List<Assignments.Item>> stages = new ArrayList<>();
 
-  public UpdateStep(Assignments assignments) {
+  /** Takes the number of items in each stage. */
+  public UpdateStep(Assignments assignments, List<Integer> stageSizes) {
     this.assignments = assignments;
+    int from = 0;
+    for (int size : stageSizes) {
+      stages.add(assignments.items().subList(from, from + size));
+      from += size;
+    }
   }
 
   @Override
@@ -18,13 +32,68 @@ public final class UpdateStep extends WritingStep {
     assignments.require(demand);
   }
 
+  /** With several stages, a piece is one origin, or as many whole ones as fit a batch. */
+  @Override
+  protected int endOfPiece(Execution execution, Batch input, int from) {
+    if (stages.size() == 1) {
+      return super.endOfPiece(execution, input, from);
+    }
+    int to = endOfOrigin(input, from);
+    while (to < input.size() && endOfOrigin(input, to) - from <= Batch.ROWS) {
+      to = endOfOrigin(input, to);
+    }
+    return to;
+  }
+
+  private static int endOfOrigin(Batch rows, int from) {
+    int to = from + 1;
+    while (to < rows.size() && rows.origin(to) == rows.origin(from)) {
+      to++;
+    }
+    return to;
+  }
+
   @Override
   protected void write(Execution execution, Batch batch, List<Batch> output) {
-    Assignments.Prepared prepared = assignments.prepare(execution, batch);
-    for (int row = 0; row < batch.size(); row++) {
-      prepared.apply(row);
+    if (stages.size() == 1) {
+      Assignments.Prepared prepared = assignments.prepare(execution, batch);
+      for (int row = 0; row < batch.size(); row++) {
+        prepared.apply(row);
+      }
+      output.add(batch);
+    } else {
+      writeInStages(execution, batch);
+      Sink collecting = output::add;
+      collecting.acceptAll(batch);
     }
-    output.add(batch);
+  }
+
+  private void writeInStages(Execution execution, Batch batch) {
+    int since = execution.replacements().count();
+    boolean fits = batch.size() <= Batch.ROWS;
+    if (fits) {
+      assignments.load(execution, batch);
+    }
+    for (int from = 0, to; from < batch.size(); from = to) {
+      to = endOfOrigin(batch, from);
+      int[] origin = IntStream.range(from, to).toArray();
+      for (List<Assignments.Item> stage : stages) {
+        Sink applying =
+            rows -> {
+              execution.checkpoint();
+              try (Memory.Scope _ = execution.memory().enter()) {
+                if (!fits) {
+                  assignments.load(execution, rows);
+                }
+                for (int row = 0; row < rows.size(); row++) {
+                  assignments.applyInTurn(execution, stage, rows, row, since);
+                }
+              }
+              return true;
+            };
+        applying.acceptRows(batch, origin, origin.length);
+      }
+    }
   }
 
   @Override

@@ -37,6 +37,11 @@ public abstract class WritingStep implements Step {
     return Batching.ALWAYS;
   }
 
+  /** Where the rows end that it is given together with this one. They are in order of origin. */
+  protected int endOfPiece(Execution execution, Batch input, int from) {
+    return Math.min(input.size(), from + (batching().isAllowed(execution) ? Batch.ROWS : 1));
+  }
+
   /** Makes a batch's writes, and adds the rows that result. */
   protected abstract void write(Execution execution, Batch batch, List<Batch> output);
 
@@ -102,7 +107,7 @@ public abstract class WritingStep implements Step {
     IntArrayList rightAt = new IntArrayList();
     for (int from = 0, to; from < input.size(); from = to) {
       execution.checkpoint();
-      to = Math.min(input.size(), from + (batching().isAllowed(execution) ? Batch.ROWS : 1));
+      to = endOfPiece(execution, input, from);
       Batch piece =
           to - from == input.size()
               ? input
