@@ -23,6 +23,8 @@ final class Campaign {
   private static final int SEQUENCES_PER_UPDATE = 6;
   private static final int LABEL_QUERIES_PER_UPDATE = 4;
 
+  static final int SEQUENCES_PER_SEED = UPDATES * SEQUENCES_PER_UPDATE;
+
   /** How many generated statements one seed compares. */
   static final int STATEMENTS_PER_SEED =
       UPDATES
@@ -75,12 +77,13 @@ final class Campaign {
           .forEach(query -> compareRead(seed, query));
       Stream.generate(() -> RandomSequence.generate(more.fork()))
           .limit(SEQUENCES_PER_UPDATE)
-          .forEach(writes -> compareUndone(seed, writes));
+          .forEach(writes -> verdicts.judgeSequence("seed " + seed, undone(seed, writes), writes.text()));
       RandomLabels labels = new RandomLabels(more.fork());
       Stream.generate(labels::query)
           .limit(LABEL_QUERIES_PER_UPDATE)
           .forEach(query -> compareRead(seed, query));
-      compareUndone(seed, labels.creation());
+      Probe creation = labels.creation();
+      verdicts.agree("seed " + seed, undone(seed, creation).differenceFromNeo4j(creation.text()));
       for (Probe update :
           List.of(updates.generate(), labels.update(), RandomBatches.generate(more.fork()))) {
         compare("seed " + seed, update);
@@ -93,18 +96,17 @@ final class Campaign {
 
   private void compareRead(long seed, Probe probe) {
     Servers.Reply ours = servers.askKeystone(probe.text(), Probe.PARAMETERS, probe.ordered());
-    check(seed, probe, ours);
+    checkPlainer(seed, probe, ours);
+    verdicts.judgeRead("seed " + seed, ours, probe.text(), restatements.of(seed, probe.forNeo4j()));
   }
 
-  /** Compares a write, and the graph that it leaves, and then rolls it back. */
-  private void compareUndone(long seed, Probe probe) {
-    check(
-        seed,
-        probe,
+  /** Runs a write, reads the graph that it leaves, and then rolls it back. */
+  private Servers.Reply undone(long seed, Probe probe) {
+    Servers.Reply ours =
         servers.tryOnKeystone(
-            probe.text(),
-            Probe.PARAMETERS,
-            "MATCH (v) OPTIONAL MATCH (v)-[e]->(w) RETURN v, e, w"));
+            probe.text(), Probe.PARAMETERS, "MATCH (v) OPTIONAL MATCH (v)-[e]->(w) RETURN v, e, w");
+    checkPlainer(seed, probe, ours);
+    return ours;
   }
 
   /** Options that turn off all the optimisations, or a random half of them. */
@@ -120,11 +122,10 @@ final class Campaign {
         .collect(Collectors.joining());
   }
 
-  /** Keystone must agree with its own plainer plans, and with Neo4j. */
-  private void check(long seed, Probe probe, Servers.Reply ours) {
-    String context = "seed " + seed;
-    verdicts.agree(context, ours.differenceFromKeystone(plainer(seed, probe) + probe.text()));
-    verdicts.judge(context, ours, probe.text(), restatements.of(seed, probe.forNeo4j()));
+  /** Keystone must agree with its own plainer plans. */
+  private void checkPlainer(long seed, Probe probe, Servers.Reply ours) {
+    verdicts.agree(
+        "seed " + seed, ours.differenceFromKeystone(plainer(seed, probe) + probe.text()));
   }
 
   private boolean compare(String context, Probe probe) {

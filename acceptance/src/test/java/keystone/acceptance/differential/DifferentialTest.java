@@ -19,6 +19,9 @@ class DifferentialTest {
    */
   private static final int STATEMENTS_PER_EXCUSE = 5000;
 
+  /** The same for sequences of writes that Neo4j gets right only under its eager strategy. */
+  private static final int SEQUENCES_PER_EXCUSE = 30;
+
   private static final int STORIES_PER_SEED = 30;
   private static final int TEMPORAL_CALLS_PER_SEED = 4000;
 
@@ -66,6 +69,7 @@ class DifferentialTest {
         System.out.println("Compared the stories of seed " + seed);
       }
       assertThat(verdicts.of(Verdict.DIFFERENT)).isEmpty();
+      assertThat(verdicts.of(Verdict.OTHER_RUNTIME)).isEmpty();
     }
   }
 
@@ -85,6 +89,8 @@ class DifferentialTest {
       assertThat(restatements.staleAmong(first, seeds)).isEmpty();
       assertThat(verdicts.of(Verdict.OTHER_RUNTIME))
           .hasSizeLessThanOrEqualTo(seeds * Campaign.STATEMENTS_PER_SEED / STATEMENTS_PER_EXCUSE);
+      assertThat(verdicts.of(Verdict.EAGER))
+          .hasSizeLessThanOrEqualTo(seeds * Campaign.SEQUENCES_PER_SEED / SEQUENCES_PER_EXCUSE);
     }
   }
 
@@ -94,7 +100,7 @@ class DifferentialTest {
     if (probe.forNeo4j().equals(probe.text())) {
       verdicts.agree(context, ours.differenceFromNeo4j(probe.text()));
     } else {
-      verdicts.judge(context, ours, probe.text(), probe.forNeo4j());
+      verdicts.judgeRead(context, ours, probe.text(), probe.forNeo4j());
     }
   }
 }

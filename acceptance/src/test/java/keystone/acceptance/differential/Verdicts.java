@@ -15,11 +15,11 @@ import keystone.acceptance.Servers;
  */
 final class Verdicts {
   enum Verdict {
-    /** Neo4j gives Keystone's answer when it is told to end each clause before the next. */
+    /** Neo4j gives Keystone's answer to writes when it is told to end each clause before the next. */
     EAGER,
-    /** Neo4j gives Keystone's answer to the same question in other words. */
+    /** Neo4j gives Keystone's answer to the same read in other words. */
     RESTATED,
-    /** Neo4j's other runtime gives Keystone's answer. */
+    /** Neo4j's other runtime gives Keystone's answer to the very same read. */
     OTHER_RUNTIME,
     DIFFERENT
   }
@@ -29,10 +29,19 @@ final class Verdicts {
 
   private final Map<Verdict, List<String>> found = new EnumMap<>(Verdict.class);
 
-  /** The statement must leave no change behind, since it may run several times. */
-  void judge(String context, Servers.Reply ours, String statement, String restated) {
+  /** Takes a statement that only reads, and the same in other words. */
+  void judgeRead(String context, Servers.Reply ours, String statement, String restated) {
     ours.differenceFromNeo4j(statement)
         .ifPresent(difference -> add(verdict(ours, statement, restated), context, difference));
+  }
+
+  /** Takes a sequence of writes that is rolled back, since it may run twice. */
+  void judgeSequence(String context, Servers.Reply ours, String statement) {
+    ours.differenceFromNeo4j(statement)
+        .ifPresent(difference -> {
+          boolean agreed = ours.differenceFromNeo4j(EAGERLY + statement).isEmpty();
+          add(agreed ? Verdict.EAGER : Verdict.DIFFERENT, context, difference);
+        });
   }
 
   /** Notes a difference that nothing can excuse, if there is one. Returns whether there is none. */
@@ -46,13 +55,10 @@ final class Verdicts {
   }
 
   private static Verdict verdict(Servers.Reply ours, String statement, String restated) {
-    if (ours.differenceFromNeo4j(EAGERLY + statement).isEmpty()) {
-      return Verdict.EAGER;
-    }
-    if (!restated.equals(statement) && ours.differenceFromNeo4j(EAGERLY + restated).isEmpty()) {
+    if (!restated.equals(statement) && ours.differenceFromNeo4j(restated).isEmpty()) {
       return Verdict.RESTATED;
     }
-    return ours.differenceFromNeo4j(LEGACY + EAGERLY + restated).isEmpty()
+    return ours.differenceFromNeo4j(LEGACY + statement).isEmpty()
         ? Verdict.OTHER_RUNTIME
         : Verdict.DIFFERENT;
   }
