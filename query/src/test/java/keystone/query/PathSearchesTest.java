@@ -1,5 +1,8 @@
 package keystone.query;
 
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.Arguments;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import keystone.query.testing.MemoryDatabase;
@@ -51,6 +54,11 @@ final class PathSearchesTest {
         "p = ANY SHORTEST (:G {id: 0}) (()-[:R]-()-[:R]-())+ ()-[:S]->+(:End); [24]",
         "p = ANY SHORTEST (:G {id: 0}) (()-[:R]-()-[:R]-())+ (:G {id: 1})-[:R]-(:G {id: 2}); []",
         "ANY SHORTEST (p = (:G {id: 0})-[:R]-+()-[:R]-+(:G {id: 1}) WHERE length(p) > 3); [5]",
+        "p = ANY SHORTEST ((:G {id: 0})-[r:R]-+(:G {id: 1})-[s:R]-+(:G {id: 2}) WHERE size(r) = size(s)); [2]",
+        "p = ANY SHORTEST ((:G {id: 0})-[r:R]-+(:G {id: 1}) WHERE size(r) % 2 = 0); []",
+        "ANY SHORTEST (p = (:G {id: 0})-[:R]-+()-[:R]-+(:G {id: 143}) WHERE length(p) < 20); []",
+        "p = ANY SHORTEST (:G {id: 0})-[:R]->+()<-[:R]-+(:G {id: 143}); []",
+        "p = ANY SHORTEST (:G {id: 11})-[:R]->+()<-[:R]-+(:G {id: 132}); [22]",
         "p = SHORTEST 2 (:Stem)-[:R]-+(:Leaf); [1]"
       })
   void aSelectorEnds(String pattern, String lengths) {
@@ -92,25 +100,38 @@ final class PathSearchesTest {
         .isEqualTo("1499");
   }
 
+  static Stream<Arguments> climbs() {
+    return Stream.of(
+            "(a:U {id: i})UP+()DOWN+(:U {id: i + 1})",
+            "(:U {id: i})UP+()UP+(:Root {id: 0})",
+            "(:U {name: i})UP{1,10}()UP{1,10}(:Root {id: 0})",
+            "(:Root {id: 0})DOWN+()DOWN+(:U {id: i})",
+            "(:Root {id: 0})DOWN{1,10}()DOWN{1,10}(:U {id: i})",
+            "(:Root {id: 0}) (()DOWN()DOWN())+ ()DOWN(a:U {id: i})")
+        .flatMap(pattern ->
+            Stream.of(
+                Arguments.of(pattern, "-[:E]->", "<-[:E]-"),
+                Arguments.of(pattern, "<-[:E]-", "-[:E]->")));
+  }
+
   @ParameterizedTest
-  @CsvSource(
-      delimiter = ';',
-      value = {
-        "(a:U {id: i})-[:UP]->+()<-[:UP]-+(:U {id: i + 1}); 100",
-        "(:Root {id: 0}) (()<-[:UP]-()<-[:UP]-())+ ()<-[:UP]-(a:U {id: i}); 100"
-      })
-  void aTreeIsClimbedFromItsLeaves(String pattern, String count) {
+  @MethodSource("climbs")
+  void aTreeIsClimbedFromItsLeavesWhicheverWayItsEdgesPoint(String pattern, String up, String down) {
     database.run("CREATE CONSTRAINT FOR (n:U) REQUIRE n.id IS UNIQUE");
+    database.run("CREATE CONSTRAINT FOR (n:U) REQUIRE n.name IS UNIQUE");
     database.run("CREATE CONSTRAINT FOR (n:Root) REQUIRE n.id IS UNIQUE");
     database.run(
         """
-        CREATE (:Root {id: 0})<-[:UP]-()<-[:UP]-(parent) WITH parent
-        UNWIND range(1, 5000) AS i CREATE (:U {id: i})-[:UP]->(parent)
-        """);
+        CREATE (:Root {id: 0})%s()%1$s(parent) WITH parent
+        UNWIND range(1, 5000) AS i CREATE (parent)%1$s(:U {id: i, name: i})
+        """
+            .formatted(down));
     database.limitMemory(8 << 20);
+    String links = pattern.replace("UP", up).replace("DOWN", down);
+
     assertThat(
-            valueOf("UNWIND range(1, 100) AS i MATCH ANY SHORTEST " + pattern + " RETURN count(*)"))
-        .isEqualTo(count);
+            valueOf("UNWIND range(1, 100) AS i MATCH ANY SHORTEST " + links + " RETURN count(*)"))
+        .isEqualTo("100");
   }
 
   private String valueOf(String statement) {

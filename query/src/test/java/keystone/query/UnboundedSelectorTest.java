@@ -9,9 +9,9 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Selectors that do far more work than their answers need. */
-@Tag("known-issue")
+/** Selectors that could do far more work than their answers need. */
 final class UnboundedSelectorTest {
   private final MemoryDatabase database = new MemoryDatabase(1);
 
@@ -23,6 +23,40 @@ final class UnboundedSelectorTest {
         "((:G {id: 0})-[r:R]-+(:G {id: 1}) WHERE size(r) % 2 = 0); []"
       })
   void itEnds(String pattern, String right) {
+    assertThat(onAGrid(pattern)).isEqualTo(right);
+  }
+
+  @Test
+  @Tag("known-issue")
+  void itEndsThoughNoPathPassesAConditionOnItsVertices() {
+    String outcome =
+        onAGrid("((:G {id: 0}) ((v)-[:R]-())+ (:G {id: 1}) WHERE reduce(s = 0, x IN v | s + x.id) < 0)");
+
+    assertThat(outcome).isIn("[]", "TIMED_OUT");
+    assumeTrue(outcome.equals("[]"), "Known issue: the selector lists every path, and times out");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH ANY SHORTEST (:U {id: i})<-[:HAS]-+()<-[:HAS]-+(:Root {id: 0})",
+        "MATCH (u:U {name: i}), (r:Root {name: 0}) MATCH ANY SHORTEST (u)<-[:HAS]-+()<-[:HAS]-+(r)"
+      })
+  void aTreeWhoseEdgesPointDownIsClimbedFromItsLeaves(String match) {
+    assertThat(onATree(match)).isEqualTo("[[100]]");
+  }
+
+  @Test
+  @Tag("known-issue")
+  void soItIsIfItsEndsAreNamedByValuesThatAreNotUnique() {
+    String outcome =
+        onATree("MATCH ANY SHORTEST (:U {name: i})<-[:HAS]-+()<-[:HAS]-+(:Root {name: 0})");
+
+    assertThat(outcome).isIn("[[100]]", "LIMIT_EXCEEDED");
+    assumeTrue(outcome.equals("[[100]]"), "Known issue: it reads the whole tree for each row");
+  }
+
+  private String onAGrid(String pattern) {
     database.run("CREATE CONSTRAINT FOR (g:G) REQUIRE g.id IS UNIQUE");
     database.run("UNWIND range(0, 35) AS i CREATE (:G {id: i})");
     database.run(
@@ -31,33 +65,19 @@ final class UnboundedSelectorTest {
         MATCH (b:G {id: k}) CREATE (a)-[:R]->(b)
         """);
     database.limitCheckpoints(300);
-
-    String outcome = outcomeOf("MATCH p = ANY SHORTEST " + pattern + " RETURN length(p)");
-
-    assertThat(outcome).isIn(right, "TIMED_OUT");
-    assumeTrue(outcome.equals(right), "Known issue: the selector lists every path, and times out");
+    return outcomeOf("MATCH p = ANY SHORTEST " + pattern + " RETURN length(p)");
   }
 
-  @Test
-  void aTreeWhoseEdgesPointDownIsClimbedFromItsLeaves() {
+  private String onATree(String match) {
     database.run("CREATE CONSTRAINT FOR (n:U) REQUIRE n.id IS UNIQUE");
     database.run("CREATE CONSTRAINT FOR (n:Root) REQUIRE n.id IS UNIQUE");
     database.run(
         """
-        CREATE (:Root {id: 0})-[:HAS]->()-[:HAS]->(parent) WITH parent
-        UNWIND range(1, 5000) AS i CREATE (parent)-[:HAS]->(:U {id: i})
+        CREATE (:Root {id: 0, name: 0})-[:HAS]->()-[:HAS]->(parent) WITH parent
+        UNWIND range(1, 5000) AS i CREATE (parent)-[:HAS]->(:U {id: i, name: i})
         """);
     database.limitMemory(8 << 20);
-
-    String outcome =
-        outcomeOf(
-            """
-            UNWIND range(1, 100) AS i
-            MATCH ANY SHORTEST (:U {id: i})<-[:HAS]-+()<-[:HAS]-+(:Root {id: 0}) RETURN count(*)
-            """);
-
-    assertThat(outcome).isIn("[[100]]", "LIMIT_EXCEEDED");
-    assumeTrue(outcome.equals("[[100]]"), "Known issue: it reads the whole tree for each row");
+    return outcomeOf("UNWIND range(1, 100) AS i " + match + " RETURN count(*)");
   }
 
   private String outcomeOf(String statement) {

@@ -44,9 +44,17 @@ final class Frontier {
     states.add(state);
   }
 
-  /** Takes the batch whose rows the neighbourhoods are for, and charges what they gain. */
-  void read(Execution execution, Batch batch, Memory.Reservation memory) {
-    for (int from = 0; from < states.size(); from += Batch.ROWS) {
+  int size() {
+    return states.size();
+  }
+
+  /**
+   * Takes the batch whose rows the neighbourhoods are for, and charges what they gain. Stops, and
+   * returns false, once it has read more strides than the most.
+   */
+  boolean read(Execution execution, Batch batch, Memory.Reservation memory, long most) {
+    long[] left = {most};
+    for (int from = 0; from < states.size() && left[0] >= 0; from += Batch.ROWS) {
       int first = from;
       int to = Math.min(states.size(), from + Batch.ROWS);
       List<Neighbourhood.State> some = states.subList(from, to);
@@ -69,9 +77,11 @@ final class Frontier {
               argument,
               found -> {
                 memory.grow(record(execution, found, first));
-                return true;
+                left[0] -= found.size();
+                return left[0] >= 0;
               });
     }
+    return left[0] >= 0;
   }
 
   /** Takes the position of the state that is their first origin, and returns their memory. */

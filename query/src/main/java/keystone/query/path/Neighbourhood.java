@@ -1,89 +1,136 @@
 package keystone.query.path;
 
+import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import keystone.model.VertexId;
 import keystone.query.graph.Footprint;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The repetitions of a link that have been read around one row's start and its target, level by
- * level. Once the two depths add up to a length, it holds every path of that length.
+ * The repetitions that have been read around one row's start and its target.
+ *
+ * <p>A path goes through the parts of its pattern in order. One that has not been read whole leaves
+ * the start's {@link Fringe} in some part, and enters the target's in that part or a later one. So
+ * every path is known that is no longer than the least sum of two such distances.
  */
 final class Neighbourhood {
   private static final int ARC_BYTES = 160;
+  static final long[] NO_EDGES = {};
 
-  /** A vertex, with what the next repetition recalls of the one that reached it. */
+  /** A vertex in a part of the pattern, with what the next repetition recalls of those before. */
+  record Key(VertexId vertex, int part, List<@Nullable Object> recalled) {}
+
+  /** A key, and the arcs from it. */
   static final class State {
     final int number;
     final VertexId vertex;
+    final int part;
     final List<@Nullable Object> recalled;
     List<Arc> arcs = new ArrayList<>(2);
     // The numbers of the states that have an arc to it.
     private final IntArrayList sources = new IntArrayList(1);
-    private boolean reachedForward;
-    private boolean reachedBackward;
     // Whether its arcs are all that it has, and not only those that the backward search came by.
     private boolean expanded;
 
-    private State(int number, VertexId vertex, List<@Nullable Object> recalled) {
+    private State(int number, Key key) {
       this.number = number;
-      this.vertex = vertex;
-      this.recalled = recalled;
+      this.vertex = key.vertex;
+      this.part = key.part;
+      this.recalled = key.recalled;
     }
   }
 
-  /** One repetition: where it leads, the edges that it crosses, and what the link's lists gain. */
+  /** Where a repetition leads, the edges that it crosses, and what the link's lists gain. */
   record Arc(State to, long[] edgeIds, List<@Nullable Object> items) {}
 
-  private record Key(VertexId vertex, List<@Nullable Object> recalled) {}
+  /** The parts in which the fringes are closest. Reading on from either widens it. */
+  record Gap(int forwardPart, int backwardPart, int distance) {}
 
   /** The row of the batch that it is for. */
   final int row;
 
   final State start;
-  private final @Nullable VertexId target;
-  private final boolean forwardOnly;
+  final Fringe forward;
+
+  /** Null if it is searched only from the start. */
+  final @Nullable Fringe backward;
+
+  private final @Nullable Key target;
   private final Map<Key, State> byKey = new HashMap<>();
   private final List<State> states = new ArrayList<>();
-  private List<State> forward = new ArrayList<>();
-  private List<State> backward = new ArrayList<>();
-  private int depth;
   private long arcCount;
   private long itemBytes;
   private boolean met;
+  // Counted once it is complete.
+  private int edgeCount = -1;
 
-  /** For a search that tells by itself where its paths end. */
-  Neighbourhood(int row, VertexId from) {
-    this(row, from, null, true);
+  /** For a whole pattern. With no target, the search tells by itself where its paths end. */
+  Neighbourhood(int row, int partCount, Key from, @Nullable Key target) {
+    this(row, partCount, from, target, target == null);
   }
 
   /**
-   * Takes whether repetitions recall the one before, so that only the start can be searched from.
+   * For one link. Takes whether repetitions recall the one before, so that only the start can be
+   * searched from. The first then recalls nothing, so a later visit to the start is another state.
    */
-  Neighbourhood(int row, VertexId from, @Nullable VertexId target, boolean forwardOnly) {
+  Neighbourhood(int row, VertexId from, VertexId target, boolean forwardOnly) {
+    this(row, 1, new Key(from, 0, List.of()), new Key(target, 0, List.of()), forwardOnly);
+  }
+
+  private Neighbourhood(
+      int row, int partCount, Key from, @Nullable Key target, boolean forwardOnly) {
     this.row = row;
     this.target = target;
-    this.forwardOnly = forwardOnly;
-    // The first repetition then recalls nothing, so a later visit to the start is another state.
-    start = forwardOnly ? newState(from, List.of()) : state(from, List.of());
-    reachForward(start);
-    if (!forwardOnly && target != null) {
-      reachBackward(state(target, List.of()));
+    this.forward = new Fringe(partCount);
+    this.backward = forwardOnly ? null : new Fringe(partCount);
+    start = forwardOnly ? newState(from) : state(from);
+    reachForward(start, 0);
+    if (backward != null && target != null) {
+      backward.reach(state(target), 0);
     }
+  }
+
+  Gap gap() {
+    Gap least = new Gap(0, 0, Fringe.FAR);
+    int nearest = 0;
+    for (int part = 0; part < forward.partCount(); part++) {
+      nearest = forward.leastDistance(part) < forward.leastDistance(nearest) ? part : nearest;
+      int distance =
+          forward.leastDistance(nearest) + (backward == null ? 0 : backward.leastDistance(part));
+      least = distance < least.distance ? new Gap(nearest, part, distance) : least;
+    }
+    return least;
   }
 
   /** Whether it holds all paths, however long. */
   boolean isComplete() {
-    return forward.isEmpty() || (!forwardOnly && backward.isEmpty());
+    return gap().distance == Fringe.FAR;
   }
 
   boolean covers(int length) {
-    return isComplete() || depth >= length;
+    return gap().distance >= Math.min(length, Fringe.FAR);
+  }
+
+  /** Whether a path may have more arcs than this. It crosses an edge once, and enters a part once. */
+  boolean mayExceed(int length) {
+    if (!isComplete()) {
+      return true;
+    }
+    if (edgeCount < 0) {
+      LongSet edges = new LongOpenHashSet();
+      states.forEach(
+          state -> state.arcs.forEach(arc -> Arrays.stream(arc.edgeIds).forEach(edges::add)));
+      edgeCount = edges.size();
+    }
+    return length < edgeCount + forward.partCount() - 1;
   }
 
   /** Whether it holds any walk from the start to the target. */
@@ -99,64 +146,66 @@ final class Neighbourhood {
     return arcCount * ARC_BYTES + itemBytes;
   }
 
-  /** Whether the next level is cheaper to read from the start's side. */
-  boolean growsForward() {
-    return forwardOnly || forward.size() <= backward.size();
+  static long sizeBytes(List<@Nullable Object> itemsOfArc) {
+    return ARC_BYTES + Footprint.of(itemsOfArc);
   }
 
-  /** Begins a level, and returns the states whose repetitions must be read for it. */
-  List<State> takeFrontier() {
-    depth++;
-    if (!growsForward()) {
-      List<State> taken = backward;
-      backward = new ArrayList<>();
-      return taken;
-    }
-    List<State> taken = forward;
-    forward = new ArrayList<>();
-    for (State state : taken) {
-      state.expanded = true;
-      state.arcs = new ArrayList<>(2);
+  /** Takes a fringe's nearest states in a part. The caller adds all their repetitions. */
+  List<State> take(Fringe fringe, int part) {
+    List<State> taken = fringe.takeNearest(part);
+    if (fringe.equals(forward)) {
+      for (State state : taken) {
+        state.expanded = true;
+        state.arcs = new ArrayList<>(2);
+      }
     }
     return taken;
   }
 
-  /** Notes a repetition from a state of the start's frontier, and returns where it leads. */
-  State addFrom(
-      State from,
-      VertexId to,
-      List<@Nullable Object> recalled,
-      long[] edgeIds,
-      List<@Nullable Object> items) {
-    State reached = state(to, recalled);
-    add(from, new Arc(reached, edgeIds, items));
-    reachForward(reached);
+  /** Notes a repetition, as so many arcs, from a state that was taken. Returns where it leads. */
+  State addFrom(State from, Key to, int arcs, long[] edgeIds, List<@Nullable Object> items) {
+    State reached = state(to);
+    add(from, reached, arcs, edgeIds, items);
+    reachForward(reached, forward.distanceOf(from) + arcs);
     return reached;
   }
 
-  /** Notes a repetition into a state of the target's frontier. */
-  void addInto(State to, VertexId from, long[] edgeIds, List<@Nullable Object> items) {
-    State reached = state(from, List.of());
+  /** Notes a repetition into a state that was taken from the target's fringe. */
+  void addInto(State to, Key from, int arcs, long[] edgeIds, List<@Nullable Object> items) {
+    Fringe fringe = Objects.requireNonNull(backward);
+    State reached = state(from);
     if (!reached.expanded) {
-      add(reached, new Arc(to, edgeIds, items));
+      add(reached, to, arcs, edgeIds, items);
     }
-    reachBackward(reached);
+    fringe.reach(reached, fringe.distanceOf(to) + arcs);
+    met |= forward.distanceOf(reached) < Fringe.FAR;
   }
 
   /** The numbers of the states at the target. */
   BitSet ends() {
     BitSet ends = new BitSet();
-    states.forEach(state -> ends.set(state.number, state.vertex.equals(target)));
+    states.forEach(state -> ends.set(state.number, isAtTarget(state)));
     return ends;
   }
 
-  /** The states that have a repetition into any of these. */
+  /** The states that have an arc into any of these. */
   BitSet before(BitSet later) {
     BitSet earlier = new BitSet();
     for (int to = later.nextSetBit(0); to >= 0; to = later.nextSetBit(to + 1)) {
       states.get(to).sources.forEach(earlier::set);
     }
     return earlier;
+  }
+
+  /** The first arc has all that there is to know. The others lead through states of their own. */
+  private void add(State from, State to, int arcs, long[] edgeIds, List<@Nullable Object> items) {
+    State next = to;
+    for (int i = 1; i < arcs; i++) {
+      State between = newState(new Key(to.vertex, to.part, List.of()));
+      add(between, new Arc(next, NO_EDGES, List.of()));
+      next = between;
+    }
+    add(from, new Arc(next, edgeIds, items));
   }
 
   private void add(State from, Arc arc) {
@@ -166,28 +215,21 @@ final class Neighbourhood {
     itemBytes += Footprint.of(arc.items);
   }
 
-  private void reachForward(State state) {
-    if (!state.reachedForward) {
-      state.reachedForward = true;
-      forward.add(state);
-      met |= state.reachedBackward || state.vertex.equals(target);
-    }
+  private void reachForward(State state, int distance) {
+    forward.reach(state, distance);
+    met |= isAtTarget(state) || (backward != null && backward.distanceOf(state) < Fringe.FAR);
   }
 
-  private void reachBackward(State state) {
-    if (!state.reachedBackward) {
-      state.reachedBackward = true;
-      backward.add(state);
-      met |= state.reachedForward;
-    }
+  private boolean isAtTarget(State state) {
+    return target != null && state.part == target.part && state.vertex.equals(target.vertex);
   }
 
-  private State state(VertexId vertex, List<@Nullable Object> recalled) {
-    return byKey.computeIfAbsent(new Key(vertex, recalled), _ -> newState(vertex, recalled));
+  private State state(Key key) {
+    return byKey.computeIfAbsent(key, this::newState);
   }
 
-  private State newState(VertexId vertex, List<@Nullable Object> recalled) {
-    states.add(new State(states.size(), vertex, recalled));
+  private State newState(Key key) {
+    states.add(new State(states.size(), key));
     return states.getLast();
   }
 }

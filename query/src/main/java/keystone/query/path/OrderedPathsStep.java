@@ -16,7 +16,6 @@ import keystone.query.execution.Demand;
 import keystone.query.execution.Execution;
 import keystone.query.execution.Gathering;
 import keystone.query.execution.Memory;
-import keystone.query.execution.Pipeline;
 import keystone.query.execution.Sink;
 import keystone.query.execution.StreamingStep;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class OrderedPathsStep extends StreamingStep {
   private final Repetition link;
   private final Strides strides;
-  private final Pipeline conditions;
+  private final Conditions conditions;
   private final Selection selection;
   private int[] liveLists = {};
   private int[] liveItems = {};
@@ -51,19 +50,20 @@ public final class OrderedPathsStep extends StreamingStep {
   private static final class Pair {
     final Neighbourhood graph;
     final Selection.Tally tally;
+    final Lengths lengths;
     int length;
     boolean finished;
 
-    Pair(Neighbourhood graph, Selection.Tally tally, int length) {
+    Pair(Neighbourhood graph, Selection.Tally tally, Lengths lengths, int length) {
       this.graph = graph;
       this.tally = tally;
+      this.lengths = lengths;
       this.length = length;
     }
   }
 
-  /** The conditions are run on rows that hold a path, and drop those that fail. */
   public OrderedPathsStep(
-      Repetition link, Strides strides, Pipeline conditions, Selection selection) {
+      Repetition link, Strides strides, Conditions conditions, Selection selection) {
     this.link = link;
     this.strides = strides;
     this.conditions = conditions;
@@ -73,7 +73,7 @@ public final class OrderedPathsStep extends StreamingStep {
   @Override
   public void require(Demand demand) {
     liveSlots = demand.liveSlots();
-    demand.includeSubquery(conditions, new Demand(Demand.Duplicates.IGNORED));
+    conditions.require(demand);
     liveLists = link.defineLists(demand);
     liveItems =
         IntStream.concat(
@@ -103,7 +103,9 @@ public final class OrderedPathsStep extends StreamingStep {
     for (int row : rows.toIntArray()) {
       Neighbourhood graph =
           new Neighbourhood(row, starts.get(row), targets.get(row), strides.backward == null);
-      open.add(new Pair(graph, selection.newTally(execution), link.min()));
+      Lengths lengths =
+          new Lengths(conditions.onLength(), link.lengthSlot(), strides.forward.edges().size());
+      open.add(new Pair(graph, selection.newTally(execution), lengths, link.min()));
     }
     Memory.Reservation memory = execution.reserve();
     boolean more = true;
@@ -115,17 +117,7 @@ public final class OrderedPathsStep extends StreamingStep {
       List<Neighbourhood> graphs = open.stream().map(pair -> pair.graph).toList();
       memory.resize(graphs.stream().mapToLong(Neighbourhood::sizeBytes).sum());
       if (more) {
-        List<Neighbourhood> backward =
-            graphs.stream().filter(graph -> !graph.growsForward()).toList();
-        grow(
-            execution,
-            batch,
-            graphs.stream().filter(Neighbourhood::growsForward).toList(),
-            level == 0 ? strides.first : strides.forward,
-            memory);
-        if (strides.backward != null) {
-          grow(execution, batch, backward, strides.backward, memory);
-        }
+        grow(execution, batch, graphs, level == 0 ? strides.first : strides.forward, memory);
       }
     }
     memory.release();
@@ -136,10 +128,12 @@ public final class OrderedPathsStep extends StreamingStep {
   private boolean tryKnownLengths(Execution execution, Batch batch, Pair pair, Sink next) {
     pair.finished = pair.length > link.max() || (pair.graph.isComplete() && !pair.graph.connects());
     while (!pair.finished && pair.graph.covers(pair.length)) {
-      if (pair.graph.connects()) {
+      if (!pair.lengths.mayPass(execution, batch, pair.graph.row, pair.length)) {
+        pair.finished = !pair.graph.mayExceed(pair.length);
+      } else if (pair.graph.connects()) {
         Candidates candidates =
             new Candidates(
-                execution, conditions, pair.length, found -> rowsOf(batch, pair, found), next);
+                execution, conditions.onPath(), pair.length, found -> rowsOf(batch, pair, found), next);
         PathsOfLength paths =
             new PathsOfLength(execution, pair.graph, pair.length, pair.graph::ends);
         paths.forEach(path -> candidates.add(path, pair.tally) && pair.tally.wants(pair.length));
@@ -153,19 +147,29 @@ public final class OrderedPathsStep extends StreamingStep {
     return true;
   }
 
+  /** Adds a level to each, on the side that has fewer states. */
   private void grow(
       Execution execution,
       Batch batch,
       List<Neighbourhood> graphs,
       Stride stride,
       Memory.Reservation memory) {
-    Frontier frontier =
+    Frontier forward = new Frontier(stride, liveItems, this::addForward);
+    Frontier backward =
         new Frontier(
-            stride,
+            Objects.requireNonNullElse(strides.backward, stride),
             liveItems,
-            stride.equals(strides.backward) ? Neighbourhood::addInto : this::addForward);
-    graphs.forEach(graph -> graph.takeFrontier().forEach(state -> frontier.add(graph, state)));
-    frontier.read(execution, batch, memory);
+            OrderedPathsStep::addBackward);
+    for (Neighbourhood graph : graphs) {
+      Fringe far = graph.backward;
+      if (far == null || graph.forward.nearestCount(0) <= far.nearestCount(0)) {
+        graph.take(graph.forward, 0).forEach(state -> forward.add(graph, state));
+      } else {
+        graph.take(far, 0).forEach(state -> backward.add(graph, state));
+      }
+    }
+    forward.read(execution, batch, memory, Long.MAX_VALUE);
+    backward.read(execution, batch, memory, Long.MAX_VALUE);
   }
 
   private void addForward(
@@ -174,7 +178,17 @@ public final class OrderedPathsStep extends StreamingStep {
       VertexId reached,
       long[] edgeIds,
       List<@Nullable Object> items) {
-    graph.addFrom(from, reached, items.subList(liveLists.length, items.size()), edgeIds, items);
+    List<@Nullable Object> recalled = items.subList(liveLists.length, items.size());
+    graph.addFrom(from, new Neighbourhood.Key(reached, 0, recalled), 1, edgeIds, items);
+  }
+
+  private static void addBackward(
+      Neighbourhood graph,
+      Neighbourhood.State to,
+      VertexId reached,
+      long[] edgeIds,
+      List<@Nullable Object> items) {
+    graph.addInto(to, new Neighbourhood.Key(reached, 0, List.of()), 1, edgeIds, items);
   }
 
   private Batch rowsOf(Batch batch, Pair pair, List<List<Neighbourhood.Arc>> paths) {
@@ -203,7 +217,7 @@ public final class OrderedPathsStep extends StreamingStep {
     return new Description(
         "PathsByLength",
         link.pattern(),
-        Stream.concat(strides.all().stream().map(Stride::pipeline), Stream.of(conditions))
+        Stream.concat(strides.all().stream().map(Stride::pipeline), Stream.of(conditions.onPath()))
             .toList());
   }
 }

@@ -47,7 +47,7 @@ final class PathsOfLength {
 
   /** After {@link #forEach}, false if it is certain that no path is longer. */
   boolean longerMayExist() {
-    return longerMayExist || !graph.isComplete();
+    return (longerMayExist || !graph.isComplete()) && graph.mayExceed(length);
   }
 
   /** Gives each path's repetitions, in a list that it goes on to change, until told to stop. */
@@ -57,7 +57,7 @@ final class PathsOfLength {
     if (finishers.getLast().get(graph.start.number)) {
       search(visitor, memory);
     } else {
-      longerMayExist = !finishers.getLast().isEmpty() && length < graph.arcCount();
+      longerMayExist = !finishers.getLast().isEmpty();
     }
     memory.release();
   }
@@ -66,8 +66,11 @@ final class PathsOfLength {
     finishers.clear();
     memory.resize(0);
     finishers.add(wanted);
+    long levelsPerCheckpoint = 1 + Batch.ROWS / (1 + graph.arcCount());
     while (finishers.size() <= length) {
-      execution.checkpoint();
+      if (finishers.size() % levelsPerCheckpoint == 0) {
+        execution.checkpoint();
+      }
       finishers.add(graph.before(finishers.getLast()));
       memory.grow(finishers.getLast().size() / Byte.SIZE);
     }
@@ -118,7 +121,7 @@ final class PathsOfLength {
           pop();
         }
       } else if (depth == 0) {
-        longerMayExist = cutShort && length < graph.arcCount();
+        longerMayExist = cutShort;
         return;
       } else {
         pop();

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import keystone.model.VertexId;
 import keystone.model.column.ValueColumn;
 import keystone.model.column.VertexColumn;
 import keystone.query.batch.Batch;
@@ -21,7 +20,6 @@ import keystone.query.execution.Demand;
 import keystone.query.execution.Execution;
 import keystone.query.execution.Gathering;
 import keystone.query.execution.Memory;
-import keystone.query.execution.Pipeline;
 import keystone.query.execution.Sink;
 import keystone.query.execution.StreamingStep;
 import org.jspecify.annotations.Nullable;
@@ -34,11 +32,9 @@ import org.jspecify.annotations.Nullable;
  * passes the same number of nodes, so the order by arcs is the order by length.
  */
 public final class PatternSearchStep extends StreamingStep {
-  private static final long[] NO_EDGES = {};
-
   private final Shape shape;
   private final List<Leg> legs;
-  private final Pipeline conditions;
+  private final Conditions conditions;
   private final Selection selection;
   private final int[][] liveLists;
   private int[] liveSlots = {};
@@ -46,47 +42,30 @@ public final class PatternSearchStep extends StreamingStep {
   /**
    * The pattern.
    *
+   * @param toSlot null unless the last node is bound. The pattern is then searched from both ends
    * @param legs in the order in which they are walked
-   * @param oneEnd whether the last node is bound, so that a row's paths all end at one vertex
    * @param reversed whether that order is from right to left, so that lists must be turned round
    * @param text for EXPLAIN
    */
   public record Shape(
       int fromSlot,
+      @Nullable Integer toSlot,
       List<Leg> legs,
-      boolean oneEnd,
       boolean reversed,
       int lengthSlot,
       String text) {}
-
-  /**
-   * What a state recalls.
-   *
-   * @param count the repetitions of that leg so far
-   * @param arcsLeft above 0 within a repetition of several edges, which was read whole
-   * @param repetition tells such a repetition from all others
-   */
-  private record Place(int leg, int count, int arcsLeft, long repetition) {
-    static Place of(Neighbourhood.State state) {
-      return state.recalled.isEmpty()
-          ? new Place(0, 0, 0, 0)
-          : (Place) Objects.requireNonNull(state.recalled.getFirst());
-    }
-
-    static List<@Nullable Object> recall(int leg, int count, int arcsLeft, long repetition) {
-      return List.of(new Place(leg, count, arcsLeft, arcsLeft == 0 ? 0 : repetition));
-    }
-  }
 
   /** One row's search, and the number of arcs that it tries next. */
   private static final class Walk {
     final Neighbourhood graph;
     // By the number of each state that is past the last node.
     final Map<Integer, Selection.Tally> ends = new HashMap<>();
+    final Lengths lengths;
     int arcs;
 
-    Walk(Neighbourhood graph) {
+    Walk(Neighbourhood graph, Lengths lengths) {
       this.graph = graph;
+      this.lengths = lengths;
     }
 
     BitSet openEnds() {
@@ -96,8 +75,7 @@ public final class PatternSearchStep extends StreamingStep {
     }
   }
 
-  /** The conditions are run on rows that hold a path, and drop those that fail. */
-  public PatternSearchStep(Shape shape, Pipeline conditions, Selection selection) {
+  public PatternSearchStep(Shape shape, Conditions conditions, Selection selection) {
     this.shape = shape;
     this.legs = shape.legs;
     this.conditions = conditions;
@@ -108,7 +86,7 @@ public final class PatternSearchStep extends StreamingStep {
   @Override
   public void require(Demand demand) {
     liveSlots = demand.liveSlots();
-    demand.includeSubquery(conditions, new Demand(Demand.Duplicates.IGNORED));
+    conditions.require(demand);
     demand.define(shape.lengthSlot);
     for (int i = 0; i < legs.size(); i++) {
       Leg leg = legs.get(i);
@@ -117,11 +95,16 @@ public final class PatternSearchStep extends StreamingStep {
               .filter(at -> demand.define(leg.slots()[at]))
               .toArray();
       demand.define(leg.nodeSlot());
-      leg.stride().require(demand, Demand.Duplicates.KEPT, true, liveLists[i]);
+      for (Stride stride : leg.strides()) {
+        stride.require(demand, Demand.Duplicates.KEPT, true, liveLists[i]);
+      }
       leg.node().require(demand, Demand.Duplicates.KEPT, false, new int[0]);
     }
     demand.mayDropRows();
     demand.use(shape.fromSlot);
+    if (shape.toSlot != null) {
+      demand.use(shape.toSlot);
+    }
   }
 
   @Override
@@ -137,100 +120,74 @@ public final class PatternSearchStep extends StreamingStep {
     Selection.Tally _ = selection.newTally(execution);
     Map<Neighbourhood, Walk> open = new LinkedHashMap<>();
     for (int row : rows.toIntArray()) {
-      Neighbourhood graph = new Neighbourhood(row, batch.vertices(shape.fromSlot).get(row));
-      open.put(graph, new Walk(graph));
+      Neighbourhood graph =
+          new Neighbourhood(
+              row,
+              legs.size() + 1,
+              PatternReader.key(batch.vertices(shape.fromSlot).get(row), 0, 0),
+              shape.toSlot == null
+                  ? null
+                  : PatternReader.key(batch.vertices(shape.toSlot).get(row), legs.size(), 0));
+      open.put(graph, new Walk(graph, new Lengths(conditions.onLength(), shape.lengthSlot, 1)));
     }
     Memory.Reservation memory = execution.reserve();
+    PatternReader reader =
+        new PatternReader(
+            execution,
+            batch,
+            legs,
+            liveLists,
+            memory,
+            (graph, end) -> addEnd(execution, Objects.requireNonNull(open.get(graph)), end.number));
     boolean[] more = {true};
     Sink watched = paths -> more[0] = next.accept(paths);
     while (more[0] && !open.isEmpty()) {
-      grow(execution, batch, open, memory);
-      open.values().removeIf(walk -> more[0] && !tryKnownLengths(execution, batch, walk, watched));
+      reader.grow(open.keySet());
       memory.resize(open.keySet().stream().mapToLong(Neighbourhood::sizeBytes).sum());
+      open.values().removeIf(walk -> more[0] && !tryKnownLengths(execution, batch, walk, watched));
     }
     memory.release();
     return more[0];
   }
 
+  private void addEnd(Execution execution, Walk walk, int state) {
+    walk.ends.computeIfAbsent(state, _ -> selection.newTally(execution));
+  }
+
   /** Tries each length whose paths have all been read. Returns whether to read on. */
   private boolean tryKnownLengths(Execution execution, Batch batch, Walk walk, Sink next) {
+    boolean oneEnd = shape.toSlot != null;
+    if (walk.ends.isEmpty() && walk.graph.connects()) {
+      walk.graph.ends().stream().forEach(end -> addEnd(execution, walk, end));
+    }
     for (; walk.graph.covers(walk.arcs); walk.arcs++) {
       if (walk.openEnds().isEmpty()) {
-        if (walk.graph.isComplete() || (shape.oneEnd && !walk.ends.isEmpty())) {
+        if (walk.graph.isComplete() || (oneEnd && !walk.ends.isEmpty())) {
           return false;
         }
-        continue;
-      }
-      Candidates candidates =
-          new Candidates(
-              execution, conditions, walk.arcs, found -> rowsOf(batch, walk, found), next);
-      PathsOfLength paths = new PathsOfLength(execution, walk.graph, walk.arcs, walk::openEnds);
-      paths.forEach(path -> {
-        Selection.Tally tally = Objects.requireNonNull(walk.ends.get(path.getLast().to().number));
-        return !tally.wants(walk.arcs) || candidates.add(path, tally);
-      });
-      if (!candidates.flush() || !paths.longerMayExist()) {
+      } else if (walk.arcs < legs.size()
+          || !walk.lengths.mayPass(execution, batch, walk.graph.row, walk.arcs - legs.size())) {
+        if (!walk.graph.mayExceed(walk.arcs)) {
+          return false;
+        }
+      } else if (!tryLength(execution, batch, walk, next)) {
         return false;
       }
     }
-    return !shape.oneEnd || walk.ends.isEmpty() || !walk.openEnds().isEmpty();
+    return !oneEnd || walk.ends.isEmpty() || !walk.openEnds().isEmpty();
   }
 
-  /** Adds a level to each neighbourhood. */
-  private void grow(
-      Execution execution, Batch batch, Map<Neighbourhood, Walk> walks, Memory.Reservation memory) {
-    List<Frontier> repeating = new ArrayList<>();
-    List<Frontier> leaving = new ArrayList<>();
-    for (int i = 0; i < legs.size(); i++) {
-      repeating.add(new Frontier(legs.get(i).stride(), liveLists[i], this::addRepetition));
-      leaving.add(
-          new Frontier(
-              legs.get(i).node(),
-              new int[0],
-              (graph, from, _, _, _) ->
-                  passNode(execution, Objects.requireNonNull(walks.get(graph)), from)));
-    }
-    for (Neighbourhood graph : walks.keySet()) {
-      for (Neighbourhood.State state : graph.takeFrontier()) {
-        Place at = Place.of(state);
-        if (at.arcsLeft > 0) {
-          List<@Nullable Object> then =
-              Place.recall(at.leg, at.count, at.arcsLeft - 1, at.repetition);
-          graph.addFrom(state, state.vertex, then, NO_EDGES, List.of());
-        } else if (at.leg < legs.size()) {
-          if (at.count < legs.get(at.leg).max()) {
-            repeating.get(at.leg).add(graph, state);
-          }
-          if (at.count >= legs.get(at.leg).min()) {
-            leaving.get(at.leg).add(graph, state);
-          }
-        }
-      }
-    }
-    execution.checkpoint();
-    Stream.concat(repeating.stream(), leaving.stream())
-        .forEach(frontier -> frontier.read(execution, batch, memory));
-  }
-
-  private void addRepetition(
-      Neighbourhood graph,
-      Neighbourhood.State from,
-      VertexId reached,
-      long[] edgeIds,
-      List<@Nullable Object> items) {
-    Place at = Place.of(from);
-    int count = legs.get(at.leg).countAfter(at.count);
-    List<@Nullable Object> then = Place.recall(at.leg, count, edgeIds.length - 1, graph.arcCount());
-    graph.addFrom(from, reached, then, edgeIds, items);
-  }
-
-  private void passNode(Execution execution, Walk walk, Neighbourhood.State from) {
-    int leg = Place.of(from).leg + 1;
-    Neighbourhood.State past =
-        walk.graph.addFrom(from, from.vertex, Place.recall(leg, 0, 0, 0), NO_EDGES, List.of());
-    if (leg == legs.size()) {
-      walk.ends.computeIfAbsent(past.number, _ -> selection.newTally(execution));
-    }
+  /** Returns whether longer paths may be wanted. */
+  private boolean tryLength(Execution execution, Batch batch, Walk walk, Sink next) {
+    Candidates candidates =
+        new Candidates(
+            execution, conditions.onPath(), walk.arcs, found -> rowsOf(batch, walk, found), next);
+    PathsOfLength paths = new PathsOfLength(execution, walk.graph, walk.arcs, walk::openEnds);
+    paths.forEach(path -> {
+      Selection.Tally tally = Objects.requireNonNull(walk.ends.get(path.getLast().to().number));
+      return !tally.wants(walk.arcs) || candidates.add(path, tally);
+    });
+    return candidates.flush() && paths.longerMayExist();
   }
 
   private Batch rowsOf(Batch batch, Walk walk, List<List<Neighbourhood.Arc>> paths) {
@@ -248,7 +205,7 @@ public final class PatternSearchStep extends StreamingStep {
         List<Neighbourhood.Arc> path = paths.get(row);
         List<Neighbourhood.Arc> own = new ArrayList<>();
         for (;
-            Place.of(path.get(positions[row]).to()).leg == i;
+            path.get(positions[row]).to().part == i;
             positions[row] += leg.stride().edges().size()) {
           own.add(path.get(positions[row]));
         }
@@ -279,8 +236,10 @@ public final class PatternSearchStep extends StreamingStep {
         "PatternByLength",
         shape.text,
         Stream.concat(
-                legs.stream().flatMap(leg -> leg.strides().stream()).map(Stride::pipeline),
-                Stream.of(conditions))
+                legs.stream()
+                    .flatMap(leg -> Stream.concat(leg.strides().stream(), Stream.of(leg.node())))
+                    .map(Stride::pipeline),
+                Stream.of(conditions.onPath()))
             .toList());
   }
 }

@@ -1,5 +1,7 @@
 package keystone.query.plan;
 
+import keystone.model.catalog.Unique;
+import keystone.query.path.Conditions;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -21,7 +23,7 @@ import keystone.query.relational.FilterStep;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans a selector's whole pattern as one search, from an end that is named by a value. The search
+ * Plans a selector's whole pattern as one search, from the ends that are named by a value. The search
  * keeps nothing of a path but where it is, so each condition must be on one node or one edge, or
  * else on the path as a whole.
  */
@@ -31,6 +33,7 @@ final class PatternSearchPlanner {
   private final String path;
   private final List<Expression> terms;
   private final int last;
+  private final boolean fromBothEnds;
   private final boolean reversed;
   // The positions of the ends that are bound before the search.
   private final List<Integer> givenEnds = new ArrayList<>();
@@ -46,12 +49,14 @@ final class PatternSearchPlanner {
     this.terms = Expressions.conjuncts(where);
     this.last = pattern.links().size();
     int preference = selectivity(last).compareTo(selectivity(0));
-    // Given the choice, it follows the arrows, since in-degrees are the ones that grow without
-    // bound.
-    this.reversed = preference > 0 || (preference == 0 && longLinksPoint(PathPattern.Arrow.LEFT));
+    this.fromBothEnds = selectivity(0) == Selectivity.ONE && selectivity(last) == Selectivity.ONE;
+    // A search from one end follows the arrows if it has the choice, as a MATCH does.
+    this.reversed =
+        preference > 0
+            || (preference == 0 && !fromBothEnds && longLinksPoint(PathPattern.Arrow.LEFT));
     givenEnds.add(reversed ? last : 0);
-    if (selectivity(0) == Selectivity.ONE && selectivity(last) == Selectivity.ONE) {
-      givenEnds.add(reversed ? 0 : last);
+    if (fromBothEnds) {
+      givenEnds.add(last);
     }
     Set<String> given = builder.scope.names();
     givenEnds.forEach(end -> given.add(Patterns.nodeName(pattern, end)));
@@ -82,7 +87,7 @@ final class PatternSearchPlanner {
       }
     }
     return selectivity(givenEnds.getFirst()) != Selectivity.NONE
-        && !meetsInTheMiddle()
+        && (fromBothEnds || !meetsInTheMiddle())
         && !namesRepeat
         && pattern.nodes().stream()
             .allMatch(node -> isLocal(new Mentions().add(node.properties()), Set.of()))
@@ -92,7 +97,7 @@ final class PatternSearchPlanner {
             .map(Mentions::of)
             .allMatch(term ->
                 !term.unrepeatable
-                    && (term.variables.contains(path)
+                    && (isOnWholePath(term)
                         || single.stream().anyMatch(name -> isLocal(term, Set.of(name)))));
   }
 
@@ -103,33 +108,39 @@ final class PatternSearchPlanner {
             joined(termsOn(Set.of())))
         .plan();
     String far = Patterns.nodeName(pattern, reversed ? 0 : last);
-    boolean oneEnd = builder.scope.has(far);
+    Integer toSlot = builder.scope.has(far) ? builder.vertex(far).slot() : null;
     int fromSlot = builder.vertex(Patterns.nodeName(pattern, givenEnds.getFirst())).slot();
     Scope after = builder.scope.copy();
     List<Leg> legs = new ArrayList<>();
     List<String> links = new ArrayList<>();
     for (int i = 0; i < last; i++) {
       links.add(builder.context.hiddenName());
-      legs.add(leg(i, links.getLast(), after));
+      legs.add(leg(i, links.getLast(), toSlot != null, after));
     }
     builder.scope = after;
     int lengthSlot = builder.newSlot();
     Evaluator whole = Patterns.path(builder, Patterns.nodeName(pattern, 0), links);
-    Builder conditions = builder.nested(after.copy());
-    conditions.scope.bind(path, new Binding.Path(whole, new Slot(lengthSlot)));
-    terms.stream()
-        .filter(term -> Mentions.of(term).variables.contains(path))
-        .forEach(conditions::filter);
+    Set<String> own = new HashSet<>(sought);
+    own.add(path);
+    Conditions conditions =
+        PathConditions.plan(
+            () -> {
+              Builder inner = builder.nested(after.copy());
+              inner.scope.bind(path, new Binding.Path(whole, new Slot(lengthSlot)));
+              return inner;
+            },
+            terms.stream().filter(term -> isOnWholePath(Mentions.of(term))).toList(),
+            own);
     builder.add(
         new PatternSearchStep(
             new PatternSearchStep.Shape(
                 fromSlot,
+                toSlot,
                 reversed ? legs.reversed() : legs,
-                oneEnd,
                 reversed,
                 lengthSlot,
                 Text.name(path)),
-            conditions.pipeline,
+            conditions,
             RepeatPlanner.selection(builder, pattern.selector())));
     // In a slot, which is what an OPTIONAL makes null.
     after.bind(
@@ -137,7 +148,7 @@ final class PatternSearchPlanner {
   }
 
   /** Binds its variables in the scope that follows the search. */
-  private Leg leg(int position, String name, Scope after) {
+  private Leg leg(int position, String name, boolean bothWays, Scope after) {
     PathPattern.Link syntax = pattern.links().get(position);
     boolean repeats = !(syntax instanceof PathPattern.Relationship edge && edge.repeat() == null);
     PathPattern.Group group = asGroup(syntax);
@@ -153,6 +164,7 @@ final class PatternSearchPlanner {
                 null,
                 0));
     Stride stride = strides.plan(builder, reversed, true);
+    Stride back = bothWays ? strides.plan(builder, !reversed, true) : null;
     int[] slots = strides.listNames().stream().mapToInt(_ -> builder.newSlot()).toArray();
     for (int i = 0; i < slots.length; i++) {
       after.bind(strides.listNames().get(i), new Binding.Value(new Slot(slots[i])));
@@ -166,6 +178,7 @@ final class PatternSearchPlanner {
     }
     return new Leg(
         stride,
+        back,
         group.repeat().min(),
         group.repeat().max(),
         repeats,
@@ -217,6 +230,12 @@ final class PatternSearchPlanner {
             .allMatch(name -> own.contains(name) || !sought.contains(name));
   }
 
+  /** Whether it needs the path, or joins two of its parts. */
+  private boolean isOnWholePath(Mentions term) {
+    return term.variables.contains(path)
+        || term.variables.stream().filter(sought::contains).count() > 1;
+  }
+
   /** The terms that need just these of the variables that the search binds. */
   private List<Expression> termsOn(Set<String> own) {
     return terms.stream()
@@ -262,10 +281,19 @@ final class PatternSearchPlanner {
         builder.context.labels.soleLabel(
             node.labels() == null ? List.of() : List.of(node.labels()));
     if (builder.scope.has(name)
-        || equated.stream().anyMatch(key -> builder.context.isKey(label, key))) {
+        || equated.stream().anyMatch(key -> builder.context.isKey(label, key))
+        || builder.context.catalog.uniques().stream()
+            .anyMatch(unique -> unique.label() == label && isNamedBy(unique, equated))) {
       return Selectivity.ONE;
     }
     return equated.isEmpty() ? Selectivity.NONE : Selectivity.SOME;
+  }
+
+  private boolean isNamedBy(Unique unique, Set<String> equated) {
+    return unique.isReady()
+        && unique.properties().stream()
+            .map(builder.context.catalog.properties()::name)
+            .allMatch(equated::contains);
   }
 
   private static PathPattern alone(PathPattern.Node node) {

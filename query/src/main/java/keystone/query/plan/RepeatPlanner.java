@@ -1,5 +1,6 @@
 package keystone.query.plan;
 
+import keystone.query.path.Conditions;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,7 +16,6 @@ import keystone.cypher.function.Operators;
 import keystone.cypher.function.ScalarFunction;
 import keystone.model.read.ReadSpec;
 import keystone.query.execution.Evaluator;
-import keystone.query.execution.Pipeline;
 import keystone.query.expression.Call;
 import keystone.query.expression.Constant;
 import keystone.query.expression.Infix;
@@ -144,7 +144,7 @@ final class RepeatPlanner {
           new OrderedPathsStep(
               repetition,
               new OrderedPathsStep.Strides(first, forward, backward),
-              conditions(link, completed, onWholePath),
+              conditions(link, completed, onWholePath, own),
               selection(builder, selector)));
     }
     unwrapSingleEdge(builder, link);
@@ -154,18 +154,24 @@ final class RepeatPlanner {
     return new Selection((Constant) builder.compile(selector.count()), selector.groups());
   }
 
-  /** The pipeline that tests a path of the link which has just been bound. */
-  private Pipeline conditions(
-      Link link, MatchPattern.@Nullable NamedPath completed, List<Predicates.Term> terms) {
-    Builder inner = builder.nested(builder.scope.copy());
-    unwrapSingleEdge(inner, link);
-    if (completed != null) {
-      Evaluator path = Patterns.path(inner, completed.start(), completed.links());
-      inner.scope.bind(completed.name(), new Binding.Path(path, lengthOf(completed)));
-    }
-
-    terms.forEach(term -> inner.filter(term.expression));
-    return inner.pipeline;
+  /** Tests a path of the link which has just been bound, and whose variables these are. */
+  private Conditions conditions(
+      Link link,
+      MatchPattern.@Nullable NamedPath completed,
+      List<Predicates.Term> terms,
+      Set<String> own) {
+    return PathConditions.plan(
+        () -> {
+          Builder inner = builder.nested(builder.scope.copy());
+          unwrapSingleEdge(inner, link);
+          if (completed != null) {
+            Evaluator path = Patterns.path(inner, completed.start(), completed.links());
+            inner.scope.bind(completed.name(), new Binding.Path(path, lengthOf(completed)));
+          }
+          return inner;
+        },
+        terms.stream().map(term -> term.expression).toList(),
+        own);
   }
 
   /** Plans a link whose edges are those of a list. */
