@@ -78,6 +78,6 @@ public final class CarriedElements {
         }
       }
     }
-    edges.values().forEach(entities::markDeleted);
+    edges.values().forEach(entities::markGone);
   }
 }

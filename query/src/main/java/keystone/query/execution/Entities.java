@@ -59,6 +59,9 @@ public final class Entities {
   private final Map<VertexId, Long> stampsOfDeleted = new HashMap<>();
   private final Map<Long, PropertyMap> changedEdges = new HashMap<>();
   private final Set<Long> deletedEdges = new HashSet<>();
+  // Those of the deleted that were gone before this transaction. They read as empty, as in Neo4j.
+  private final Set<VertexId> goneVertices = new HashSet<>();
+  private final Set<Long> goneEdges = new HashSet<>();
   private boolean keepsStamps;
 
   Entities(Execution execution) {
@@ -107,7 +110,7 @@ public final class Entities {
     // What is known already may be forgotten to make room, and is not missing for that.
     List<VertexId> missing = vertices.stream().filter(this::isMissing).toList();
     load(missing);
-    missing.stream().filter(this::isMissing).forEach(this::markDeleted);
+    missing.stream().filter(this::isMissing).forEach(this::markGone);
   }
 
   private boolean isMissing(VertexId vertex) {
@@ -142,13 +145,16 @@ public final class Entities {
       load(List.of(vertex));
     }
     PropertyMap row = known(vertex);
-    if (row == null) {
+    if (row == null && !goneVertices.contains(vertex)) {
       throw deleted("node");
     }
-    return row;
+    return row == null ? PropertyMap.EMPTY : row;
   }
 
   public PropertyMap row(EdgeValue edge) {
+    if (goneEdges.contains(edge.id())) {
+      return PropertyMap.EMPTY;
+    }
     if (isDeleted(edge)) {
       throw deleted("relationship");
     }
@@ -217,14 +223,16 @@ public final class Entities {
 
   /** A vertex's labels. Fetches its row if need be. */
   public List<String> labels(VertexId vertex) {
-    return LabelMarks.labelsOf(vertex.label(), row(vertex), execution.catalog());
+    return goneVertices.contains(vertex)
+        ? List.of()
+        : LabelMarks.labelsOf(vertex.label(), row(vertex), execution.catalog());
   }
 
   /** All of a vertex's properties by name, its key among them. */
   public Map<String, Object> properties(VertexId vertex) {
     Map<String, Object> named = new LinkedHashMap<>();
     int key = execution.catalog().keyProperty(vertex.label());
-    if (isKey(vertex, key)) {
+    if (isKey(vertex, key) && !isDeleted(vertex)) {
       named.put(execution.catalog().properties().name(key), vertex.keyValue());
     }
     return addNamed(row(vertex), named);
@@ -266,6 +274,9 @@ public final class Entities {
     if (deletedVertices.remove(vertex)) {
       VertexId standIn = newStandIn(vertex.label());
       deletedVertices.add(standIn);
+      if (goneVertices.remove(vertex)) {
+        goneVertices.add(standIn);
+      }
       replacements.keyReused(vertex, standIn);
       Long stamp = stampsOfDeleted.remove(vertex);
       if (stamp != null) {
@@ -281,7 +292,7 @@ public final class Entities {
         deleted,
         _ -> {
           VertexId standIn = newStandIn(deleted.vertex().label());
-          deletedVertices.add(standIn);
+          markGone(standIn);
           replacements.standsFor(standIn, deleted.vertex());
           stampsOfDeleted.put(standIn, deleted.stamp());
           return standIn;
@@ -354,6 +365,16 @@ public final class Entities {
 
   boolean markDeleted(EdgeValue edge) {
     return deletedEdges.add(edge.id());
+  }
+
+  private void markGone(VertexId vertex) {
+    markDeleted(vertex);
+    goneVertices.add(vertex);
+  }
+
+  void markGone(EdgeValue edge) {
+    markDeleted(edge);
+    goneEdges.add(edge.id());
   }
 
   static KeystoneException deleted(String kind) {

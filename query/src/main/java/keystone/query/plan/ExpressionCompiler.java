@@ -170,12 +170,10 @@ final class ExpressionCompiler {
     }
     return pure(
         List.of(subject),
-        (values, execution) -> {
-          execution.entities().checkNotDeleted(values[0]);
-          return values[0] instanceof VertexId vertex
-              ? LabelMarks.labelsOf(vertex.label(), PropertyMap.EMPTY, execution.catalog())
-              : fromRow.apply(values, execution);
-        });
+        (values, execution) ->
+            values[0] instanceof VertexId vertex && !execution.entities().isDeleted(vertex)
+                ? LabelMarks.labelsOf(vertex.label(), PropertyMap.EMPTY, execution.catalog())
+                : fromRow.apply(values, execution));
   }
 
   private Evaluator labelTest(Expression subject, LabelExpression test) {
