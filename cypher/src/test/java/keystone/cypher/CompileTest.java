@@ -47,6 +47,9 @@ class CompileTest {
           MATCH SHORTEST 0 (a)-->+(b) RETURN a            @ SYNTAX @ greater than 0
           RETURN 1 IS :: INTEGER NOT NULL | STRING        @ SYNTAX @ must be nullable
           CYPHER disable=nothing RETURN 1                 @ SYNTAX @ Unknown optimisation
+          RETURN date('1.2.2024', 'd.M.yyyy')             @ UNSUPPORTED @ date() with 2 arguments
+          RETURN replace('aa', 'a', 'b', 1)               @ UNSUPPORTED @ replace() with 4 arguments
+          RETURN zoned_datetime('2024')                   @ UNSUPPORTED @ zoned_datetime()
           RETURN point({x: 1, y: 2})                      @ UNSUPPORTED @ point()
           """)
   void refusesWithTheCauseAndItsPlace(String text, ErrorCode code, String message) {

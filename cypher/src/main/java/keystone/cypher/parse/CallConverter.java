@@ -36,8 +36,14 @@ final class CallConverter {
   /** Functions of Neo4j's that Keystone lacks. Any other unknown name is the caller's mistake. */
   private static final Pattern KNOWN_ELSEWHERE =
       Pattern.compile(
-          "(?i)point|valueType|format|cosh|sinh|tanh|coth|file|linenumber|uuid"
+          "(?i)point|valueType|format|cosh|sinh|tanh|coth|file|linenumber|uuid|cardinality"
+              + "|collect_list|duration_between|(local|zoned)_(date)?time|percentile_(cont|disc)"
+              + "|stdev_(pop|samp)|vector_dimension_count"
               + "|(point|apoc|gds|vector|graph|db|coll|string|uuid)\\..*");
+
+  /** Those to which Neo4j allows one more argument: a pattern for text, or a limit. */
+  private static final Pattern LONGER_ELSEWHERE =
+      Pattern.compile("(?i)date|(local)?(date)?time|duration|replace");
 
   private static final int MAX_LAZY_FALLBACKS = 8;
 
@@ -75,6 +81,11 @@ final class CallConverter {
     }
     if (distinct) {
       throw conversion.invalid(context, "Invalid use of DISTINCT with function '" + name + "'");
+    }
+    if (arguments.size() == function.signature().maxArguments() + 1
+        && LONGER_ELSEWHERE.matcher(name).matches()) {
+      throw conversion.unsupported(
+          context, "The function %s() with %d arguments".formatted(name, arguments.size()));
     }
     checkCount(context, function.signature(), arguments.size());
     return function == ScalarFunction.COALESCE
