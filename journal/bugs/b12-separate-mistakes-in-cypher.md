@@ -30,8 +30,8 @@ Neo4j fails on `MATCH (a) WHERE a.n <> 0 MATCH (a)-[r]->() WHERE r.n < 4 / a.n` 
 differential test [asks it again](../differential.md) with the clauses kept apart.
 
 Independent testing of the fix (a model) then found that a key computed from an `UNWIND` row also waited, so the first `MATCH` was matched in
-full for each row, and 50 ms became a timeout. Only variables that the earlier clauses bind or mention now make a term wait. A bad row can
-therefore fail even if an unrelated earlier `MATCH` finds nothing, as in release 0.2.0. `CrossProductsTest` has the case.
+full for each row, and 50 ms became a timeout. Only variables that the earlier clauses bind or mention now make a term wait. `CrossProductsTest`
+has the case. A bad row could then fail even if an unrelated earlier `MATCH` found nothing, which [a later fix](found-term-fails-on-a-dropped-row.md) closed.
 
 **Cost.** A float sum over merged rows reads its first rows twice. A term that waits cannot choose where its `MATCH` starts. Not
 measured.

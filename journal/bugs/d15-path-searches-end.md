@@ -33,7 +33,7 @@ those that lead to an end. States now know their sources.
 
 Independent testing (a model) then found that a nearest common ancestor, `(a)-[:UP]->+(m)<-[:UP]-+(b)` with both ends bound, went from 40 ms to
 a timeout: from one end, the search reads the whole tree below `m`. Long links that point at each other between two named ends are planned as
-before. Otherwise the search follows the arrows if it has the choice. Searching from both ends would be better, and was not tried.
+before. Otherwise the search follows the arrows if it has the choice. [Searching from both ends](found-selector-read-a-whole-tree.md) came later, as did two more kinds of condition.
 
 **Left.** The search keeps nothing of a path but where it is. So it is used only if one end is bound or named by an equality, and if each
 condition is on one node, on one edge or repetition, or on the named path. Other patterns are planned as before. A condition on the whole path

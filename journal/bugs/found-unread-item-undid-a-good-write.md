@@ -43,5 +43,6 @@ copy. Where Neo4j varies, Keystone now takes the side that loses nothing.
 **Tests.** Two paragraphs of `known-answers.txt`, `DisputedAnswersTest`, and the differential test's stories.
 
 Independent testing of that last change (a model) found that it spared `properties()` of any variable, so a string there no longer undid the
-write. It now spares only a variable that is known to be a vertex or an edge. `known-answers.txt` has the case, whose error is that of
-a6e6d399 and was not put to Neo4j.
+write. `known-answers.txt` has the case, whose error is that of a6e6d399 and was not put to Neo4j. There is no longer a test of its own for guards:
+`properties()` of a known vertex is in the one table of what cannot fail, beside reading one property. That of a deleted edge fails again, as it
+always does in Neo4j.

@@ -67,7 +67,8 @@ final class FailingTermsTest {
   private void loadGraph() {
     database.run("MATCH (v) DETACH DELETE v");
     for (int id = 0; id < 5; id++) {
-      database.run("CREATE (:%s {id: %d, n: %d})".formatted(of("K", "K", "P"), id, random.nextInt(3)));
+      database.run(
+          "CREATE (:%s {id: %d, n: %d})".formatted(of("K", "K", "P"), id, random.nextInt(3)));
     }
     for (int edge = 0; edge < 6; edge++) {
       database.run(

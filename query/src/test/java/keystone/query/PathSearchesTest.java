@@ -1,16 +1,16 @@
 package keystone.query;
 
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.Arguments;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
 import keystone.query.testing.MemoryDatabase;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Searches end on a grid, whose paths are far too many to list. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -116,7 +116,8 @@ final class PathSearchesTest {
 
   @ParameterizedTest
   @MethodSource("climbs")
-  void aTreeIsClimbedFromItsLeavesWhicheverWayItsEdgesPoint(String pattern, String up, String down) {
+  void aTreeIsClimbedFromItsLeavesWhicheverWayItsEdgesPoint(
+      String pattern, String up, String down) {
     database.run("CREATE CONSTRAINT FOR (n:U) REQUIRE n.id IS UNIQUE");
     database.run("CREATE CONSTRAINT FOR (n:U) REQUIRE n.name IS UNIQUE");
     database.run("CREATE CONSTRAINT FOR (n:Root) REQUIRE n.id IS UNIQUE");

@@ -30,7 +30,8 @@ final class UnboundedSelectorTest {
   @Tag("known-issue")
   void itEndsThoughNoPathPassesAConditionOnItsVertices() {
     String outcome =
-        onAGrid("((:G {id: 0}) ((v)-[:R]-())+ (:G {id: 1}) WHERE reduce(s = 0, x IN v | s + x.id) < 0)");
+        onAGrid(
+            "((:G {id: 0}) ((v)-[:R]-())+ (:G {id: 1}) WHERE reduce(s = 0, x IN v | s + x.id) < 0)");
 
     assertThat(outcome).isIn("[]", "TIMED_OUT");
     assumeTrue(outcome.equals("[]"), "Known issue: the selector lists every path, and times out");

@@ -77,7 +77,8 @@ final class Campaign {
           .forEach(query -> compareRead(seed, query));
       Stream.generate(() -> RandomSequence.generate(more.fork()))
           .limit(SEQUENCES_PER_UPDATE)
-          .forEach(writes -> verdicts.judgeSequence("seed " + seed, undone(seed, writes), writes.text()));
+          .forEach(writes ->
+              verdicts.judgeSequence("seed " + seed, undone(seed, writes), writes.text()));
       RandomLabels labels = new RandomLabels(more.fork());
       Stream.generate(labels::query)
           .limit(LABEL_QUERIES_PER_UPDATE)

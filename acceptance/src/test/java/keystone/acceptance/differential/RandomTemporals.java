@@ -56,7 +56,8 @@ final class RandomTemporals {
       case 15, 16 -> call(calls.type + "($a)", dice.percent(90) ? calls.text() : calls.any());
       case 17, 18 ->
           call(
-              "duration.%s($a, $b)".formatted(dice.of("between", "inMonths", "inDays", "inSeconds")),
+              "duration.%s($a, $b)"
+                  .formatted(dice.of("between", "inMonths", "inDays", "inSeconds")),
               calls.any(),
               calls.any());
       default ->
@@ -156,8 +157,8 @@ final class RandomTemporals {
     String date =
         dice.of("2024", "2021", "+12024", "-0004")
             + dice.of(
-                "", "-02", "02", "-2-9", "-02-29", "1027", "-10-27", "-03-31", "-13", "-W53", "W537",
-                "-W01-1", "-W10-8", "-Q1", "Q191", "-Q2-92", "-Q4-9", "-366", "060");
+                "", "-02", "02", "-2-9", "-02-29", "1027", "-10-27", "-03-31", "-13", "-W53",
+                "W537", "-W01-1", "-W10-8", "-Q1", "Q191", "-Q2-92", "-Q4-9", "-366", "060");
     String time =
         dice.of("02", "2", "0230", "02:30", "2:3", "2:30:5", "023005.5", "23:59:59,999999999", "24")
             + dice.maybe(40, dice.of("Z", "+01", "+0200", "+01:00", "-11:30", "+01:00:30", "+19"))
@@ -186,7 +187,8 @@ final class RandomTemporals {
       return date().atTime(time());
     }
     ZoneId zone =
-        ZoneId.of(dice.of("Z", "-11:30", "Europe/Stockholm", "Europe/Stockholm", "Pacific/Honolulu"));
+        ZoneId.of(
+            dice.of("Z", "-11:30", "Europe/Stockholm", "Europe/Stockholm", "Pacific/Honolulu"));
     ZonedDateTime value = ZonedDateTime.of(date(), time(), zone);
     return dice.percent(50) ? value.withLaterOffsetAtOverlap() : value;
   }
@@ -194,8 +196,18 @@ final class RandomTemporals {
   private LocalDate date() {
     return LocalDate.parse(
         dice.of(
-            "2024-02-29", "2021-01-01", "2020-12-31", "2024-12-30", "2023-01-01", "2024-01-31",
-            "2024-03-30", "2024-03-31", "2024-10-27", "2024-10-27", "2024-05-31", "-0005-03-01"));
+            "2024-02-29",
+            "2021-01-01",
+            "2020-12-31",
+            "2024-12-30",
+            "2023-01-01",
+            "2024-01-31",
+            "2024-03-30",
+            "2024-03-31",
+            "2024-10-27",
+            "2024-10-27",
+            "2024-05-31",
+            "-0005-03-01"));
   }
 
   private LocalTime time() {

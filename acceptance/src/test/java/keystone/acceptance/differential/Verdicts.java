@@ -15,7 +15,9 @@ import keystone.acceptance.Servers;
  */
 final class Verdicts {
   enum Verdict {
-    /** Neo4j gives Keystone's answer to writes when it is told to end each clause before the next. */
+    /**
+     * Neo4j gives Keystone's answer to writes when it is told to end each clause before the next.
+     */
     EAGER,
     /** Neo4j gives Keystone's answer to the same read in other words. */
     RESTATED,

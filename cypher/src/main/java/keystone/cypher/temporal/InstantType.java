@@ -60,7 +60,9 @@ public enum InstantType {
     };
   }
 
-  /** The zone that this type takes from a value, if that has one. Without a date it is an offset. */
+  /**
+   * The zone that this type takes from a value, if that has one. Without a date it is an offset.
+   */
   @Nullable ZoneId zoneOf(Object value) {
     ZoneId zone = Parts.of(value).zone();
     return hasDate || zone == null ? zone : ZoneOffset.from((Temporal) value);

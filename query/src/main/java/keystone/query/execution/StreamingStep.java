@@ -1,7 +1,7 @@
 package keystone.query.execution;
 
-import keystone.model.KeystoneException;
 import java.util.stream.IntStream;
+import keystone.model.KeystoneException;
 import keystone.query.batch.Batch;
 
 /** A step that handles each batch by itself, and so has no state. */
@@ -36,7 +36,8 @@ public abstract class StreamingStep implements Step {
           }
           from += sliceRows;
         }
-        return processUpToFailure(execution, from == 0 ? batch : slice(batch, from, batch.size()), next);
+        return processUpToFailure(
+            execution, from == 0 ? batch : slice(batch, from, batch.size()), next);
       }
 
       @Override

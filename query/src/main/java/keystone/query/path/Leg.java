@@ -1,9 +1,9 @@
 package keystone.query.path;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.stream.IntStream;
 import keystone.cypher.ast.PathPattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A link of a pattern that is searched as a whole, and the node that follows it.
@@ -14,7 +14,14 @@ import keystone.cypher.ast.PathPattern;
  * @param node tests that node. It crosses no edge
  */
 public record Leg(
-    Stride stride, @Nullable Stride back, int min, int max, boolean repeats, int[] slots, Stride node, int nodeSlot) {
+    Stride stride,
+    @Nullable Stride back,
+    int min,
+    int max,
+    boolean repeats,
+    int[] slots,
+    Stride node,
+    int nodeSlot) {
 
   /** The count to keep after one more repetition. Past the least, only a most tells them apart. */
   int countAfter(int count) {

@@ -1,10 +1,10 @@
 package keystone.query.path;
 
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -119,7 +119,9 @@ final class Neighbourhood {
     return gap().distance >= Math.min(length, Fringe.FAR);
   }
 
-  /** Whether a path may have more arcs than this. It crosses an edge once, and enters a part once. */
+  /**
+   * Whether a path may have more arcs than this. It crosses an edge once, and enters a part once.
+   */
   boolean mayExceed(int length) {
     if (!isComplete()) {
       return true;

@@ -133,7 +133,11 @@ public final class OrderedPathsStep extends StreamingStep {
       } else if (pair.graph.connects()) {
         Candidates candidates =
             new Candidates(
-                execution, conditions.onPath(), pair.length, found -> rowsOf(batch, pair, found), next);
+                execution,
+                conditions.onPath(),
+                pair.length,
+                found -> rowsOf(batch, pair, found),
+                next);
         PathsOfLength paths =
             new PathsOfLength(execution, pair.graph, pair.length, pair.graph::ends);
         paths.forEach(path -> candidates.add(path, pair.tally) && pair.tally.wants(pair.length));

@@ -95,7 +95,8 @@ final class PatternReader {
   private double cost(Neighbourhood graph, Side side) {
     Leg before = side.forward || side.part == 0 ? null : legs.get(side.part - 1);
     return side.of(graph).nearestCount(side.part)
-        * (fanOuts.getOrDefault(side, 1.0) + (before == null ? 0 : before.topCount() - before.min()));
+        * (fanOuts.getOrDefault(side, 1.0)
+            + (before == null ? 0 : before.topCount() - before.min()));
   }
 
   private void grow(Side side, List<Neighbourhood> graphs) {

@@ -1,6 +1,5 @@
 package keystone.query.plan;
 
-import keystone.query.write.UpdateStep;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -16,6 +15,7 @@ import keystone.query.expression.Call;
 import keystone.query.expression.Slot;
 import keystone.query.write.Assignments;
 import keystone.query.write.Properties;
+import keystone.query.write.UpdateStep;
 import org.jspecify.annotations.Nullable;
 
 /** Plans the items of a SET, a REMOVE, an ON CREATE or an ON MATCH. */

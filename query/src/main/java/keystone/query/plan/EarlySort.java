@@ -51,7 +51,8 @@ record EarlySort(Projection first, Projection next, List<Projection.SortKey> key
     EarlySort both = new EarlySort(first, next, keys);
     Set<String> needed = both.namesInOrder();
     return first.items().stream()
-            .anyMatch(item -> !needed.contains(item.name()) && Failures.mayFail(item.expression(), scope))
+            .anyMatch(
+                item -> !needed.contains(item.name()) && Failures.mayFail(item.expression(), scope))
         ? both
         : null;
   }

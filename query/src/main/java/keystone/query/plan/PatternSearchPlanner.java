@@ -1,7 +1,5 @@
 package keystone.query.plan;
 
-import keystone.model.catalog.Unique;
-import keystone.query.path.Conditions;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -12,10 +10,12 @@ import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expressions;
 import keystone.cypher.ast.PathPattern;
+import keystone.model.catalog.Unique;
 import keystone.model.read.ReadSpec;
 import keystone.query.execution.Evaluator;
 import keystone.query.expression.Infix;
 import keystone.query.expression.Slot;
+import keystone.query.path.Conditions;
 import keystone.query.path.Leg;
 import keystone.query.path.PatternSearchStep;
 import keystone.query.path.Stride;
@@ -23,9 +23,9 @@ import keystone.query.relational.FilterStep;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans a selector's whole pattern as one search, from the ends that are named by a value. The search
- * keeps nothing of a path but where it is, so each condition must be on one node or one edge, or
- * else on the path as a whole.
+ * Plans a selector's whole pattern as one search, from the ends that are named by a value. The
+ * search keeps nothing of a path but where it is, so each condition must be on one node or one
+ * edge, or else on the path as a whole.
  */
 final class PatternSearchPlanner {
   private final Builder builder;

@@ -1,10 +1,5 @@
 package keystone.query.plan;
 
-import keystone.query.relational.ScreenStep;
-import keystone.query.relational.Screen;
-import keystone.query.relational.FilterStep;
-import keystone.query.execution.Evaluator;
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -14,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.ast.Expression;
@@ -23,10 +19,14 @@ import keystone.cypher.ast.UnaryOperator;
 import keystone.cypher.function.ScalarFunction;
 import keystone.model.read.Comparison;
 import keystone.model.read.ReadSpec;
+import keystone.query.execution.Evaluator;
 import keystone.query.expression.Constant;
 import keystone.query.read.FetchStep;
 import keystone.query.read.PushedFilter;
 import keystone.query.read.VertexRead;
+import keystone.query.relational.FilterStep;
+import keystone.query.relational.Screen;
+import keystone.query.relational.ScreenStep;
 import keystone.query.result.UnknownName;
 import org.jspecify.annotations.Nullable;
 
@@ -315,7 +315,8 @@ final class Predicates {
     } else if (term.isPlain() && Failures.mayFail(term.expression, builder.scope)) {
       Evaluator predicate = builder.compile(term.expression);
       RestOfMatch rest = rest(List.of(term.expression));
-      builder.add(new FilterStep(predicate, Text.of(term.expression), rest.isEmpty() ? null : rest));
+      builder.add(
+          new FilterStep(predicate, Text.of(term.expression), rest.isEmpty() ? null : rest));
     } else {
       builder.filter(term.expression);
     }

@@ -1,6 +1,5 @@
 package keystone.query.plan;
 
-import keystone.query.path.Conditions;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,6 +20,7 @@ import keystone.query.expression.Constant;
 import keystone.query.expression.Infix;
 import keystone.query.expression.Slot;
 import keystone.query.path.BoundPath;
+import keystone.query.path.Conditions;
 import keystone.query.path.OrderedPathsStep;
 import keystone.query.path.RepeatStep;
 import keystone.query.path.Repetition;

@@ -1,9 +1,5 @@
 package keystone.query.plan;
 
-import keystone.query.expression.Constant;
-import keystone.query.expression.SubqueryValue;
-import keystone.query.relational.FilterStep;
-import keystone.query.execution.Sink;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -25,6 +21,10 @@ import keystone.query.batch.Batch;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Evaluator;
 import keystone.query.execution.Execution;
+import keystone.query.execution.Sink;
+import keystone.query.expression.Constant;
+import keystone.query.expression.SubqueryValue;
+import keystone.query.relational.FilterStep;
 import keystone.query.relational.Screen;
 
 /**
@@ -45,7 +45,10 @@ final class RestOfMatch implements Screen.Rest {
 
   /** Takes the terms that no step has applied yet, and those of them that are being screened. */
   RestOfMatch(
-      Builder builder, MatchPattern pattern, List<Expression> unapplied, List<Expression> screened) {
+      Builder builder,
+      MatchPattern pattern,
+      List<Expression> unapplied,
+      List<Expression> screened) {
     this.screened = screened;
     this.contexts = builder.context.forStages();
     this.inheritedConstants = builder.context.constantCount();
@@ -53,7 +56,8 @@ final class RestOfMatch implements Screen.Rest {
     unbound.removeIf(builder.scope::has);
     Set<String> used = new HashSet<>();
     for (Link link : pattern.links) {
-      if (link.syntax() instanceof PathPattern.Relationship edge && !builder.scope.has(link.name())) {
+      if (link.syntax() instanceof PathPattern.Relationship edge
+          && !builder.scope.has(link.name())) {
         add(link, edge);
         used.addAll(List.of(link.left(), link.right()));
         if (edge.repeat() == null) {

@@ -1,9 +1,9 @@
 package keystone.query.plan;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Expression;

@@ -1,10 +1,9 @@
 package keystone.query.relational;
 
-import org.jspecify.annotations.Nullable;
-import keystone.model.column.Column;
-import keystone.model.KeystoneException;
-import java.util.List;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+import keystone.model.KeystoneException;
+import keystone.model.column.Column;
 import keystone.query.batch.Batch;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Evaluator;
@@ -12,6 +11,7 @@ import keystone.query.execution.Execution;
 import keystone.query.execution.Sink;
 import keystone.query.execution.StreamingStep;
 import keystone.query.expression.Truth;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the rows in which a predicate is true. */
 public final class FilterStep extends StreamingStep {
@@ -23,7 +23,9 @@ public final class FilterStep extends StreamingStep {
     this(predicate, details, null);
   }
 
-  /** Takes the rest of the MATCH that it is a term of, if that may reject a row in which it fails. */
+  /**
+   * Takes the rest of the MATCH that it is a term of, if that may reject a row in which it fails.
+   */
   public FilterStep(Evaluator predicate, String details, Screen.@Nullable Rest rest) {
     this.predicate = predicate;
     this.rest = rest;

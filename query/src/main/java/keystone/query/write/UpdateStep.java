@@ -1,13 +1,13 @@
 package keystone.query.write;
 
-import keystone.query.execution.Sink;
-import keystone.query.execution.Memory;
-import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import keystone.query.batch.Batch;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Execution;
+import keystone.query.execution.Memory;
+import keystone.query.execution.Sink;
 
 /**
  * SET and REMOVE. Their items come in stages, and a stage is run for all the rows of an origin
