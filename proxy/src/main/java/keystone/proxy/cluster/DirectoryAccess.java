@@ -160,14 +160,16 @@ public final class DirectoryAccess {
    * Call it between abandoning some work and saying that its outcome is unknown.
    */
   public void outlastTicks(Lifeline lifeline) {
-    boolean[] over = {false};
+    // Until the home loop has heard that the work is abandoned, a tick may still leave with it.
+    boolean[] heard = {false};
     Runnable wake =
         () -> {
-          over[0] = true;
+          heard[0] = true;
           lifeline.wake();
         };
-    toHome.send(() -> hub.home().schedule(OUTLAST_NANOS, () -> fromHome.send(wake)));
-    lifeline.await(() -> over[0]);
+    toHome.send(() -> fromHome.send(wake));
+    lifeline.await(() -> heard[0]);
+    lifeline.sleep(OUTLAST_NANOS);
   }
 
   public void finished(TransactionId id) {

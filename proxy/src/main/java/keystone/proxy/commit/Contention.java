@@ -118,19 +118,9 @@ public final class Contention {
     if (leftNanos <= 0) {
       return;
     }
-    boolean[] due = {false};
-    Loop.Timer timer =
-        turn.loop.schedule(
-            leftNanos,
-            () -> {
-              due[0] = true;
-              turn.lifeline.wake();
-            });
     join(turn);
     try (turn) {
-      turn.lifeline.await(() -> turn.granted || due[0]);
-    } finally {
-      timer.cancel();
+      turn.lifeline.awaitAtMost(leftNanos, () -> turn.granted);
     }
   }
 

@@ -154,6 +154,11 @@ public final class Lifeline {
   }
 
   public void sleep(long nanos) {
+    awaitAtMost(nanos, () -> false);
+  }
+
+  /** As {@link #await}, but returns after so long in any case. */
+  public void awaitAtMost(long nanos, BooleanSupplier ready) {
     boolean[] due = {false};
     Loop.Timer timer =
         loop.schedule(
@@ -163,7 +168,7 @@ public final class Lifeline {
               wake();
             });
     try {
-      await(() -> due[0]);
+      await(() -> due[0] || ready.getAsBoolean());
     } finally {
       timer.cancel();
     }
