@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import keystone.model.TransactionId;
+import keystone.model.catalog.FenceHistory;
 import keystone.model.io.ByteReader;
 import keystone.runtime.Loop;
 import keystone.wire.Address;
@@ -69,6 +70,7 @@ public final class ProxySession {
   private final ArrayDeque<Reader> readers = new ArrayDeque<>();
   private volatile ReadVersion latest = new ReadVersion(0, 0, ClusterImage.EMPTY, Decisions.NONE);
   private volatile ClusterTime time = ClusterTime.UNKNOWN;
+  private volatile FenceHistory fenceHistory = FenceHistory.NONE;
   private volatile long answeredAtNanos;
   private Outbox outbox = new Outbox();
   private Mark mark = Mark.NONE;
@@ -118,6 +120,14 @@ public final class ProxySession {
   /** As the latest reply gave it. Any thread may call. */
   public ClusterTime time() {
     return time;
+  }
+
+  /**
+   * Longer than a catalog's, and at least as new as that of {@link #latest} (C5). Any thread may
+   * call.
+   */
+  public FenceHistory fenceHistory() {
+    return fenceHistory;
   }
 
   /** Whether a tick was answered so lately that the session should be live. Any thread may call. */
@@ -319,11 +329,13 @@ public final class ProxySession {
     mark = mark.orLater(reply.mark());
     if (reply.version() >= latest.version()) {
       passOn(reply.outliers());
+      ClusterImage image = latest.image().with(ImageDelta.decode(reply.delta()));
+      fenceHistory = fenceHistory.followedBy(image.catalog().fenceHistory());
       latest =
           new ReadVersion(
               reply.version(),
               session,
-              latest.image().with(ImageDelta.decode(reply.delta())),
+              image,
               reply.onlyNewDecisions()
                   ? latest.decisions().plus(decisions.after(latest.version()))
                   : decisions);

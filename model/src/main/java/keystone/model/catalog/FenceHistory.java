@@ -3,6 +3,7 @@ package keystone.model.catalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 
@@ -17,6 +18,9 @@ public record FenceHistory(List<Rise> rises) {
 
   private static final int MOST_RISES = 128;
   private static final int MOST_NAMES = 64;
+
+  /** What a process keeps for its own commits: a hundred a second, for a writer's minute, twice. */
+  private static final int MOST_FOLLOWED = 12_000;
 
   /**
    * It concerns the writes in its scope that were planned up to this fence version.
@@ -35,6 +39,28 @@ public record FenceHistory(List<Rise> rises) {
     return new FenceHistory(List.copyOf(kept));
   }
 
+  /** A later catalog's history, continued back into this one if the two overlap. */
+  public FenceHistory followedBy(FenceHistory later) {
+    if (rises.isEmpty()
+        || later.rises.isEmpty()
+        || later.rises.getFirst().fromVersion > rises.getLast().fromVersion) {
+      return later;
+    }
+    long known = rises.getLast().fromVersion;
+    if (later.rises.getLast().fromVersion <= known) {
+      return this;
+    }
+    List<Rise> all = new ArrayList<>(rises);
+    later.rises.stream().filter(rise -> rise.fromVersion > known).forEach(all::add);
+    return new FenceHistory(
+        List.copyOf(all.subList(Math.max(0, all.size() - MOST_FOLLOWED), all.size())));
+  }
+
+  /** The rises that may concern what was planned under this fence version. */
+  public Stream<Rise> since(long fenceVersion) {
+    return rises.stream().filter(rise -> rise.fromVersion >= fenceVersion);
+  }
+
   /**
    * Whether all the rises since a fence version are known, and none concerns these writes.
    *
@@ -43,9 +69,7 @@ public record FenceHistory(List<Rise> rises) {
   public boolean letsPass(long fenceVersion, WriteScope writes, LongPredicate mayWrite) {
     return !rises.isEmpty()
         && rises.getFirst().fromVersion <= fenceVersion
-        && rises.stream()
-            .filter(rise -> rise.fromVersion >= fenceVersion)
-            .noneMatch(
+        && since(fenceVersion).noneMatch(
                 rise -> rise.scope.meets(writes) || rise.digests.stream().anyMatch(mayWrite::test));
   }
 

@@ -9,6 +9,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import keystone.directory.client.CommitOutcome;
 import keystone.model.TransactionId;
+import keystone.model.catalog.FenceHistory;
 import keystone.proxy.waiting.Lifeline;
 import keystone.runtime.Loop;
 import keystone.wire.directory.ClusterImage;
@@ -66,6 +67,11 @@ public final class DirectoryAccess {
   /** The newest version that the process has heard of. */
   public long latestVersion() {
     return hub.session().latest().version();
+  }
+
+  /** At least as new as that of {@link #routing}, and longer. */
+  public FenceHistory fenceHistory() {
+    return hub.session().fenceHistory();
   }
 
   public long sessionId() {

@@ -99,7 +99,7 @@ public final class Commit {
   /** Whether it writes nothing that the rises of the fence version since its own were about. */
   boolean passes(FenceHistory history) {
     Set<Long> closed =
-        history.rises().stream().flatMap(rise -> rise.digests().stream()).collect(toSet());
+        history.since(fenceVersion).flatMap(rise -> rise.digests().stream()).collect(toSet());
     Set<Long> written =
         shares.stream()
             .flatMap(List::stream)

@@ -280,7 +280,7 @@ public final class Committer {
     Catalog latest = directory.routing().image().catalog();
     if (outcome == CommitOutcome.Aborted.FENCE_CHANGED
         && commit.mayPassFences
-        && commit.passes(latest.fenceHistory())) {
+        && commit.passes(directory.fenceHistory())) {
       // The directory has only declined it, so it is still prepared.
       commit.fenceVersion = latest.fenceVersion();
       directory.submit(

@@ -44,6 +44,25 @@ final class UnrelatedFenceTest {
   }
 
   @Test
+  void moreRisesThanACatalogRemembersAbortNothing() {
+    assertThat(isAbortedBy(this::fenceNothingOften)).isFalse();
+  }
+
+  @Test
+  void aFenceThatItsProxyMissedAmongThemDoes() {
+    assertThat(
+            isAbortedBy(() -> {
+              fence(new int[0], new int[0]);
+              cluster.run(1, "RETURN 1");
+              cluster.unheard(() -> {
+                fence(new int[0], new int[] {0});
+                fenceNothingOften();
+              });
+            }))
+        .isTrue();
+  }
+
+  @Test
   void soDoesOneThatIsNoLongerRemembered() {
     assertThat(
             isAbortedBy(() -> {
@@ -53,6 +72,16 @@ final class UnrelatedFenceTest {
               }
             }))
         .isTrue();
+  }
+
+  /** Proxy 1 hears of each few rises, as its ticks would have it. */
+  private void fenceNothingOften() {
+    for (int i = 0; i < 70; i++) {
+      fence(new int[0], new int[0]);
+      if (i % 10 == 0) {
+        var _ = cluster.start(1, transaction -> CalmCluster.step(transaction, "RETURN 1", Map.of()));
+      }
+    }
   }
 
   private void fence(int[] labels, int[] types) {
