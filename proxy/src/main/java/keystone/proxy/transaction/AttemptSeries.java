@@ -110,8 +110,9 @@ final class AttemptSeries {
           if (!history.isReplayable()) {
             throw failure;
           }
+          boolean longLoss = starvation.noteLongLoss(failure, ranNanos);
           retries =
-              retries == null || failure instanceof WaitEnded
+              retries == null || longLoss || failure instanceof WaitEnded
                   ? new Retries(lane.loop, lifeline)
                   : retries;
           retries.pauseAfter(failure);

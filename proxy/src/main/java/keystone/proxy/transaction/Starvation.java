@@ -1,12 +1,16 @@
 package keystone.proxy.transaction;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
 import java.util.stream.Stream;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.change.Change;
+import keystone.proxy.cluster.StaleSnapshot;
 import keystone.proxy.commit.Conflict;
 import keystone.proxy.commit.Contention;
 import keystone.proxy.waiting.Lifeline;
@@ -32,6 +36,12 @@ final class Starvation {
   /** Time for the writes that were already on their way to commit, before the replay reads. */
   private static final long DRAIN_NANOS = MILLISECONDS.toNanos(100);
 
+  /** A run of nearly that long may not fit either. */
+  private static final long TOO_LONG_NANOS = LONGEST_NANOS * 9 / 10;
+
+  /** Any run may lose by chance, so one that is too long still gets this many. */
+  private static final int MOST_LONG_LOSSES = 3;
+
   private static final int MOST_RESERVED = 4_096;
 
   private final Loop loop;
@@ -41,6 +51,7 @@ final class Starvation {
   private Loop.@Nullable Timer lapse;
   private int conflicts;
   private long lostNanos;
+  private int longLosses;
   private int declines;
 
   Starvation(Lane lane, Lifeline lifeline) {
@@ -66,6 +77,25 @@ final class Starvation {
     }
   }
 
+  /**
+   * Whether a run has lost a conflict that no reservation could have spared it. Its time is then no
+   * cause to give up.
+   *
+   * @throws KeystoneException if that keeps happening, since a client's retries would fare no better
+   */
+  boolean noteLongLoss(StaleSnapshot failure, long ranNanos) {
+    if (!(failure instanceof Conflict) || ranNanos < TOO_LONG_NANOS) {
+      return false;
+    }
+    if (++longLosses == MOST_LONG_LOSSES) {
+      throw new KeystoneException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The transaction ran for over %d s, %d times, and each time another wrote the same vertex or edge meanwhile. Others are not kept waiting for so long. Nothing was applied; compute first, and write in a short statement or in batches"
+              .formatted(NANOSECONDS.toSeconds(TOO_LONG_NANOS), MOST_LONG_LOSSES));
+    }
+    return true;
+  }
+
   /** The directory has declined the commit for a change of the schema. */
   void noteDecline() {
     declines++;
@@ -84,6 +114,7 @@ final class Starvation {
     changes = List.of();
     conflicts = 0;
     lostNanos = 0;
+    longLosses = 0;
     declines = 0;
   }
 

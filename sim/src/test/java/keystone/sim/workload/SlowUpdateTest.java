@@ -1,17 +1,19 @@
 package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
 import keystone.model.catalog.Closure;
 import keystone.node.replica.NodeSettings;
 import keystone.runtime.Fiber;
 import keystone.simkit.SimNetwork;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -108,15 +110,33 @@ final class SlowUpdateTest {
   }
 
   @Test
-  @Tag("known-issue")
-  void oneThatTakesOverTenSecondsCommitsToo() {
+  void oneThatTakesOverTenSecondsIsRefusedForGood() {
     CompletableFuture<String> update = start(0, afterHops(80));
     touchUntilDone(update, 1);
 
     assertThat(update).isDone();
-    boolean committed = !update.isCompletedExceptionally();
-    assertThat(cluster.run(1, ACCOUNT + "RETURN a.score")).isEqualTo(committed ? "[1]" : "[0]");
-    assumeTrue(committed, "Known issue: no writer is kept waiting for so long an update");
+    assertThatThrownBy(() -> cluster.await(update))
+        .isInstanceOfSatisfying(
+            KeystoneException.class,
+            refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.LIMIT_EXCEEDED))
+        .hasMessageContaining("compute first");
+    assertThat(cluster.run(1, ACCOUNT + "RETURN a.score")).isEqualTo("[0]");
+    assertThat(Duration.ofNanos(longestWaitNanos)).isLessThan(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void butNotForLosingTwiceByChance() {
+    cluster
+        .simulation
+        .network()
+        .setUplink("proxy-0", new SimNetwork.Uplink(Duration.ofMillis(300).toNanos(), 0));
+    CompletableFuture<String> update = start(0, afterHops(80));
+    for (int seconds : List.of(5, 30)) {
+      cluster.simulation.runFor(Duration.ofSeconds(seconds));
+      touch(1);
+    }
+    cluster.await(update);
+    assertThat(cluster.run(1, ACCOUNT + "RETURN a.score")).isEqualTo("[1]");
   }
 
   private static String afterHops(int hops) {
