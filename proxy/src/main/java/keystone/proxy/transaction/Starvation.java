@@ -3,11 +3,14 @@ package keystone.proxy.transaction;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.change.Change;
 import keystone.proxy.cluster.StaleSnapshot;
@@ -119,18 +122,24 @@ final class Starvation {
   }
 
   private void reserve(List<Change> refused) {
+    // A delete closes its whole vertex instead, which takes in its edges.
+    Set<VertexId> deleted =
+        changes.stream()
+            .filter(Change.DeleteVertex.class::isInstance)
+            .map(Change::vertex)
+            .collect(toSet());
     List<Long> digests =
         Stream.concat(refused.stream(), changes.stream())
             .filter(change -> change.vertex().label() < Catalog.FIRST_INTERNAL_LABEL)
             .filter(Contention::isExclusive)
-            .filter(change -> !(change instanceof Change.DeleteVertex))
+            .filter(change -> !deleted.contains(change.vertex()))
+            .filter(change -> !(change instanceof Change.EdgeChange edge && deleted.contains(edge.far())))
             .map(Contention::digestOf)
             .distinct()
             .limit(MOST_RESERVED)
             .filter(digest -> !reservation.has(digest))
             .toList();
-    // A delete closes its whole vertex instead, which takes in its edges.
-    if (digests.isEmpty() || refused.stream().anyMatch(Change.DeleteVertex.class::isInstance)) {
+    if (digests.isEmpty()) {
       return;
     }
     if (!reservation.isHeld()) {

@@ -15,6 +15,8 @@ import keystone.runtime.Fiber;
 import keystone.simkit.SimNetwork;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Each round trip of proxy 0 takes 150 ms, and proxy 1 writes the same vertices more often (I4).
@@ -56,6 +58,22 @@ final class SlowUpdateTest {
 
     assertThat(update).isCompleted();
     assertThat(cluster.run(1, "MATCH (a:A) RETURN sum(a.score)")).isEqualTo("[5]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET a.mail = a.mail + 'x'",
+        "WITH count(*) AS n MATCH (t:Temp) DETACH DELETE t",
+      })
+  void soDoesOneThatAlsoDeletesOrGivesUpUniqueValues(String more) {
+    cluster.run(1, "CREATE CONSTRAINT FOR (a:A) REQUIRE a.mail IS UNIQUE");
+    cluster.run(1, "MATCH (a:A) SET a.mail = toString(a.id) CREATE (a)-[:U]->(:Temp)");
+    CompletableFuture<String> update = start(0, "MATCH (a:A) " + SCORE + " " + more);
+    touchUntilDone(update, 1);
+
+    assertThat(update).isCompleted();
+    assertThat(cluster.run(1, "MATCH (a:A) RETURN sum(a.score)")).isEqualTo("[100]");
   }
 
   @Test
@@ -116,6 +134,7 @@ final class SlowUpdateTest {
 
     assertThat(update).isDone();
     assertThatThrownBy(() -> cluster.await(update))
+        .cause()
         .isInstanceOfSatisfying(
             KeystoneException.class,
             refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.LIMIT_EXCEEDED))
