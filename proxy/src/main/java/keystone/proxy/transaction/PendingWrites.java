@@ -2,6 +2,7 @@ package keystone.proxy.transaction;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
 import keystone.model.change.Change;
@@ -21,6 +22,9 @@ final class PendingWrites {
   /** A client that takes longer to commit loses its locks, so that others' writes go on. */
   private static final long MAX_LOCK_NANOS = MILLISECONDS.toNanos(500);
 
+  /** Each statement may renew the locks, but not once they have been held for so long in all. */
+  private static final long MAX_RENEWED_NANOS = SECONDS.toNanos(2);
+
   /** Once this many changes have been prepared in vain, nothing more is prepared early. */
   private static final int MAX_WASTED_CHANGES = 64;
 
@@ -30,6 +34,8 @@ final class PendingWrites {
   private Loop.@Nullable Timer expiry;
   private List<Change> changes = List.of();
   private long preparedChanges;
+  private long lockedAtNanos;
+  private long lockedBeforeNanos;
   private long schemaEdition;
   private boolean whole;
 
@@ -43,7 +49,7 @@ final class PendingWrites {
   }
 
   boolean mayPrepareEarly() {
-    return preparedChanges < MAX_WASTED_CHANGES;
+    return preparedChanges < MAX_WASTED_CHANGES && lockedNanos() < MAX_RENEWED_NANOS;
   }
 
   /** Whether they are all of the transaction's writes, and were checked against today's rights. */
@@ -70,6 +76,7 @@ final class PendingWrites {
   /** Call it before waiting for the client. */
   void startExpiry() {
     if (commit != null && expiry == null) {
+      lockedAtNanos = lane.loop.nowNanos();
       expiry = lane.loop.schedule(MAX_LOCK_NANOS, this::abort);
     }
   }
@@ -95,7 +102,12 @@ final class PendingWrites {
     }
   }
 
+  private long lockedNanos() {
+    return lockedBeforeNanos + (expiry == null ? 0 : lane.loop.nowNanos() - lockedAtNanos);
+  }
+
   private @Nullable Commit take() {
+    lockedBeforeNanos = lockedNanos();
     if (expiry != null) {
       expiry.cancel();
       expiry = null;
