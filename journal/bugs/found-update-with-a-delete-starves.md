@@ -11,8 +11,6 @@ left the matter to the delete's closure. Giving up a unique value deletes its en
 
 We also had the primary name the changes that have a rival, in case they lay beyond the 4,096 that can be reserved at once. That was undone: what is refused together is one round, of about 1,500.
 
-**Left.** A large update whose rivals write ever different rows of it can still lose until it fails as retryable. Write that in batches.
-
 **Cost.** A starved statement that deletes also keeps the writers of its other rows waiting. Not measured.
 
 **Tests.** `SlowUpdateTest`.

@@ -31,6 +31,11 @@ public final class Contention {
    */
   private static final long SHARED_WAIT_NANOS = MILLISECONDS.toNanos(500);
 
+  // These stand in for a hash in a digest, which keeps the upper half.
+  private static final long WHOLE_LABEL = 0;
+  private static final long LABELS_ROWS = 1L << Integer.SIZE;
+  private static final long LABELS_EDGES = 2L << Integer.SIZE;
+
   private static final Comparator<Turn> OLDEST_FIRST =
       Comparator.<Turn>comparingLong(turn -> turn.lifeline.startNanos())
           .thenComparingLong(turn -> turn.arrival);
@@ -152,6 +157,26 @@ public final class Contention {
   /** A closure with either keeps the change out. */
   public static Stream<Long> digestsOf(Change change) {
     return Stream.of(Closure.digestOf(change.vertex()), digestOf(change));
+  }
+
+  /**
+   * What a reservation names in place of very many changes like this one: the rows of its label,
+   * their edges, or for a delete everything there.
+   */
+  public static long labelDigestOf(Change change) {
+    long part =
+        switch (change) {
+          case Change.AddEdge _, Change.DeleteVertex _ -> WHOLE_LABEL;
+          case Change.EdgeChange _, Change.HoldPair _ -> LABELS_EDGES;
+          default -> LABELS_ROWS;
+        };
+    return Closure.digestOf(change.vertex().label(), part);
+  }
+
+  /** A reservation with any of these keeps the change waiting. */
+  public static Stream<Long> reservedAs(Change change) {
+    long whole = Closure.digestOf(change.vertex().label(), WHOLE_LABEL);
+    return Stream.concat(digestsOf(change), Stream.of(labelDigestOf(change), whole));
   }
 
   public static boolean isExclusive(Change change) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gets a statement or commit through that is slower than the gaps between its rivals, on whichever
  * proxies they are (I4). Once it has lost for long enough, it reserves the rows and edges that it
- * holds exclusively, and they wait for one replay.
+ * holds exclusively, and they wait for one replay. If those are too many to name, and it loses again, it reserves their labels.
  */
 final class Starvation {
   /**
@@ -55,6 +55,8 @@ final class Starvation {
   private int conflicts;
   private long lostNanos;
   private int longLosses;
+  private boolean starvedBefore;
+  private boolean byLabel;
   private int declines;
 
   Starvation(Lane lane, Lifeline lifeline) {
@@ -118,27 +120,35 @@ final class Starvation {
     conflicts = 0;
     lostNanos = 0;
     longLosses = 0;
+    starvedBefore = false;
+    byLabel = false;
     declines = 0;
   }
 
   private void reserve(List<Change> refused) {
-    // A delete closes its whole vertex instead, which takes in its edges.
-    Set<VertexId> deleted =
-        changes.stream()
-            .filter(Change.DeleteVertex.class::isInstance)
-            .map(Change::vertex)
-            .collect(toSet());
-    List<Long> digests =
-        Stream.concat(refused.stream(), changes.stream())
-            .filter(change -> change.vertex().label() < Catalog.FIRST_INTERNAL_LABEL)
-            .filter(Contention::isExclusive)
-            .filter(change -> !deleted.contains(change.vertex()))
-            .filter(change -> !(change instanceof Change.EdgeChange edge && deleted.contains(edge.far())))
+    List<Change> held = exclusiveAmong(refused);
+    List<Long> rows =
+        held.stream()
+            .filter(change -> !(change instanceof Change.DeleteVertex))
             .map(Contention::digestOf)
             .distinct()
             .limit(MOST_RESERVED)
-            .filter(digest -> !reservation.has(digest))
             .toList();
+    boolean missedRows =
+        rows.size() == MOST_RESERVED && reservation.isHeld() && !lacking(rows).isEmpty();
+    boolean missedDeletes =
+        starvedBefore
+            && held.stream().filter(Change.DeleteVertex.class::isInstance).distinct().count()
+                > MOST_RESERVED;
+    starvedBefore = true;
+    if (!byLabel && (missedRows || missedDeletes)) {
+      byLabel = true;
+      // Those who have waited for one replay go first.
+      release();
+      lifeline.sleep(DRAIN_NANOS);
+    }
+    List<Long> digests =
+        lacking(byLabel ? held.stream().map(Contention::labelDigestOf).distinct().toList() : rows);
     if (digests.isEmpty()) {
       return;
     }
@@ -150,6 +160,25 @@ final class Starvation {
     if (reservation.isHeld()) {
       lifeline.sleep(DRAIN_NANOS);
     }
+  }
+
+  /** The refused ones come first. A delete stands for its vertex's row and edges (I3). */
+  private List<Change> exclusiveAmong(List<Change> refused) {
+    Set<VertexId> deleted =
+        changes.stream()
+            .filter(Change.DeleteVertex.class::isInstance)
+            .map(Change::vertex)
+            .collect(toSet());
+    return Stream.concat(refused.stream(), changes.stream())
+        .filter(change -> change.vertex().label() < Catalog.FIRST_INTERNAL_LABEL)
+        .filter(Contention::isExclusive)
+        .filter(change -> change instanceof Change.DeleteVertex || !deleted.contains(change.vertex()))
+        .filter(change -> !(change instanceof Change.EdgeChange edge && deleted.contains(edge.far())))
+        .toList();
+  }
+
+  private List<Long> lacking(List<Long> digests) {
+    return digests.stream().filter(digest -> !reservation.has(digest)).toList();
   }
 
   private void release() {
