@@ -69,7 +69,8 @@ public record FenceHistory(List<Rise> rises) {
   public boolean letsPass(long fenceVersion, WriteScope writes, LongPredicate mayWrite) {
     return !rises.isEmpty()
         && rises.getFirst().fromVersion <= fenceVersion
-        && since(fenceVersion).noneMatch(
+        && since(fenceVersion)
+            .noneMatch(
                 rise -> rise.scope.meets(writes) || rise.digests.stream().anyMatch(mayWrite::test));
   }
 

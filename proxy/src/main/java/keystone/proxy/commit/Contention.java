@@ -179,7 +179,7 @@ public final class Contention {
     return Stream.concat(digestsOf(change), Stream.of(labelDigestOf(change), whole));
   }
 
-  public static boolean isExclusive(Change change) {
+  private static boolean isExclusive(Change change) {
     return !(change instanceof Change.AddEdge
         || (change instanceof Change.PatchVertex patch && patch.shared()));
   }

@@ -90,7 +90,10 @@ record Fences(
     return changes.stream()
         .anyMatch(change ->
             !(isStage && change instanceof Change.DeleteEdge)
-                && (closure.reservation() ? Contention.reservedAs(change) : Contention.digestsOf(change)).anyMatch(closure::has));
+                && (closure.reservation()
+                        ? Contention.reservedAs(change)
+                        : Contention.digestsOf(change))
+                    .anyMatch(closure::has));
   }
 
   static void requireStanding(Catalog.Fence fence, Catalog catalog) {

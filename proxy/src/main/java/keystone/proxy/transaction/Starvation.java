@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gets a statement or commit through that is slower than the gaps between its rivals, on whichever
  * proxies they are (I4). Once it has lost for long enough, it reserves the rows and edges that it
- * holds exclusively, and they wait for one replay. If those are too many to name, and it loses again, it reserves their labels.
+ * changes, and they wait for one replay. If those are too many to name, and it loses again, it
+ * reserves their labels.
  */
 final class Starvation {
   /**
@@ -86,7 +87,8 @@ final class Starvation {
    * Whether a run has lost a conflict that no reservation could have spared it. Its time is then no
    * cause to give up.
    *
-   * @throws KeystoneException if that keeps happening, since a client's retries would fare no better
+   * @throws KeystoneException if that keeps happening, since a client's retries would fare no
+   *     better
    */
   boolean noteLongLoss(StaleSnapshot failure, long ranNanos) {
     if (!(failure instanceof Conflict) || ranNanos < TOO_LONG_NANOS) {
@@ -126,7 +128,7 @@ final class Starvation {
   }
 
   private void reserve(List<Change> refused) {
-    List<Change> held = exclusiveAmong(refused);
+    List<Change> held = reservable(refused);
     List<Long> rows =
         held.stream()
             .filter(change -> !(change instanceof Change.DeleteVertex))
@@ -163,7 +165,7 @@ final class Starvation {
   }
 
   /** The refused ones come first. A delete stands for its vertex's row and edges (I3). */
-  private List<Change> exclusiveAmong(List<Change> refused) {
+  private List<Change> reservable(List<Change> refused) {
     Set<VertexId> deleted =
         changes.stream()
             .filter(Change.DeleteVertex.class::isInstance)
@@ -171,9 +173,11 @@ final class Starvation {
             .collect(toSet());
     return Stream.concat(refused.stream(), changes.stream())
         .filter(change -> change.vertex().label() < Catalog.FIRST_INTERNAL_LABEL)
-        .filter(Contention::isExclusive)
-        .filter(change -> change instanceof Change.DeleteVertex || !deleted.contains(change.vertex()))
-        .filter(change -> !(change instanceof Change.EdgeChange edge && deleted.contains(edge.far())))
+        .filter(change -> !(change instanceof Change.AddEdge))
+        .filter(
+            change -> change instanceof Change.DeleteVertex || !deleted.contains(change.vertex()))
+        .filter(
+            change -> !(change instanceof Change.EdgeChange edge && deleted.contains(edge.far())))
         .toList();
   }
 

@@ -79,7 +79,8 @@ final class UnrelatedFenceTest {
     for (int i = 0; i < 70; i++) {
       fence(new int[0], new int[0]);
       if (i % 10 == 0) {
-        var _ = cluster.start(1, transaction -> CalmCluster.step(transaction, "RETURN 1", Map.of()));
+        var _ =
+            cluster.start(1, transaction -> CalmCluster.step(transaction, "RETURN 1", Map.of()));
       }
     }
   }

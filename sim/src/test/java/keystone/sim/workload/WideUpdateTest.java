@@ -39,7 +39,8 @@ final class WideUpdateTest {
 
   @Test
   void soDoesADelete() {
-    assertCommitsBeside("MATCH (a:A) DETACH DELETE a", "CREATE (:B)-[:T]->(a)", Duration.ofSeconds(3));
+    assertCommitsBeside(
+        "MATCH (a:A) DETACH DELETE a", "CREATE (:B)-[:T]->(a)", Duration.ofSeconds(3));
     assertThat(cluster.run(1, "MATCH (a:A) RETURN count(a)")).isEqualTo("[0]");
   }
 
@@ -53,7 +54,8 @@ final class WideUpdateTest {
       cluster.simulation.runFor(Duration.ofMillis(20));
     }
     assertThat(statement).isCompleted();
-    assertThat(rivals.stream().map(cluster::await)).allMatch(wait -> wait.compareTo(longestWait) < 0);
+    assertThat(rivals.stream().map(cluster::await))
+        .allMatch(wait -> wait.compareTo(longestWait) < 0);
     assertThat(others.stream().map(cluster::await)).allMatch(wait -> wait.toMillis() < 200);
   }
 
