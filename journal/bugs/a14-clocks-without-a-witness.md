@@ -53,10 +53,16 @@ day the cutoff stops. Release 0.2.0 made up for any gap under a day. Each move c
 | Catch up once the retention's length has passed, when only edges from after the leap are left | Their times may come from an application whose clock is right |
 | Run on after a gap of over a day | The stop is a released promise, and keeps an old backup's edges. `RetentionTest.aGapOfOverADayWaitsForAnOperator` holds us to it |
 
+## Nodes that are put right
+
+Independent testing of the operator's tools (a model) had members and nodes 30 days ahead, put only the nodes right, and called `setRetention` again. Live edges expired, which
+release 0.2.0 had kept. The agreed time runs on when the nodes fall back, so that they cannot stop a running retention, and the check for doubt only looked for clocks that were *ahead* of it.
+`setRetention`, `expireBefore`, a restore and the expiry of idempotency keys now go by the earlier of the agreed time and the nodes' (`ClusterTime.certainSeconds`). While most nodes are behind, a retention that is set therefore starts that much late.
+
 ## Every clock behind alike
 
 A retention that was set under clocks over a day slow stops once they are right. Release 0.2.0 stamped it by the proxy's clock, so it caught up if that one was right.
-`setRetention` is now refused if members and nodes are over a day apart, or if the proxy's clock and one of the type's edges are both over a day ahead of them.
+`setRetention` is now refused if members and nodes are over a day apart, or if the proxy's clock and one of the type's edges are both over a day ahead of them. At first an edge with no time counted as one, which the same testing found.
 
 What is left is a slow proxy too, as in 0.2.0, or a type with no fresh edge. Then these two histories are the same to every process, but for a shift of the calendar:
 

@@ -56,7 +56,7 @@ public final class DirectoryAccess {
 
   /** A time since 1970 that has come, even if this process's clock or the cluster's is wrong. */
   public long earliestMillis() {
-    return Math.min(loop.epochMillis(), SECONDS.toMillis(time().agreedSeconds()));
+    return Math.min(loop.epochMillis(), SECONDS.toMillis(time().certainSeconds()));
   }
 
   /** One that is at most a moment ago, even if either is wrong. */

@@ -3,14 +3,18 @@ package keystone.proxy.transaction;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.util.List;
+import java.util.stream.Stream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Expiry;
 import keystone.model.catalog.Retention;
 import keystone.model.catalog.TimeProperty;
+import keystone.model.read.Comparison;
+import keystone.model.read.Filter;
 import keystone.model.read.Limit;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
@@ -70,7 +74,7 @@ record ExpiryChanges(Administration administration, Lifeline lifeline) {
   private long pastSeconds(ZonedDateTime time) {
     for (int i = 0; ; i++) {
       ClusterTime now = administration.time();
-      long aheadSeconds = time.toEpochSecond() - now.agreedSeconds();
+      long aheadSeconds = time.toEpochSecond() - now.certainSeconds();
       if (aheadSeconds <= 0) {
         return time.toEpochSecond();
       }
@@ -92,10 +96,10 @@ record ExpiryChanges(Administration administration, Lifeline lifeline) {
           "A retention needs clocks that agree to within a day. " + describe(now));
     }
     Retention retention =
-        Retention.declared(retain.seconds(), retain.unit(), now.agreedSeconds()).withFloats(floats);
+        Retention.declared(retain.seconds(), retain.unit(), now.certainSeconds()).withFloats(floats);
     requireNoSlowClocks(now, retention, type, property);
     Expiry atMost = retention.movedAt(now.membersSeconds()).expiry(type, property);
-    if (hasEdge(type, List.of()) && !hasEdge(type, List.of(atMost))) {
+    if (hasEdge(type, List.of(), List.of()) && !hasEdge(type, List.of(), List.of(atMost))) {
       throw new KeystoneException(
           ErrorCode.ARGUMENT,
           "That would expire every edge of '%s' at once. Check the unit, or call keystone.expireBefore first if that is meant"
@@ -111,20 +115,24 @@ record ExpiryChanges(Administration administration, Lifeline lifeline) {
    * retention.
    */
   private void requireNoSlowClocks(ClusterTime now, Retention retention, int type, int property) {
-    long dayOnSeconds = now.agreedSeconds() + Retention.MAX_GAP_SECONDS;
-    Expiry earlier = retention.movedAt(dayOnSeconds + retention.seconds()).expiry(type, property);
-    if (administration.ownSeconds() > dayOnSeconds && hasEdge(type, List.of(earlier))) {
+    long dayOnSeconds = now.certainSeconds() + Retention.MAX_GAP_SECONDS;
+    long dayOnInUnit =
+        retention.movedAt(dayOnSeconds + retention.seconds()).expiry(type, property).integersBefore();
+    if (administration.ownSeconds() > dayOnSeconds
+        && Stream.<Object>of(dayOnInUnit, Instant.ofEpochSecond(dayOnSeconds).atZone(ZoneOffset.UTC))
+            .map(time -> new Filter(property, Comparison.GREATER, time))
+            .anyMatch(later -> hasEdge(type, List.of(later), List.of()))) {
       throw new KeystoneException(
           ErrorCode.ARGUMENT,
           "A retention needs clocks that agree to within a day. The cluster's time is %s, and this proxy's %s. Put the clocks right, and restart the directory's members if theirs were behind"
               .formatted(
-                  Instant.ofEpochSecond(now.agreedSeconds()),
+                  Instant.ofEpochSecond(now.certainSeconds()),
                   Instant.ofEpochSecond(administration.ownSeconds())));
     }
   }
 
   private static String describe(ClusterTime now) {
-    String agreed = "The cluster's time is " + Instant.ofEpochSecond(now.agreedSeconds());
+    String agreed = "The cluster's time is " + Instant.ofEpochSecond(now.certainSeconds());
     return now.doubtSeconds() <= DISAGREEMENT_SECONDS
         ? agreed
         : agreed
@@ -150,8 +158,8 @@ record ExpiryChanges(Administration administration, Lifeline lifeline) {
     return time != null && declared.equals(time.retention());
   }
 
-  private boolean hasEdge(int type, List<Expiry> expiries) {
-    ReadSpec scan = new ReadSpec.EdgeScan(type, false, List.of(), ONE, IDS, expiries);
+  private boolean hasEdge(int type, List<Filter> filters, List<Expiry> expiries) {
+    ReadSpec scan = new ReadSpec.EdgeScan(type, false, filters, ONE, IDS, expiries);
     return administration.read(reader -> {
       try (Read read = reader.open(scan, ReadInput.NONE)) {
         for (Rows rows = read.next(); rows != null; rows = read.next()) {

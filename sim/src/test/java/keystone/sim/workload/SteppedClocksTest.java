@@ -9,6 +9,8 @@ import java.util.stream.Stream;
 import keystone.sim.cluster.Machine;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Calls that expire edges are refused while the cluster's time is in doubt (E2). */
 final class SteppedClocksTest {
@@ -49,6 +51,39 @@ final class SteppedClocksTest {
         Stream.concat(
                 cluster.cluster.membersFromLeader().stream(), cluster.cluster.storage().stream())
             .toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 72})
+  void nodesThatArePutRightWithdrawTheirWordForFastMembers(int aheadHours) {
+    cluster.run(0, "CREATE ()-[:T {ts: datetime() + duration('P9D')}]->()");
+    step(cluster.cluster.storage(), Duration.ofHours(aheadHours));
+    for (Machine member : cluster.cluster.membersFromLeader()) {
+      member.kill();
+      member.start();
+      member.setClockError(Duration.ofHours(aheadHours).toMillis());
+    }
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    step(cluster.cluster.storage(), Duration.ZERO);
+
+    assertThatThrownBy(() ->
+            cluster.run(0, "CALL keystone.expireBefore('T', 'ts', datetime() + duration('PT1H'))"))
+        .hasMessageContaining("future");
+    if (aheadHours > 24) {
+      assertThatThrownBy(() -> cluster.run(0, RETAIN)).hasMessageContaining("Put the clocks right");
+    } else {
+      cluster.run(0, RETAIN);
+    }
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.run(1, COUNT)).isEqualTo(aheadHours > 24 ? "[3]" : "[2]");
+  }
+
+  @Test
+  void anEdgeWithNoTimeBearsNoFastProxyOut() {
+    cluster.run(1, "CREATE ()-[:T]->(), ()-[:T {ts: 'text'}]->()");
+    cluster.setClockError(0, Duration.ofDays(2));
+    cluster.run(0, RETAIN);
+    assertThat(cluster.run(1, COUNT)).isEqualTo("[3]");
   }
 
   private void assertRetentionWaitsForTheClocksOf(List<Machine> slow) {

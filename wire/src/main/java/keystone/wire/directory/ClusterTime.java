@@ -7,8 +7,8 @@ import keystone.model.io.ByteWriter;
  * The time of day as the directory's leader knows it, in seconds since 1970 (E2).
  *
  * @param membersSeconds by the clocks of most members
- * @param agreedSeconds as much of that as most storage nodes bear out, or 0 until they have been
- *     heard. Whatever cannot be undone goes by this
+ * @param agreedSeconds as much of that as most storage nodes have borne out, or 0 until they have
+ *     been heard. It runs on if their clocks then fall back
  * @param nodesSeconds by the clocks of most storage nodes, or 0. Unlike the members', these follow
  *     a step ahead, as when a machine wakes from sleep
  */
@@ -22,9 +22,14 @@ public record ClusterTime(long membersSeconds, long agreedSeconds, long nodesSec
         : membersSeconds;
   }
 
-  /** How far the agreed time is behind the members' or the nodes', whichever is later. */
+  /** As much of the agreed time as the nodes bear out now. Whatever cannot be undone goes by this. */
+  public long certainSeconds() {
+    return Math.min(agreedSeconds, nodesSeconds);
+  }
+
+  /** How far the certain time is behind the members' or the nodes', whichever is later. */
   public long doubtSeconds() {
-    return Math.max(membersSeconds, nodesSeconds) - agreedSeconds;
+    return Math.max(membersSeconds, nodesSeconds) - certainSeconds();
   }
 
   public static ClusterTime read(ByteReader in) {
