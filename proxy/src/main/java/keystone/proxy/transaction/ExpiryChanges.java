@@ -96,7 +96,8 @@ record ExpiryChanges(Administration administration, Lifeline lifeline) {
           "A retention needs clocks that agree to within a day. " + describe(now));
     }
     Retention retention =
-        Retention.declared(retain.seconds(), retain.unit(), now.certainSeconds()).withFloats(floats);
+        Retention.declared(retain.seconds(), retain.unit(), now.certainSeconds())
+            .withFloats(floats);
     requireNoSlowClocks(now, retention, type, property);
     Expiry atMost = retention.movedAt(now.membersSeconds()).expiry(type, property);
     if (hasEdge(type, List.of(), List.of()) && !hasEdge(type, List.of(), List.of(atMost))) {
@@ -117,9 +118,13 @@ record ExpiryChanges(Administration administration, Lifeline lifeline) {
   private void requireNoSlowClocks(ClusterTime now, Retention retention, int type, int property) {
     long dayOnSeconds = now.certainSeconds() + Retention.MAX_GAP_SECONDS;
     long dayOnInUnit =
-        retention.movedAt(dayOnSeconds + retention.seconds()).expiry(type, property).integersBefore();
+        retention
+            .movedAt(dayOnSeconds + retention.seconds())
+            .expiry(type, property)
+            .integersBefore();
     if (administration.ownSeconds() > dayOnSeconds
-        && Stream.<Object>of(dayOnInUnit, Instant.ofEpochSecond(dayOnSeconds).atZone(ZoneOffset.UTC))
+        && Stream.<Object>of(
+                dayOnInUnit, Instant.ofEpochSecond(dayOnSeconds).atZone(ZoneOffset.UTC))
             .map(time -> new Filter(property, Comparison.GREATER, time))
             .anyMatch(later -> hasEdge(type, List.of(later), List.of()))) {
       throw new KeystoneException(

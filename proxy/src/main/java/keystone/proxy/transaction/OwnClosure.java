@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import keystone.model.catalog.Closure;
 import keystone.proxy.waiting.Lifeline;
+import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.SessionCommand;
 
 /** What one transaction has closed to all other writers (I3), or else what it has reserved (I4). */
@@ -37,10 +38,19 @@ final class OwnClosure {
   void close(List<Long> digests) {
     ticket = ticket == Closure.NO_TICKET ? lane.loop.random().nextLong() | 1 : ticket;
     closed.addAll(digests);
-    if (lane.directory
-            .call(new SessionCommand.CloseVertices(ticket, digests, reservation), lifeline)
-            .error()
-        != null) {
+    long asked = ticket;
+    CommandResult result;
+    try {
+      result =
+          lane.directory.call(
+              new SessionCommand.CloseVertices(asked, digests, reservation), lifeline);
+    } finally {
+      if (ticket != asked) {
+        // It was opened meanwhile, and that may have overtaken a command of an expired session.
+        lane.directory.submit(new SessionCommand.OpenVertices(asked, digests), _ -> {});
+      }
+    }
+    if (result.error() != null) {
       openAll();
     }
   }

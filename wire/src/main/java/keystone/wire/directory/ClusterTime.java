@@ -22,7 +22,9 @@ public record ClusterTime(long membersSeconds, long agreedSeconds, long nodesSec
         : membersSeconds;
   }
 
-  /** As much of the agreed time as the nodes bear out now. Whatever cannot be undone goes by this. */
+  /**
+   * As much of the agreed time as the nodes bear out now. Whatever cannot be undone goes by this.
+   */
   public long certainSeconds() {
     return Math.min(agreedSeconds, nodesSeconds);
   }
