@@ -1,12 +1,17 @@
-# SHOW INDEXES leaves keys out
+# SHOW INDEXES left keys out
 
-**Found by** independent testing of the clients (a model). It is open.
+**Found by** independent testing of the clients (a model).
 
-**How it shows.** JDBC's `getIndexInfo` omits a label's key. Neo4j lists an index for every unique constraint.
+**How it showed.** JDBC's `getIndexInfo` omitted a label's key. Neo4j lists an index for every unique constraint.
 
-**Cause.** A key is where a vertex is stored, and has no index. `SHOW CONSTRAINTS` lists it.
+**Cause.** A key is where a vertex is stored, and has no index. `SHOW CONSTRAINTS` listed it.
 
-**Why it is open.** Adding the row is easy, and was not tried. Every release has listed only real indexes, so a program that drops each index
-that it is shown, or compares the list with what it made, would break on nearly every database.
+**Fix.** A key is listed as an index that is online and owned by its constraint, as other unique constraints already were. `db.awaitIndex` takes its name, and `DROP INDEX` says
+to use `DROP CONSTRAINT`.
 
-**Test.** `UnlistedKeyIndexTest`.
+We first left this open, for fear of programs that drop each index that they are shown. But whether a constraint becomes a key depends on whether its label happened to be empty, so such a
+program already failed on some databases, and fails on Neo4j.
+
+**Cost.** A program that reads the list must skip rows with an `owningConstraint`. Two of our own tests compared the whole list with what they had made, and now do so.
+
+**Tests.** `KeyIndexTest`, and `MigrationsApplyTest` for a library that drops what it is shown.

@@ -18,6 +18,9 @@ import org.neo4j.driver.Session;
 
 /** Second labels in imports, exports, indexes, keys and rights, on a real cluster. */
 class LabelsTest {
+  private static final String OWN_INDEXES =
+      "SHOW INDEXES YIELD name, owningConstraint WHERE owningConstraint IS NULL RETURN name";
+
   private static final String EVERY_VERTEX =
       "MATCH (n) RETURN n.name AS name, labels(n) AS labels, COUNT { (n)-->() } AS out";
 
@@ -52,7 +55,7 @@ class LabelsTest {
     cluster.query("CREATE (:Firm:Mule {name: 'ann'}), (:Late {name: 'ann'})");
     cluster.query("MATCH (n:Late) SET n:Mule");
     cluster.query("CALL db.awaitIndex('mules')");
-    assertThat(names("SHOW INDEXES YIELD name")).containsExactly("mules");
+    assertThat(names(OWN_INDEXES)).containsExactly("mules");
     assertThat(names("MATCH (m:Mule {name: 'ann'}) RETURN m.name")).hasSize(3);
     for (String label : List.of("Client", "Late")) {
       try (Session session = cluster.driver().session()) {
@@ -61,7 +64,7 @@ class LabelsTest {
       }
     }
     cluster.query("DROP INDEX mules");
-    assertThat(cluster.query("SHOW INDEXES")).isEmpty();
+    assertThat(cluster.query(OWN_INDEXES)).isEmpty();
   }
 
   private void aKeyNeedsItsLabelToBeUnused() throws IOException {

@@ -97,7 +97,8 @@ final class IndexesTest {
     assertThat(
             rows(
                 CLUSTER.query(
-                    "SHOW INDEXES YIELD name, state, populationPercent, entityType ORDER BY name")))
+                    "SHOW INDEXES YIELD * WHERE owningConstraint IS NULL"
+ + " RETURN name, state, populationPercent, entityType ORDER BY name")))
         .containsExactly(
             List.of("amounts", "ONLINE", 100.0, "RELATIONSHIP"),
             List.of("scores", "ONLINE", 100.0, "NODE"));

@@ -1,6 +1,7 @@
 package keystone.acceptance.tools;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -11,19 +12,48 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import keystone.acceptance.TestCluster;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The apply operation of neo4j-migrations drops every constraint, and creates its catalog's. */
-@Tag("known-issue")
 final class MigrationsApplyTest {
   @AutoClose private final TestCluster cluster = TestCluster.start(2);
 
-  @Test
-  void aCatalogIsApplied(@TempDir Path scripts) throws IOException {
+  @TempDir private Path scripts;
+
+  @BeforeEach
+  void declare() {
     cluster.query("CREATE CONSTRAINT account_id FOR (a:Account) REQUIRE a.id IS UNIQUE");
+  }
+
+  @Test
+  void aCatalogIsAppliedWhileItsKeysHaveNoVertices() throws IOException {
+    cluster.query("CREATE CONSTRAINT unwanted FOR (o:Other) REQUIRE o.id IS UNIQUE");
+    migrations().apply();
+    assertThat(cluster.query("SHOW INDEXES YIELD name WHERE NOT name CONTAINS '__Neo4j'"))
+        .extracting(row -> row.get("name").asString())
+        .containsExactly("account_id");
+    assertThatThrownBy(() -> cluster.query("DROP INDEX account_id"))
+        .hasMessageContaining("Use DROP CONSTRAINT");
+  }
+
+  @Test
+  @Tag("known-issue")
+  void aCatalogIsApplied() throws IOException {
     cluster.query("CREATE (:Account {id: 1})");
+
+    Throwable failure = catchThrowable(migrations()::apply);
+
+    if (failure != null) {
+      assertThat(failure).hasStackTraceContaining("is the key of a label that still has vertices");
+    }
+    assertThat(cluster.query("MATCH (a:Account {id: 1}) RETURN a")).hasSize(1);
+    assumeTrue(failure == null, "Known issue: <apply/> cannot drop a key that has vertices");
+  }
+
+  private Migrations migrations() throws IOException {
     Files.writeString(
         scripts.resolve("V1__catalog.xml"),
         """
@@ -40,17 +70,8 @@ final class MigrationsApplyTest {
           <apply/>
         </migration>
         """);
-    Migrations migrations =
-        new Migrations(
-            MigrationsConfig.builder().withLocationsToScan(scripts.toUri().toString()).build(),
-            cluster.driver());
-
-    Throwable failure = catchThrowable(migrations::apply);
-
-    if (failure != null) {
-      assertThat(failure).hasStackTraceContaining("is the key of a label that still has vertices");
-    }
-    assertThat(cluster.query("MATCH (a:Account {id: 1}) RETURN a")).hasSize(1);
-    assumeTrue(failure == null, "Known issue: <apply/> cannot drop a key that has vertices");
+    return new Migrations(
+        MigrationsConfig.builder().withLocationsToScan(scripts.toUri().toString()).build(),
+        cluster.driver());
   }
 }

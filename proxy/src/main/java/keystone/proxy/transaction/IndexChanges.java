@@ -44,7 +44,9 @@ final class IndexChanges {
 
   /** Returns false if IF EXISTS left nothing to do. */
   boolean drop(SchemaCommand.DropIndex drop) {
-    if (administration.catalog().unique(drop.name()) != null) {
+    Catalog catalog = administration.catalog();
+    if (catalog.unique(drop.name()) != null
+        || catalog.keys().stream().anyMatch(key -> key.name().equals(drop.name()))) {
       throw new KeystoneException(
           ErrorCode.INDEX_DROP_FAILED,
           "The index " + drop.name() + " belongs to a constraint. Use DROP CONSTRAINT");

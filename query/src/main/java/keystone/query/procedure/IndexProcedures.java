@@ -22,13 +22,29 @@ final class IndexProcedures {
 
   private IndexProcedures() {}
 
-  /** The entries of a unique constraint are listed as an index, which it owns. */
+  /** As in Neo4j, each constraint owns an index of its own name. */
   static List<List<?>> list(Catalog catalog) {
     return Stream.<List<?>>concat(
             catalog.declaredIndexes().stream().map(index -> describe(index, null, catalog)),
-            catalog.declaredUniques().stream()
-                .map(unique -> describe(asIndex(unique), unique.name(), catalog)))
+            ofConstraints(catalog).map(index -> describe(index, index.name(), catalog)))
         .toList();
+  }
+
+  private static Stream<Index> ofConstraints(Catalog catalog) {
+    return Stream.concat(
+        catalog.declaredUniques().stream().map(IndexProcedures::asIndex),
+        catalog.keys().stream().map(IndexProcedures::asIndex));
+  }
+
+  /** A key has no id, so it takes one from the end that the others never reach. */
+  private static Index asIndex(Catalog.Key key) {
+    return new Index(
+        Integer.MAX_VALUE - key.label(),
+        key.name(),
+        false,
+        key.label(),
+        List.of(key.property()),
+        100);
   }
 
   private static Index asIndex(Unique unique) {
@@ -44,7 +60,7 @@ final class IndexProcedures {
   private static List<Index> parts(Catalog catalog) {
     return Stream.concat(
             catalog.indexes().stream(),
-            catalog.declaredUniques().stream().map(IndexProcedures::asIndex))
+            ofConstraints(catalog))
         .toList();
   }
 
