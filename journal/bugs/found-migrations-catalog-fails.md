@@ -22,8 +22,10 @@ No fix is possible on Keystone's side that keeps its promises, since the server 
 | Really drop the key | Its vertices' ids are their keys, and each edge half holds them. Every vertex and edge of the label would be rewritten, and the `CREATE` that follows could not make it a key again |
 | Hide the key, go on enforcing it, and let the `CREATE` adopt it | `DROP` would report what has not happened. A catalog that leaves the constraint out would meet refusals by a constraint that nothing shows |
 | Refuse to drop an empty label's key while another label has vertices | That refuses a documented command, for one library's sake |
+| List the keys that have vertices first, so that it fails before it drops any | `SHOW CONSTRAINTS` would have to read every partition, and fail whenever one is down. The order would also tell a user which forbidden labels are empty |
+| Drop the key, and leave the vertices where they are | Lookups of the label would become scans without a word. The `CREATE` would build an ordinary constraint, and never a key again. It also needs a new stored form of the catalog |
 
-`MigrationsApplyTest` shows it.
+These were weighed, and none was built. `MigrationsApplyTest` shows the failure, and that `<apply/>` works while every key's label is empty.
 
 **Cost.** One byte for each key in the catalog.
 

@@ -98,7 +98,7 @@ final class IndexesTest {
             rows(
                 CLUSTER.query(
                     "SHOW INDEXES YIELD * WHERE owningConstraint IS NULL"
- + " RETURN name, state, populationPercent, entityType ORDER BY name")))
+                        + " RETURN name, state, populationPercent, entityType ORDER BY name")))
         .containsExactly(
             List.of("amounts", "ONLINE", 100.0, "RELATIONSHIP"),
             List.of("scores", "ONLINE", 100.0, "NODE"));

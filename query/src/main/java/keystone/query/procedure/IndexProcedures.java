@@ -58,10 +58,7 @@ final class IndexProcedures {
   }
 
   private static List<Index> parts(Catalog catalog) {
-    return Stream.concat(
-            catalog.indexes().stream(),
-            ofConstraints(catalog))
-        .toList();
+    return Stream.concat(catalog.indexes().stream(), ofConstraints(catalog)).toList();
   }
 
   private static List<?> describe(Index index, @Nullable String constraint, Catalog catalog) {
