@@ -59,11 +59,11 @@ cancelled. Where only a fixed limit holds, the table says so: that work is done 
 | Flush, merge, backfill | It is retried each second through an outage, which `status` reports as the bucket's. After any other failure it is set aside, and `status` and `/health` say why |
 | Deleting garbage | It is retried for ever. [A refusal is now reported](found-refused-deletes-go-unreported.md), and any failure is logged |
 | Listing for garbage | It is logged, and left to a later sweep. `admin erase` does not end without it |
-| Building a unique constraint, or deleting its entries | The batch halves, down to one. Duplicates drop the constraint, with a warning. Otherwise it is logged and retried, and `SHOW INDEXES` has its progress |
-| A staged delete | The same halving. Another proxy takes it over. Failures are logged, and writers of the vertex get errors |
-| Expiring idempotency keys, and filters of outliers | Logged, and retried in the next period. No answer depends on either |
-| Moves and repairs | A join that falls silent starts again, and `status` has the age of the oldest move |
+| Building a unique constraint, or deleting its entries | The batch halves, down to one. Duplicates drop the constraint. Otherwise it is retried. [`status` reports either](found-stalled-jobs-go-unreported.md) |
+| A staged delete | The same halving. Another proxy takes it over, and `status` reports its failures |
+| Expiring idempotency keys, and filters of outliers | Retried, and reported in `status`. No answer depends on either |
+| Moves and repairs | A join that falls silent starts again. `status` reports a move of over 10 minutes, and counts the partitions that lack a copy |
+| Counting an index's progress, retiring a session | They wait for the primaries, and `status` reports them after 10 minutes |
+| Moving a retention's cutoff | `status` reports one that is behind |
+| The directory's log and snapshots | An error of the disk halts the member, which `status` counts as absent |
 | Filling the disk cache | Logged, and retried after 2 s. Reads go to the bucket |
-
-A constraint's build or a staged delete that keeps failing shows only in the proxy's log, and by its lack of progress. No lasting cause is
-known other than an unreadable partition, which its nodes report.

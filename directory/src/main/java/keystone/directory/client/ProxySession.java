@@ -65,6 +65,7 @@ public final class ProxySession {
   private final TickLink link;
   private final @Nullable Address boltAddress;
   private final LongSupplier oldestSnapshot;
+  private final FailedJobs failedJobs;
   private final TickLane versions;
   private final TickLane work;
   private final ArrayDeque<Reader> readers = new ArrayDeque<>();
@@ -100,6 +101,7 @@ public final class ProxySession {
     this.link = new TickLink(loop, network, members, new Replies());
     this.boltAddress = boltAddress;
     this.oldestSnapshot = oldestSnapshot;
+    failedJobs = new FailedJobs(loop);
     versions = new TickLane(loop, 0, VERSIONS, link::roundTripNanos, this::askVersion);
     work = new TickLane(loop, 1, WORK, link::roundTripNanos, this::sendWork);
     loop.execute(() -> {
@@ -199,6 +201,11 @@ public final class ProxySession {
     return submitted::abandon;
   }
 
+  /** Has the cluster's status show it. */
+  public void report(FailedJobs.Failure failure) {
+    failedJobs.add(failure);
+  }
+
   /** Call it before any version is asked for. */
   public void tellOfOutliers(OutlierListener listener) {
     outliers = listener;
@@ -251,6 +258,7 @@ public final class ProxySession {
         new PinRequest(++ticksSent, closed ? List.of() : pins, boltAddress == null),
         closed,
         lane.equals(work) ? outbox.replicated() : List.of(),
+        failedJobs.report(image.catalog()),
         deadline,
         carried);
   }

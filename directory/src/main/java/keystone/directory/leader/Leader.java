@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import keystone.directory.admission.History;
 import keystone.directory.balance.Balancer;
 import keystone.directory.consensus.Confirmations;
@@ -48,6 +49,7 @@ public final class Leader implements Receiver {
   private final NodeService nodes;
   private final AdminService admin;
   private final Retentions retentions;
+  private final StalledJobs stalledJobs;
   private final HeardNodes heardNodes;
   private boolean vouched;
   private boolean stopped;
@@ -95,6 +97,7 @@ public final class Leader implements Receiver {
     nodes = new NodeService(loop, state, rounds, deltas, ticks, balancer, detector);
     retentions = new Retentions(loop, state, rounds, clock);
     retentions.hear(retentionAges);
+    stalledJobs = new StalledJobs(loop, state, balancer);
     admin =
         new AdminService(
             position,
@@ -104,7 +107,7 @@ public final class Leader implements Receiver {
             balancer,
             detector,
             slowMembers,
-            retentions::stalled);
+            this::describeStalledJobs);
     // The ticks that waited out the election come first.
     long waitNanos = isLocated() ? CHECK_NANOS : 0;
     long dueNanos = loop.nowNanos() + waitNanos;
@@ -129,6 +132,7 @@ public final class Leader implements Receiver {
   /** Call it only while this member is still in the term in which it took office. */
   public void tick(Peer from, Tick tick) {
     if (isLocated() && accepts(from, tick.witness()) && offersOnlyOwnNodes()) {
+      stalledJobs.hear(tick.failedJobs());
       ticks.receive(from, tick);
     }
   }
@@ -232,12 +236,17 @@ public final class Leader implements Receiver {
       ticks.check();
       nodes.check();
       retentions.check();
+      stalledJobs.check();
       // The first placement makes the image large, and so slow to reach a node that still lacks it.
       if (state.image().partitionCount() > 0 || detector.allHeard()) {
         balancer.plan(this::propose);
       }
     }
     loop.schedule(CHECK_NANOS, () -> check(now + CHECK_NANOS));
+  }
+
+  private List<String> describeStalledJobs() {
+    return Stream.concat(stalledJobs.describe(), retentions.stalled().stream()).toList();
   }
 
   private void propose(List<Command> plan) {

@@ -86,6 +86,7 @@ final class TickLinkTest implements TickLink.Listener {
         pins,
         false,
         List.of(),
+        List.of(),
         WorkDeadline.NONE,
         SessionWork.NONE);
   }

@@ -48,6 +48,12 @@ public record Unique(
     return state == State.DROPPING;
   }
 
+  /** The work on it that is unfinished, in words for operators. */
+  public String job() {
+    return (isDropped() ? "The clean-up after the constraint " : "The build of the constraint ")
+        + name;
+  }
+
   public Unique entering(State next) {
     return new Unique(id, name, label, properties, entryLabel, next, 0, NO_WORKER);
   }

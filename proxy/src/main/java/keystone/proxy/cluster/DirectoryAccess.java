@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import keystone.directory.client.CommitOutcome;
+import keystone.directory.client.FailedJobs;
 import keystone.model.TransactionId;
 import keystone.model.catalog.FenceHistory;
 import keystone.proxy.waiting.Lifeline;
@@ -176,6 +177,10 @@ public final class DirectoryAccess {
     toHome.send(() -> fromHome.send(wake));
     lifeline.await(() -> heard[0]);
     lifeline.sleep(OUTLAST_NANOS);
+  }
+
+  public void report(FailedJobs.Failure failure) {
+    toHome.send(() -> hub.session().report(failure));
   }
 
   public void finished(TransactionId id) {

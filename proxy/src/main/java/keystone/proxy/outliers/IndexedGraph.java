@@ -2,6 +2,7 @@ package keystone.proxy.outliers;
 
 import java.util.function.Consumer;
 import java.util.function.Function;
+import keystone.directory.client.FailedJobs;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CommonValue;
 import keystone.model.read.ReadInput;
@@ -29,4 +30,7 @@ public interface IndexedGraph {
 
   /** Declares an index's common value unless it has one, or with null withdraws it. */
   void setCommonValue(int index, @Nullable CommonValue common);
+
+  /** Has the cluster's status show it. */
+  void report(FailedJobs.Failure failure);
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import keystone.directory.client.FailedJobs;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.CommonValue;
 import keystone.model.catalog.Index;
@@ -175,7 +177,12 @@ public final class OutlierUpkeep {
       try {
         newAccount.charge(capacity * BlockedBloomFilter.BITS_PER_HASH / Byte.SIZE);
       } catch (KeystoneException e) {
-        LOG.warn("No filter is kept for the index {}: {}", index.name(), e.getMessage());
+        graph.report(
+            new FailedJobs.Failure(
+                "A proxy's filter for the index " + index.name(),
+                String.valueOf(e.getMessage()),
+                Duration.ofNanos(AFTER_GIVING_UP_NANOS),
+                latest -> latest.index(index.id()) != null));
         nextBuildNanos = loop.nowNanos() + AFTER_GIVING_UP_NANOS;
         return;
       }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import keystone.directory.client.FailedJobs;
 import keystone.model.KeystoneException;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
@@ -72,14 +73,13 @@ final class OrphanedDeletes {
       if (survey.listedIn(orphan).isEmpty()
           || (loop.nowNanos() - sinceNanos > GRACE_NANOS && running < MOST_AT_ONCE)) {
         long ticket = newTicket();
-        start(ticket, new SessionCommand.TakeClosure(orphan.ticket(), ticket));
+        start(ticket, orphan.digests(), new SessionCommand.TakeClosure(orphan.ticket(), ticket));
       }
     }
     if (!survey.listedButOpen().isEmpty()) {
       long ticket = newTicket();
-      start(
-          ticket,
-          new SessionCommand.CloseVertices(ticket, Closure.digestsOf(survey.listedButOpen())));
+      List<Long> digests = Closure.digestsOf(survey.listedButOpen());
+      start(ticket, digests, new SessionCommand.CloseVertices(ticket, digests));
     }
     openIfInherited(transactor, survey);
   }
@@ -114,19 +114,25 @@ final class OrphanedDeletes {
     return loop.random().nextLong() | 1;
   }
 
-  private void start(long ticket, SessionCommand taking) {
+  private void start(long ticket, List<Long> digests, SessionCommand taking) {
     running++;
     transactor.spawn(own -> {
       try {
         own.call(taking);
         finish(own, ticket);
       } catch (KeystoneException e) {
-        LOG.info("The delete of a vertex is put off: {}", e.getMessage());
+        own.report(
+            new FailedJobs.Failure(
+                "The delete of a vertex", e, catalog -> closesAny(catalog, digests)));
       } finally {
         own.submit(new SessionCommand.LeaveClosure(ticket));
         running--;
       }
     });
+  }
+
+  private static boolean closesAny(Catalog catalog, List<Long> digests) {
+    return catalog.closures().stream().anyMatch(closure -> digests.stream().anyMatch(closure::has));
   }
 
   /** The new ticket has aborted every listing that was on its way, so this list is final. */

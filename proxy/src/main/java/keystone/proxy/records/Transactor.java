@@ -2,6 +2,7 @@ package keystone.proxy.records;
 
 import java.util.function.Consumer;
 import java.util.function.Function;
+import keystone.directory.client.FailedJobs;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Closure;
@@ -33,6 +34,9 @@ public interface Transactor {
 
   /** Does not wait. The command is resent for as long as the process lives. */
   void submit(SessionCommand command);
+
+  /** Has the cluster's status show that a background job has failed. */
+  void report(FailedJobs.Failure failure);
 
   /** Starts a job on a fiber of its own. */
   void spawn(Consumer<Transactor> job);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import keystone.directory.client.FailedJobs;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
@@ -174,6 +175,11 @@ public final class Administration implements Transactor, AutoCloseable {
   @Override
   public Catalog latestCatalog() {
     return image().catalog();
+  }
+
+  @Override
+  public void report(FailedJobs.Failure failure) {
+    lane.directory.report(failure);
   }
 
   @Override

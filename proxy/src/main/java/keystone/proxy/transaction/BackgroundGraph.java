@@ -2,6 +2,7 @@ package keystone.proxy.transaction;
 
 import java.util.function.Consumer;
 import java.util.function.Function;
+import keystone.directory.client.FailedJobs;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CommonValue;
 import keystone.model.read.ReadInput;
@@ -27,6 +28,11 @@ record BackgroundGraph(Administration administration) implements IndexedGraph {
   @Override
   public void setCommonValue(int index, @Nullable CommonValue common) {
     administration.setCommonValue(index, common);
+  }
+
+  @Override
+  public void report(FailedJobs.Failure failure) {
+    administration.report(failure);
   }
 
   private record PinnedVersion(Administration.Pinned pinned) implements Version {

@@ -2,6 +2,8 @@ package keystone.proxy.transaction;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.time.Duration;
+import keystone.directory.client.FailedJobs;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
@@ -9,8 +11,6 @@ import keystone.model.catalog.Unique;
 import keystone.proxy.waiting.Lifeline;
 import keystone.runtime.Loop;
 import keystone.wire.directory.SessionCommand;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Creates and drops unique constraints. The statement that creates one does its build. If that
@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
  * also deletes the entries of a constraint that was dropped.
  */
 final class UniqueChanges {
-  private static final Logger LOG = LoggerFactory.getLogger(UniqueChanges.class);
+  /** For how long a build that nobody waited for is reported to have found duplicates. */
+  private static final Duration DUPLICATES_REPORTED = Duration.ofHours(1);
 
   /** Between looks for unfinished work, and between tries when the cluster refuses it. */
   static final long PAUSE_NANOS = SECONDS.toNanos(1);
@@ -67,7 +68,7 @@ final class UniqueChanges {
     UniquePass build =
         new UniquePass(administration, loop, id, Unique.State.BUILDING, statement::check);
     try {
-      while (!tryToFinish(build)) {
+      while (!tryToFinish(id, build)) {
         statement.sleep(PAUSE_NANOS);
       }
     } catch (KeystoneException e) {
@@ -108,10 +109,15 @@ final class UniqueChanges {
         }
       } catch (KeystoneException e) {
         if (e.code() == ErrorCode.CONSTRAINT_CREATION_FAILED) {
-          // The example is users' data, which the log does not get.
-          LOG.warn("The constraint {} is dropped, since its build found duplicates", unique.name());
+          // The example is users' data, which neither the log nor the status gets.
+          administration.report(
+              new FailedJobs.Failure(
+                  unique.job(),
+                  "it found duplicates, so the constraint is dropped",
+                  DUPLICATES_REPORTED,
+                  latest -> !isDeclaredAgain(unique, latest)));
         } else {
-          LOG.info("Work on the constraint {} is put off: {}", unique.name(), e.getMessage());
+          report(administration, unique.id(), e);
         }
       } finally {
         administration.submit(new SessionCommand.AssignUnique(unique.id(), false));
@@ -119,7 +125,27 @@ final class UniqueChanges {
     }
   }
 
-  private boolean tryToFinish(UniquePass build) {
+  private static boolean isDeclaredAgain(Unique dropped, Catalog catalog) {
+    Unique namesake = catalog.unique(dropped.name());
+    return namesake != null && namesake.id() != dropped.id();
+  }
+
+  /** It is reported until the work has advanced. */
+  private static void report(Administration administration, int id, KeystoneException cause) {
+    Unique failed = administration.latestCatalog().unique(id);
+    if (failed != null && !failed.isReady()) {
+      administration.report(
+          new FailedJobs.Failure(
+              failed.job(),
+              cause,
+              latest ->
+                  latest.unique(id) instanceof Unique now
+                      && now.state() == failed.state()
+                      && now.percent() == failed.percent()));
+    }
+  }
+
+  private boolean tryToFinish(int id, UniquePass build) {
     try {
       build.finish();
       return true;
@@ -127,6 +153,7 @@ final class UniqueChanges {
       if (!e.code().isTransient() && e.code() != ErrorCode.OUTCOME_UNKNOWN) {
         throw e;
       }
+      report(administration, id, e);
       return false;
     }
   }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param decisionsHeld how many batches of decisions the proxy holds, as of its witness's mark
  * @param closing asks that the session expire now
  * @param replicated where the logs that hold its work's prepares and outcomes have reached (P7)
+ * @param failedJobs about once a second, a sentence for each background job that has failed
  * @param deadline that of the latest reply, after which the work is ignored
  */
 public record Tick(
@@ -35,6 +36,7 @@ public record Tick(
     PinRequest pins,
     boolean closing,
     List<LogPosition> replicated,
+    List<String> failedJobs,
     WorkDeadline deadline,
     SessionWork work)
     implements Message {
@@ -70,6 +72,7 @@ public record Tick(
         PinRequest.read(in),
         in.readBoolean(),
         in.readList(LogPosition::read),
+        in.readList(ByteReader::readString),
         WorkDeadline.read(in),
         SessionWork.read(in));
   }
@@ -89,6 +92,7 @@ public record Tick(
     pins.write(out);
     out.writeBoolean(closing);
     out.writeList(replicated, LogPosition::write);
+    out.writeList(failedJobs, (job, to) -> to.writeString(job));
     deadline.write(out);
     work.write(out);
   }
