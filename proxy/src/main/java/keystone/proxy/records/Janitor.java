@@ -16,7 +16,10 @@ import keystone.runtime.Loop;
 public final class Janitor {
   private static final long EXPIRY_PERIOD_NANOS = HOURS.toNanos(1);
 
-  /** A job that has failed is tried again this soon, and has recovered after so long without failing. */
+  /**
+   * A job that has failed is tried again this soon, and has recovered after so long without
+   * failing.
+   */
   private static final long RETRY_NANOS = SECONDS.toNanos(10);
 
   private final Loop loop;
@@ -29,7 +32,10 @@ public final class Janitor {
 
   /** Takes over each staged delete that has no worker, as when its proxy has died. */
   public void resumeDeletes() {
-    repeat("The search for unfinished deletes", OrphanedDeletes.PERIOD_NANOS, new OrphanedDeletes(loop, transactor)::review);
+    repeat(
+        "The search for unfinished deletes",
+        OrphanedDeletes.PERIOD_NANOS,
+        new OrphanedDeletes(loop, transactor)::review);
   }
 
   /**
@@ -40,7 +46,10 @@ public final class Janitor {
   }
 
   public void expireKeys() {
-    repeat("The expiry of idempotency keys", EXPIRY_PERIOD_NANOS, () -> IdempotencyKey.expireAll(transactor));
+    repeat(
+        "The expiry of idempotency keys",
+        EXPIRY_PERIOD_NANOS,
+        () -> IdempotencyKey.expireAll(transactor));
   }
 
   /**

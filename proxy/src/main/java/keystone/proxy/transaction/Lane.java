@@ -189,7 +189,9 @@ public final class Lane implements Database {
           loop,
           () ->
               janitor.repeat(
-                  "The search for unfinished constraints", UniqueChanges.PAUSE_NANOS, () -> UniqueChanges.resumeAny(administration, loop)));
+                  "The search for unfinished constraints",
+                  UniqueChanges.PAUSE_NANOS,
+                  () -> UniqueChanges.resumeAny(administration, loop)));
     });
   }
 
@@ -201,7 +203,11 @@ public final class Lane implements Database {
           new OutlierUpkeep(
               loop, shared.outliers(), new BackgroundGraph(administration), shared.memory());
       Janitor janitor = new Janitor(loop, administration);
-      Fiber.start(loop, () -> janitor.repeat("The upkeep of common values", OutlierUpkeep.PERIOD_NANOS, upkeep::review));
+      Fiber.start(
+          loop,
+          () ->
+              janitor.repeat(
+                  "The upkeep of common values", OutlierUpkeep.PERIOD_NANOS, upkeep::review));
     });
   }
 

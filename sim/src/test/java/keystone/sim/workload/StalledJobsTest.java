@@ -73,7 +73,12 @@ final class StalledJobsTest {
   void workThatWaitsForEverWithoutFailing() {
     abandonBuild("CREATE (:Person {mail: 'a'})");
     cluster.cluster.storage().forEach(Machine::kill);
-    var _ = cluster.start(1, transaction -> CalmCluster.autoCommit(transaction, "CREATE INDEX ages FOR (p:Person) ON (p.age)", Map.of()));
+    var _ =
+        cluster.start(
+            1,
+            transaction ->
+                CalmCluster.autoCommit(
+                    transaction, "CREATE INDEX ages FOR (p:Person) ON (p.age)", Map.of()));
     assertThat(jobsAfter(620))
         .anyMatch(job -> job.matches(BUILD + " has stood at \\d+% for over 10 minutes"))
         .contains(
