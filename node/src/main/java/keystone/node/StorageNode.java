@@ -160,7 +160,7 @@ public final class StorageNode {
     stragglers = new Stragglers(primaries, agent, settings, importSweeps::request);
     pins = new Pins(parts, primaries, agent);
     jobs = new Jobs(parts, agent, primaries, garbage, bucket, flushHorizon, pins);
-    installer = new Installer(parts, primaries, garbage);
+    installer = new Installer(parts, primaries, garbage, flushHorizon);
     walCutter = new WalCutter(parts);
     erasure = new Erasure(parts, agent, primaries, jobs, walCutter, garbage);
     loadReports = new LoadReports(parts.replicas(), primaries, agent);

@@ -183,8 +183,12 @@ public final class Store {
    * or catalog, {@link Partition#hasCostlyDeadRows}, or the time for a purge changes the answer.
    */
   public boolean wantsMerge(Partition partition, Catalog catalog) {
-    return planFor(partition, catalog) != null
-        || IndexJob.isDue(partition.view().layers(), catalog);
+    return wantsRewrite(partition, catalog) || IndexJob.isDue(partition.view().layers(), catalog);
+  }
+
+  /** Whether {@link #merge} would rewrite segments, and not only see to their index files. */
+  public boolean wantsRewrite(Partition partition, Catalog catalog) {
+    return planFor(partition, catalog) != null;
   }
 
   /**

@@ -33,13 +33,13 @@ public final class Primary {
   private final long term;
   private final long termIndex;
   private final Commits commits;
+  private final SnapshotFloor floor;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>(2);
   private Placement placement;
   private List<Follower> backups = List.of();
   private @Nullable Join join;
   private int joinAttempts;
   private int ticksInOffice;
-  private long floorVersion;
   private long durableEpoch;
   private long syncingIndex;
   private long durableIndex;
@@ -63,7 +63,7 @@ public final class Primary {
     this.term = placement.term();
     this.placement = placement;
     this.commits = new Commits(copy);
-    this.floorVersion = copy.latestManifest().version();
+    this.floor = new SnapshotFloor(copy);
     this.termIndex = copy.log().lastIndex() + 1;
     enterEpoch();
     append(RecordKind.NEW_TERM, node.body(), true);
@@ -98,14 +98,8 @@ public final class Primary {
     return copy.replicatedIndex() >= termIndex;
   }
 
-  /** No prepare with an older snapshot is accepted (W2). */
-  public long floorVersion() {
-    return floorVersion;
-  }
-
-  /** Refuses older snapshots from now on, since a flush at this version is starting (F1). */
-  public void raiseFloor(long version) {
-    floorVersion = Math.max(floorVersion, version);
+  public SnapshotFloor floor() {
+    return floor;
   }
 
   /** Whether a flush at this version would take at least half of the unflushed commits. */

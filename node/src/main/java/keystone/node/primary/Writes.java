@@ -193,7 +193,7 @@ public final class Writes {
     if (primary.backups().isEmpty()) {
       return Status.LONE_COPY;
     }
-    if (snapshot < primary.floorVersion()) {
+    if (!primary.floor().admits(prepare)) {
       return Status.TOO_OLD;
     }
     if (prepare.part().number() > loggedParts) {
@@ -218,7 +218,8 @@ public final class Writes {
     if (noRoom != null) {
       return noRoom;
     }
-    if (primary.copy().data().conflict(earlier == null ? null : id, snapshot, changes) != null) {
+    TransactionId own = earlier == null ? null : id;
+    if (primary.copy().data().conflict(own, snapshot, changes, primary.floor().flushed()) != null) {
       return Status.CONFLICT;
     }
     if (prepare.premises().size() > Prepare.MAX_PREMISES

@@ -2,9 +2,14 @@ package keystone.node.upkeep;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import keystone.node.primary.Primaries;
 import keystone.node.primary.Primary;
+import keystone.node.primary.SnapshotFloor;
 import keystone.node.replica.Copy;
 import keystone.node.replica.NodeParts;
 import keystone.node.replica.Replica;
@@ -18,6 +23,7 @@ public final class Installer {
   private final NodeParts node;
   private final Primaries primaries;
   private final Garbage garbage;
+  private final FlushHorizon horizon;
   private final long maxWarmingNanos;
   private final Int2ObjectMap<Warming> warming = new Int2ObjectOpenHashMap<>();
 
@@ -34,7 +40,8 @@ public final class Installer {
     }
   }
 
-  public Installer(NodeParts node, Primaries primaries, Garbage garbage) {
+  public Installer(NodeParts node, Primaries primaries, Garbage garbage, FlushHorizon horizon) {
+    this.horizon = horizon;
     this.node = node;
     this.primaries = primaries;
     this.garbage = garbage;
@@ -44,6 +51,11 @@ public final class Installer {
   public void tick() {
     warming.int2ObjectEntrySet().removeIf(entry -> isStale(entry.getIntKey(), entry.getValue()));
     for (Replica replica : node.replicas().all()) {
+      Primary primary = primaries.get(replica.partition());
+      if (primary != null) {
+        long flushed = primary.copy().data().manifest().version();
+        primary.floor().raise(Math.min(flushed, horizon.reach(false)));
+      }
       Copy copy = replica.copy();
       Copy.LoggedManifest manifest = copy == null ? null : copy.installable();
       if (copy != null && manifest != null) {
@@ -88,12 +100,32 @@ public final class Installer {
     }
     warming.remove(replica.partition());
     Set<String> dropped = primary == null ? Set.of() : Garbage.namedBy(started.copy);
+    if (primary != null) {
+      primary.floor().beforeFlushTo(started.manifest.manifest().version());
+    }
     replica.install(started.manifest);
     node.wal().syncLater();
     if (primary != null) {
       primary.installed(started.manifest.manifest());
       dropped.removeAll(Garbage.namedBy(started.copy));
       garbage.add(dropped);
+      if (primary.floor().memoryBytes() > 0) {
+        boundFloors();
+      }
+    }
+  }
+
+  /** What primaries remember of flushed changes may take an eighth as much as unflushed ones. */
+  private void boundFloors() {
+    List<SnapshotFloor> floors =
+        node.replicas().all().stream()
+            .flatMap(replica -> Stream.ofNullable(primaries.get(replica.partition())))
+            .map(Primary::floor)
+            .toList();
+    while (floors.stream().mapToLong(SnapshotFloor::memoryBytes).sum()
+        > node.settings().unflushedBytes() / 8) {
+      Collections.max(floors, Comparator.comparingLong(SnapshotFloor::memoryBytes))
+          .raisePastOldestFlush();
     }
   }
 }

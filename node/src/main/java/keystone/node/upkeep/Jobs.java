@@ -85,6 +85,9 @@ public final class Jobs {
     long expiryVersion;
     final JobFailures flushFailures;
     final JobFailures mergeFailures;
+    // Apart from those of merges, which an index that cannot be built must not hold up.
+    final JobFailures indexFailures;
+    boolean owesIndexFiles;
     // What was last found to need no merge.
     @Nullable Manifest settledManifest;
     long settledCatalog;
@@ -93,8 +96,9 @@ public final class Jobs {
       this.primary = primary;
       this.flushedAtNanos = nowNanos;
       flushFailures = new JobFailures("the flush of partition " + primary.partition(), nowNanos);
-      mergeFailures =
-          new JobFailures("a merge or index build of partition " + primary.partition(), nowNanos);
+      mergeFailures = new JobFailures("a merge of partition " + primary.partition(), nowNanos);
+      indexFailures =
+          new JobFailures("an index build of partition " + primary.partition(), nowNanos);
     }
   }
 
@@ -144,7 +148,7 @@ public final class Jobs {
     return Stream.of(terms)
         .flatMap(Stream::ofNullable)
         .filter(term -> term.primary.isInOffice())
-        .flatMap(term -> Stream.of(term.flushFailures, term.mergeFailures))
+        .flatMap(term -> Stream.of(term.flushFailures, term.mergeFailures, term.indexFailures))
         .flatMap(failures -> Stream.ofNullable(failures.setAside()))
         .toList();
   }
@@ -191,7 +195,7 @@ public final class Jobs {
             && (longest == null || logBytes(term) > logBytes(longest))) {
           longest = term;
         }
-        if (!term.merging && term.mergeFailures.mayStart(now) && !isSettled(term)) {
+        if (!term.merging && term.mergeFailures.mayStart(now) && !isSettled(term, now)) {
           mergeQueue.add(term);
         }
       }
@@ -286,7 +290,7 @@ public final class Jobs {
     if (version <= copy.data().manifest().version() || !worthIt) {
       return false;
     }
-    primary.raiseFloor(version);
+    primary.floor().raise(Math.min(version, horizon.reach(false)));
     term.flushing = true;
     term.flushingBytes = copy.flushableBytes();
     run(
@@ -306,11 +310,12 @@ public final class Jobs {
     return true;
   }
 
-  private boolean isSettled(Term term) {
+  private boolean isSettled(Term term, long now) {
     Manifest manifest = term.primary.copy().data().manifest();
     return manifest.segments().isEmpty()
         || (manifest.equals(term.settledManifest)
             && catalog().version() == term.settledCatalog
+            && !(term.owesIndexFiles && term.indexFailures.mayStart(now))
             && !term.primary.copy().data().hasCostlyDeadRows());
   }
 
@@ -325,7 +330,12 @@ public final class Jobs {
       if (!term.primary.isInOffice() || !copy.uninstalled().isEmpty()) {
         continue;
       }
-      if (!node.store().wantsMerge(copy.data(), catalog())) {
+      boolean merge = node.store().wantsRewrite(copy.data(), catalog());
+      term.owesIndexFiles = !merge && node.store().wantsMerge(copy.data(), catalog());
+      if (!merge && !term.owesIndexFiles) {
+        term.indexFailures.clear();
+      }
+      if (!merge && !(term.owesIndexFiles && term.indexFailures.mayStart(node.loop().nowNanos()))) {
         term.settledManifest = copy.data().manifest();
         term.settledCatalog = catalog().version();
         term.mergeFailures.clear();
@@ -341,7 +351,7 @@ public final class Jobs {
       term.merging = true;
       run(
           term,
-          term.mergeFailures,
+          merge ? term.mergeFailures : term.indexFailures,
           prefix -> node.store().merge(copy.data(), prefix, catalog()),
           () -> {
             term.merging = false;

@@ -1,18 +1,15 @@
 package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import keystone.node.replica.NodeSettings;
 import keystone.simkit.SimNetwork;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A node that is short of memory flushes past any snapshot that is two seconds old (F1, W2). */
-@Tag("known-issue")
 final class SlowWriteBesideFlushesTest {
   private static final String SLOW = "MATCH (a:A {id: 1})-[:T*40]->(b) SET a.n = b.id";
 
@@ -36,13 +33,7 @@ final class SlowWriteBesideFlushesTest {
       cluster.simulation.runFor(Duration.ofMillis(20));
     }
 
-    assertThat(write).isDone();
-    boolean committed = !write.isCompletedExceptionally();
-    if (!committed) {
-      assertThat(write.exceptionNow()).hasMessageContaining("too old");
-    }
-    assertThat(cluster.run(1, "MATCH (a:A {id: 1}) RETURN a.n"))
-        .isEqualTo(committed ? "[41]" : "[0]");
-    assumeTrue(committed, "Known issue: urgent flushes keep passing a slow write's version");
+    assertThat(write).isCompleted();
+    assertThat(cluster.run(1, "MATCH (a:A {id: 1}) RETURN a.n")).isEqualTo("[41]");
   }
 }

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * The protocol's conflict table, checked from memory alone by the table's writer.
  *
  * <p>An entry is <em>concurrent</em> with a transaction if it is pending, or committed after the
- * transaction's snapshot. Every such entry is still in the table, because a transaction whose
- * snapshot is older than the partition's is refused before it gets here.
+ * transaction's snapshot. Every such entry is still in the table, or else among the {@link
+ * FlushedChanges}, because any older transaction is refused before it gets here.
  */
 public final class Conflicts {
   private final VertexKey vertex = new VertexKey();
@@ -25,6 +25,7 @@ public final class Conflicts {
   private final Chunk edge = new Chunk();
   private final Shapes shapes;
   private @Nullable TransactionId own;
+  private FlushedChanges flushed = new FlushedChanges();
 
   public Conflicts(Shapes shapes) {
     this.shapes = shapes;
@@ -32,7 +33,12 @@ public final class Conflicts {
 
   /** Why a change cannot be prepared, or null if it can. Its own transaction is not in its way. */
   public @Nullable String check(
-      MemoryTable table, @Nullable TransactionId transaction, long snapshot, Change change) {
+      MemoryTable table,
+      FlushedChanges gone,
+      @Nullable TransactionId transaction,
+      long snapshot,
+      Change change) {
+    flushed = gone;
     own = transaction;
     vertex.set(change.vertex());
     boolean conflicts =
@@ -106,6 +112,9 @@ public final class Conflicts {
   }
 
   private boolean isDeleted(MemoryTable table, long snapshot) {
+    if (flushed.hasDelete(vertex.hash(), snapshot)) {
+      return true;
+    }
     if (!table.hasVertexDeletes()) {
       return false;
     }
@@ -137,7 +146,7 @@ public final class Conflicts {
         return true;
       }
     }
-    return false;
+    return flushed.has(chain, snapshot);
   }
 
   private boolean isHeld(MemoryTable table, long snapshot, long digest) {
@@ -146,7 +155,7 @@ public final class Conflicts {
         return true;
       }
     }
-    return false;
+    return flushed.has(MemoryTable.holdChain(digest), snapshot);
   }
 
   private boolean isConcurrent(long snapshot) {

@@ -275,7 +275,7 @@ public final class MemoryTable {
     return index;
   }
 
-  private static int chainOf(Entry entry) {
+  static int chainOf(Entry entry) {
     if (entry.kind() == Entry.HOLD) {
       return holdChain(entry.key());
     }

@@ -13,6 +13,7 @@ import keystone.store.manifest.Manifest;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.memory.Conflicts;
 import keystone.store.memory.EntryEncoder;
+import keystone.store.memory.FlushedChanges;
 import keystone.store.memory.MemoryTable;
 import keystone.store.tier.Heat;
 import keystone.store.tier.StoredObject;
@@ -156,15 +157,21 @@ public final class Partition implements AutoCloseable {
    * caller has checked that the snapshot is not older than the partition's.
    */
   public @Nullable String conflict(long snapshot, List<? extends Change> changes) {
-    return conflict(null, snapshot, changes);
+    return conflict(null, snapshot, changes, new FlushedChanges());
   }
 
-  /** The same for a transaction that may have other changes pending here already. */
+  /**
+   * The same for a transaction that may have other changes pending here already, and that may be
+   * older than the partition if all that was flushed since is remembered.
+   */
   public @Nullable String conflict(
-      @Nullable TransactionId own, long snapshot, List<? extends Change> changes) {
+      @Nullable TransactionId own,
+      long snapshot,
+      List<? extends Change> changes,
+      FlushedChanges flushed) {
     MemoryTable memory = view.memory();
     for (Change change : changes) {
-      String reason = tools.conflicts.check(memory, own, snapshot, change);
+      String reason = tools.conflicts.check(memory, flushed, own, snapshot, change);
       if (reason != null) {
         return reason;
       }
@@ -174,7 +181,7 @@ public final class Partition implements AutoCloseable {
 
   /**
    * Whether any change that is pending, or committed after a snapshot, touches what these premises
-   * are about. An import may touch anything. The snapshot is as for {@link #conflict}.
+   * are about. An import may touch anything. The snapshot is not older than the partition's.
    */
   public boolean disturbs(long snapshot, List<Premise> premises) {
     PartitionView current = view;
