@@ -28,10 +28,21 @@ public final class Markers {
 
   private final List<Endpoint> endpoints;
   private final String folder;
+  private final Urgency urgency;
 
   public Markers(BlobStore blobs, long clusterId) {
-    this.endpoints = blobs.endpoints();
-    this.folder = folderOf(clusterId);
+    this(blobs.endpoints(), folderOf(clusterId), PROMPT);
+  }
+
+  private Markers(List<Endpoint> endpoints, String folder, Urgency urgency) {
+    this.endpoints = endpoints;
+    this.folder = folder;
+    this.urgency = urgency;
+  }
+
+  /** The same, with another limit on each read. */
+  public Markers within(long timeoutMillis) {
+    return new Markers(endpoints, folder, new Urgency(Priority.DURABILITY, timeoutMillis));
   }
 
   /** Each endpoint's marker, unless it is missing or damaged. */
@@ -191,7 +202,7 @@ public final class Markers {
   }
 
   private CompletableFuture<Optional<byte[]>> get(int position, String name, int length) {
-    return found(store(position).get(name, 0, length, PROMPT));
+    return found(store(position).get(name, 0, length, urgency));
   }
 
   /** What a read gives, or nothing if the store says that the bytes are not there. */

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -36,19 +36,23 @@ final class Exchange {
   final String name;
   final CompletableFuture<byte[]> result = new CompletableFuture<>();
   private final HttpMethod method;
+  private final String query;
   private final Content content;
   private final long offset;
   private final int length;
   private int status;
   private @Nullable String location;
+  private String entityTag = "";
   private @Nullable Long storeEpochMillis;
   private boolean skewed;
   private byte[] body = new byte[0];
   private int receivedBytes;
 
-  private Exchange(HttpMethod method, String name, Content content, long offset, int length) {
+  private Exchange(
+      HttpMethod method, String name, String query, Content content, long offset, int length) {
     this.method = method;
     this.name = name;
+    this.query = query;
     this.content = content;
     this.offset = offset;
     this.length = length;
@@ -56,25 +60,30 @@ final class Exchange {
 
   /** The same request, with no answer yet. */
   Exchange again() {
-    return new Exchange(method, name, content, offset, length);
+    return new Exchange(method, name, query, content, offset, length);
   }
 
   static Exchange get(String name, long offset, int length) {
-    return new Exchange(HttpMethod.GET, name, Content.NONE, offset, length);
+    return new Exchange(HttpMethod.GET, name, "", Content.NONE, offset, length);
   }
 
   static Exchange put(String name, ByteBuffer content) {
-    return new Exchange(HttpMethod.PUT, name, Content.of(content), 0, 0);
+    return new Exchange(HttpMethod.PUT, name, "", Content.of(content), 0, 0);
+  }
+
+  /** Its result is the part's entity tag, in UTF-8. */
+  static Exchange part(String name, String uploadId, int number, ByteBuffer content) {
+    String query = "?partNumber=" + number + "&uploadId=" + Signature.encode(uploadId);
+    return new Exchange(HttpMethod.PUT, name, query, Content.of(content), 0, 0);
   }
 
   static Exchange delete(String name) {
-    return new Exchange(HttpMethod.DELETE, name, Content.NONE, 0, 0);
+    return new Exchange(HttpMethod.DELETE, name, "", Content.NONE, 0, 0);
   }
 
+  /** The head, which {@link #content} follows. */
   HttpRequest request(String path) {
-    HttpRequest request =
-        new DefaultFullHttpRequest(
-            HttpVersion.HTTP_1_1, method, path, Unpooled.wrappedBuffer(content.bytes));
+    HttpRequest request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, method, path + query);
     request.headers().add(Signature.PAYLOAD_HEADER, content.digest);
     if (method.equals(HttpMethod.GET)) {
       request.headers().add(HttpHeaderNames.RANGE, "bytes=" + offset + "-" + (offset + length - 1));
@@ -85,8 +94,12 @@ final class Exchange {
     return request;
   }
 
-  boolean hasContent() {
-    return content.bytes.hasRemaining();
+  ByteBuf content() {
+    return Unpooled.wrappedBuffer(content.bytes);
+  }
+
+  int contentBytes() {
+    return content.bytes.remaining();
   }
 
   boolean isUnanswered() {
@@ -97,6 +110,7 @@ final class Exchange {
   void onHead(HttpResponse head) {
     status = head.status().code();
     location = head.headers().get(HttpHeaderNames.LOCATION);
+    entityTag = head.headers().get(HttpHeaderNames.ETAG, "");
     storeEpochMillis = isSuccess() ? null : head.headers().getTimeMillis(HttpHeaderNames.DATE);
     String range = head.headers().get(HttpHeaderNames.CONTENT_RANGE, "");
     boolean rightStart = status == 200 ? offset == 0 : range.startsWith("bytes " + offset + "-");
@@ -129,7 +143,7 @@ final class Exchange {
     } else if (receivedBytes < length) {
       result.completeExceptionally(BlobException.truncated(name, offset + length));
     } else {
-      result.complete(body);
+      result.complete(query.isEmpty() ? body : entityTag.getBytes(UTF_8));
     }
   }
 

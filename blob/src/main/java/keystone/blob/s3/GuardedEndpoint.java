@@ -59,7 +59,12 @@ final class GuardedEndpoint {
             : GuardedEndpoint::isSilence);
   }
 
-  /** The parts of an upload go through the SDK, whose failures are not seen here. */
+  /** Makes one attempt at storing a part, which by itself never becomes an object. */
+  <T> CompletableFuture<T> part(Supplier<CompletableFuture<T>> attempt) {
+    return change(attempt, GuardedEndpoint::isSilence);
+  }
+
+  /** An upload is begun and ended through the SDK, whose failures are not seen here. */
   BlobUpload guard(String name, BlobUpload upload) {
     return new BlobUpload() {
       @Override
@@ -95,7 +100,7 @@ final class GuardedEndpoint {
     });
   }
 
-  private static boolean isSilence(@Nullable Throwable failure) {
+  static boolean isSilence(@Nullable Throwable failure) {
     BlobException.Kind kind = failure == null ? null : BlobException.of(failure).kind();
     return kind == BlobException.Kind.UNAVAILABLE || kind == BlobException.Kind.TIMED_OUT;
   }

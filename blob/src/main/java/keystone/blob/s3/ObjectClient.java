@@ -1,8 +1,13 @@
 package keystone.blob.s3;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -33,6 +38,12 @@ import org.jspecify.annotations.Nullable;
  * is tried once; its caller decides on retries and on how many are in flight.
  */
 final class ObjectClient {
+  /** A body leaves in these, and each that has left shows that the upload is moving. */
+  private static final int SLICE_BYTES = 64 << 10;
+
+  /** The kernel would otherwise take megabytes at once, and hide how fast they leave. */
+  private static final long MAX_UNSENT_BYTES = 4 * SLICE_BYTES;
+
   private final NettyLoop loop;
   private final URI endpoint;
   private final int port;
@@ -58,7 +69,7 @@ final class ObjectClient {
     this.signer = new Signer(region);
   }
 
-  /** On the loop. */
+  /** On the loop. The time begins afresh whenever some of the request's body has left. */
   void send(Exchange exchange, Keys keys, long timeoutMillis) {
     Connection connection = idle.pollLast();
     (connection == null ? new Connection() : connection).send(exchange, keys, timeoutMillis);
@@ -84,6 +95,7 @@ final class ObjectClient {
     private Loop.Timer timeout = () -> {};
     private Keys keys = new Keys("", "");
     private long timeoutMillis;
+    private long movedAtNanos;
     private boolean reused;
     private boolean keepAlive;
 
@@ -91,13 +103,11 @@ final class ObjectClient {
       keys = signing;
       current = exchange;
       timeoutMillis = limitMillis;
-      timeout =
-          loop.schedule(
-              TimeUnit.MILLISECONDS.toNanos(limitMillis),
-              () -> fail(new BlobException(Kind.TIMED_OUT, endpoint + " did not answer in time")));
+      movedAtNanos = loop.nowNanos();
+      timeout = loop.schedule(TimeUnit.MILLISECONDS.toNanos(limitMillis), this::checkTime);
       reused = channel != null;
       if (channel != null) {
-        channel.writeAndFlush(request(exchange, keys), channel.voidPromise());
+        write(channel, exchange);
         return;
       }
       // Looking a name up blocks.
@@ -105,6 +115,26 @@ final class ObjectClient {
         InetSocketAddress address = new InetSocketAddress(endpoint.getHost(), port);
         loop.execute(() -> connect(address));
       });
+    }
+
+    private void checkTime() {
+      long leftNanos =
+          movedAtNanos + TimeUnit.MILLISECONDS.toNanos(timeoutMillis) - loop.nowNanos();
+      if (leftNanos > 0) {
+        timeout = loop.schedule(leftNanos, this::checkTime);
+      } else {
+        fail(new BlobException(Kind.TIMED_OUT, endpoint + " did not answer in time"));
+      }
+    }
+
+    private void write(Channel to, Exchange exchange) {
+      to.write(request(exchange, keys), to.voidPromise());
+      ByteBuf body = exchange.content();
+      while (body.readableBytes() > SLICE_BYTES) {
+        to.write(new DefaultHttpContent(body.readRetainedSlice(SLICE_BYTES)))
+            .addListener(_ -> movedAtNanos = loop.nowNanos());
+      }
+      to.writeAndFlush(new DefaultLastHttpContent(body), to.voidPromise());
     }
 
     private void connect(InetSocketAddress address) {
@@ -119,6 +149,9 @@ final class ObjectClient {
 
     private Channel open(InetSocketAddress address) throws SSLException {
       Channel opened = Sockets.newClient();
+      if (Epoll.isAvailable()) {
+        opened.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES);
+      }
       if (endpoint.getScheme().equals(S3Settings.OWN_SCHEME)) {
         Security.protect(opened);
       } else if (endpoint.getScheme().equals("https")) {
@@ -133,7 +166,7 @@ final class ObjectClient {
             if (!connected.isSuccess()) {
               fail(connected.cause());
             } else if (current != null) {
-              opened.writeAndFlush(request(current, keys), opened.voidPromise());
+              write(opened, current);
             }
           });
       return opened;
@@ -149,7 +182,8 @@ final class ObjectClient {
       if (message instanceof HttpResponse head) {
         exchange.onHead(head);
         // A server that refuses a PUT may not have read its body.
-        keepAlive = HttpUtil.isKeepAlive(head) && (exchange.isSuccess() || !exchange.hasContent());
+        keepAlive =
+            HttpUtil.isKeepAlive(head) && (exchange.isSuccess() || exchange.contentBytes() == 0);
       }
       if (message instanceof HttpContent bytes) {
         exchange.onBytes(bytes.content());

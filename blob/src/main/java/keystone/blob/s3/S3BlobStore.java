@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import keystone.blob.BlobException;
 import keystone.blob.BlobInfo;
@@ -27,12 +29,13 @@ import software.amazon.awssdk.services.s3.model.S3Object;
  * A bucket on one or several S3 servers. It sends each request at once, whatever its priority. It
  * tries a read once, and anything else several times.
  *
- * <p>The frequent requests go through {@link ObjectClient}. Listings and uploads in parts go
- * through the AWS SDK, which is slow to load: that happens on first use and on another thread, so
- * opening the store costs nothing.
+ * <p>The frequent requests go through {@link ObjectClient}. Listings, and the start and end of an
+ * upload in parts, go through the AWS SDK, which is slow to load: that happens on first use and on
+ * another thread, so opening the store costs nothing.
  */
 public final class S3BlobStore implements BlobStore {
   private static final int MAX_REDIRECTS = 3;
+  private static final Urgency PROBE = new Urgency(Priority.DURABILITY, 10_000);
 
   private final S3Settings settings;
   private final NettyLoop loop;
@@ -77,18 +80,22 @@ public final class S3BlobStore implements BlobStore {
 
   @Override
   public CompletableFuture<Void> put(String name, ByteBuffer content, Priority priority) {
-    Exchange put = Exchange.put(name, content.slice());
-    UploadTimeout timeout = new UploadTimeout(content.remaining());
-    return Retries.of(() ->
-        guardedFor(name)
-            .put(name, () -> send(put.again(), timeout.nextMillis(), 0))
-            .thenRun(() -> {}));
+    return store(
+            Exchange.put(name, content.slice()), attempt -> guardedFor(name).put(name, attempt))
+        .thenRun(() -> {});
   }
 
   @Override
   public BlobUpload upload(String name, Priority priority) {
-    return guardedFor(name)
-        .guard(name, new S3Upload(sdk(endpointOf(name)), this, settings.bucket(), name));
+    GuardedEndpoint endpoint = guardedFor(name);
+    return endpoint.guard(
+        name,
+        new S3Upload(
+            sdk(endpointOf(name)),
+            this,
+            part -> store(part, endpoint::part),
+            settings.bucket(),
+            name));
   }
 
   @Override
@@ -154,6 +161,14 @@ public final class S3BlobStore implements BlobStore {
               ? CompletableFuture.completedFuture(found)
               : list(sdk, prefix, page.nextContinuationToken(), found);
         });
+  }
+
+  private CompletableFuture<byte[]> store(
+      Exchange put,
+      Function<Supplier<CompletableFuture<byte[]>>, CompletableFuture<byte[]>> guard) {
+    UploadTimeout timeout = new UploadTimeout(put.contentBytes(), () -> get(put.name, 0, 1, PROBE));
+    return Retries.of(
+        () -> timeout.attempt(millis -> guard.apply(() -> send(put.again(), millis, 0))));
   }
 
   private CompletableFuture<byte[]> send(Exchange exchange, long timeoutMillis, int redirects) {

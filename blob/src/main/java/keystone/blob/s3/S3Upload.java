@@ -1,16 +1,19 @@
 package keystone.blob.s3;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.Function;
+import keystone.blob.BlobException;
 import keystone.blob.BlobStore;
 import keystone.blob.BlobUpload;
 import keystone.blob.Urgency;
-import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
-import software.amazon.awssdk.core.async.AsyncRequestBody;
 import software.amazon.awssdk.services.s3.S3AsyncClient;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
@@ -18,17 +21,29 @@ import software.amazon.awssdk.services.s3.model.CreateMultipartUploadResponse;
 
 /** A multipart upload. Its parts travel side by side. */
 final class S3Upload implements BlobUpload {
+  /** A store may take minutes to join the parts. */
+  private static final Duration LONGEST_JOIN = Duration.ofMinutes(5);
+
+  private static final Duration USUAL_JOIN = Duration.ofMillis(UploadTimeout.FIRST_MILLIS);
+
   private final SdkCaller sdk;
   private final BlobStore store;
+  private final Function<Exchange, CompletableFuture<byte[]>> partSender;
   private final String bucket;
   private final String name;
   private final CompletableFuture<String> uploadId;
   private final List<CompletableFuture<CompletedPart>> parts = new ArrayList<>();
   private long sizeBytes;
 
-  S3Upload(SdkCaller sdk, BlobStore store, String bucket, String name) {
+  S3Upload(
+      SdkCaller sdk,
+      BlobStore store,
+      Function<Exchange, CompletableFuture<byte[]>> partSender,
+      String bucket,
+      String name) {
     this.sdk = sdk;
     this.store = store;
+    this.partSender = partSender;
     this.bucket = bucket;
     this.name = name;
     this.uploadId =
@@ -45,8 +60,7 @@ final class S3Upload implements BlobUpload {
     int number = parts.size() + 1;
     ByteBuffer body = part.slice();
     sizeBytes += body.remaining();
-    UploadTimeout timeout = new UploadTimeout(body.remaining());
-    parts.add(call((s3, id) -> send(s3, id, number, body, timeout)));
+    parts.add(uploadId.thenComposeAsync(id -> send(id, number, body), sdk.starter()));
     return parts.getLast().thenRun(() -> {});
   }
 
@@ -55,7 +69,7 @@ final class S3Upload implements BlobUpload {
     if (parts.isEmpty()) {
       write(ByteBuffer.allocate(0));
     }
-    return allParts().thenCompose(stored -> complete().exceptionallyCompose(this::unlessWhole));
+    return allParts().thenCompose(stored -> complete());
   }
 
   @Override
@@ -69,48 +83,51 @@ final class S3Upload implements BlobUpload {
         .thenRun(() -> {});
   }
 
-  private CompletableFuture<CompletedPart> send(
-      S3AsyncClient s3, String id, int number, ByteBuffer body, UploadTimeout timeout) {
+  private CompletableFuture<CompletedPart> send(String id, int number, ByteBuffer body) {
     String checksum = Signer.checksumOf(body);
-    return s3.uploadPart(
-            part ->
-                part.bucket(bucket)
-                    .key(name)
-                    .uploadId(id)
-                    .partNumber(number)
-                    .checksumCRC32(checksum)
-                    .overrideConfiguration(within(timeout)),
-            AsyncRequestBody.fromRemainingByteBufferUnsafe(body.slice()))
-        .thenApply(reply ->
+    return partSender
+        .apply(Exchange.part(name, id, number, body))
+        .thenApply(tag ->
             CompletedPart.builder()
                 .partNumber(number)
-                .eTag(reply.eTag())
+                .eTag(new String(tag, UTF_8))
                 .checksumCRC32(checksum)
                 .build());
-  }
-
-  private static AwsRequestOverrideConfiguration within(UploadTimeout timeout) {
-    return AwsRequestOverrideConfiguration.builder()
-        .apiCallAttemptTimeout(Duration.ofMillis(timeout.nextMillis()))
-        .build();
   }
 
   private CompletableFuture<Void> allParts() {
     return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new));
   }
 
+  /**
+   * Nothing shows whether a store is still joining the parts, or the request was lost. So a late
+   * one is repeated, but not given up: the store may refuse the repeats while it works.
+   */
   private CompletableFuture<Void> complete() {
+    CompletableFuture<Void> first = sdk.callOnce(name, s3 -> complete(s3, LONGEST_JOIN));
+    CompletableFuture<Void> result =
+        first
+            .copy()
+            .orTimeout(USUAL_JOIN.toMillis(), TimeUnit.MILLISECONDS)
+            .exceptionallyCompose(failure ->
+                BlobException.of(failure).retryable()
+                    ? sdk.call(name, s3 -> complete(s3, USUAL_JOIN))
+                    : first)
+            .exceptionallyCompose(this::unlessWhole)
+            .exceptionallyCompose(failure -> first.exceptionallyCompose(_ -> unlessWhole(failure)));
+    first.thenAccept(result::complete);
+    return result;
+  }
+
+  private CompletableFuture<Void> complete(S3AsyncClient s3, Duration limit) {
     List<CompletedPart> stored = parts.stream().map(CompletableFuture::join).toList();
-    // The store may take minutes to join the parts.
-    UploadTimeout timeout = new UploadTimeout(MIN_PART_BYTES);
-    return call((s3, id) ->
-            s3.completeMultipartUpload(request ->
-                request
-                    .bucket(bucket)
-                    .key(name)
-                    .uploadId(id)
-                    .multipartUpload(upload -> upload.parts(stored))
-                    .overrideConfiguration(within(timeout))))
+    return s3.completeMultipartUpload(request ->
+            request
+                .bucket(bucket)
+                .key(name)
+                .uploadId(uploadId.join())
+                .multipartUpload(upload -> upload.parts(stored))
+                .overrideConfiguration(within -> within.apiCallAttemptTimeout(limit)))
         .thenRun(() -> {});
   }
 

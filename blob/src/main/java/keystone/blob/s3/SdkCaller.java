@@ -16,6 +16,11 @@ record SdkCaller(CompletableFuture<S3AsyncClient> client, S3Errors errors, Execu
   /** Sends a request for an object, or with an empty name for the bucket, and tries it again. */
   <T> CompletableFuture<T> call(
       String name, Function<S3AsyncClient, CompletableFuture<T>> request) {
-    return Retries.of(() -> errors.translated(name, client.thenComposeAsync(request, starter)));
+    return Retries.of(() -> callOnce(name, request));
+  }
+
+  <T> CompletableFuture<T> callOnce(
+      String name, Function<S3AsyncClient, CompletableFuture<T>> request) {
+    return errors.translated(name, client.thenComposeAsync(request, starter));
   }
 }

@@ -51,7 +51,7 @@ public final class SdkClients implements AutoCloseable {
             .maxConcurrency(MAX_CONNECTIONS)
             .maxPendingConnectionAcquires(MAX_WAITING_REQUESTS)
             .connectionAcquisitionTimeout(Duration.ofMinutes(5))
-            // These would give a part as long as an empty request. Each attempt has its own limit.
+            // These would cut a long completion short. Each attempt has its own limit.
             .readTimeout(Duration.ZERO)
             .writeTimeout(Duration.ZERO)
             .proxyConfiguration(

@@ -1,29 +1,52 @@
 package keystone.blob.s3;
 
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import keystone.blob.BlobException;
 
 /**
- * How long each attempt at one upload may take. A client cannot tell a silent connection from a
- * slow link, so the limit starts short, and doubles whenever an attempt has used it up.
+ * How long one upload may go without sending a byte or being answered. A gateway may take a body
+ * whole and pass it on slowly, so the limit doubles whenever an attempt has used it up, but only if
+ * the server answers other requests. An outage so leaves no long wait behind.
  */
 final class UploadTimeout {
-  private static final long FIRST_MILLIS = 30_000;
+  static final long FIRST_MILLIS = 30_000;
 
+  private final long firstMillis;
   private final long longestMillis;
-  private long limitMillis;
-  private long startNanos;
+  private final Supplier<CompletableFuture<?>> probe;
+  private volatile long limitMillis;
 
-  UploadTimeout(int bytes) {
+  /**
+   * Makes the limit of a first attempt.
+   *
+   * @param probe makes a small request of the same server
+   */
+  UploadTimeout(int bytes, Supplier<CompletableFuture<?>> probe) {
+    this.probe = probe;
     longestMillis = S3BlobStore.timeoutMillisFor(bytes);
+    firstMillis = Math.min(FIRST_MILLIS, longestMillis);
+    limitMillis = firstMillis;
   }
 
-  /** The limit of an attempt that starts now. */
-  synchronized long nextMillis() {
-    long nowNanos = System.nanoTime();
-    if (limitMillis == 0 || nowNanos - startNanos >= TimeUnit.MILLISECONDS.toNanos(limitMillis)) {
-      limitMillis = Math.min(longestMillis, Math.max(FIRST_MILLIS, 2 * limitMillis));
-    }
-    startNanos = nowNanos;
-    return limitMillis;
+  /** Makes one attempt, which is given its limit. */
+  <T> CompletableFuture<T> attempt(LongFunction<CompletableFuture<T>> request) {
+    long usedMillis = limitMillis;
+    return request
+        .apply(usedMillis)
+        .exceptionallyCompose(failure -> {
+          BlobException cause = BlobException.of(failure);
+          if (cause.kind() != BlobException.Kind.TIMED_OUT || firstMillis == longestMillis) {
+            throw cause;
+          }
+          return probe
+              .get()
+              .handle((_, refusal) -> {
+                boolean answers = refusal == null || !GuardedEndpoint.isSilence(refusal);
+                limitMillis = answers ? Math.min(longestMillis, 2 * usedMillis) : firstMillis;
+                throw cause;
+              });
+        });
   }
 }

@@ -28,6 +28,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   /** Bodies cross the capped link in slices, so that a large one does not hold up small ones. */
   private static final int SLICE_BYTES = 64 << 10;
 
+  /** An upload that is this far ahead of the link is read no further, for the same reason. */
+  private static final long MAX_AHEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   private final Operations operations;
   private final FaultInjector faults;
   private final Consumer<HttpRequest> guard;
@@ -60,6 +63,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       if (message instanceof HttpContent slice && body != null) {
         linkDelayNanos = faults.reserveNanos(slice.content().readableBytes());
         body.append(slice.content());
+        if (linkDelayNanos > MAX_AHEAD_NANOS) {
+          context.channel().config().setAutoRead(false);
+        }
       }
     } catch (IOException | RuntimeException e) {
       // The rest of the body is still read and dropped, so that the client gets to see the reply.
@@ -73,7 +79,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    if (linkDelayNanos > 0) {
+    if (linkDelayNanos > 0 || !context.channel().config().isAutoRead()) {
       context.channel().config().setAutoRead(false);
       after(context, linkDelayNanos, () -> context.channel().config().setAutoRead(true));
       linkDelayNanos = 0;

@@ -5,23 +5,43 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import keystone.blob.BlobException;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 final class GuardedEndpointTest {
   private final GuardedEndpoint endpoint = new GuardedEndpoint(0);
   private final List<CompletableFuture<Boolean>> looks = new ArrayList<>();
+  private Change change = Change.PUT;
   private int sent;
 
-  @Test
-  void afterAFailureNothingIsSentUntilTheBucketIsConfirmed() {
+  enum Change {
+    PUT,
+    PART,
+    DELETE;
+
+    CompletableFuture<Integer> send(
+        GuardedEndpoint to, Supplier<CompletableFuture<Integer>> attempt) {
+      return switch (this) {
+        case PUT -> to.put("a", attempt);
+        case PART -> to.part(attempt);
+        case DELETE -> to.delete(attempt);
+      };
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void afterAFailureNothingIsSentUntilTheBucketIsConfirmed(Change change) {
+    this.change = change;
     endpoint.setGuard(_ -> {
       looks.add(new CompletableFuture<>());
       return looks.getLast();
     });
     BlobException lost = new BlobException(BlobException.Kind.UNAVAILABLE, "connection lost");
     assertThat(send()).isCompleted();
-    assertThat(endpoint.put("a", () -> CompletableFuture.failedFuture(lost)))
+    assertThat(change.send(endpoint, () -> CompletableFuture.failedFuture(lost)))
         .isCompletedExceptionally();
 
     CompletableFuture<Integer> refused = send();
@@ -37,8 +57,10 @@ final class GuardedEndpointTest {
   }
 
   /** The proof under which the first attempt began may have run out since. */
-  @Test
-  void norIsADeleteThatWasThrottledSentAgain() {
+  @ParameterizedTest
+  @EnumSource
+  void norIsADeleteThatWasThrottledSentAgain(Change change) {
+    this.change = change;
     endpoint.setGuard(_ -> new CompletableFuture<>());
     BlobException busy = new BlobException(BlobException.Kind.THROTTLED, "slow down");
     assertThat(endpoint.delete(() -> CompletableFuture.failedFuture(busy)))
@@ -48,8 +70,10 @@ final class GuardedEndpointTest {
     assertThat(sent).isZero();
   }
 
-  @Test
-  void aThrottledUploadHoldsNothingBack() {
+  @ParameterizedTest
+  @EnumSource
+  void aThrottledUploadHoldsNothingBack(Change change) {
+    this.change = change;
     endpoint.setGuard(_ -> new CompletableFuture<>());
     BlobException busy = new BlobException(BlobException.Kind.THROTTLED, "slow down");
     assertThat(endpoint.put("a", () -> CompletableFuture.failedFuture(busy)))
@@ -59,8 +83,10 @@ final class GuardedEndpointTest {
   }
 
   /** Written into an old copy of the bucket, it would make that the cluster's. */
-  @Test
-  void butAThrottledMarkerDoes() {
+  @ParameterizedTest
+  @EnumSource
+  void butAThrottledMarkerDoes(Change change) {
+    this.change = change;
     endpoint.setGuard(_ -> new CompletableFuture<>());
     BlobException busy = new BlobException(BlobException.Kind.THROTTLED, "slow down");
     assertThat(endpoint.put("0000000000000007/claim-0", () -> CompletableFuture.failedFuture(busy)))
@@ -70,6 +96,6 @@ final class GuardedEndpointTest {
   }
 
   private CompletableFuture<Integer> send() {
-    return endpoint.delete(() -> CompletableFuture.completedFuture(++sent));
+    return change.send(endpoint, () -> CompletableFuture.completedFuture(++sent));
   }
 }

@@ -5,14 +5,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import keystone.blob.BlobStore;
 
@@ -35,7 +39,14 @@ final class MockServer implements AutoCloseable {
   }
 
   final List<Request> requests = new CopyOnWriteArrayList<>();
+
+  /** The methods of all requests, those that were cut short too. */
+  final List<String> begun = new CopyOnWriteArrayList<>();
+
   volatile Function<Request, Answer> handler = MockServer::asS3;
+
+  /** How fast it reads a body, if that is limited. */
+  volatile int bytesPerSecond;
 
   private final HttpServer server;
 
@@ -46,6 +57,7 @@ final class MockServer implements AutoCloseable {
       throw new UncheckedIOException(e);
     }
     server.createContext("/", this::serve);
+    server.setExecutor(Thread::startVirtualThread);
     server.start();
   }
 
@@ -74,14 +86,29 @@ final class MockServer implements AutoCloseable {
     server.stop(0);
   }
 
+  private byte[] read(InputStream body) throws IOException {
+    ByteArrayOutputStream all = new ByteArrayOutputStream();
+    while (bytesPerSecond > 0) {
+      byte[] slice = body.readNBytes(bytesPerSecond / 10);
+      if (slice.length == 0) {
+        break;
+      }
+      all.write(slice);
+      new CompletableFuture<>().completeOnTimeout(true, 100, TimeUnit.MILLISECONDS).join();
+    }
+    body.transferTo(all);
+    return all.toByteArray();
+  }
+
   private void serve(HttpExchange exchange) throws IOException {
+    begun.add(exchange.getRequestMethod());
     try (exchange) {
       Request request =
           new Request(
               exchange.getRequestMethod(),
               exchange.getRequestURI(),
               exchange.getRequestHeaders(),
-              exchange.getRequestBody().readAllBytes());
+              read(exchange.getRequestBody()));
       requests.add(request);
       Answer answer = handler.apply(request);
       byte[] body = answer.body.getBytes(UTF_8);

@@ -19,6 +19,9 @@ public final class BucketProof {
   /** A session hears of a renewal only with its next tick, and until then the marker is ahead. */
   private static final Duration PATIENCE_IF_IN_USE = Duration.ofSeconds(2);
 
+  /** Others' uploads may fill the link, so a reading has as long again as has passed, plus this. */
+  private static final Duration FIRST_READING = Duration.ofSeconds(4);
+
   private static final Duration GAP = Duration.ofMillis(100);
 
   private BucketProof() {}
@@ -34,7 +37,13 @@ public final class BucketProof {
     while (true) {
       long askedNanos = System.nanoTime();
       BucketClaim claim = claims.get();
-      Standing found = markers.judge(() -> claim, Runnable::run).join();
+      Duration passed = Duration.ofNanos(askedNanos - startNanos);
+      long limitMillis =
+          Math.min(
+              passed.plus(FIRST_READING).toMillis(),
+              PATIENCE.plus(FIRST_READING).minus(passed).toMillis());
+      Standing found =
+          markers.within(Math.max(1, limitMillis)).judge(() -> claim, Runnable::run).join();
       if (found.permitsWrites()) {
         return;
       }

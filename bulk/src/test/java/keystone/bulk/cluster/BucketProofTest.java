@@ -7,7 +7,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import keystone.blob.BlobStore;
+import keystone.blob.Endpoint;
+import keystone.blob.ForwardingBlobStore;
 import keystone.blob.MemoryBlobStore;
+import keystone.blob.Urgency;
 import keystone.blob.claim.Markers;
 import keystone.wire.Address;
 import keystone.wire.directory.BucketClaim;
@@ -32,6 +36,31 @@ final class BucketProofTest {
     markers.write(claim.renewed(1, 2)).join();
     assertThatThrownBy(() -> BucketProof.require(markers, () -> claim))
         .hasMessageContaining("another or a later copy");
+  }
+
+  @Test
+  void aReadingThatQueuesBehindOthersUploadsIsGivenLonger() {
+    MemoryBlobStore bucket = new MemoryBlobStore(Runnable::run);
+    new Markers(bucket, 7).write(claim).join();
+    BlobStore crowded =
+        new ForwardingBlobStore(bucket) {
+          @Override
+          public List<Endpoint> endpoints() {
+            return List.of(new Endpoint("", "the blob store", this));
+          }
+
+          @Override
+          public CompletableFuture<byte[]> get(
+              String name, long offset, int length, Urgency urgency) {
+            return urgency.timeoutMillis() >= 5_000
+                ? super.get(name, offset, length, urgency)
+                : new CompletableFuture<byte[]>()
+                    .orTimeout(urgency.timeoutMillis(), TimeUnit.MILLISECONDS);
+          }
+        };
+
+    assertThatCode(() -> BucketProof.require(new Markers(crowded, 7), () -> claim))
+        .doesNotThrowAnyException();
   }
 
   private BucketClaim overtakenAtFirst() {
