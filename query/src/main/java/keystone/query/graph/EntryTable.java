@@ -1,5 +1,7 @@
 package keystone.query.graph;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -7,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.function.Predicate;
 import keystone.model.PropertyMap;
 import keystone.model.Strings;
 import keystone.model.VertexId;
@@ -53,6 +56,21 @@ public final class EntryTable {
 
   /** A claim, and the vertex that already has its values. */
   public record Duplicate(Claim claim, VertexId other) {}
+
+  /** A claim that is about to be made, with the entries that must be free for that. */
+  private record Wish(Claim claim, List<VertexId> equalEntries) {
+    Wish(Claim claim) {
+      this(claim, claim.equalEntries());
+    }
+
+    static List<VertexId> entriesOf(List<Wish> wishes) {
+      return wishes.stream().flatMap(wish -> wish.equalEntries.stream()).toList();
+    }
+
+    @Nullable VertexId obstacle(Predicate<VertexId> isTaken) {
+      return equalEntries.stream().filter(isTaken).findFirst().orElse(null);
+    }
+  }
 
   private final Reader reader;
   private final WriteSet writes;
@@ -121,8 +139,8 @@ public final class EntryTable {
 
   /** Adds entries, unless one of them exists or is claimed twice. Then it returns such a claim. */
   public @Nullable Claim take(List<Claim> claims) {
-    List<List<VertexId>> equal = claims.stream().map(Claim::equalEntries).toList();
-    List<VertexId> entries = equal.stream().flatMap(List::stream).toList();
+    List<Wish> wishes = claims.stream().map(Wish::new).toList();
+    List<VertexId> entries = Wish.entriesOf(wishes);
     Set<VertexId> taken = new HashSet<>();
     try (Read read = reader.open(ReadSpec.Fetch.EXISTENCE, inputOf(entries), Guess.ABSENT)) {
       for (Rows rows = read.next(); rows != null; rows = read.next()) {
@@ -131,40 +149,38 @@ public final class EntryTable {
         }
       }
     }
-    for (int i = 0; i < claims.size(); i++) {
-      if (equal.get(i).stream().anyMatch(taken::contains)) {
-        return claims.get(i);
+    for (Wish wish : wishes) {
+      if (wish.obstacle(taken::contains) != null) {
+        return wish.claim;
       }
-      taken.add(claims.get(i).entry);
+      taken.add(wish.claim.entry);
     }
-    for (int i = 0; i < claims.size(); i++) {
-      put(claims.get(i), equal.get(i));
-    }
+    wishes.forEach(this::put);
     return null;
   }
 
   /** Adds the entries that are absent, unless it meets a duplicate, which it returns. */
   public @Nullable Duplicate fill(List<Claim> claims) {
-    List<List<VertexId>> equal = claims.stream().map(Claim::equalEntries).toList();
-    Map<VertexId, VertexId> owners = ownersOf(equal.stream().flatMap(List::stream).toList());
-    for (int i = 0; i < claims.size(); i++) {
-      Claim claim = claims.get(i);
-      for (VertexId entry : equal.get(i)) {
-        VertexId owner = owners.getOrDefault(entry, claim.owner);
-        if (!owner.equals(claim.owner)) {
-          return new Duplicate(claim, owner);
-        }
+    List<Wish> wishes = claims.stream().map(Wish::new).toList();
+    Map<VertexId, VertexId> owners = ownersOf(Wish.entriesOf(wishes));
+    for (Wish wish : wishes) {
+      Claim claim = wish.claim;
+      VertexId obstacle =
+          wish.obstacle(at -> !owners.getOrDefault(at, claim.owner).equals(claim.owner));
+      if (obstacle != null) {
+        return new Duplicate(claim, requireNonNull(owners.get(obstacle)));
       }
       if (owners.putIfAbsent(claim.entry, claim.owner) == null) {
-        put(claim, equal.get(i));
+        put(wish);
       }
     }
     return null;
   }
 
   /** A rival who writes an equal value under another entry holds the same name, and conflicts. */
-  private void put(Claim claim, List<VertexId> equalEntries) {
-    writes.putVertex(claim.entry, UniqueEntries.rowFor(claim.owner));
+  private void put(Wish wish) {
+    List<VertexId> equalEntries = wish.equalEntries;
+    writes.putVertex(wish.claim.entry, UniqueEntries.rowFor(wish.claim.owner));
     if (equalEntries.size() > 1) {
       writes.holdName(VertexId.of(Catalog.FIRST_INTERNAL_LABEL, equalEntries.getFirst().key()));
     }
