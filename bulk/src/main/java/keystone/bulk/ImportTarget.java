@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import keystone.blob.BlobStore;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.change.Change;
@@ -63,6 +64,9 @@ public interface ImportTarget {
 
   /** Makes a property the key of an empty label that is behind the fence. */
   void declareKey(int label, int property);
+
+  /** Throws unless the segments are where the cluster will look for them. */
+  default void requireStored(BlobStore blobs, List<Change> attachments) {}
 
   /**
    * Adds uploaded segments to their partitions, in one transaction. A transient failure means that

@@ -11,6 +11,7 @@ import keystone.blob.BlobInfo;
 import keystone.blob.BlobStore;
 import keystone.blob.Priority;
 import keystone.blob.Retries;
+import keystone.blob.Urgency;
 import keystone.runtime.Loop;
 import keystone.wire.directory.Seal;
 
@@ -26,13 +27,20 @@ public final class Seals {
   private final BlobStore store;
   private final long clusterId;
   private final int endpoint;
+  private final Urgency urgency;
+
+  /** Makes one for a node, whose reads are as short as those of the marker. */
+  public Seals(Loop loop, BlobStore store, long clusterId, int endpoint) {
+    this(loop, store, clusterId, endpoint, Markers.PROMPT);
+  }
 
   /**
    * Makes one for an endpoint.
    *
    * @param store sends every name there
    */
-  public Seals(Loop loop, BlobStore store, long clusterId, int endpoint) {
+  public Seals(Loop loop, BlobStore store, long clusterId, int endpoint, Urgency urgency) {
+    this.urgency = urgency;
     this.loop = loop;
     this.store = store;
     this.clusterId = clusterId;
@@ -49,8 +57,7 @@ public final class Seals {
 
   /** The future fails if the endpoint does not answer. */
   public CompletableFuture<Boolean> has(Seal seal) {
-    return Markers.found(
-            Retries.ifThrottled(loop, () -> store.get(nameOf(seal), 0, 1, Markers.PROMPT)))
+    return Markers.found(Retries.ifThrottled(loop, () -> store.get(nameOf(seal), 0, 1, urgency)))
         .thenApply(Optional::isPresent);
   }
 

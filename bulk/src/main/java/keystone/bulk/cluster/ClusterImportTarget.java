@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import keystone.blob.BlobStore;
 import keystone.bulk.ImportTarget;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -185,6 +186,11 @@ public final class ClusterImportTarget implements ImportTarget {
     String name =
         freeName(catalog.labels().name(label) + "_" + catalog.properties().name(property), catalog);
     session.run(cluster -> cluster.declareKey(heldFence(), new Catalog.Key(name, label, property)));
+  }
+
+  @Override
+  public void requireStored(BlobStore blobs, List<Change> attachments) {
+    UploadsProof.require(session, blobs, attachments);
   }
 
   @Override

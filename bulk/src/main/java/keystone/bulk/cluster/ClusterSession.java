@@ -14,6 +14,7 @@ import keystone.proxy.transaction.Lane;
 import keystone.proxy.transaction.ProxyCore;
 import keystone.proxy.transaction.TransactionLimits;
 import keystone.runtime.Fiber;
+import keystone.runtime.Loop;
 import keystone.store.manifest.BucketLayout;
 import keystone.wire.Address;
 import keystone.wire.Network;
@@ -34,11 +35,13 @@ public final class ClusterSession implements AutoCloseable {
   private final NettyLoop home = new NettyLoop("session");
   private final NettyLoop loop = new NettyLoop("cluster");
   private final Network network = new NettyNetwork(loop);
+  private final List<Address> directory;
   private final ProxyCore core;
   private final Lane lane;
   private final AdminClient admin;
 
   public ClusterSession(List<Address> directory) {
+    this.directory = directory;
     core =
         on(
             home,
@@ -81,6 +84,15 @@ public final class ClusterSession implements AutoCloseable {
   /** For the work of a {@link #call} to talk to storage nodes by. */
   public Network network() {
     return network;
+  }
+
+  /** The loop of that network. */
+  Loop loop() {
+    return loop;
+  }
+
+  List<Address> directory() {
+    return directory;
   }
 
   /** The directory's claim to its bucket, as of now. */

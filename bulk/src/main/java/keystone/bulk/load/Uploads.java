@@ -84,6 +84,7 @@ public final class Uploads {
   public synchronized void attach(Runnable first) {
     drain();
     throwIfFailed();
+    target.requireStored(blobs, attachments);
     ByteWriter own = new ByteWriter();
     ChangeCodec.writeAll(own, attachments);
     crew.conclude(
