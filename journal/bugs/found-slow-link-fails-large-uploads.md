@@ -20,4 +20,6 @@ and it becomes writable only when a good share has drained, so a slow link would
 
 **Cost.** On a link so slow that an upload takes over 30 s, the attempts that are given up can treble its time. The import above took 220 s, where its bytes need 80. After a silent connection, writes resumed in 32 s.
 
+**Since then** uploads are [judged by their progress](found-upload-waits-on-after-a-hang.md) after all, and that cost is gone.
+
 **Tests.** `SlowUploadTest`.

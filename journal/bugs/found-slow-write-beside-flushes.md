@@ -1,13 +1,25 @@
-# A slow write never commits while its node is short of memory
+# A slow write never committed while its node was short of memory
 
 **Found by** independent testing under load, as a suspicion, and shown in the simulator (models).
 
-**How it shows.** A write of six seconds fails as retryable, with "version is too old", on every replay, while other writes keep filling its node's memory.
+**How it showed.** A write of six seconds failed as retryable, with "version is too old", on every replay, while other writes kept filling its node's memory.
 
-**Cause.** A primary checks conflicts from memory, so it refuses a snapshot that a flush has passed (W2). When writes are about to be refused for lack of memory,
-a flush passes any snapshot that is two seconds old (F1).
+**Cause.** A primary checks conflicts from memory, so it refused a snapshot that a flush had passed (W2). When writes are about to be refused for lack of memory,
+a flush passes any snapshot that is two seconds old (F1). The write could go on reading at its pin, but never prepare.
 
-**Still open, and not attempted.** The starved write could hold flushes back for one replay, by an early prepare, but then all other writes to those nodes would be
-refused meanwhile. Nothing is lost.
+**Fix.** A flush that passes a running snapshot leaves a summary on the primary (`FlushedChanges`): a 32-bit name and the latest version for each row, edge list,
+hold and deleted vertex that changed since that snapshot. The same table of conflicts is checked against it. Two names that collide cost a replay. The floor
+(`SnapshotFloor`) now rises only to the oldest running snapshot.
 
-**Test.** `SlowWriteBesideFlushesTest`, which is expected to fail.
+The floor had a second job: it refused the repeat of a prepare that had committed and been flushed (W3). A transaction of new edges conflicts with nothing, not
+even itself, so the summary names the transactions too. An import's leaves no entry, and is refused below the manifest as before, as is a short write.
+
+**What was considered.** The starved write could hold flushes back for one replay, but all other writes to those nodes would be refused meanwhile. Keeping the
+flushed entries without their values would have been exact, but takes about eight times the memory, and so covers little more than one filling of it.
+
+**What is left.** The summaries may take an eighth as much as the room for unflushed writes, which by estimate covers four fillings of it with the smallest writes, and
+far more with larger ones. Past that, after a minute, or after a change of primary, the write is replayed as before.
+
+**Cost.** Up to 1/32 of `--memory` outside the budget, and a pass and a sort on the core loop for each such flush. A flush that passes no running snapshot costs nothing. Not measured.
+
+**Tests.** `SlowWriteBesideFlushesTest`, and `OvertakenWriteTest`, which compares each pair of kinds of change before and after the flush, with the broken variants W2n and W3b.
