@@ -65,6 +65,7 @@ public final class Observer {
       if (!checks) {
         return;
       }
+      logs.onEntry(truth);
       completeCopies.onEntry(before, truth);
       order.onCatalog(before.catalog(), truth.image().catalog());
       placements.onEntry(truth.image());

@@ -1,15 +1,20 @@
 package keystone.sim.check;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.function.Supplier;
+import keystone.directory.state.DirectoryState;
+import keystone.model.TransactionId;
 import keystone.node.log.PartitionLog;
 import keystone.node.primary.Primary;
 import keystone.node.replica.Copy;
 import keystone.wire.Message;
 import keystone.wire.directory.ClusterImage;
+import keystone.wire.directory.Decisions;
 import keystone.wire.directory.Placement;
 import keystone.wire.storage.AppendReply;
 
@@ -24,6 +29,10 @@ final class SoundLogs {
   private final Map<Acceptor, Long> acceptedEpochs = new HashMap<>();
 
   private final Map<Primary, Long> inheritedIndexes = new HashMap<>();
+
+  private final Map<Copy.Pending, Long> firstSeenVersions = new WeakHashMap<>();
+  private final List<Decisions.Batch> commits = new ArrayList<>();
+  private long version;
 
   private record Acceptor(long process, int partition, int serial) {}
 
@@ -40,6 +49,14 @@ final class SoundLogs {
         }
       }
     }
+  }
+
+  /** Call it after each entry of the directory's log. */
+  void onEntry(DirectoryState truth) {
+    version = truth.version();
+    truth.sessions().decisions().batches().stream()
+        .filter(batch -> batch.version() == version)
+        .forEach(commits::add);
   }
 
   void check(ClusterImage image, Supplier<List<String>> objects) {
@@ -81,15 +98,28 @@ final class SoundLogs {
     }
   }
 
-  private static void requireNothingPendingInFlush(RunningNodes.Member member, Copy copy) {
+  /**
+   * A transaction commits after its snapshot. One that a flush has overtaken (W2) also commits
+   * after it was prepared, unless that was the repeat of one which had committed before.
+   */
+  private void requireNothingPendingInFlush(RunningNodes.Member member, Copy copy) {
     long flushed = copy.latestManifest().version();
     copy.pending()
         .forEach((id, pending) -> {
-          if (pending.snapshot() < flushed) {
+          long seenAt = firstSeenVersions.computeIfAbsent(pending, _ -> version);
+          if (pending.snapshot() < flushed && (seenAt < flushed || isCommittedBy(id, flushed))) {
             throw new AssertionError(
                 "%s is flushed through %d, but %s is pending from %d"
                     .formatted(member, flushed, id, pending.snapshot()));
           }
         });
+  }
+
+  private boolean isCommittedBy(TransactionId id, long last) {
+    return commits.stream()
+        .anyMatch(batch ->
+            batch.version() <= last
+                && batch.session() == id.session()
+                && batch.sequences().contains(id.sequence()));
   }
 }
