@@ -29,7 +29,6 @@ which an earlier build refuses before it recycles anything.
 | Lacks its oldest file | Entries of a partition that no image or drop follows | It is set aside |
 | Lacks every trace of a partition | The set names the node, so it must have made a copy | It counts as old |
 | Lacks its newest file, as its peers do not | Their longer logs | Its partitions wait for all their nodes, and the longest log wins |
-| Lacks the file after one that filled up | 1,000 frames past the middle of its last file, where every release makes the next | It is set aside |
 | Lacks its newest file, like all others | The directory's log has a finished commit that no node has (`InheritedCopies`) | All partitions stay down |
 | Is another cluster's | That cluster's objects in a manifest, or an epoch that this one has not reached (`InheritedLog`) | The node stops, and says so |
 | Is that of another cluster, which never flushed | Its first committed records differ from a peer's (`LogDigests`), or it runs past a peer's manifest without having it | Its partitions stay down until it has its own folder or an empty one |
@@ -40,9 +39,12 @@ logged before any set can name it.
 Letting two peers outvote a third was considered, but a set often has only two members after an orderly stop. Staying down needs no change to joins, and the
 leader names the nodes. The checksums cover only records up to a committed prepare, since a deposed primary's tail may rightly differ.
 
-**What is left, and why.** All of a partition's folders may lack their newest file unnoticed if that file began at a restart or
-followed few large frames, and either the directory has made a snapshot since the last commit, which it does every 10 s, or a node that is whole has that
-commit or a later flush. Compare such a cluster with one whose nodes were killed just after that restart, and whose later writes all timed out.
+**Tried and undone.** Every release makes the next file when the last is half full, so a last file with 1,000 frames past its middle was taken to have lost its
+successor, and was set aside. Independent testing of that (a model) killed 271d43c0 during an erasure, which replaces the empty successor on all nodes at once, and
+all three sound logs were set aside. Each start of those releases takes that file away too. Excusing a folder that has a `spare` would have left a smaller window of the same kind.
+
+**What is left, and why.** All of a partition's folders may lack their newest file unnoticed if either the directory has made a snapshot since the last commit, which it does every 10 s, or a node that is whole has that
+commit or a later flush. Compare such a cluster with one whose nodes were killed just before they began that file, and whose later writes all timed out.
 These are all that 271d43c0 and 0.1.0 store:
 
 | Record | Why it does not tell the two apart |

@@ -83,9 +83,6 @@ public final class LogFolder {
     if (index == null && WalRecovery.fileNumbers(disk).isEmpty()) {
       throw new CorruptLogException("its files are missing");
     }
-    if (index == null && WalRecovery.lacksSuccessor(disk)) {
-      throw new CorruptLogException("its newest file is missing");
-    }
     if (index != null && index.diskId() != identity.diskId()) {
       throw new CorruptLogException("it belongs to another folder than the identity");
     }

@@ -31,9 +31,6 @@ public final class WalRecovery {
     default void ended() throws CorruptLogException {}
   }
 
-  /** So many syncs take two seconds at least, and making a file takes about as long as a few. */
-  private static final int FRAMES_WITHOUT_SUCCESSOR = 1_000;
-
   private WalRecovery() {}
 
   /** Replays a log without asking whose it is, which {@link LogFolder} does. */
@@ -83,7 +80,7 @@ public final class WalRecovery {
     return new Position(index, lastEnd, logEnd);
   }
 
-  /** An index, not yet stored, of a log that has none. */
+  /** An index, not yet stored, of a log that has none. Only a gap between files can be noticed. */
   static WalIndex indexAsFound(Disk disk, long diskId) throws IOException, CorruptLogException {
     List<Long> numbers = fileNumbers(disk);
     List<Long> salts = new ArrayList<>();
@@ -91,18 +88,6 @@ public final class WalRecovery {
       salts.add(WalFile.read(disk, number).salt());
     }
     return new WalIndex(disk, diskId, numbers.isEmpty() ? 1 : numbers.getFirst(), salts, List.of());
-  }
-
-  /** Every release makes the next file as soon as the last is half full. */
-  static boolean lacksSuccessor(Disk disk) throws IOException, CorruptLogException {
-    WalFile.Contents last = WalFile.read(disk, fileNumbers(disk).getLast());
-    int lateFrames = 0;
-    for (int at = WalFile.HEADER_BYTES, size;
-        (size = last.frameBytesAt(at)) > 0;
-        at += WalFile.padded(size)) {
-      lateFrames += at > last.bytes().length / 2 ? 1 : 0;
-    }
-    return lateFrames >= FRAMES_WITHOUT_SUCCESSOR;
   }
 
   private static int replayFile(Disk disk, long number, WalFile.Contents contents, Visitor visitor)

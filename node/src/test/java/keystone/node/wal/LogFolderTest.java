@@ -74,17 +74,15 @@ final class LogFolderTest {
     assertThatThrownBy(() -> open(disk)).isInstanceOf(CorruptLogException.class);
   }
 
+  /** Such a release takes the empty file away at each start and erasure, and may be killed then. */
   @Test
-  void oneThatLacksTheFileAfterAWellFilledOneIsNoticedEvenSo() throws Exception {
-    fileBytes = 2_500_000;
+  void oneWhoseWellFilledFileHasNoSuccessorOpens() throws Exception {
+    fileBytes = 2_700_000;
     SimDisk disk = simulation.newDisk();
     write(open(disk), 2_300);
     makeEarlierReleases(disk);
-    String newest = WalFile.name(WalRecovery.fileNumbers(disk).getLast());
-    disk.rename(newest, "away");
-    assertThatThrownBy(() -> open(disk)).hasMessageContaining("newest file is missing");
+    disk.delete(WalFile.name(WalRecovery.fileNumbers(disk).getLast()));
 
-    disk.rename("away", newest);
     open(disk);
     assertThat(recovered).hasSize(2_300);
   }
