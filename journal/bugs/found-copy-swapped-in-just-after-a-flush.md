@@ -28,8 +28,9 @@ moment that has the latest seal has every object that a manifest names. One that
 
 **What went wrong on the way.** At first a writer read only the seal before, and not the newest objects. `SwappedBucketTest`, whose
 copy has the seals but no data, then moved the chain into that copy, and the real bucket was refused for good. A job at first waited for its seal
-without a limit, which a silent endpoint would have made endless. It now gives up after 10 s, unless it is the directory that is silent: uploading
-again would then only pile up garbage that nobody may delete.
+without a limit, which a silent endpoint would have made endless. It then gave up after 10 s, and independent testing (a model) showed that a store whose uploads take 11 s
+was never flushed to again. It now gives up only if the endpoint also fails a request. While the directory is silent it waits, since uploading again would only pile up
+garbage that nobody may delete. Imports were at first [left out](found-import-commits-stray-uploads.md).
 
 The first version made a job take about 350 ms in the simulator, where each request takes 30 ms, and `FullRoomTest` failed: a node with little
 memory no longer worked off its backlog in time. Reads that need no order now run side by side, which brings that to about 230 ms, and a flush that

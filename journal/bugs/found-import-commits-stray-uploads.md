@@ -1,9 +1,9 @@
 # An import committed segments that had gone to another bucket
 
-**Found by** reading, in a search for the same mistake as in [the swap just after a flush](found-copy-swapped-in-just-after-a-flush.md) (a model).
+**Found by** a search for the same mistake as in [the swap just after a flush](found-copy-swapped-in-just-after-a-flush.md), and at the same time by independent testing of that fix (models).
 
-**How it showed.** In a test, one of an import's uploads was acknowledged and not kept, as when the endpoint has an empty bucket or a copy for a moment. The import
-reported success, and its partition could not be read.
+**How it showed.** The endpoint failed over to a copy that was 6 s old while an import uploaded. The import reported 40,000 vertices loaded, with 5 segments in one
+bucket and 11 in the other, and the label could be read from neither.
 
 **Cause.** A command read the marker once, before its first upload. [The fix for A3](a3-flush-proves-its-bucket.md) proved only the uploads of nodes' jobs, and a flush takes
 imported segments into its manifest unseen.

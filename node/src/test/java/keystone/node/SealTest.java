@@ -2,9 +2,14 @@ package keystone.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import keystone.blob.Endpoint;
 import keystone.blob.MemoryBlobStore;
+import keystone.blob.Priority;
 import keystone.blob.claim.Seals;
 import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.NodeUpdate;
@@ -155,6 +160,35 @@ final class SealTest {
 
     assertThat(two.neededObjects()).isEmpty();
     assertThat(cluster.objects()).hasSize(1);
+  }
+
+  @Test
+  void aStoreThatTakesElevenSecondsForEachUploadIsFlushedTo() {
+    for (SimCluster.Machine machine : cluster.machines) {
+      machine.blobLayers =
+          (store, process) ->
+              new Origin(store) {
+                @Override
+                public List<Endpoint> endpoints() {
+                  return List.of(new Endpoint("", "the blob store", this));
+                }
+
+                @Override
+                public CompletableFuture<Void> put(
+                    String name, ByteBuffer content, Priority priority) {
+                  CompletableFuture<Boolean> later = new CompletableFuture<>();
+                  process.schedule(TimeUnit.SECONDS.toNanos(11), () -> later.complete(true));
+                  return later.thenCompose(_ -> super.put(name, content, priority));
+                }
+              };
+      machine.restart();
+      cluster.settle();
+    }
+    two.fillLog(two.first);
+    two.fillLog(two.other);
+    cluster.runFor(60_000);
+
+    assertThat(two.neededObjects()).hasSize(2);
   }
 
   @Test

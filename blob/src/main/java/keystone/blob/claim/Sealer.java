@@ -43,6 +43,7 @@ public final class Sealer {
   private final long asker;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private long ticket;
+  private long doubtedAtNanos;
   private boolean asking;
   private @Nullable SealOrder obeyed;
   private SealRequest.@Nullable Written written;
@@ -58,6 +59,7 @@ public final class Sealer {
     this.host = host;
     this.asker = asker;
     this.patienceNanos = patienceNanos;
+    doubtedAtNanos = loop.nowNanos();
   }
 
   /**
@@ -90,12 +92,9 @@ public final class Sealer {
     while (seal != null && !waiters.isEmpty() && waiters.peek().ticket <= reply.sealedTicket()) {
       waiters.remove().result.complete(seal);
     }
-    while (!waiters.isEmpty() && loop.nowNanos() - waiters.peek().sinceNanos > patienceNanos) {
-      waiters
-          .remove()
-          .result
-          .completeExceptionally(
-              new BlobException(BlobException.Kind.UNAVAILABLE, "cannot seal the uploads in time"));
+    if (isOverdue() && loop.nowNanos() - doubtedAtNanos > patienceNanos) {
+      doubtedAtNanos = loop.nowNanos();
+      host.confirm().whenCompleteAsync((_, failure) -> giveUpOverdue(failure), loop);
     }
     SealOrder order = reply.order();
     if (order != null && !order.equals(obeyed) && !waiters.isEmpty() && host.permitsWrites()) {
@@ -125,9 +124,21 @@ public final class Sealer {
                 ask();
               } else {
                 obeyed = null;
+                giveUpOverdue(failure);
               }
             },
             loop);
+  }
+
+  private boolean isOverdue() {
+    return !waiters.isEmpty() && loop.nowNanos() - waiters.peek().sinceNanos > patienceNanos;
+  }
+
+  /** Time alone is no reason, since a store that is only slow would then never be flushed to. */
+  private void giveUpOverdue(@Nullable Throwable failure) {
+    while (failure != null && isOverdue()) {
+      waiters.remove().result.completeExceptionally(BlobException.of(failure));
+    }
   }
 
   private CompletableFuture<?> follows(@Nullable Seal latest) {
