@@ -38,11 +38,15 @@ We had argued that nothing more could be done: a cluster that was down for three
 for ever. That is true, but it only forces a choice between late and early, and we had chosen the one that loses data. It also holds only if *no* process outlives the gap.
 
 **Fix.** A retention's clock is its last move plus the time that some process has counted since, by its monotonic clock (`RetentionClock`). Each member and
-storage node times the last move that it has seen (`RetentionAges`), and nodes put overdue ones in their heartbeats. So an outage of the directory is made up for at once, where it
+storage node times the last move that it has seen (`RetentionAges`), and nodes put those in their heartbeats. So an outage of the directory is made up for at once, where it
 took as long again. A gap that nobody timed is believed only up to a minute and two steps, which spares a restart any lag. Beyond that the retention runs on, late, and is
 reported until `setRetention` vouches for the clocks. A call for one type vouches for no other.
 
 The first try failed the tests of outages, which kill the members as soon as the retention is acknowledged: no node had heard of it yet. The leader now pushes each change.
+
+Independent testing of the fix (a model) found two ways to lose time that had been counted. Nodes reported only moves that were two steps old, so a late retention lost up to a step when the members
+restarted. They now report all once a second. And slow nodes held the agreed time at the last move, so it now also runs on by what was timed. A follower's count still reaches no leader but itself, so
+one member that outlives all other processes may not be enough. The same testing found that the broken rule E2b was no longer caught, since the retention's own clock hid it. It has a test again.
 
 **Cost.** After the whole cluster has been down for over a minute and two steps, or a restore, edges expire late by that much until an operator acts. Gaps add up, and at a
 day the cutoff stops. Release 0.2.0 made up for any gap under a day. Each move costs one more message to each node. Not measured.

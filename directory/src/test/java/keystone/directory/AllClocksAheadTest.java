@@ -2,6 +2,7 @@ package keystone.directory;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import java.util.List;
@@ -13,6 +14,8 @@ import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.SessionCommand;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Clocks that are all ahead look like an outage, so only time that a process has counted is
@@ -93,6 +96,29 @@ final class AllClocksAheadTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, -3 * 3_600})
+  void anOutageThatTheNodesOutlivedIsMadeUpForAtOnceWhateverTheirClocksSay(long aheadSeconds) {
+    cluster.runMillis(2_000);
+    NODES.forEach(name -> cluster.process(name).setClockError(1_000 * aheadSeconds));
+    killMembers();
+    cluster.runMillis(200_000);
+    restartMembers(0);
+    cluster.runMillis(1_000);
+    assertThat(earlySeconds()).isBetween(-3L, 0L);
+  }
+
+  @Test
+  void aLateRetentionWithLongStepsLosesNothingWhenTheMembersRestart() {
+    Retention ofADay = Retention.declared(86_400, Retention.Unit.SECONDS, trueSeconds() - 3_600);
+    submit(new SessionCommand.SetRetention(1, 0, ofADay));
+    cluster.runMillis(130_000);
+    long lagSeconds = reportedLagSeconds();
+    restartMembers(0);
+    cluster.runMillis(100_000);
+    assertThat(reportedLagSeconds()).isCloseTo(lagSeconds, within(2L));
+  }
+
   @Test
   void anOutageThatWasMadeUpForVouchesForNoLaterLeap() {
     killMembers();
@@ -164,7 +190,11 @@ final class AllClocksAheadTest {
 
   private void restartAhead(long seconds) {
     NODES.forEach(name -> cluster.process(name).setClockError(1_000 * seconds));
-    List.of(0, 1, 2).forEach(position -> cluster.startMember(position, 1_000 * seconds));
+    restartMembers(seconds);
+  }
+
+  private void restartMembers(long aheadSeconds) {
+    List.of(0, 1, 2).forEach(position -> cluster.startMember(position, 1_000 * aheadSeconds));
     cluster.await(ClusterStatus::isServing);
   }
 
@@ -182,6 +212,11 @@ final class AllClocksAheadTest {
   private void setClocks(long aheadSeconds) {
     Stream.concat(MEMBERS.stream(), NODES.stream())
         .forEach(name -> cluster.process(name).setClockError(1_000 * aheadSeconds));
+  }
+
+  private long reportedLagSeconds() {
+    String report = cluster.status().stalledJobs().getFirst();
+    return Long.parseLong(report.replaceAll("\\D", ""));
   }
 
   private Retention retention() {

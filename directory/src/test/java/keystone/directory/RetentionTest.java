@@ -54,6 +54,14 @@ final class RetentionTest {
   }
 
   @Test
+  void norDoesTheTimeThatCutoffsAreVettedByFollowThem() {
+    List.of("d0", "d1", "d2", "n0", "n1", "n2")
+        .forEach(name -> cluster.process(name).setClockError(HOURS.toMillis(1)));
+    cluster.runMillis(5_000);
+    assertThat(proxy.time().certainSeconds()).isBetween(trueSeconds() - 2, trueSeconds());
+  }
+
+  @Test
   void aStepThatTheMembersIgnoreIsStillBorneOutByTheNodes() {
     setNodesClocks(HOURS.toMillis(1));
     assertOnTime();

@@ -316,7 +316,7 @@ public final class NodeAgent {
               phase,
               image.version(),
               MILLISECONDS.toSeconds(loop.epochMillis()),
-              retentionAges.overdue(),
+              retentionAges.forHeartbeat(),
               listener.bucket(),
               listener.newestObjects(),
               censusWanted,

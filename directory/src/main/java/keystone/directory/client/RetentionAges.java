@@ -1,6 +1,7 @@
 package keystone.directory.client;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
 import java.util.Map;
@@ -16,14 +17,18 @@ import keystone.wire.directory.RetentionAge;
  * next one how long the gap really was (E2).
  */
 public final class RetentionAges {
+  private static final long SEND_ALL_NANOS = SECONDS.toNanos(1);
+
   private record Move(int type, Retention retention, long seenAtNanos) {}
 
   private final Loop loop;
   private List<TimeProperty> seen = List.of();
   private Map<Integer, Move> moves = Map.of();
+  private long sentAllAtNanos;
 
   public RetentionAges(Loop loop) {
     this.loop = loop;
+    sentAllAtNanos = loop.nowNanos();
   }
 
   public void follow(Catalog catalog) {
@@ -50,8 +55,12 @@ public final class RetentionAges {
     return moves.values().stream().map(this::age).toList();
   }
 
-  /** Those that should have moved again by now, which is none while all is well. */
-  List<RetentionAge> overdue() {
+  /** All of them about once a second, and in between those that should have moved again by now. */
+  List<RetentionAge> forHeartbeat() {
+    if (loop.nowNanos() - sentAllAtNanos >= SEND_ALL_NANOS) {
+      sentAllAtNanos = loop.nowNanos();
+      return all();
+    }
     return moves.values().stream()
         .filter(move ->
             NANOSECONDS.toSeconds(loop.nowNanos() - move.seenAtNanos)

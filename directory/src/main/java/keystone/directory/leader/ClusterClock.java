@@ -1,5 +1,6 @@
 package keystone.directory.leader;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -14,11 +15,12 @@ import keystone.model.catalog.Retention;
 import keystone.runtime.Loop;
 import keystone.wire.directory.ClusterTime;
 import keystone.wire.directory.Heartbeat;
+import keystone.wire.directory.RetentionAge;
 
 /**
  * The leader's time of day (E2). Late is safe and early is not, so the agreed time never passes the
  * members', runs no faster than the monotonic clock, and jumps only to where most storage nodes'
- * clocks are.
+ * clocks are, or by what a process has timed.
  */
 final class ClusterClock {
   /** Finding the nodes that hold data takes a pass over all partitions. */
@@ -60,6 +62,14 @@ final class ClusterClock {
 
   void heard(Heartbeat heartbeat) {
     secondsByNode.put(heartbeat.witness().name(), heartbeat.clockSeconds());
+  }
+
+  /** An outage that a process has timed has passed, though the nodes' clocks may be behind. */
+  void heard(RetentionAge age) {
+    long seconds = age.clockSeconds() + MILLISECONDS.toSeconds(age.ageMillis());
+    if (seconds > countedSeconds() && age.clockSeconds() <= time.membersSeconds()) {
+      reach(seconds);
+    }
   }
 
   void check() {

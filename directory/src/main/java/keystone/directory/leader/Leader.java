@@ -148,7 +148,7 @@ public final class Leader implements Receiver {
         heardNodes.hear(heartbeat);
         if (accepts(from, heartbeat.witness())) {
           clock.heard(heartbeat);
-          retentions.hear(heartbeat.overdue());
+          retentions.hear(heartbeat.retentionAges());
           nodes.heartbeat(from, heartbeat);
         }
       }

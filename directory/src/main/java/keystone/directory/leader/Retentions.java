@@ -40,6 +40,7 @@ final class Retentions {
       TimeProperty time = state.image().catalog().time(age.type());
       if (time != null && time.retention() != null) {
         clockOf(age.type(), time.retention()).hear(age, loop.nowNanos());
+        clock.heard(age);
       }
     }
   }

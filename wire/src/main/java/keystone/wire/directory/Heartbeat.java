@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param incarnation 0 from a process that is not registered yet, and only wants the image
  * @param clockSeconds its time of day, since 1970, which vouches for the members' (E2)
- * @param overdue the retentions that it has not seen move for a while (E2)
+ * @param retentionAges how long it is since it saw some or all retentions move (E2)
  * @param newest null until it has looked through its manifests
  * @param wantsCensus whether it asks for a {@link SessionCensus}
  * @param runs its own, as far as that is durable, and those before it that a set may still name
@@ -25,7 +25,7 @@ public record Heartbeat(
     Phase phase,
     long imageVersion,
     long clockSeconds,
-    List<RetentionAge> overdue,
+    List<RetentionAge> retentionAges,
     Bucket bucket,
     @Nullable List<NewObject> newest,
     boolean wantsCensus,
@@ -83,7 +83,7 @@ public record Heartbeat(
     out.writeEnum(phase);
     out.writeVarLong(imageVersion);
     out.writeSignedVarLong(clockSeconds);
-    out.writeList(overdue, RetentionAge::write);
+    out.writeList(retentionAges, RetentionAge::write);
     out.writeEnum(bucket);
     out.writeOptional(newest, (list, to) -> to.writeList(list, NewObject::write));
     out.writeBoolean(wantsCensus);
