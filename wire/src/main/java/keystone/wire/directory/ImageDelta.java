@@ -60,7 +60,7 @@ public record ImageDelta(
         placements,
         sent == CatalogSent.NONE ? null : Catalog.read(in),
         sent == CatalogSent.WITHOUT_NAMES,
-        in.readOptional(from -> from.readList(KnownProxy::read)),
+        in.readOptional(from -> from.readList(one -> KnownProxy.read(one, format))),
         in.readList(ByteReader::readVarLong),
         format == 1 ? BucketClaim.NONE : BucketClaim.read(in));
   }

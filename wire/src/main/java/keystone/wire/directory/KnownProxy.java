@@ -8,7 +8,7 @@ import keystone.wire.Address;
 /**
  * A Bolt address that the directory has seen a proxy at.
  *
- * @param session differs after each restart
+ * @param session differs after each restart. It is 0 in an earlier release's snapshot
  */
 public record KnownProxy(Address address, Standing standing, long session) {
   /** In the order in which a proxy passes through them. */
@@ -26,8 +26,9 @@ public record KnownProxy(Address address, Standing standing, long session) {
         .toList();
   }
 
-  static KnownProxy read(ByteReader in) {
-    return new KnownProxy(Address.read(in), in.readEnum(Standing.values()), in.readLong());
+  static KnownProxy read(ByteReader in, int format) {
+    return new KnownProxy(
+        Address.read(in), in.readEnum(Standing.values()), format < 3 ? 0 : in.readLong());
   }
 
   void write(ByteWriter out) {
