@@ -19,6 +19,7 @@ import keystone.bulk.Workers;
 import keystone.bulk.backup.BackupFile.Copy;
 import keystone.bulk.cluster.BucketProof;
 import keystone.bulk.cluster.ClusterSession;
+import keystone.bulk.cluster.UploadsProof;
 import keystone.model.KeystoneException;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
@@ -98,6 +99,8 @@ public final class Restore {
           Copy copy = needed.get(at);
           copies.upload(copy, blobs, Objects.requireNonNull(newNames.get(copy.name())));
         });
+    UploadsProof.require(
+        session, blobs, attachments.values().stream().flatMap(List::stream).toList());
     publish(session, attachments, firstId(backup.graph().nextId(), vouched));
     return backup.summary(file, needed.stream().mapToLong(Copy::sizeBytes).sum());
   }
