@@ -138,10 +138,12 @@ final class UniqueChanges {
           new FailedJobs.Failure(
               failed.job(),
               cause,
-              latest ->
-                  latest.unique(id) instanceof Unique now
-                      && now.state() == failed.state()
-                      && now.percent() == failed.percent()));
+              latest -> {
+                Unique now = latest.unique(id);
+                return now != null
+                    && now.state() == failed.state()
+                    && now.percent() == failed.percent();
+              }));
     }
   }
 
