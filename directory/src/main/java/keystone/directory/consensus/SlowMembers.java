@@ -34,6 +34,7 @@ public final class SlowMembers implements RollCall.Listener {
 
   private final CoreShortage shortage = new CoreShortage();
   private final OwnLoss ownLoss = new OwnLoss();
+  private int leader = ReplicatedLog.NOBODY;
 
   public SlowMembers(Loop loop, RollCall rollCall, ReplicatedLog log, ElectionTimeout timeout) {
     this.loop = loop;
@@ -50,6 +51,10 @@ public final class SlowMembers implements RollCall.Listener {
   /** Call it on the loop, once the member can give its own report. */
   public void start() {
     round(loop.nowNanos());
+  }
+
+  void leaderChanged(int next) {
+    leader = next;
   }
 
   /** This member's own. */
@@ -126,19 +131,25 @@ public final class SlowMembers implements RollCall.Listener {
     health.get(member.position).broke();
   }
 
-  /** Such a follower would take long to replace a leader that gave up waiting for it. */
-  private boolean hasFollowerShortOfCores() {
-    return log.leadingTerm() != 0
-        && rollCall.others().stream()
-            .anyMatch(
-                other -> other.answer.shortOfCores() && !health.get(other.position).isBroken());
+  /**
+   * Whether a shortage of cores is to stretch Raft's timeout here. A leader must not give up on a
+   * follower that would take long to replace it. If it has even so, it is no longer fed, and is not
+   * waited for.
+   */
+  private boolean isToKeepLeader() {
+    if (leader != rollCall.self()) {
+      return shortage.isOn() && leader != ReplicatedLog.NOBODY && rollCall.at(leader).answer.fed();
+    }
+    return shortage.isOn()
+        || rollCall.others().stream()
+            .anyMatch(other -> other.answer.shortOfCores() && !health.get(other.position).isBroken());
   }
 
   /** The gaps vary, so that the rounds cannot keep step with a member's stalls. */
   private void round(long dueNanos) {
     long now = loop.nowNanos();
     shortage.note(now - dueNanos, now);
-    timeout.setShortOfCores(shortage.isOn() || hasFollowerShortOfCores());
+    timeout.setShortOfCores(isToKeepLeader());
     ownLoss.note(log.lossShare(), log.leadingTerm(), now);
     long number = rollCall.ask();
     rollCall.others().forEach(other -> health.get(other.position).sent(number, now));

@@ -47,6 +47,7 @@ public final class Succession implements RollCall.Listener {
   private final RollCall rollCall;
   private final ReplicatedLog log;
   private final ElectionTimeout timeout;
+  private final SlowMembers slowMembers;
   private final CoreShortage shortage;
   private final BooleanSupplier isCutOffFromNodes;
   private int leader = ReplicatedLog.NOBODY;
@@ -85,6 +86,7 @@ public final class Succession implements RollCall.Listener {
       SlowMembers slowMembers,
       BooleanSupplier isCutOffFromNodes) {
     this.isCutOffFromNodes = isCutOffFromNodes;
+    this.slowMembers = slowMembers;
     this.shortage = slowMembers.shortage();
     this.loop = loop;
     this.rollCall = rollCall;
@@ -95,6 +97,7 @@ public final class Succession implements RollCall.Listener {
 
   public void leaderChanged(int next) {
     leader = next;
+    slowMembers.leaderChanged(next);
     leaderSinceNanos = loop.nowNanos();
     endWatch();
   }
