@@ -47,7 +47,7 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
   private int coldReads;
   private int postponed;
   private boolean closed;
-  private @Nullable Long firstShedNanos;
+  private @Nullable Long waitBeganNanos;
 
   /** The next chunk is asked for only when this one is taken, which is the back-pressure. */
   private record Chunk(Rows rows, long chargedBytes, @Nullable Part rest) {}
@@ -307,10 +307,15 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
 
   private boolean mayWaitForRoom() {
     long nowNanos = router.nowNanos();
-    if (firstShedNanos == null && router.overloadWaits().admit(nowNanos)) {
-      firstShedNanos = nowNanos;
+    if (waitBeganNanos != null && nowNanos - waitBeganNanos < OverloadWaits.WAIT_NANOS) {
+      return true;
     }
-    return firstShedNanos != null && nowNanos - firstShedNanos < OverloadWaits.WAIT_NANOS;
+    boolean old = nowNanos - view.lifeline.startNanos() >= OverloadWaits.OLD_NANOS;
+    if ((waitBeganNanos == null || old) && router.overloadWaits().admit(nowNanos)) {
+      waitBeganNanos = nowNanos;
+      return true;
+    }
+    return false;
   }
 
   private void sendAll(

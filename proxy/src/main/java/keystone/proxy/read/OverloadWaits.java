@@ -12,14 +12,17 @@ import java.util.Queue;
  * asking again would only add to it.
  */
 final class OverloadWaits {
-  /** How long a read goes on asking. Soon after that its version is pinned, or it is shed. */
+  /** How long a read goes on asking. Then a young one is shed. */
   static final long WAIT_NANOS = MILLISECONDS.toNanos(700);
+
+  /** At this age a read is due a pin, and would wait. Pins are few, so it may begin anew without. */
+  static final long OLD_NANOS = MILLISECONDS.toNanos(1000);
 
   private static final int MAX_WAITS_AT_ONCE = 32;
 
   private final Queue<Long> beganNanos = new ArrayDeque<>();
 
-  /** Whether a read that has been shed for the first time may begin its wait. */
+  /** Whether a read that has been shed may begin a wait. */
   boolean admit(long nowNanos) {
     beganNanos.removeIf(began -> nowNanos - began >= WAIT_NANOS);
     return beganNanos.size() < MAX_WAITS_AT_ONCE && beganNanos.add(nowNanos);

@@ -286,6 +286,19 @@ class ReadRouterTest {
   }
 
   @Test
+  void oneThatIsOldEnoughForAPinWaitsOnWithoutOne() {
+    Cluster cluster = new Cluster(1, 3);
+    cluster.keysOfFirstNodeWhenCold();
+    for (ScriptedReplica replica : cluster.replicas) {
+      replica.delayNanos = MILLISECONDS.toNanos(400);
+      replica.reason = ReadReply.Reason.OVERLOADED;
+      replica.refuses = _ -> true;
+      cluster.simulation.schedule(MILLISECONDS.toNanos(3_000), () -> replica.refuses = _ -> false);
+    }
+    assertThat(cluster.readAndCheck(30)).isGreaterThan(Duration.ofSeconds(3));
+  }
+
+  @Test
   void manyDoNot() {
     Cluster cluster = new Cluster(1, 3);
     cluster.keysOfFirstNodeWhenCold();
