@@ -26,7 +26,7 @@ made 2.4 million cold reads, against 0.3 million in one without refusals, so a f
 **Fix.** A read that is shed asks again every 100 ms, for 0.7 s. At most 32 a thread may begin to in that time, so a real overload is shed as before. This
 replaces the asks that a read [earned by hedging](d11-one-cold-read-overloads-itself.md).
 
-**Cost.** In an overload, up to about 300 more requests a second from each thread. Not measured. A queue that stands for longer still refuses.
+**Cost.** In an overload, up to about 300 more requests a second from each thread. Not measured. A queue that stands for longer still refuses a read that is under a second old.
 
 **Tests.** `ReadRouterTest.aFewReadsWaitForABurstAtANodeToPass` failed before the fix.
 
@@ -36,7 +36,19 @@ replaces the asks that a read [earned by hedging](d11-one-cold-read-overloads-it
 eleven processes at once, with the cores 96 to 100% busy. Only the second run of `txn` had the cores to itself.
 
 **Cause.** Too little processor time. In that run each thread was sampled every 2 s. Starting took the cores for the first 8 to 10 s, which is all of the time
-that the promise allows. For the next 30 s the JVMs' compilers took 1 to 1.5 cores, while the clients' backlog ran in code that was not yet compiled. No
-process was idle or waiting for a timeout.
+that the promise allows. For the next 30 s the JVMs' compilers took 1 to 1.5 cores, while the clients' backlog ran in code that was not yet compiled. The
+cores were never idle.
 
 **Fix.** None. It needs a cheaper start, or more cores: `txn` and `clocks` held on eight. `StarvedStartTest` is expected to fail.
+
+It was looked at again once [starved processes no longer blamed each other](e5-benching-in-turn.md#the-second-attempt), with the same seed on 4 cores. It stayed: 23 and 13 late answers in two
+runs of `txn`, 23 in `clocks` and 14 in `teams`. All but one came within 27 s of a start of every process. That one came 11 s after a start of the blob service.
+
+| Question | Finding |
+|---|---|
+| Do processes say that they are ready too early? | No. Nine were restarted on one core three times. A proxy's `/ready` passed after 30 to 35 s, within a second or so of `up` returning. A read then took at most 1.0 s, and a write 2.3 s |
+| Does the start wait for anything but the core? | It waits 0.75 s for the dead nodes to be suspected, and 1.5 s for the dead proxies' sessions (W15). But the core was never idle in those three starts |
+| Would less compiling do? | No. With only the quick compiler, restarts under `txn` served after 11 to 18 s, against 16 to 20, and 5 answers were late, against 12 |
+| Could a request be refused in time instead? | That breaks the other half of the promise, which is to refuse nothing. Nor can a process that has no core refuse |
+
+So no rule can keep the promise whatever the cores do. On this machine a start costs about 3.5 s of a core for each process, and the promise allows 10 s from when they are launched.

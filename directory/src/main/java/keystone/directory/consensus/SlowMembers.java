@@ -142,7 +142,8 @@ public final class SlowMembers implements RollCall.Listener {
     }
     return shortage.isOn()
         || rollCall.others().stream()
-            .anyMatch(other -> other.answer.shortOfCores() && !health.get(other.position).isBroken());
+            .anyMatch(
+                other -> other.answer.shortOfCores() && !health.get(other.position).isBroken());
   }
 
   /** The gaps vary, so that the rounds cannot keep step with a member's stalls. */

@@ -15,7 +15,9 @@ final class OverloadWaits {
   /** How long a read goes on asking. Then a young one is shed. */
   static final long WAIT_NANOS = MILLISECONDS.toNanos(700);
 
-  /** At this age a read is due a pin, and would wait. Pins are few, so it may begin anew without. */
+  /**
+   * At this age a read is due a pin, and would wait. Pins are few, so it may begin anew without.
+   */
   static final long OLD_NANOS = MILLISECONDS.toNanos(1000);
 
   private static final int MAX_WAITS_AT_ONCE = 32;
