@@ -13,4 +13,8 @@ and the members of `bench directory` had no certificates either.
 
 **Cost.** None on a cluster without certificates. Figures that `bench` takes on such a system include TLS between processes.
 
+The tester's own command, at the default rate on two cores that a full test run shared, got past the fault twice, and both times failed `AVAILABLE` and
+`PROGRESS`. Statements took seconds before any fault. The directory kept its leader and writes went on, but `status` got no answer, probably because
+its 3 s include a new JVM's first TLS handshake.
+
 **Tests.** `VerifyElsewhereTest` and `BenchElsewhereTest`. The audit at the end of `bench soak` has no test.

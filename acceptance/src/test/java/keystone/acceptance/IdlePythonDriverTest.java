@@ -22,7 +22,7 @@ final class IdlePythonDriverTest {
   @ValueSource(strings = {"SIGTERM", "SIGKILL"})
   void aDriverThatIsIdleDuringARestartGetsNoError(String ending) {
     for (ProcessHandle proxy : cluster.processes(name -> name.startsWith("proxy")).reversed()) {
-      assertThat(afterRestartOf(proxy, ending, "kept")).isEqualTo("ok");
+      assertThat(afterRestartOf(proxy, cluster.uri(), ending, "kept")).isEqualTo("ok");
     }
   }
 
@@ -31,15 +31,27 @@ final class IdlePythonDriverTest {
   @Tag("known-issue")
   void norDoesOneThatIsIdleUntilItKnowsOnlyItsUri() {
     ProcessHandle inUri = cluster.processes("proxy-0"::equals).getFirst();
-    String outcome = afterRestartOf(inUri, "SIGKILL", "forgotten");
+    String outcome = afterRestartOf(inUri, cluster.uri(), "SIGKILL", "forgotten");
     assertThat(outcome).matches("ok|Unable to retrieve routing information");
     assumeTrue(outcome.equals("ok"), "Known issue: an idle Python driver uses a dead connection");
   }
 
-  private String afterRestartOf(ProcessHandle proxy, String ending, String table) {
+  /** Also expected to fail, unless each driver happens to ask the restarted proxy for routes. */
+  @Test
+  @Tag("known-issue")
+  void norDoesOneWhoseUriNamesNeitherOfTwoProxiesAsTheyAdvertise() {
+    for (ProcessHandle proxy : cluster.processes(name -> name.startsWith("proxy"))) {
+      String uri = "neo4j://localhost:" + cluster.port();
+      String outcome = afterRestartOf(proxy, uri, "SIGKILL", "kept");
+      assertThat(outcome).matches("ok|Failed to (read from defunct|write data to) connection .*");
+      assumeTrue(outcome.equals("ok"), "Known issue: an idle Python driver uses a dead connection");
+    }
+  }
+
+  private String afterRestartOf(ProcessHandle proxy, String uri, String ending, String table) {
     return Drivers.python(
             "acceptance/src/test/drivers/idle.py",
-            cluster.uri(),
+            uri,
             proxy.pid(),
             Keystone.HOME.resolve("keystone"),
             cluster.folder(),

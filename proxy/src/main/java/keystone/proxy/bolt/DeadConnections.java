@@ -2,6 +2,7 @@ package keystone.proxy.bolt;
 
 import java.util.List;
 import java.util.Map;
+import keystone.wire.Address;
 import keystone.wire.directory.KnownProxy;
 import keystone.wire.directory.KnownProxy.Standing;
 import org.jspecify.annotations.Nullable;
@@ -31,20 +32,22 @@ final class DeadConnections {
   }
 
   /**
-   * Returns the proxies to name in the connection's next table.
+   * Returns the proxies to name in the connection's next table. A driver keeps that table until its
+   * next request, so it must still know two that serve, in case one of them crashes meanwhile.
    *
-   * @param asked the address in the driver's URI. The driver turns to it when no router answers, so
-   *     a table of that one alone would leave it no other. It also asks that one last, and so has
-   *     met any dead connection to the others on its way here
+   * @param asked the address in the driver's URI, which it turns to when no router answers. Any
+   *     other spelling may be of the one that remains, and so counts for nothing
    */
   List<KnownProxy> toName(List<KnownProxy> proxies, @Nullable Object asked) {
     List<KnownProxy> others = proxies.stream().filter(proxy -> !hasRestarted(proxy)).toList();
     seen = proxies;
     hasHadTable = true;
-    boolean leavesAnother =
-        KnownProxy.addresses(others, Standing.SERVING).stream()
-            .anyMatch(address -> !address.toString().equals(asked));
-    return leavesAnother ? others : proxies;
+    List<Address> named = KnownProxy.addresses(others, Standing.SERVING);
+    long stillKnown =
+        KnownProxy.addresses(proxies, Standing.SERVING).stream()
+            .filter(address -> named.contains(address) || address.toString().equals(asked))
+            .count();
+    return stillKnown >= 2 ? others : proxies;
   }
 
   /** If the last table lacked a proxy, the driver dropped its connections then. */

@@ -38,7 +38,7 @@ class DeadConnectionsTest {
   @Test
   void alsoIfTheConnectionHasHadNoTableYet() {
     connect(PYTHON, A, B);
-    assertThat(table("balancer:1", NEW_A, B)).isEqualTo(ONLY_B_ONCE);
+    assertThat(table("a:1", NEW_A, B)).isEqualTo(ONLY_B_ONCE);
   }
 
   @Test
@@ -72,6 +72,12 @@ class DeadConnectionsTest {
   void notIfTheDriverWouldKnowOfNoOtherThanTheOneInItsUri() {
     connect(PYTHON, A, B);
     assertThat(table("b:1", NEW_A, B)).isEqualTo(BOTH);
+  }
+
+  @Test
+  void norIfItsUriMayBeAnotherNameOfTheOneThatRemains() {
+    connect(PYTHON, A, B);
+    assertThat(table("localhost:1", NEW_A, B)).isEqualTo(BOTH);
   }
 
   @Test
