@@ -57,7 +57,8 @@ These are all that 271d43c0 and 0.1.0 store:
 | The directory's log | A commit names no partition, and those before the snapshot are not replayed |
 | The bucket | Writes that were never flushed leave nothing there. An object that no manifest names is also what a job leaves when its node is killed |
 
-A rule that refused the first cluster would so refuse the second, which is whole, and it would stay down for good. Likewise a foreign log passes if its
+The look for the last commit also gives no verdict if a member starts with an empty folder, or if some set is complete while other nodes stay away for over 10 s, since the
+absent log may have held it. A rule that refused the first cluster would so refuse the second, which is whole, and it would stay down for good. Likewise a foreign log passes if its
 peers' logs have no commit and no flush in any partition that they share with it: they then look just as if they lacked their newest file.
 
 **Cost.** The first start after an upgrade needs every node of each set, if only with an empty folder, and waits up to 10 s for a node that has the last commit. Two more syncs for each file that is made or retired, off the loop, and a few at each start. Not measured.

@@ -41,6 +41,8 @@ made object by object while nodes flush is no state that the bucket ever had, an
 
 **Cost.** A job ends two round trips to the bucket and two to the directory later, and up to twice that if a seal is under way. Flushes wait while the
 directory is down. Each seal is an entry in the directory's log, and is deleted within a minute of the next. A reading of the marker makes one more request. If the
-latest seal is lost, nothing is flushed until `take-bucket`. The directory's log and snapshot, in their unreleased version 3, hold the seals. Not measured on real processes.
+latest seal is lost, nothing is flushed until `take-bucket`. The directory's log and snapshot, in their unreleased version 3, hold the seals.
+In one run with uploads of 11 s each and `--memory 32m`, nodes took 35 writes in the minute after their room had filled, and refused others, where they had taken 154
+and refused none before seals. It was not measured on real processes with a usual store.
 
 **Tests.** `SealTest` and `SealTableTest`, with the broken variants B8a to B8e. `RecentBucketCopyTest` now also runs with a copy that has the seal.

@@ -159,7 +159,11 @@ final class SealTest {
     cluster.runFor(60_000);
 
     assertThat(two.neededObjects()).isEmpty();
-    assertThat(cluster.objects()).hasSize(1);
+    List<String> uploaded = cluster.objects();
+
+    cluster.simulation.network().setTap((_, _, _) -> true);
+    cluster.runFor(5_000);
+    assertThat(two.neededObjects()).hasSize(1).isEqualTo(uploaded).isEqualTo(cluster.objects());
   }
 
   @Test
