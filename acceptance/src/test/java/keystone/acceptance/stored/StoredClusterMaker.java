@@ -27,7 +27,7 @@ final class StoredClusterMaker {
         StoredGraph graph = new StoredGraph(cluster, version)) {
       Path folder = cluster.folder();
       graph.writeSchema();
-      StoredFeatures features = new StoredFeatures(graph);
+      StoredFeatures features = new StoredFeatures(graph, version);
       features.write();
       for (int round = 1; round <= StoredFiles.ROUNDS_IN_SEGMENTS; round++) {
         graph.writeRound(round);

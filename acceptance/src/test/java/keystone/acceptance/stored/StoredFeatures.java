@@ -4,15 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.neo4j.driver.Value;
 
 /**
  * What stored clusters hold beside {@link StoredGraph} from version 2 of the formats on: a unique
- * constraint, second labels, cutoffs, a team, and a staged delete that was under way.
+ * constraint, second labels, cutoffs, a team, and a staged delete that was under way. Version 3
+ * adds a key's declared type, a key that was used again, the secret of hashed ids, and whole floats
+ * that expire.
  */
-record StoredFeatures(StoredGraph graph) {
+record StoredFeatures(StoredGraph graph, StoredFiles version) {
   static final int PEOPLE = 200;
   private static final int VISITS_EACH = 550;
   private static final String VISITS = "MATCH (:Person)-[v:VISITED]->() RETURN count(v)";
@@ -21,11 +24,14 @@ record StoredFeatures(StoredGraph graph) {
     run("CALL keystone.setUser('analyst', {password: $password, team: 'fraud'})");
     run("CALL keystone.setTeam('fraud', {share: 300})");
     run("CREATE CONSTRAINT person_key FOR (p:Person) REQUIRE p.id IS UNIQUE");
-    run("CREATE CONSTRAINT shop_key FOR (s:Shop) REQUIRE s.id IS UNIQUE");
+    run("CREATE CONSTRAINT shop_key FOR (s:Shop) REQUIRE s.id IS KEY");
     run("CREATE CONSTRAINT emails FOR (p:Person) REQUIRE p.email IS UNIQUE");
     run("UNWIND range(1, %d) AS id CREATE (:Person {id: id, email: 'p' + id})".formatted(PEOPLE));
+    run("MATCH (p:Person {id: 9}) DELETE p CREATE (:Person {id: 9, email: 'again'})");
     run("MATCH (p:Person) WHERE p.id % 50 = 0 SET p:Mule");
     run("MATCH (p:Person) CREATE (p)-[:ORDERED {batch: p.id}]->(p)");
+    run("MATCH (p:Person {id: 8}) DETACH DELETE p");
+    run("CREATE (p:Person {id: 'eight'}) SET p.firstId = id(p)");
     run("CALL keystone.expireBefore('ORDERED', 'batch', 101)");
     run(
         """
@@ -68,9 +74,22 @@ record StoredFeatures(StoredGraph graph) {
     assertThat(ask("MATCH ()-[o:ORDERED]->() RETURN o.batch ORDER BY o.batch"))
         .map(Value::asLong)
         .isEqualTo(LongStream.rangeClosed(101, PEOPLE).boxed().toList());
-    assertThat(ask("MATCH ()-[l:LOGIN]->() RETURN l.name"))
+    boolean third = version.isAtLeast(StoredFiles.VERSION_3);
+    assertThat(ask("MATCH ()-[l:LOGIN]->() RETURN l.name ORDER BY l.name"))
         .map(Value::asString)
-        .containsExactlyInAnyOrder("old float", "new", "new date");
+        .isEqualTo(third ? List.of("new", "new date") : List.of("new", "new date", "old float"));
+    if (third) {
+      assertVersion3();
+    }
+  }
+
+  private void assertVersion3() {
+    assertThat(ask("SHOW CONSTRAINTS YIELD name, type WHERE type CONTAINS 'KEY' RETURN name"))
+        .map(Value::asString)
+        .containsExactly("shop_key");
+    assertThat(ask("MATCH (p:Person {id: 9}) RETURN properties(p)").getFirst().asMap())
+        .isEqualTo(Map.of("id", 9L, "email", "again"));
+    assertThat(count("MATCH (p:Person {id: 'eight'}) RETURN id(p) - p.firstId")).isZero();
   }
 
   private long count(String cypher) {

@@ -17,7 +17,8 @@ import keystone.acceptance.TestCluster;
  */
 enum StoredFiles {
   VERSION_1("stored-cluster.tar.gz"),
-  VERSION_2("stored-cluster-2.tar.gz");
+  VERSION_2("stored-cluster-2.tar.gz"),
+  VERSION_3("stored-cluster-3.tar.gz");
 
   static final int PARTITIONS = 4;
 
@@ -34,8 +35,8 @@ enum StoredFiles {
     return Keystone.HOME.resolve("acceptance").resolve(name);
   }
 
-  boolean hasFeatures() {
-    return this != VERSION_1;
+  boolean isAtLeast(StoredFiles other) {
+    return compareTo(other) >= 0;
   }
 
   /** Unpacks the cluster, and gives its processes ports that are free, the first proxy this one. */

@@ -55,10 +55,10 @@ final class StoredGraph implements AutoCloseable {
 
   private final TestCluster cluster;
   private final Driver root;
-  private final boolean hasFeatures;
+  private final StoredFiles version;
 
   StoredGraph(TestCluster cluster, StoredFiles version) {
-    this.hasFeatures = version.hasFeatures();
+    this.version = version;
     this.cluster = cluster;
     this.root = signIn("root");
   }
@@ -107,8 +107,8 @@ final class StoredGraph implements AutoCloseable {
     long vertices = ACCOUNTS + 1 + 2L * rounds;
     List<String> constraints = List.of("account_key", "sample_key");
     List<String> timedTypes = List.of("PAID");
-    if (hasFeatures) {
-      new StoredFeatures(this).assertWhole();
+    if (version.isAtLeast(StoredFiles.VERSION_2)) {
+      new StoredFeatures(this, version).assertWhole();
       vertices += StoredFeatures.PEOPLE;
       constraints = List.of("account_key", "emails", "person_key", "sample_key", "shop_key");
       timedTypes = List.of("LOGIN", "ORDERED", "PAID");
