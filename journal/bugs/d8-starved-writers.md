@@ -35,9 +35,11 @@ again. The second request now names the labels and types that it writes, and the
 at that vertex held, and the delete's replay waited for the turn, until the first timed out after 20 s. A writer that waited for an import held up a counter's other writers in the
 same way, and always had. A transaction now gives up its turn before it waits at a fence or a closure, and one that holds a closure waits for no turn.
 
-**Updates of over 10 s.** A reservation lapses after 10 s, so that no rival is refused. A longer update lost for ever to frequent writes of its vertex, and failed as
-retryable, so drivers ran it again. Somebody must fail, and we keep it the one slow statement and not the many quick ones. It is now a stated limit: three lost runs of over 9 s end in
-`LimitExceeded`, which says what to do. So that a loss by chance does not, such runs no longer count against the 20 s of patience. Before, one of over 20 s got two tries.
+**Still open: updates of over 10 s.** A reservation lapses after 10 s, so that no rival is refused. A longer update loses for ever to frequent writes of its vertex, and fails as
+retryable. Somebody must fail, and we keep it the one slow statement and not the many quick ones. It gets three runs, so that a loss by chance does not end it.
+
+We tried ending it with `LimitExceeded`, so that drivers would not run it again. Independent testing of that change (a model) found that in an overload an update of 0.7 s was then
+refused for good, since a run's time includes its waits. It was also only a weaker promise, so the error is retryable again.
 
 **Over 128 rises.** A write during which the fence rose that often was declined on every try. A longer history in the catalog would go to every process with each change. But
 a proxy hears of a new catalog at least five times a second, so it joins their histories for itself, up to 12,000 rises. Two that do not overlap are not joined.

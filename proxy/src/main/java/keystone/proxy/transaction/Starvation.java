@@ -1,15 +1,12 @@
 package keystone.proxy.transaction;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import keystone.model.ErrorCode;
-import keystone.model.KeystoneException;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.change.Change;
@@ -87,18 +84,15 @@ final class Starvation {
    * Whether a run has lost a conflict that no reservation could have spared it. Its time is then no
    * cause to give up.
    *
-   * @throws KeystoneException if that keeps happening, since a client's retries would fare no
-   *     better
+   * @throws StaleSnapshot if that keeps happening. It stays retryable, since the runs may have been
+   *     long only for waiting
    */
   boolean noteLongLoss(StaleSnapshot failure, long ranNanos) {
     if (!(failure instanceof Conflict) || ranNanos < TOO_LONG_NANOS) {
       return false;
     }
     if (++longLosses == MOST_LONG_LOSSES) {
-      throw new KeystoneException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "The transaction ran for over %d s, %d times, and each time another wrote the same vertex or edge meanwhile. Others are not kept waiting for so long. Nothing was applied; compute first, and write in a short statement or in batches"
-              .formatted(NANOSECONDS.toSeconds(TOO_LONG_NANOS), MOST_LONG_LOSSES));
+      throw failure;
     }
     return true;
   }
