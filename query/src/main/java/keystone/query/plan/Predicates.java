@@ -46,11 +46,13 @@ final class Predicates {
   static final class Term {
     final Expression expression;
     final Mentions mentions;
+    final boolean mayFail;
     boolean screened;
 
-    Term(Expression expression) {
+    Term(Expression expression, Scope scope) {
       this.expression = expression;
       this.mentions = Mentions.of(expression);
+      this.mayFail = Failures.mayFail(expression, scope);
     }
 
     /** Whether it is cheap to work out again, and gives the same. */
@@ -115,7 +117,7 @@ final class Predicates {
   }
 
   void add(Expression predicate) {
-    Term term = new Term(predicate);
+    Term term = new Term(predicate, builder.scope);
     pending.add(term);
     term.mentions.variables.forEach(
         name -> pendingByVariable.computeIfAbsent(name, _ -> new ArrayList<>()).add(term));
@@ -312,7 +314,7 @@ final class Predicates {
           name,
           new Binding.Vertex(
               slot, label == ReadSpec.ANY_LABEL ? labels.soleLabel(List.of(test)) : label, false));
-    } else if (term.isPlain() && Failures.mayFail(term.expression, builder.scope)) {
+    } else if (term.isPlain() && term.mayFail) {
       Evaluator predicate = builder.compile(term.expression);
       RestOfMatch rest = rest(List.of(term.expression));
       builder.add(
@@ -341,7 +343,8 @@ final class Predicates {
 
   /** A constant, or a value that is known by now and that names an element or bounds an edge. */
   private @Nullable Expression fallibleOperand(Term term) {
-    if (!term.isPlain()
+    if (!term.mayFail
+        || !term.isPlain()
         || !(term.expression instanceof Expression.Binary(var operator, var left, var right))
         || !COMPARISONS.contains(operator)) {
       return null;
@@ -350,7 +353,9 @@ final class Predicates {
         !areBound(term.mentions.variables, Set.of())
             && (operator == BinaryOperator.EQUAL
                 || operator == BinaryOperator.IN
-                || pattern.links.stream().anyMatch(link -> asTest(term, link.name()) != null));
+                || term.mentions.variables.stream()
+                    .filter(name -> fresh.contains(name) && !pattern.nodes.contains(name))
+                    .anyMatch(edge -> asTest(term, edge) != null));
     return Stream.of(right, left)
         .filter(side -> Failures.mayFail(side, builder.scope))
         .filter(side -> seeks ? areBound(Mentions.of(side).variables, Set.of()) : isConstant(side))
@@ -359,9 +364,9 @@ final class Predicates {
   }
 
   private RestOfMatch rest(List<Expression> screened) {
-    List<Expression> unapplied = new ArrayList<>();
-    pending.forEach(term -> unapplied.add(term.expression));
-    pattern.guarded.forEach(later -> unapplied.addAll(later.terms()));
+    List<Term> unapplied = new ArrayList<>(pending);
+    pattern.guarded.forEach(
+        later -> later.terms().forEach(term -> unapplied.add(new Term(term, builder.scope))));
     return new RestOfMatch(builder, pattern, unapplied, screened);
   }
 

@@ -47,7 +47,7 @@ final class RestOfMatch implements Screen.Rest {
   RestOfMatch(
       Builder builder,
       MatchPattern pattern,
-      List<Expression> unapplied,
+      List<Predicates.Term> unapplied,
       List<Expression> screened) {
     this.screened = screened;
     this.contexts = builder.context.forStages();
@@ -70,14 +70,14 @@ final class RestOfMatch implements Screen.Rest {
         patternsOf(0).add(path(List.of(node), List.of()));
       }
     }
-    for (Expression term : unapplied) {
-      Mentions mentions = Mentions.of(term);
+    for (Predicates.Term term : unapplied) {
+      Mentions mentions = term.mentions;
       if (!mentions.unrepeatable
           && Collections.disjoint(mentions.variables, unbound)
           && mentions.variables.stream()
               .map(builder.scope::find)
               .noneMatch(bound -> bound instanceof Binding.Edge || bound instanceof Binding.Path)) {
-        terms.add(term);
+        terms.add(term.expression);
         used.addAll(mentions.variables);
       }
     }

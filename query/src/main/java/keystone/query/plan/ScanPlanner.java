@@ -169,7 +169,7 @@ final class ScanPlanner {
     // A term that may yet fail stays, since the rest of the MATCH may reject its row.
     tests.stream()
         .map(Predicates.Test::term)
-        .filter(term -> term.screened || !Failures.mayFail(term.expression, builder.scope))
+        .filter(term -> term.screened || !term.mayFail)
         .forEach(taken::add);
     taken.forEach(predicates::remove);
     List<Expression> terms = taken.stream().map(term -> term.expression).toList();
