@@ -19,9 +19,9 @@ and resulting graph. Keystone is never asked a restated form, and must also agre
 
 | Verdict | Neo4j gives Keystone's answer when |
 |---|---|
-| `EAGER` | It is told to end each clause before the next (`updateStrategy=eager`) |
-| `RESTATED` | It is asked in other words |
-| `OTHER_RUNTIME` | It uses its legacy runtime. At most one statement in 5,000 may need this |
+| `EAGER` | It is told to end each clause before the next (`updateStrategy=eager`). Only a sequence of writes may need this, and at most one in 30 |
+| `RESTATED` | It is asked the same read in other words, with no option |
+| `OTHER_RUNTIME` | It uses its legacy runtime for the very same read. At most one statement in 5,000 may need this, and no story |
 | `DIFFERENT` | Never. The test fails |
 
 ## The runs
@@ -47,6 +47,29 @@ Generated statements ran on 256 different seeds, and stories on 42. The first ru
   what Keystone answers, and in 10 all of Neo4j's rows tie, so the generator now breaks those ties. The new shapes found
   [a guard that a fix had begun to skip](bugs/found-unread-item-undid-a-good-write.md).
 - The first run stopped at seed 229, when an import into a cluster that was starved of CPU took its own bucket for a rival's.
+
+## Fresh seeds, with every difference read
+
+Few of the excused differences above had been read, and an independent review (a model) found two verdicts too lenient. `EAGER` had no limit and
+could excuse any statement, and the stories never counted `OTHER_RUNTIME`. Both are now as the table says.
+
+Statements then ran on 145 fresh seeds, fewer than the few hundred that were wanted, since the machine was busy. They were 5000 to 5033, 5200 to
+5244, 5400 to 5413, 5600 to 5613, 6000 to 6019, 6200 to 6208 and 6400 to 6408. The first 34 ran before that day's fixes, and the last 38 after all
+but two small ones. A model read all 374 differences, each as its statement and the first values that differ. It did not work the long sequences
+out by hand: for those the evidence is that Neo4j's eager strategy gives Keystone's whole graph.
+
+| Verdict | Count | What they are |
+|---|---|---|
+| `EAGER` | 283 | Neo4j lets clauses overlap. Most read `keys()` or `properties()` of a vertex that another clause writes, which its planner does not take for a conflict. Nearly all the rest write one property or label in two clauses |
+| `RESTATED` | 53 | A bound list of edges, of which Neo4j gives extra rows |
+| `RESTATED` | 12 | A `SET` of two targets. **Keystone's fault**, and since mended |
+| `OTHER_RUNTIME` | 8 | `OPTIONAL CALL`'s empty vertex (6), and internal errors (2) |
+| `DIFFERENT` | 10 | A failed `OPTIONAL MATCH p = (a)` gives a path |
+| `DIFFERENT` | 7 | An expression over an unmatched variable is null as a whole (2). `DISTINCT` gives equal rows, `count()` counts nulls, a selector misses a cycle, `OPTIONAL MATCH` makes a bound vertex null, and a returned vertex lacks a property that it has |
+| `DIFFERENT` | 1 | The run was being stopped |
+
+Each of those 17 now has an entry. All but that of seed 6208 were run again, and Neo4j then gave Keystone's answer. Stories ran on seeds 5000 to
+5027. Their 38 differences are all a `WHERE` that repeats a key `COUNT { }`, which Neo4j refuses.
 
 ## Where Neo4j contradicts itself
 
@@ -78,12 +101,7 @@ answer.
 | A selector as a plain `MATCH` with the least length for each pair of ends, 2 entries | Yes | That is its definition. The entry of seed 215 has not been needed since it was written |
 | `WITH a SKIP 0` between two `MATCH` clauses | Yes | It drops no row. None of these runs needed it, but an earlier one saw Neo4j divide by zero there, and its plans vary |
 | A repeated key by its alias | Yes | Only for `COUNT { }`, which Neo4j refuses. A pattern comprehension, where Keystone [was wrong](bugs/found-repeated-comprehension-taken-for-key.md), is never restated |
-| `SET a.c = x, b.n = y` inside a `FOREACH` of one element | Yes | **It does hide a difference**, as follows |
-
-That last is no fault of Neo4j's. Over several rows, Neo4j runs the first item for all rows and then the second, under either strategy.
-Keystone goes row by row, as its manual has always said. With `UNWIND [1, 2, 3] AS i SET a.c = i, b.s = coalesce(b.s, 0) + a.c`, Neo4j ends at 9 and
-Keystone at 6. Changing it would silently change what programs that follow the manual write, so it stays among the listed differences. The
-`FOREACH` is Neo4j's way to say row by row, so any departure from the manual still shows.
+| `SET a.c = x, b.n = y` inside a `FOREACH` of one element | No | It hid a difference, and Keystone now [gives Neo4j's answer](bugs/found-set-ran-row-by-row.md) |
 
 ## What the generator has
 
@@ -92,4 +110,5 @@ beside `DISTINCT` and aggregates, writes whose order matters, and expressions th
 New are selectors over two long links, guards before `ORDER BY ... LIMIT`, properties of deleted vertices, a key that a `UNION` uses again, and a
 `DELETE` of more than one batch that counts its own targets.
 
-It has no byte arrays, no vertex that is given its key by a later subquery, and no dates built from dates. Testers found a bug in each.
+It has no byte arrays, and no vertex that is given its key by a later subquery. Testers found a bug in each. Dates built from dates now have
+[a generator of their own](bugs/found-dates-built-from-fields.md).

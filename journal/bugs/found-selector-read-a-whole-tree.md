@@ -26,7 +26,12 @@ the length is tested once for each length, and the paths of a length that fails 
 **What went wrong on the way.** With no path to find, lengths were tried up to the number of arcs, which going backwards through a bounded link
 multiplies. One graph of nine edges took 20 s for 30 statements. The bound is now the number of different edges.
 
-**Left.** Ends that are named by other values are many, and a search for each pair was [a regression before](d15-path-searches-end.md). So such a search still
+Independent testing of the fix (a model) then found that `{1,10000000}` filled the proxy's memory, where it had taken 12 ms. Going back into a
+bounded link makes a state for each count, and a stale estimate had made that look the cheaper side. A pattern with a link that may end at over
+100 counts is now planned as before.
+
+**Left.** Links of different types are searched one by one, for each vertex between them, which the same tester saw time out with 9,000 such
+vertices. Ends that are named by other values are many, and a search for each pair was [a regression before](d15-path-searches-end.md). So such a search still
 reads from one end, by the arrows. Binding both in an earlier `MATCH` avoids that. A condition on a path's contents that no path passes still
 tries them all, and has no general fix: it can ask for a path through every vertex, which is NP-complete.
 

@@ -135,6 +135,21 @@ final class PathSearchesTest {
         .isEqualTo("100");
   }
 
+  @Test
+  void aHugeBoundMakesNoStateForEachOfItsCounts() {
+    database.run("CREATE CONSTRAINT FOR (n:U) REQUIRE n.id IS UNIQUE");
+    database.run(
+        "CREATE (h:U {id: 0}) WITH h UNWIND range(1, 9000) AS i CREATE (h)-[:D]->(:U {id: i})");
+
+    assertThat(
+            valueOf(
+                """
+                MATCH p = ANY SHORTEST (:U {id: 5})<-[:D]-{1,1000000}()-[:D]->{1,1000000}(:U {id: 6})
+                RETURN length(p)
+                """))
+        .isEqualTo("2");
+  }
+
   private String valueOf(String statement) {
     return String.valueOf(database.run(statement).rows().getFirst().getFirst());
   }

@@ -57,6 +57,25 @@ final class UnboundedSelectorTest {
     assumeTrue(outcome.equals("[[100]]"), "Known issue: it reads the whole tree for each row");
   }
 
+  @Test
+  @Tag("known-issue")
+  void linksOfTwoTypesAreNotSearchedForEachVertexBetweenThem() {
+    database.run("CREATE CONSTRAINT FOR (n:U) REQUIRE n.id IS UNIQUE");
+    database.run(
+        """
+        CREATE (a:U {id: 0}), (z:U {id: -1}) WITH a, z
+        UNWIND range(1, 1000) AS i CREATE (a)-[:D]->(:U {id: i})-[:E]->(z)
+        """);
+    database.limitMemory(16 << 20);
+
+    String outcome =
+        outcomeOf(
+            "MATCH p = ANY SHORTEST (:U {id: 0})-[:D]->+()-[:E]->+(:U {id: -1}) RETURN length(p)");
+
+    assertThat(outcome).isIn("[[2]]", "LIMIT_EXCEEDED");
+    assumeTrue(outcome.equals("[[2]]"), "Known issue: each search reads all the middles again");
+  }
+
   private String onAGrid(String pattern) {
     database.run("CREATE CONSTRAINT FOR (g:G) REQUIRE g.id IS UNIQUE");
     database.run("UNWIND range(0, 35) AS i CREATE (:G {id: i})");

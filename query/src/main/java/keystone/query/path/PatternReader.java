@@ -86,7 +86,7 @@ final class PatternReader {
     Neighbourhood.Gap gap = graph.gap();
     Side forward = new Side(true, gap.forwardPart());
     Side backward = new Side(false, gap.backwardPart());
-    return graph.backward == null || cost(graph, forward) <= cost(graph, backward)
+    return legs.getFirst().back() == null || cost(graph, forward) <= cost(graph, backward)
         ? forward
         : backward;
   }

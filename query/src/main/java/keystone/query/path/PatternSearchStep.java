@@ -42,7 +42,7 @@ public final class PatternSearchStep extends StreamingStep {
   /**
    * The pattern.
    *
-   * @param toSlot null unless the last node is bound. The pattern is then searched from both ends
+   * @param toSlot null unless the last node is bound
    * @param legs in the order in which they are walked
    * @param reversed whether that order is from right to left, so that lists must be turned round
    * @param text for EXPLAIN

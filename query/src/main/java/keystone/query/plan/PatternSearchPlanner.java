@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * edge, or else on the path as a whole.
  */
 final class PatternSearchPlanner {
+  /** Going back into a bounded link makes a state for each count at which it may end. */
+  private static final int MOST_COUNTS = 100;
+
   private final Builder builder;
   private final PathPattern pattern;
   private final String path;
@@ -49,14 +52,15 @@ final class PatternSearchPlanner {
     this.terms = Expressions.conjuncts(where);
     this.last = pattern.links().size();
     int preference = selectivity(last).compareTo(selectivity(0));
-    this.fromBothEnds = selectivity(0) == Selectivity.ONE && selectivity(last) == Selectivity.ONE;
+    boolean bothNamed = selectivity(0) == Selectivity.ONE && selectivity(last) == Selectivity.ONE;
+    this.fromBothEnds = bothNamed && canGoBack();
     // A search from one end follows the arrows if it has the choice, as a MATCH does.
     this.reversed =
         preference > 0
             || (preference == 0 && !fromBothEnds && longLinksPoint(PathPattern.Arrow.LEFT));
     givenEnds.add(reversed ? last : 0);
-    if (fromBothEnds) {
-      givenEnds.add(last);
+    if (bothNamed) {
+      givenEnds.add(reversed ? 0 : last);
     }
     Set<String> given = builder.scope.names();
     givenEnds.forEach(end -> given.add(Patterns.nodeName(pattern, end)));
@@ -115,7 +119,7 @@ final class PatternSearchPlanner {
     List<String> links = new ArrayList<>();
     for (int i = 0; i < last; i++) {
       links.add(builder.context.hiddenName());
-      legs.add(leg(i, links.getLast(), toSlot != null, after));
+      legs.add(leg(i, links.getLast(), toSlot != null && canGoBack(), after));
     }
     builder.scope = after;
     int lengthSlot = builder.newSlot();
@@ -242,6 +246,18 @@ final class PatternSearchPlanner {
         .filter(
             term -> isLocal(Mentions.of(term), own) && Mentions.of(term).variables.containsAll(own))
         .toList();
+  }
+
+  private boolean canGoBack() {
+    return pattern.links().stream()
+        .map(link ->
+            link instanceof PathPattern.Group group
+                ? group.repeat()
+                : ((PathPattern.Relationship) link).repeat())
+        .allMatch(repeat ->
+            repeat == null
+                || repeat.max() == PathPattern.Repeat.UNBOUNDED
+                || repeat.max() - repeat.min() < MOST_COUNTS);
   }
 
   /** As for a common ancestor. From either end alone, it would read all that lies below those. */
