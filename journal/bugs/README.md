@@ -61,7 +61,7 @@ All finders were models. What is still open is in the [known issues](../../READM
 - D9: [Clients held resources for as long as they liked](d9-clients-hold-resources.md)
 - D10: [Only some readers replaced a corrupt copy](d10-corrupt-copies-stay.md)
 - D11: [One cold read overloaded itself](d11-one-cold-read-overloads-itself.md)
-- D12: [A paused first router stalls whole drivers (open)](d12-paused-first-router.md)
+- D12: [A paused first router stalls whole drivers (fixed where the kernel allows a socket filter)](d12-paused-first-router.md)
 - D13: [Erasure waited on conditions that never cleared](d13-erasure-waits-for-ever.md)
 - D14: [A proxy that was cut off from only the leader served nothing](d14-proxy-cut-from-leader.md)
 - D15: [Some path searches listed every path](d15-path-searches-end.md)
@@ -79,6 +79,7 @@ All finders were models. What is still open is in the [known issues](../../READM
 
 - [`verify` excused conflicts, imports and slow scans](f-available-excused-too-much.md)
 - [The timed trial left out the lossy node](f-lossy-trial.md)
+- ["Nothing refused" after a failover had become "slow or refused"](f-nothing-refused-after-failover.md)
 - [Broken rules that only an arranged test caught](f-rules-judged-by-tests.md)
 - [A request's signature did not cover its body](f-signature-leaves-out-the-body.md)
 - [Warnings that were cut from the manual without a fix](f-warnings-cut-without-fixes.md)
@@ -86,24 +87,33 @@ All finders were models. What is still open is in the [known issues](../../READM
 ## Found by testing the release and the fixes above
 
 - [Every batch had the first one's time](found-batches-share-one-clock.md)
+- [A blind write of many keys starved beside short updates](found-blind-batch-starves.md)
 - [A byte array did not equal a list of its bytes](found-byte-array-is-a-list.md)
 - [A copy's proxy sent its drivers to the original cluster](found-copy-routes-drivers-to-the-original.md)
+- [A copy that took the bucket's place just after a flush left neither whole](found-copy-swapped-in-just-after-a-flush.md)
 - [An export that was cut short or damaged imported as if whole](found-cut-export-imports-as-whole.md)
 - [A date silently moved its day](found-date-moves-its-day.md)
+- [Dates and times were built and truncated unlike Neo4j's](found-dates-built-from-fields.md)
+- [Reading what an earlier batch had deleted failed](found-deleted-in-an-earlier-batch.md)
 - [Deleted vertices that had one key were equal after batches](found-deleted-vertices-equal-after-batches.md)
 - [A directory member could not run behind address translation](found-directory-cannot-advertise.md)
 - [An outage of the directory let nodes flush into a copy that they had refused](found-directory-outage-flushes-into-a-copy.md)
 - [A PROFILE whose rows were discarded gave no profile](found-discarded-profile.md)
+- [An export of release 0.1.0's long names could not be imported](found-export-of-long-names.md)
+- [An index build that kept failing held up its partition's merges](found-failing-index-build-holds-up-merges.md)
 - [A whole float that is written as a key comes back as an integer](found-float-key-becomes-integer.md)
 - [Half-done batches failed with a retryable code](found-half-done-batches-are-retryable.md)
 - [A healed cluster refused requests, or answered late, on busy cores](found-healed-cluster-refuses.md)
+- [An import committed segments that had gone to another bucket](found-import-commits-stray-uploads.md)
 - [Import loaded part of a damaged `.csv.gz`, and succeeded](found-import-drops-rest-of-damaged-gzip.md)
 - [Four more ways in which import changed values](found-import-silently-changes-values.md)
-- [An import cannot read the bucket's marker while another fills the link](found-import-times-out-on-the-marker.md)
+- [An import could not read the bucket's marker while another filled the link](found-import-times-out-on-the-marker.md)
+- [JDBC's exceptions did not say what was wrong](found-jdbc-message-is-vague.md)
 - [`--keep` removed the backups of a sibling copy](found-keep-removes-backups-of-a-sibling-copy.md)
 - [A constraint was refused beside its label's first use](found-key-beside-first-use.md)
 - [A key that one row set was invisible to the next](found-key-set-in-subquery.md)
-- [SHOW INDEXES leaves keys out](found-keys-are-not-listed-as-indexes.md)
+- [SHOW INDEXES left keys out](found-keys-are-not-listed-as-indexes.md)
+- [A reservation that lapsed while its proxy changed sessions stayed for ever](found-lapsed-reservation-stays.md)
 - [The last flush before a power cut was forgotten](found-last-flush-is-forgotten.md)
 - [A limited writer could test for a forbidden vertex's unique value](found-limited-writer-learns-unique-values.md)
 - [One lost partition stopped the writes of all](found-lost-partition-stops-all-flushes.md)
@@ -113,42 +123,54 @@ All finders were models. What is still open is in the [known issues](../../READM
 - [`backup` and `export` refused the root of a new file system](found-new-file-system-is-not-empty.md)
 - [A node with an old folder called the real bucket an old copy](found-old-folder-accuses-the-bucket.md)
 - [An optional selector invented a path](found-optional-selector-invents-a-path.md)
-- [An empty row group among others fails a Parquet import](found-parquet-empty-row-group.md)
+- [An empty row group among others failed a Parquet import](found-parquet-empty-row-group.md)
 - [A Parquet time with a zone was stored as a local time](found-parquet-utc-time-loses-its-zone.md)
 - [PROFILE left out the batches after a change of the catalog](found-profile-missed-replanned-batches.md)
 - [Under TLS, Python's driver fails on the healthy proxy when another one stops](found-python-fails-under-tls.md)
-- [Python's driver keeps dead connections after a proxy's crash (open)](found-python-keeps-dead-connections-after-a-crash.md)
+- [Python's driver keeps dead connections after a proxy's crash](found-python-keeps-dead-connections-after-a-crash.md)
 - [Python's driver never heard that a write had failed](found-python-never-hears-failed-write.md)
 - [A lifted quota went on holding a team back](found-quota-changes-lag.md)
 - [The winner of racing MERGEs sometimes failed after all](found-racing-merges-fail.md)
 - [A random SKIP in a subquery was drawn once](found-random-skip-is-drawn-once.md)
 - [A bucket that would not delete went unreported](found-refused-deletes-go-unreported.md)
+- [A lock that was taken again in each statement failed its rivals](found-renewed-lock-outlasts-its-rivals.md)
 - [A repeated pattern comprehension was taken for the grouping key](found-repeated-comprehension-taken-for-key.md)
 - [A commit that was sent again could hide its outliers from a filter](found-resent-commit-hides-outlier.md)
 - [Nodes that restarted beside a recent copy of the bucket adopted it](found-restarted-nodes-adopt-a-recent-bucket-copy.md)
 - [`restore --from FOLDER` took the backup of a copy of the cluster](found-restore-picks-a-copys-backup.md)
+- [A restore put a user's text where erasure does not reach](found-restored-common-value-survives-erasure.md)
 - [A steward's retried write of the marker undid `take-bucket`](found-retried-marker-undoes-take-bucket.md)
 - [A rolling restart of proxies stranded quiet drivers](found-rolling-restart-strands-quiet-drivers.md)
 - [A scan lost the order of the rows before it](found-scan-loses-row-order.md)
 - [A second slow node held writes up, because the bench was full](found-second-slow-node-is-not-benched.md)
+- [A selector between two named ends read a whole tree](found-selector-read-a-whole-tree.md)
 - [A selector reads a whole tree whose edges point down](found-selector-reads-top-down-tree.md)
+- [A SET of several items ran row by row](found-set-ran-row-by-row.md)
 - [The shell kept only what came before a comma in a parameter](found-shell-parameter-cut-at-comma.md)
 - [The shell said "cancelled" for a write that committed](found-shell-says-cancelled-for-a-commit.md)
+- [The shell skipped the rest of a script whose lines end in CR](found-shell-skips-script-after-a-comment.md)
 - [Joins to a node that answered nothing kept other repairs waiting](found-silent-joiner-takes-the-budget.md)
 - [A slow bucket made `backup` accuse another copy of the cluster](found-slow-bucket-accuses-a-copy.md)
 - [Import and restore never finished over a slow link](found-slow-link-fails-large-uploads.md)
-- [A slow write never commits while its node is short of memory](found-slow-write-beside-flushes.md)
+- [A slow write never committed while its node was short of memory](found-slow-write-beside-flushes.md)
+- [Small differences from Neo4j around deletes and counters](found-small-differences-from-neo4j.md)
+- [The proxies' background work failed, or stood still, unreported](found-stalled-jobs-go-unreported.md)
 - [`take-bucket` chose a tenure that was taken](found-take-bucket-ignores-deeds.md)
 - [Two equal changes of a team lost one update](found-team-change-loses-update.md)
+- [A term failed for a row that Neo4j drops first](found-term-fails-on-a-dropped-row.md)
 - [A bucket that throttled some requests failed many jobs](found-throttled-bucket-fails-jobs.md)
 - [A schema command with an unknown outcome got no audit line](found-unaudited-schema-command.md)
 - [An escape in a quoted name stayed six characters](found-unicode-escape-in-quoted-name.md)
 - [A new node that its peers could not reach blocked repairs and drains](found-unreachable-new-node-blocks-repair.md)
 - [An item that nothing read could not undo a write](found-unread-guard-is-skipped.md)
 - [An unread item undid a write that Neo4j runs](found-unread-item-undid-a-good-write.md)
-- [Writes stay refused for minutes after a long hang of the bucket](found-upload-waits-on-after-a-hang.md)
+- [`up` silently skipped a copied cluster's hand-over](found-up-skips-a-copys-hand-over.md)
+- [An update of a busy vertex starved if it also deleted something](found-update-with-a-delete-starves.md)
+- [A fix for Python's driver made earlier releases' snapshots unreadable](found-upgrade-cannot-read-snapshot.md)
+- [Writes stayed refused for minutes after a long hang of the bucket](found-upload-waits-on-after-a-hang.md)
 - [Calls of users and teams did not work beside batches](found-user-calls-beside-batches.md)
 - [A transaction drew the same UUID before and after a schema command](found-uuid-repeats-after-schema-command.md)
 - [Two regressions from planning batches in stages](found-variable-changes-across-batches.md)
 - [`verify` fails where a local cluster makes its own certificates](found-verify-needs-plain-http.md)
+- [A wide update starved, and kept its rivals waiting in vain](found-wide-update-starves-and-stalls.md)
 - [A node whose clock was 15 minutes off exited at every start](found-wrong-clock-stops-node.md)

@@ -47,11 +47,15 @@ final class UnboundedSelectorTest {
     assertThat(onATree(match)).isEqualTo("[[100]]");
   }
 
-  @Test
+  @ParameterizedTest
   @Tag("known-issue")
-  void soItIsIfItsEndsAreNamedByValuesThatAreNotUnique() {
-    String outcome =
-        onATree("MATCH ANY SHORTEST (:U {name: i})<-[:HAS]-+()<-[:HAS]-+(:Root {name: 0})");
+  @ValueSource(
+      strings = {
+        "MATCH ANY SHORTEST (:U {name: i})<-[:HAS]-+()<-[:HAS]-+(:Root {name: 0})",
+        "MATCH ANY SHORTEST (:U {id: i})<-[:HAS]-{1,500}()<-[:HAS]-{1,500}(:Root {id: 0})"
+      })
+  void soItIsIfItsEndsAreNotUniqueOrItsBoundsAreLarge(String match) {
+    String outcome = onATree(match);
 
     assertThat(outcome).isIn("[[100]]", "LIMIT_EXCEEDED");
     assumeTrue(outcome.equals("[[100]]"), "Known issue: it reads the whole tree for each row");
