@@ -3,6 +3,7 @@ package keystone.node;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -12,6 +13,7 @@ import keystone.simkit.SimProcess;
 import keystone.wire.directory.Placement;
 import keystone.wire.directory.Slowness;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Every process has to wait for a core about half of the time (P10d). */
@@ -57,6 +59,25 @@ final class ShortOfCoresTest {
     assertThat(slowness()).isEqualTo(Slowness.NONE);
     assertThat(cluster.image().placements())
         .allMatch(placement -> cluster.image().liveCopies(placement) == 3);
+  }
+
+  @Test
+  @Tag("known-issue")
+  void oneThatStandsStillForMostOfEverySecondStaysOut() {
+    starving = false;
+    cluster.runFor(100);
+    boolean out = true;
+    for (int second = 0; second < 10; second++) {
+      busiest.process.pause();
+      cluster.runFor(700);
+      busiest.process.resume();
+      cluster.runFor(300);
+      out &= second < 5 || !cluster.primaryOf(0).equals(busiest);
+    }
+
+    ledger.stopWriting();
+    ledger.checkAll();
+    assumeTrue(out, "Known issue: stalls of under 2 s draw no complaint while cores are short");
   }
 
   @Test

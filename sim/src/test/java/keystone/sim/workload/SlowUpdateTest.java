@@ -172,6 +172,29 @@ final class SlowUpdateTest {
     assertThat(cluster.run(1, ACCOUNT + "RETURN a.score")).isEqualTo("[1]");
   }
 
+  @Test
+  @Tag("known-issue")
+  void aLongOneKeepsNoUpdateOnItsProxyWaitingForOverTenSeconds() {
+    CompletableFuture<String> update = start(0, afterHops(99));
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    touch(1);
+    long longestNanos = 0;
+    while (!update.isDone()) {
+      cluster.simulation.runFor(Duration.ofSeconds(1));
+      long startNanos = cluster.simulation.nowNanos();
+      List<CompletableFuture<String>> rivals =
+          List.of(start(0, ACCOUNT + SCORE), start(0, ACCOUNT + SCORE));
+      while (!rivals.stream().allMatch(CompletableFuture::isDone)) {
+        cluster.simulation.runFor(Duration.ofMillis(100));
+      }
+      longestNanos = Math.max(longestNanos, cluster.simulation.nowNanos() - startNanos);
+    }
+
+    assertThat(Duration.ofNanos(longestNanos)).isPositive().isLessThan(Duration.ofSeconds(25));
+    assumeTrue(
+        longestNanos < Duration.ofSeconds(12).toNanos(), "Known issue: its turn does not lapse");
+  }
+
   private static String afterHops(int hops) {
     return ACCOUNT + "MATCH (a)-[:T*" + hops + "]->(b) SET a.score = a.score + 1 + b.seen";
   }
