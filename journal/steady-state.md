@@ -48,6 +48,24 @@ The likely cause is the shared host, and not the cluster's age. Minutes later we
 traversals' p99 of 22 to 29 ms. A new one, after 90 s of warm-up, was no better: 5.4 to 5.5 cores and 41 to 79 ms. Before the hour, a new cluster there had held 4,500 a second at 17 ms, and 11,205 in a probe.
 That is no proof, and the soak should be repeated on a host whose speed is steady.
 
+**The second hour** ran the same command on 96d5e9e0, with other load cores, on a 32-core machine whose other cores ran tests. The peak there was only 2,711, so the
+rate was 1,627 and every edge was replaced 2.2 times, beside 928 index builds. That machine is slower for this work: on an idle one like it,
+[271d43c0 and the fixed code](cost-of-fixes.md#beside-flushes-moves-and-index-builds) both take about five cores at 3,000.
+
+| Minutes | 0-10 | 10-20 | 20-30 | 30-40 | 40-50 | 50-60 |
+|---|---|---|---|---|---|---|
+| Traversals' p99, ms | 32 | 23 | 22 | 17 | 18 | 16 |
+| Writes' p99, ms | 57 | 38 | 36 | 27 | 30 | 27 |
+| Cores | 4.19 | 4.15 | 4.37 | 4.29 | 4.35 | 4.22 |
+| Live heaps, MB | 337 | 343 | 343 | 345 | 346 | 348 |
+| Resident, MB | 6,287 | 6,430 | 6,585 | 6,615 | 6,625 | 6,645 |
+| Stored, MB | 80 | 82 | 82 | 83 | 83 | 84 |
+
+It was steady. No request failed, none of 6.9 million answers was wrong, and the audit found 1,777,164 halves in each direction. The slowest write took 1.3 s.
+
+Resident memory rose as in the first hour: by 300 MB in the first half, and by 60 in the second. Live heaps rose by 11 MB. That fits heaps and code that are still
+being touched for the first time, but an hour cannot rule out a slow leak, and the cause was not traced.
+
 ## Fewer, larger flushes
 
 A flush is the room for unflushed writes, over the number of copies and the size of a write. We expected the rule for choosing flushes to be the large gain. It was the smallest.
