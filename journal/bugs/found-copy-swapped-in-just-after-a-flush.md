@@ -45,4 +45,7 @@ latest seal is lost, nothing is flushed until `take-bucket`. The directory's log
 In one run with uploads of 11 s each and `--memory 32m`, nodes took 35 writes in the minute after their room had filled, and refused others, where they had taken 154
 and refused none before seals. It was not measured on real processes with a usual store.
 
+**Still open.** Those refusals are a regression. A flush takes two or three uploads in a row, which at 11 s each is more than the 20 s that a write waits for room. A seal
+written beside the upload would prove nothing, and undoing seals would bring the loss back. `SealTest.andItsFlushesMakeRoomBeforeAWriteIsRefused` is expected to fail.
+
 **Tests.** `SealTest` and `SealTableTest`, with the broken variants B8a to B8e. `RecentBucketCopyTest` now also runs with a copy that has the seal.

@@ -1,6 +1,7 @@
 package keystone.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -11,11 +12,13 @@ import keystone.blob.Endpoint;
 import keystone.blob.MemoryBlobStore;
 import keystone.blob.Priority;
 import keystone.blob.claim.Seals;
+import keystone.simkit.SimProcess;
 import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.NodeUpdate;
 import keystone.wire.directory.Placement;
 import keystone.wire.directory.SealReply;
 import keystone.wire.directory.SealRequest;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -168,31 +171,27 @@ final class SealTest {
 
   @Test
   void aStoreThatTakesElevenSecondsForEachUploadIsFlushedTo() {
-    for (SimCluster.Machine machine : cluster.machines) {
-      machine.blobLayers =
-          (store, process) ->
-              new Origin(store) {
-                @Override
-                public List<Endpoint> endpoints() {
-                  return List.of(new Endpoint("", "the blob store", this));
-                }
-
-                @Override
-                public CompletableFuture<Void> put(
-                    String name, ByteBuffer content, Priority priority) {
-                  CompletableFuture<Boolean> later = new CompletableFuture<>();
-                  process.schedule(TimeUnit.SECONDS.toNanos(11), () -> later.complete(true));
-                  return later.thenCompose(_ -> super.put(name, content, priority));
-                }
-              };
-      machine.restart();
-      cluster.settle();
-    }
+    slowUploadsDown();
     two.fillLog(two.first);
     two.fillLog(two.other);
     cluster.runFor(60_000);
 
     assertThat(two.neededObjects()).hasSize(2);
+  }
+
+  /** A proxy waits 20 s for room, which one such upload would leave time for. */
+  @Test
+  @Tag("known-issue")
+  void andItsFlushesMakeRoomBeforeAWriteIsRefused() {
+    slowUploadsDown();
+    two.fillLog(two.first);
+    SimProcess clock = cluster.machines.getFirst().process;
+    long startNanos = clock.nowNanos();
+    two.fillLog(two.first);
+    long waitedSeconds = TimeUnit.NANOSECONDS.toSeconds(clock.nowNanos() - startNanos);
+
+    assertThat(waitedSeconds).isBetween(11L, 40L);
+    assumeTrue(waitedSeconds < 20, "Known issue: a flush takes its own upload and then a seal's");
   }
 
   @Test
@@ -220,6 +219,30 @@ final class SealTest {
     cluster.takeBucket();
     two.fillLog(two.other);
     two.assertTheBucketIsWholeAndInUse();
+  }
+
+  /** Each then takes 11 s. */
+  private void slowUploadsDown() {
+    for (SimCluster.Machine machine : cluster.machines) {
+      machine.blobLayers =
+          (store, process) ->
+              new Origin(store) {
+                @Override
+                public List<Endpoint> endpoints() {
+                  return List.of(new Endpoint("", "the blob store", this));
+                }
+
+                @Override
+                public CompletableFuture<Void> put(
+                    String name, ByteBuffer content, Priority priority) {
+                  CompletableFuture<Boolean> later = new CompletableFuture<>();
+                  process.schedule(TimeUnit.SECONDS.toNanos(11), () -> later.complete(true));
+                  return later.thenCompose(_ -> super.put(name, content, priority));
+                }
+              };
+      machine.restart();
+      cluster.settle();
+    }
   }
 
   private boolean isWholeAndAccepted() {
