@@ -20,6 +20,10 @@ flushed entries without their values would have been exact, but takes about eigh
 **What is left.** The summaries may take an eighth as much as the room for unflushed writes, which by estimate covers four fillings of it with the smallest writes, and
 far more with larger ones. Past that, after a minute, or after a change of primary, the write is replayed as before.
 
+**Still open.** Independent testing of the fix (a model) had 3 of 9 slow writes fail with "no room" beside 48 heavy writers, while no quick write did. By reading, a refusal for room
+has the whole statement run again (W14), so a slow one gets a few tries where a quick one gets hundreds. Sending the same changes again, as a large transaction does, has not been
+tried. `SlowWriteBesideFlushesTest.alsoWhileSoManyWriteThatThereIsSeldomRoom` is expected to fail.
+
 **Cost.** Up to 1/32 of `--memory` outside the budget, and a pass and a sort on the core loop for each such flush. A flush that passes no running snapshot costs nothing. Not measured.
 
 **Tests.** `SlowWriteBesideFlushesTest`, and `OvertakenWriteTest`, which compares each pair of kinds of change before and after the flush, with the broken variants W2n and W3b.

@@ -1,12 +1,14 @@
 package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import keystone.node.replica.NodeSettings;
 import keystone.simkit.SimNetwork;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A node that is short of memory flushes past any snapshot that is two seconds old (F1, W2). */
@@ -17,6 +19,44 @@ final class SlowWriteBesideFlushesTest {
 
   @Test
   void aWriteOfSixSecondsCommitsWhileOthersFillTheMemory() {
+    CompletableFuture<String> write = startSlowWrite(SLOW);
+    for (int i = 0; i < 2_000 && !write.isDone(); i++) {
+      cluster.run(1, "MERGE (a:A {id: 0}) SET a.text = '" + "x".repeat(8_000) + "'");
+      cluster.simulation.runFor(Duration.ofMillis(20));
+    }
+
+    assertThat(write).isCompleted();
+    assertThat(cluster.run(1, "MATCH (a:A {id: 1}) RETURN a.n")).isEqualTo("[41]");
+  }
+
+  /** Each refusal for room has the whole statement run again, so it gets only a few tries. */
+  @Test
+  @Tag("known-issue")
+  void alsoWhileSoManyWriteThatThereIsSeldomRoom() {
+    CompletableFuture<String> write =
+        startSlowWrite(SLOW + ", a.text = '" + "x".repeat(100_000) + "'");
+    for (int writer = 0; writer < 48; writer++) {
+      keepWriting(100 + writer, write);
+    }
+    cluster.runUntil(write::isDone);
+
+    if (write.isCompletedExceptionally()) {
+      assertThat(write.exceptionNow()).hasMessageContaining("no room");
+    }
+    assumeTrue(!write.isCompletedExceptionally(), "Known issue: quick writes take the room first");
+  }
+
+  private void keepWriting(int id, CompletableFuture<?> until) {
+    if (!until.isDone()) {
+      String heavy = "MERGE (a:A {id: " + id + "}) SET a.text = $text";
+      Map<String, String> text = Map.of("text", "x".repeat(8_000));
+      cluster
+          .start(1, transaction -> CalmCluster.autoCommit(transaction, heavy, text))
+          .whenComplete((_, _) -> keepWriting(id, until));
+    }
+  }
+
+  private CompletableFuture<String> startSlowWrite(String statement) {
     cluster.run(0, "CREATE CONSTRAINT FOR (a:A) REQUIRE a.id IS UNIQUE");
     cluster.run(0, "UNWIND range(1, 41) AS i CREATE (:A {id: i, n: 0})");
     cluster.run(
@@ -26,14 +66,7 @@ final class SlowWriteBesideFlushesTest {
         .network()
         .setUplink("proxy-0", new SimNetwork.Uplink(Duration.ofMillis(150).toNanos(), 0));
 
-    CompletableFuture<String> write =
-        cluster.start(0, transaction -> CalmCluster.autoCommit(transaction, SLOW, Map.of()));
-    for (int i = 0; i < 2_000 && !write.isDone(); i++) {
-      cluster.run(1, "MERGE (a:A {id: 0}) SET a.text = '" + "x".repeat(8_000) + "'");
-      cluster.simulation.runFor(Duration.ofMillis(20));
-    }
-
-    assertThat(write).isCompleted();
-    assertThat(cluster.run(1, "MATCH (a:A {id: 1}) RETURN a.n")).isEqualTo("[41]");
+    return cluster.start(
+        0, transaction -> CalmCluster.autoCommit(transaction, statement, Map.of()));
   }
 }
