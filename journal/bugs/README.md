@@ -152,9 +152,11 @@ All finders were models. What is still open is in the [known issues](../../READM
 - [Joins to a node that answered nothing kept other repairs waiting](found-silent-joiner-takes-the-budget.md)
 - [A slow bucket made `backup` accuse another copy of the cluster](found-slow-bucket-accuses-a-copy.md)
 - [Import and restore never finished over a slow link](found-slow-link-fails-large-uploads.md)
+- [A slow update keeps others on its proxy waiting until they fail](found-slow-update-keeps-its-turn.md)
 - [A slow write never committed while its node was short of memory](found-slow-write-beside-flushes.md)
 - [Small differences from Neo4j around deletes and counters](found-small-differences-from-neo4j.md)
 - [The proxies' background work failed, or stood still, unreported](found-stalled-jobs-go-unreported.md)
+- [On busy cores, a node that keeps stalling is let back](found-stalling-node-is-let-back.md)
 - [`take-bucket` chose a tenure that was taken](found-take-bucket-ignores-deeds.md)
 - [Two equal changes of a team lost one update](found-team-change-loses-update.md)
 - [A term failed for a row that Neo4j drops first](found-term-fails-on-a-dropped-row.md)
