@@ -1,8 +1,8 @@
 # Can the checkers fail?
 
 A simulator that passes proves little until it has been seen to fail. So we broke 32 rules of [the protocol](../docs/protocol.md), one at a
-time, and ran 200 seeds against each. The unbroken code passed the same seeds. The changes are in `sim/broken-rules/rules.txt`, and
-`sim/broken-rules/run` repeats the experiment. `keystone verify` was run against [six of them](verification.md).
+time, and ran 200 seeds against each. The unbroken code passed the same seeds. `keystone verify` was run against [six of them](verification.md).
+There are now [many more](#every-variant), in `sim/broken-rules/rules`, and `sim/broken-rules/run` repeats the experiment with those.
 
 | | Broken rules caught |
 |---|---|
@@ -66,7 +66,7 @@ matter only by letting a replica cut its log at an inherited manifest that a pow
 the primary's belief: a backup is let through to part of an inherited tail, and none of it may count as replicated. `SoundLogs` checks the same
 at every append, but 100 seeds never left a backup that far behind at a failover.
 
-The rules of conflicts, X1 to X4 in this entry, are H1 to H4 in `rules.txt`, since X came to mean erasure.
+The rules of conflicts, X1 to X4 in this entry, are now named H1 to H4, since X came to mean erasure. F4 is now F4a.
 
 ## What a run does and checks
 
@@ -155,3 +155,208 @@ Seed 1799 failed. `CREATE CONSTRAINT IF NOT EXISTS` was refused because of a riv
 if the name is free. That seed passes with the cure, and `UniqueRaceTest` arranges the race.
 
 Seeds 1 to 10,000 then ran again at `8cd9fca0`, on 18 machines with 80 cores in all, and all passed.
+
+## Every variant
+
+These are the 196 variants in `sim/broken-rules/rules`, each with the check that must catch it. A name is that of its rule in
+[the protocol](../docs/protocol.md), with a suffix. H is the table of conflicts, L flow control, and Sec users' rights. The table is drawn
+from those files, and is not the result of one run. [A review](bugs/f-rules-judged-by-tests.md) tried the simulator's seeds on some that a test judges.
+
+| Variant | What is broken | Judge |
+|---|---|---|
+| T2 | A query takes the reply to a tick sent before it arrived | `RandomFaultsTest` |
+| T3 | An expired session can commit | `ExpiredSessionTest` |
+| T4a | A leader's version is used without a follower's word | The simulator |
+| T4b | A follower in a later term counts for the leader | The simulator |
+| T4c | A follower's answer to an earlier tick counts | The simulator |
+| T4d | A member that is listed twice confirms its own version | `TickLinkTest` |
+| T4e | A follower that is listed twice counts twice | `TickLinkTest` |
+| T5a | A follower never stands against a late leader | `SlowLeaderTest` |
+| T5b | One follower's accusation is enough | `SlowLeaderTest` |
+| T5c | A leader is judged by itself, and not beside the other members | `SlowLeaderTest` |
+| T5d | A leader yields for loss that it has had since it took office | `SlowLeaderTest` |
+| T5e | A leader that is cut off from the nodes stays | `UnfitLeaderTest` |
+| T5f | A leader whose disk has stalled stays | `UnfitLeaderTest` |
+| T6a | A late tick goes only to the members that were asked before | `SlowLeaderTest` |
+| T6b | A new leader drops the ticks that it held | `SlowLeaderTest` |
+| T6c | A new leader does not tell the storage nodes | `SlowLeaderTest` |
+| T7a | An early answer is kept though what it read has changed since V | The simulator |
+| T7b | An early answer is kept though it lists pending transactions | The simulator |
+| T7c | An early answer is believed from a copy that may have left its set | `EarlyReadTest` |
+| T7d | Early answers are not checked when a later one has met a change | The simulator |
+| T7e | A recheck passes whatever it meets | `EarlyReadTest` |
+| T7f | A replica takes what it has flushed to be old | `EarlyReadTest` |
+| T7g | A second statement goes on without a recheck | `EarlyReadTest` |
+| T7h | An early statement's catalog is not confirmed | The simulator |
+| T7i | A filter of outliers answers before the version has come | `OutlierTest` |
+| T7v | Early answers are kept though V is later than R | `LateHandOffTest` |
+| T9 | A proxy that is cut off from the leader does not go through a follower | `AddressListTest` |
+| W2a | A prepare is answered before it is replicated | The simulator |
+| W2b | A prepare older than the flush is accepted | `CommitTest` |
+| W2c | The floor rises only when the flush is installed | `RaceTest` |
+| W2d | A backup acknowledges before its sync | The simulator |
+| W2e | A primary does not wait for its own sync | The simulator |
+| W2m | A primary logs a change that is malformed, or of another partition | `MisfitsTest` |
+| W2n | A flush that passes a running snapshot forgets what it took | `OvertakenWriteTest` |
+| W3 | A committed id is not remembered | The simulator |
+| W3b | Such a flush forgets the transactions that it took | `OvertakenWriteTest` |
+| W4a | A commit that was reported as unknown is sent again | `AbandonedWorkTest` |
+| W4b | A read does not wait for an abandoned commit to be decided | `AbandonedWorkTest` |
+| W4t | Writes commit though their transaction's changes of users are refused | `AdministrativeCallTest` |
+| W5 | An outcome is acknowledged before it is replicated | The simulator |
+| W6 | "Dead" is given to any epoch | `SessionTest` |
+| W7 | A session is confirmed clean with transactions pending | `RaceTest` |
+| W11a | A primary does not look up what a short write presumed | The simulator |
+| W11b | A change to a row since a short write's version is ignored | The simulator |
+| W11c | A change to a pair's edges since then is ignored | The simulator |
+| W11d | A short write that changed nothing says so | The simulator |
+| W11e | A pending change does not count against a premise | `ShortWriteTest` |
+| W11f | A short write that read an edge ignores a new cutoff | `ShortWriteTest` |
+| W12 | An early prepare is published though another statement has run | The simulator |
+| W12b | A lock is given up before the prepare that replaces it | `RacingMergeTest` |
+| W13a | The answer to one part counts for the next | The simulator |
+| W13b | A later part is taken for a repeat of the first | The simulator |
+| W13c | A cut log keeps only the last part | The simulator |
+| W14 | A small write waits for room with its snapshot and its other prepares | `FullRoomTest` |
+| W15a | A prepare for another process is logged | `ReceiverTest` |
+| W15b | An outcome for another process is logged | `ReceiverTest` |
+| W15c | Records are sent to a process that is down | `ReceiverTest` |
+| W15d | A write is sent to a primary that is down | `DownPrimaryTest` |
+| W15e | A leader offers the processes that its log names | `CopiedDirectoryTest` |
+| W15f | An erasure's cutoffs go to a node that is down | `ReceiverTest` |
+| W15g | A new proxy is offered the proxies that the log names | `CopiedDirectoryTest` |
+| W15h | A member answers another cluster's Raft | `ForeignRequestTest` |
+| W16a | Work is taken after its deadline | `LateCommitTest` |
+| W16b | Work is taken under another leader's deadline | `LateCommitTest` |
+| W16c | Versions are given while overdue work is undecided | `LateCommitTest` |
+| W16d | An unknown outcome is reported before the last tick's deadline | `LateCommitTest` |
+| H1 | A new edge does not guard its ends against deletion | The simulator |
+| H2 | Pending writes do not conflict | The simulator |
+| H3a | A transaction that scanned takes a shared hold | The simulator |
+| H3b | A transaction that sought a vertex without holding it takes a shared hold | The simulator |
+| H3l | A transaction whose test of a label the catalog answered takes a shared hold | `CatalogChangesTest` |
+| H4a | A write that changes no property of a vertex takes no hold | The simulator |
+| H4b | A write that changes no property of an edge takes no hold | The simulator |
+| R2a | A node answers for any copy id | `CommitTest` |
+| R2b | A replica answers below its flush | The simulator |
+| R4 | The proxy ignores pending transactions | The simulator |
+| R5 | A proxy that is sent only the new decisions forgets the others | The simulator |
+| R11a | A commit does not list its outliers | The simulator |
+| R11b | A write planned before a value was declared may commit | `OutlierTest` |
+| R11c | A filter answers for versions before its own | `IndexOutliersTest` |
+| R11d | A filter outlives its declaration | The simulator |
+| R12a | The nodes behind a late relay are blamed for it | `CensusTest` |
+| R12b | A node that its relay cannot reach is asked through that relay again | `CensusTest` |
+| P1a | A backup accepts appends of an older epoch | The simulator |
+| P1b | A placement change is not a compare-and-set | `RaceTest` |
+| P2 | A primary stops waiting for a slow backup by itself | The simulator |
+| P3 | The in-sync set may shrink to one | The simulator |
+| P4a | Records count as replicated before the term's own | `RaceTest` |
+| P4b | Truncation does not undo its records' effects | The simulator |
+| P5a | The primary does not wait for a joiner | The simulator |
+| P5b | The primary gives up on a joiner after asking for it | `RaceTest` |
+| P5c | A late offer resets a joiner | `RaceTest` |
+| P6 | A joiner drops its old copy at the offer | `MoveTest` |
+| P7a | One report is enough after a power loss | `FailureTest` |
+| P7b | The lowest report wins | The simulator |
+| P7c | A folder that returns behind its position counts | `OldFoldersTest` |
+| P7e | A log file that is not listed is trusted | `LogFolderTest` |
+| P7f | Files are retired while they are still listed | `LogFolderTest` |
+| P7g | A commit does not say how far its replicas' logs have reached | `OldSnapshotsTest` |
+| P7h | Nor does the report that it is finished | `OldSnapshotsTest` |
+| P7i | A primary's request is logged before its peers' positions | `BarelyOldFoldersTest` |
+| P7j | Two folders of an earlier release need no third | `EarlierReleaseFolderTest` |
+| P7k | Such a folder's lack of a copy means that the partition is empty | `EarlierReleaseFolderTest` |
+| P7l | An earlier release's logs need not hold the last commit | `EarlierReleaseFolderTest` |
+| P7m | Their first records are not compared | `EarlierReleaseFolderTest` |
+| P7n | One of them may run past another's manifest without having it | `EarlierReleaseFolderTest` |
+| P8c1 | A backup leads without having offered to | `BalancerTest` |
+| P8c2 | A node offers to lead while it is cold | `MoveTest` |
+| P10b1 | A late link between two nodes is left in their sets | `BenchingTest` |
+| P10b2 | Links are blamed though many nodes are complained of | `BenchingTest` |
+| P10c | Nodes are benched in turn though lapses are widespread | `BusyCoresTest` |
+| P10d | A node that is short of cores blames others as soon as any would | `ShortOfCoresTest` |
+| P10d2 | So does a member of the directory | `SlowLeaderTest` |
+| P11a | Benching may leave one member | The simulator |
+| P11b | A primary stops waiting for a late backup before it is benched | The simulator |
+| P12 | A benched node never gets further than catching up, even once it is let back | The simulator |
+| P13 | A node that was benched is added on what it had acknowledged while nobody waited for it | The simulator |
+| P14a | A join asks on an acknowledgement from an earlier epoch | `RaceTest` |
+| P14b | A join that has asked outlives its epoch | The simulator |
+| P16 | A primary that cannot flush keeps the lead | `UnfitPrimaryTest` |
+| P16a | A node whose uploads fail counts as usable | `HangingUploadsTest` |
+| F1 | A flush passes a pending transaction's snapshot | The simulator |
+| F2a | A manifest is installed before it is replicated | The simulator |
+| F2b | The cut drops what committed above the flush | The simulator |
+| F4a | A sweep deletes objects of any term | The simulator |
+| F4b | A sweep deletes the objects of a job that is running | The simulator |
+| F4c | A sweep leaves the later terms of an earlier tenure | `OrphanTest` |
+| X1a | A flush does not say that it hides older rows | `ErasureTest` |
+| X1b | A manifest counts as purged before its flush has passed the version | `ErasureTest` |
+| X2a | A node counts as purged though a pinned manifest is not | `ErasureTest` |
+| X2b | A node counts as purged though an earlier job is running | `ErasureTest` |
+| X3 | The log deletes its old files before the partitions are saved in a clean one | The simulator |
+| X3a | A new primary does not look for an earlier one's late uploads | `OrphanTest` |
+| B2 | A bucket without the cluster's marker is taken for its own | The simulator |
+| B2a | A process that never read every marker may write | `SilentEndpointTest` |
+| B2b | Any one marker renews a proof | `SilentEndpointTest` |
+| B2c | The newest objects of a partition that is down are forgotten | `RecentBucketCopyTest` |
+| B2d | A node looks only for the newest objects of its own partitions | `RecentBucketCopyTest` |
+| B2e | A process has its first proof before each live node has been heard | `RecentBucketCopyTest` |
+| B3a | Any outdated marker is mended | `SwappedBucketTest` |
+| B5a | Nobody looks for the deed of a later tenure | `LateMarkerTest` |
+| B7a | A manifest is logged without a proof of its objects | `SwappedBucketTest` |
+| B7b | A good marker is enough, though the newest upload is missing | `SwappedBucketTest` |
+| B7c | Only a process's own uploads show that a copy is old | `SwappedBucketTest` |
+| B8a | A manifest is logged without a seal | `SealTest` |
+| B8b | A seal is written where the one before is missing | `SealTest` |
+| B8c | An upload counts though its seal lies in another bucket | `SealTest` |
+| B8d | A seal also serves those who asked after it was ordered | `SealTest` |
+| B8e | The directory logs a rival of the latest seal | `SealTableTest` |
+| C4 | A setting that was held up undoes a later one | `SettingTest` |
+| C5 | A commit passes rises of the fence that are no longer remembered | `UnrelatedFenceTest` |
+| C5b | A blind write passes the drop of a key | `WriteBesideDroppedKeysTest` |
+| C5c | A commit passes the closure of a vertex that it writes | `ClosedVertexTest` |
+| C5d | The directory lets a commit pass whatever has been fenced meanwhile | `WriteBesideDroppedKeysTest` |
+| C5e | A proxy joins two histories across rises that it has missed | `UnrelatedFenceTest` |
+| C6 | A live session's uploads are deleted | `OrphanTest` |
+| C6a | An import that began before a hand-over is swept | `OrphanTest` |
+| I2a | An index build that fails holds merges up | `FailingBackfillTest` |
+| I3a | A closed vertex takes writes | `ClosedVertexTest` |
+| I3b | A write that was planned before a vertex was closed may commit | `ClosedVertexTest` |
+| I3c | A closure ends with its session | `ClosedVertexTest` |
+| I3d | A delete that keeps losing never closes its vertex | `BusyVertexTest` |
+| I3e | Writes pass before the deletes of an earlier release are closed | `InheritedDeleteTest` |
+| I3f | A transaction waits for a closure or a fence with its turn held | `TurnBehindFenceTest` |
+| I4 | A slow update that keeps losing reserves nothing | `SlowUpdateTest` |
+| I4b | A wide update that keeps losing never reserves its labels | `WideUpdateTest` |
+| I4c | A blind write that keeps losing reserves nothing | `BlindBatchTest` |
+| U1a | A change of a value leaves the old entry | The simulator |
+| U1b | A writer takes an entry that exists | The simulator |
+| U1c | A change of a label is not noticed | The simulator |
+| U1d | Writers of a list and of an equal byte array do not conflict | `ByteArraysTest` |
+| U2 | A writer leaves an absent entry alone during a build | `UniqueRaceTest` |
+| U3a | A lookup uses entries while they are being built | The simulator |
+| U3b | A lookup misses what its own statement has written | `UniqueLookupsTest` |
+| U4a | A write planned before a change of state may commit | The simulator |
+| U4b | A write planned before a label became a second one may commit | `UniqueRaceTest` |
+| U5a | A build passes over duplicates | The simulator |
+| U5b | A build leaves out the last slices | The simulator |
+| U6a | A dropped constraint's entries are left for its successor | The simulator |
+| U6b | Writers add entries after the drop | The simulator |
+| U7a | A constraint is declared on a fenced label | `UniqueRaceTest` |
+| U7b | An import attaches rows for which it has made no entries | `UniqueImportTest` |
+| E1a | Reads are not told the cutoff | The simulator |
+| E1b | A read takes the newest cutoff, and not its snapshot's | The simulator |
+| E1c | A degree counts the expired edges of a long list | The simulator |
+| E2a | The leader goes by its own clock | `RetentionTest` |
+| E2b | A member believes a jump of its clock | `RetentionTest` |
+| E2c | The members' time is believed without the nodes' | `RetentionTest` |
+| E2d | One node's clock is enough | `RetentionTest` |
+| E2e | A leap of every clock is believed | `AllClocksAheadTest` |
+| E2f | An outage that the nodes have timed is not made up for | `AllClocksAheadTest` |
+| E2g | Time that was counted from wrong clocks outlives their correction | `AllClocksAheadTest` |
+| E3 | A merge drops what has expired by now, and not by its manifest's version | The simulator |
+| E3b | A flush drops what has expired by now, and not by its own version | `LateEdgesTest` |
+| L1 | A line that finds no room after a reply is not looked at again | The simulator |
+| Sec1 | The far ends that a read is given are not checked | `LimitedUserTest` |
