@@ -54,7 +54,7 @@ early. Of those, 1.1% were asked again and 3.5% rechecked. We had guessed that o
 
 ## Broken rules
 
-| In `sim/broken-rules/rules.txt` | Caught within 100 seeds | Caught by an arranged test |
+| In `sim/broken-rules/rules` | Caught within 100 seeds | Caught by an arranged test |
 |---|---|---|
 | T7a, T7b an early answer is kept though it met a change, or a pending write | Yes | Yes |
 | T7c a copy that has left its set is believed | No | Yes |

@@ -30,7 +30,7 @@ changed; `DELETE` reads the vertex's edges and holds it exclusively. A `MERGE` t
 Every read-then-write transaction in `verify` and the simulator read a property of the vertex that it wrote, which was always exclusive. Both now run
 *claims*, in which the read and the write meet only through the hold. With the release's behaviour put back, the simulator failed within 100 seeds:
 
-| Broken rule in `sim/broken-rules/rules.txt` | Caught by |
+| Broken rule in `sim/broken-rules/rules` | Caught by |
 |---|---|
 | X3a a scan keeps the shared hold | A wrong count in `TICKETS` |
 | X3b a test of a vertex that is not held keeps it | The same |

@@ -84,7 +84,7 @@ The median rises. Rivals now wait in turn, and no session sleeps, so all 32 are 
 
 ## Broken rules
 
-| In `sim/broken-rules/rules.txt` | Caught, within 100 seeds, by |
+| In `sim/broken-rules/rules` | Caught, within 100 seeds, by |
 |---|---|
 | W11a no lookup | An edge to a deleted guest |
 | W11b, W11c changes to a row, or to a pair, are ignored | A reply that is true of no version that it could have read (a new check) |

@@ -118,7 +118,7 @@ It sees only what clients do, so it cannot tell whether every copy and directory
 
 ## Can it fail?
 
-Besides the doctored records in the tests, it ran for 30 s with seed 1 against servers with one rule of `sim/broken-rules/rules.txt` broken.
+Besides the doctored records in the tests, it ran for 30 s with seed 1 against servers with one rule of `sim/broken-rules/rules` broken.
 
 | Rule broken | Checks that failed | The first |
 |---|---|---|
