@@ -46,6 +46,14 @@ In one run with uploads of 11 s each and `--memory 32m`, nodes took 35 writes in
 and refused none before seals. It was not measured on real processes with a usual store.
 
 **Still open.** Those refusals are a regression. A flush takes two or three uploads in a row, which at 11 s each is more than the 20 s that a write waits for room. A seal
-written beside the upload would prove nothing, and undoing seals would bring the loss back. `SealTest.andItsFlushesMakeRoomBeforeAWriteIsRefused` is expected to fail.
+written beside the upload would prove nothing, and undoing seals would bring the loss back. `SealTest.andItsFlushesMakeRoomBeforeAWriteIsRefused` is expected to fail. These were weighed by reading, and not built:
+
+| Idea | Why not |
+|---|---|
+| Free the room of a flush that only waits for its seal | The log is the only sure copy until then, and it is held in memory. Excusing it from the log's own bound would pass the test, and leave the refusals for memory |
+| Start flushes earlier | They start at three eighths of the room. Writers that fill the rest in under two seconds still wait for over 20 s |
+| Wait 60 s for room | Writes would hang three times as long while the store is down, past the drivers' 30 s of retries |
+| Wait longer only while a flush is being sealed | The likeliest. But the flush may be another primary's, on a backup's node, so appends' and prepares' answers would both have to say so. Writes would be no faster |
+| Start the seal just after the upload, and find it still absent when that ends | That orders the two only within one bucket, so B8 would need a new proof |
 
 **Tests.** `SealTest` and `SealTableTest`, with the broken variants B8a to B8e. `RecentBucketCopyTest` now also runs with a copy that has the seal.

@@ -6,7 +6,16 @@
 
 **Cause.** A loser takes a turn in `Contention` for its replay. A reservation lapses after 10 s, but a turn does not.
 
-**What is left to try.** Letting the turn lapse is simple. But an update of 10 to 20 s whose rivals are all on its proxy commits only because of
-that turn, and would then always fail.
+**Why it stays.** An update cannot commit after another write of the row that it read. So its rivals wait for one whole run of it, or it fails. Each choice was weighed by reading,
+and each makes some case worse.
+
+| Idea | Who loses |
+|---|---|
+| The turn lapses after 10 s | An update of 10 to 20 s whose rivals are all on its proxy. Today it commits and nobody fails, and it would always fail |
+| The turn lapses as a rival's 20 s end | Any longer update, which today commits |
+| Rivals wait for as long as the turn's holder runs | They hold their connections for up to its timeout of 5 minutes, with no error |
+| Reservations last as long as a run, for [updates of over 10 s](d8-starved-writers.md) | Rivals on every proxy, which would then wait and fail as these do |
+
+The two known issues of `SlowUpdateTest` thus ask for opposite things. Conflicts by property would spare rivals that write other properties, but not these increments.
 
 **Test.** `SlowUpdateTest.aLongOneKeepsNoUpdateOnItsProxyWaitingForOverTenSeconds`, which is expected to fail.

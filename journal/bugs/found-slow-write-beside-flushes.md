@@ -20,10 +20,21 @@ flushed entries without their values would have been exact, but takes about eigh
 **What is left.** The summaries may take an eighth as much as the room for unflushed writes, which by estimate covers four fillings of it with the smallest writes, and
 far more with larger ones. Past that, after a minute, or after a change of primary, the write is replayed as before.
 
-**Still open.** Independent testing of the fix (a model) had 3 of 9 slow writes fail with "no room" beside 48 heavy writers, while no quick write did. By reading, a refusal for room
-has the whole statement run again (W14), so a slow one gets a few tries where a quick one gets hundreds. Sending the same changes again, as a large transaction does, has not been
-tried. `SlowWriteBesideFlushesTest.alsoWhileSoManyWriteThatThereIsSeldomRoom` is expected to fail.
+**Then it found no room.** Independent testing of that fix (a model) had 3 of 9 slow writes fail with "no room" beside 48 heavy writers, while no quick write did. A slow write's
+snapshot holds flushes back, so quick writes had nearly always filled their team's share by the time it prepared, and took whatever a flush freed. Now, while a slow transaction
+runs and the team has had a refusal in the last 5 s, its quick writes stop at three quarters (W14). In the simulator, with rooms of 2 and 8 MiB, 18 of 40 writes of 0.8 to 7 s had
+failed, and none does. One may still need several runs. The quick writers' rate changed by between -16% and +5%.
+
+| Tried first | What happened |
+|---|---|
+| Send the same changes again, as a large transaction does. We had blamed the few tries that a replay leaves | 17 of 32 still failed. It kept its snapshot for 20 s, and with a room of 1 MiB quick writes failed too |
+| Let slow writes take a sixteenth more than the team's share | They committed, but one team could fill a small node, and `LargeTransactionTest` failed |
+| Count all of the team's writes against the three quarters | It passed, but by reading, a bulk load could then keep the team's quick writes out. Only the quick ones are counted |
+
+**Still open.** A write that needs over an eighth of the room can starve beside such writers, however quick it is. That is about 1% of `--memory` in values, and at most 21 MiB. It takes several rounds
+unless the memory is tiny, and so was always sent again. The others would have to stand back by its size on every replica's node, which appends do not tell.
+`SlowWriteBesideFlushesTest.alsoWhileSoManyWriteThatThereIsSeldomRoom` is expected to fail.
 
 **Cost.** Up to 1/32 of `--memory` outside the budget, and a pass and a sort on the core loop for each such flush. A flush that passes no running snapshot costs nothing. Not measured.
 
-**Tests.** `SlowWriteBesideFlushesTest`, and `OvertakenWriteTest`, which compares each pair of kinds of change before and after the flush, with the broken variants W2n and W3b.
+**Tests.** `SlowWriteBesideFlushesTest`, `WriteRoomTest`, and `OvertakenWriteTest`, which compares each pair of kinds of change before and after the flush, with the broken variants W2n and W3b.

@@ -145,7 +145,7 @@ public final class StorageNode {
             profile,
             new DirectoryNews());
     primaries = new Primaries(parts, network, agent);
-    writes = new Writes(primaries, parts);
+    writes = new Writes(primaries, parts, flushHorizon::paceOf);
 
     joiners = new Joiners(parts, primaries::leaveOffice);
     backups = new Backups(parts, joiners, primaries::leaveOffice);

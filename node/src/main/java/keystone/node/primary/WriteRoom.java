@@ -1,6 +1,6 @@
 package keystone.node.primary;
 
-import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
 import keystone.model.TransactionId;
@@ -15,20 +15,52 @@ import keystone.wire.storage.Room;
  * node. So the heaviest writer is always the first to wait for flushes, and leaves room for the
  * rest. A transaction that comes in parts reserves all that it needs with the first, or two could
  * each fill half of the room and wait for the other.
+ *
+ * <p>A slow transaction holds flushes back, so quick writes would have filled their team's share
+ * whenever it came to prepare. While it runs, and the team is short of room, they may take only
+ * three quarters of what all other writes are not using. So neither kind can shut the other out.
  */
 final class WriteRoom {
   /** A team may hold this many times what it leaves free. */
   private static final int HELD_PER_FREE = 7;
 
+  /** No less, or a log would refuse writes before it is long enough to be flushed past one (F1). */
+  private static final int QUICK_HELD_PER_FREE = 3;
+
+  /**
+   * A team is short of room for this long after a refusal, which outlasts F1's wait for a flush.
+   */
+  private static final int SHORTAGE_TICKS = 50;
+
   /** A proxy that sends no part for this long has died, or found another primary. */
   private static final int RESERVATION_TICKS = 30;
 
-  /** What each team has logged here and is still unflushed, by its badge. */
-  private final Int2DoubleOpenHashMap heldBytes = new Int2DoubleOpenHashMap();
+  /** By each team's badge. */
+  private final Int2ObjectOpenHashMap<Usage> usages = new Int2ObjectOpenHashMap<>();
 
   private final Map<TransactionId, Reservation> reservations = new HashMap<>();
   private double allHeldBytes;
   private long ticks;
+
+  /** What one team has logged here and is still unflushed. */
+  private final class Usage {
+    double heldBytes;
+    double quickBytes;
+    long shortUntilTick;
+
+    /** Given the bytes that it would hold and leave. It notes a refusal. */
+    boolean tryFit(Pace pace, long wouldHold, long wouldLeave) {
+      boolean yields = pace == Pace.OVERTAKING && ticks < shortUntilTick && heldBytes > 0;
+      boolean fits =
+          wouldHold <= HELD_PER_FREE * wouldLeave
+              && (!yields
+                  || quickBytes / heldBytes * wouldHold <= QUICK_HELD_PER_FREE * wouldLeave);
+      if (!fits) {
+        shortUntilTick = ticks + SHORTAGE_TICKS;
+      }
+      return fits;
+    }
+  }
 
   enum Verdict {
     FITS,
@@ -47,7 +79,7 @@ final class WriteRoom {
    *
    * @param room that of the partition's replica that has the least free
    */
-  Verdict admit(Prepare prepare, long bytes, Room room, int replicas) {
+  Verdict admit(Prepare prepare, Pace pace, long bytes, Room room, int replicas) {
     Prepare.Part part = prepare.part();
     Reservation own = reservations.isEmpty() ? null : reservations.get(prepare.id());
     long neededBytes = Math.max(bytes, part.remainingBytes());
@@ -60,10 +92,11 @@ final class WriteRoom {
       // The largest row must fit in the smallest memory, so the bound is soft.
       fits = own != null || (reservations.isEmpty() && room.usedBytes() <= room.totalBytes() / 2);
     } else {
+      Usage usage = usageOf(prepare.team());
       // This node also backs up about as much of the team's as it leads, for each other replica.
-      long held = Math.min(room.usedBytes(), (long) (replicas * heldBytes.get(prepare.team())));
+      long held = Math.min(room.usedBytes(), (long) (replicas * usage.heldBytes));
       long wanted = own != null || part.isWhole() ? bytes : neededBytes + reservedBytes();
-      fits = leavesEnough(held + wanted, room.freeBytes() - wanted);
+      fits = usage.tryFit(pace, held + wanted, room.freeBytes() - wanted);
     }
     if (fits && !part.isWhole()) {
       reservations.put(prepare.id(), new Reservation(neededBytes, overdraws, ticks));
@@ -72,13 +105,16 @@ final class WriteRoom {
   }
 
   /** The same rule for one partition's log, which has a bound of its own. */
-  boolean fitsInLog(int team, long bytes, long logBytes, long maxLogBytes) {
-    long held = Math.min(logBytes, (long) heldBytes.get(team) / Room.takenBy(1, 0));
-    return leavesEnough(held + bytes, maxLogBytes - logBytes - bytes);
+  boolean fitsInLog(int team, Pace pace, long bytes, long logBytes, long maxLogBytes) {
+    Usage usage = usageOf(team);
+    long held = Math.min(logBytes, (long) usage.heldBytes / Room.takenBy(1, 0));
+    return usage.tryFit(pace, held + bytes, maxLogBytes - logBytes - bytes);
   }
 
-  void logged(int team, long bytes) {
-    heldBytes.addTo(team, (double) bytes);
+  void logged(int team, Pace pace, long bytes) {
+    Usage usage = usageOf(team);
+    usage.heldBytes += (double) bytes;
+    usage.quickBytes += pace == Pace.SLOW ? 0 : (double) bytes;
     allHeldBytes += (double) bytes;
   }
 
@@ -100,17 +136,20 @@ final class WriteRoom {
     reservations.values().removeIf(each -> ticks - each.renewedAtTick > RESERVATION_TICKS);
     if (allHeldBytes > ledBytes) {
       double kept = ledBytes / allHeldBytes;
-      heldBytes.int2DoubleEntrySet().forEach(each -> each.setValue(each.getDoubleValue() * kept));
-      heldBytes.values().removeIf((double bytes) -> bytes < 1);
+      for (Usage usage : usages.values()) {
+        usage.heldBytes *= kept;
+        usage.quickBytes *= kept;
+      }
       allHeldBytes = (double) ledBytes;
     }
+    usages.values().removeIf(usage -> usage.heldBytes < 1 && usage.shortUntilTick <= ticks);
   }
 
   private long reservedBytes() {
     return reservations.values().stream().mapToLong(Reservation::bytes).sum();
   }
 
-  private static boolean leavesEnough(long heldBytes, long freeBytes) {
-    return heldBytes <= HELD_PER_FREE * freeBytes;
+  private Usage usageOf(int team) {
+    return usages.computeIfAbsent(team, _ -> new Usage());
   }
 }

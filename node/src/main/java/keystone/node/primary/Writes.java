@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import keystone.model.TransactionId;
 import keystone.model.change.Change;
 import keystone.model.change.Misfits;
@@ -46,6 +47,7 @@ public final class Writes {
   private final Replicas replicas;
   private final PartitionReader reader;
   private final Store store;
+  private final LongFunction<Pace> paceOfSnapshot;
   private final long maxLogBytes;
   private final long maxUnflushableBytes;
   private final int maxPrepareBytes;
@@ -76,7 +78,8 @@ public final class Writes {
     }
   }
 
-  public Writes(Primaries primaries, NodeParts parts) {
+  public Writes(Primaries primaries, NodeParts parts, LongFunction<Pace> paceOfSnapshot) {
+    this.paceOfSnapshot = paceOfSnapshot;
     this.loop = parts.loop();
     this.primaries = primaries;
     this.replicas = parts.replicas();
@@ -214,7 +217,8 @@ public final class Writes {
       }
     }
     long roomBytes = Room.takenBy(encoded.remaining(), changes.size());
-    Status noRoom = refusalForRoom(primary, prepare, roomBytes);
+    Pace pace = prepare.part().isWhole() ? paceOfSnapshot.apply(snapshot) : Pace.SLOW;
+    Status noRoom = refusalForRoom(primary, prepare, pace, roomBytes);
     if (noRoom != null) {
       return noRoom;
     }
@@ -235,14 +239,15 @@ public final class Writes {
     if (rows != RowSizes.Verdict.FITS) {
       return rows == RowSizes.Verdict.TOO_LARGE ? Status.ROW_TOO_LARGE : Status.OVERLOADED;
     }
-    primaries.room().logged(prepare.team(), roomBytes);
+    primaries.room().logged(prepare.team(), pace, roomBytes);
     ByteWriter body = primaries.body();
     body.writeRaw(encoded.array(), encoded.position(), encoded.remaining());
     primary.logPrepare(id, snapshot, changes, body);
     return Status.PREPARED;
   }
 
-  private @Nullable Status refusalForRoom(Primary primary, Prepare prepare, long roomBytes) {
+  private @Nullable Status refusalForRoom(
+      Primary primary, Prepare prepare, Pace pace, long roomBytes) {
     WriteRoom room = primaries.room();
     long logBytes = primary.copy().flushableBytes();
     if ((primary.isUnflushable() && logBytes > maxUnflushableBytes)
@@ -252,11 +257,11 @@ public final class Writes {
     // A transaction that is under way holds flushes back, so it cannot wait for one.
     long comingBytes = Math.min(prepare.part().shareBytes(), maxLogBytes / 2);
     if (prepare.part().number() == 0
-        && !room.fitsInLog(prepare.team(), comingBytes, logBytes, maxLogBytes)) {
+        && !room.fitsInLog(prepare.team(), pace, comingBytes, logBytes, maxLogBytes)) {
       return Status.NO_ROOM;
     }
     int replicas = primary.placement().targets().size();
-    return switch (room.admit(prepare, roomBytes, primary.leastRoom(), replicas)) {
+    return switch (room.admit(prepare, pace, roomBytes, primary.leastRoom(), replicas)) {
       case FITS -> null;
       case LATER -> {
         primary.wantRoom();

@@ -10,6 +10,8 @@ import keystone.node.replica.NodeSettings;
 import keystone.simkit.SimNetwork;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that is short of memory flushes past any snapshot that is two seconds old (F1, W2). */
 final class SlowWriteBesideFlushesTest {
@@ -29,7 +31,22 @@ final class SlowWriteBesideFlushesTest {
     assertThat(cluster.run(1, "MATCH (a:A {id: 1}) RETURN a.n")).isEqualTo("[41]");
   }
 
-  /** Each refusal for room has the whole statement run again, so it gets only a few tries. */
+  /** They would fill their team's share during each of its runs (W14). */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 8, 40})
+  void alsoWhileQuickWritesAreRefusedForRoom(int hops) {
+    CompletableFuture<String> write =
+        startSlowWrite(
+            SLOW.replace("40", String.valueOf(hops)) + ", a.text = '" + "x".repeat(30_000) + "'");
+    for (int writer = 0; writer < 48; writer++) {
+      keepWriting(100 + writer, write);
+    }
+    cluster.await(write);
+
+    assertThat(cluster.run(1, "MATCH (a:A {id: 1}) RETURN a.n")).isEqualTo("[" + (hops + 1) + "]");
+  }
+
+  /** This one needs three tenths of the room, and the others never leave so much. */
   @Test
   @Tag("known-issue")
   void alsoWhileSoManyWriteThatThereIsSeldomRoom() {
