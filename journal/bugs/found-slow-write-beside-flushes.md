@@ -27,7 +27,7 @@ failed, and none does. One may still need several runs. The quick writers' rate 
 
 | Tried first | What happened |
 |---|---|
-| Send the same changes again, as a large transaction does. We had blamed the few tries that a replay leaves | 17 of 32 still failed. It kept its snapshot for 20 s, and with a room of 1 MiB quick writes failed too |
+| Send the same changes again, as a large transaction does. We had blamed the few tries that a replay leaves | It helped, but by luck: 1 of 16 small writes still failed, and others took up to 24 s, holding flushes back all the while. The known issue's write was already being sent again |
 | Let slow writes take a sixteenth more than the team's share | They committed, but one team could fill a small node, and `LargeTransactionTest` failed |
 | Count all of the team's writes against the three quarters | It passed, but by reading, a bulk load could then keep the team's quick writes out. Only the quick ones are counted |
 
