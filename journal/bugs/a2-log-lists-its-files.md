@@ -31,13 +31,18 @@ which an earlier build refuses before it recycles anything.
 | Lacks its newest file, as its peers do not | Their longer logs | Its partitions wait for all their nodes, and the longest log wins |
 | Lacks its newest file, like all others | The directory's log has a finished commit that no node has (`InheritedCopies`) | All partitions stay down |
 | Is another cluster's | That cluster's objects in a manifest, or an epoch that this one has not reached (`InheritedLog`) | The node stops, and says so |
-| Is that of another cluster, which never flushed | Its first committed records differ from a peer's (`LogDigests`), or it runs past a peer's manifest without having it | Its partitions stay down until it has its own folder or an empty one |
+| Is that of another cluster, which never flushed | Its first committed records differ from a peer's (`LogDigests`), it runs past a peer's manifest without having it, or its last commit is of a transaction that the directory has neither decided nor finished | Its partitions stay down until it has its own folder or an empty one |
 
 The second row needs the directory to tell an earlier release's process from a new one that died early, so a process's first position is
 logged before any set can name it.
 
 Letting two peers outvote a third was considered, but a set often has only two members after an orderly stop. Staying down needs no change to joins, and the
 leader names the nodes. The checksums cover only records up to a committed prepare, since a deposed primary's tail may rightly differ.
+
+A foreign log beside peers without a write was first thought to be beyond telling, since the peers look just as if they lacked their newest file. A later audit (a model)
+saw that the directory can tell: every release logs a commit there before any node hears of it, and a session keeps the numbers of its finished transactions.
+The leader judges a process when it reports, since writes that fail while the partitions are down may come to take the same number. Clusters of both earlier releases
+that were killed under load still opened, with every acknowledged write. Such a log now also keeps its partitions down where its peers' higher terms would have replaced it.
 
 **Tried and undone.** Every release makes the next file when the last is half full, so a last file with 1,000 frames past its middle was taken to have lost its
 successor, and was set aside. Independent testing of that (a model) killed 271d43c0 during an erasure, which replaces the empty successor on all nodes at once, and
@@ -58,11 +63,17 @@ These are all that 271d43c0 and 0.1.0 store:
 | The bucket | Writes that were never flushed leave nothing there. An object that no manifest names is also what a job leaves when its node is killed |
 
 The look for the last commit also gives no verdict if a member starts with an empty folder, or if some set is complete while other nodes stay away for over 10 s, since the
-absent log may have held it. A rule that refused the first cluster would so refuse the second, which is whole, and it would stay down for good. Likewise a foreign log passes if its
-peers' logs have no commit and no flush in any partition that they share with it: they then look just as if they lacked their newest file.
+absent log may have held it. A rule that refused the first cluster would so refuse the second, which is whole, and it would stay down for good.
+
+One kind of evidence is unused. A whole node may hold one half of a committed edge, whose other half was in the lost file. Using it would take a comparison of transactions
+between partitions, since the other side may rightly hold only the prepare. It would miss every write without such an edge, and was not built.
+
+A foreign log still passes if its peers' logs have no commit and no flush in any partition that they share with it, and this cluster has used the id of each of its partitions' last commit.
+That may have been for a write that aborted, or went to other partitions, or in a session older than the 256 that the directory keeps. A later leader judges afresh, so
+writes that failed while the partitions were down then count too.
 
 **Cost.** The first start after an upgrade needs every node of each set, if only with an empty folder, and waits up to 10 s for a node that has the last commit. Two more syncs for each file that is made or retired, off the loop, and a few at each start. Not measured.
 
 **Tests.** `LogFolderTest` removes each part in turn, mixes two folders, and crashes at every step of a life that rolls, retires and scrubs.
-`OldFoldersTest` covers a whole cluster without logs. The broken variants are P7e, P7f and P7j to P7n, and `EarlierReleaseFolderTest` covers the upgrade. `WriteAheadLogTest` now takes version 4 as the
+`OldFoldersTest` covers a whole cluster without logs. The broken variants are P7e, P7f and P7j to P7o, and `EarlierReleaseFolderTest` covers the upgrade. `WriteAheadLogTest` now takes version 4 as the
 unknown one.

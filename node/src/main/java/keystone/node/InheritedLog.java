@@ -42,7 +42,8 @@ final class InheritedLog {
         log.lastIndex(),
         log.lastTerm(),
         copy.latestManifestIndex() > 0,
-        LogDigests.of(log));
+        LogDigests.of(log),
+        copy.lastCommit());
   }
 
   private static boolean isForeign(Replica replica, Replicas replicas, ClusterImage image) {

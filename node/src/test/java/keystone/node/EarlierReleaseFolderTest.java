@@ -5,9 +5,10 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.util.List;
+import keystone.directory.client.ReadVersion;
 import keystone.node.replica.NodeSettings;
-import keystone.simkit.SimDisk;
 import keystone.wire.directory.AdminCommand;
+import keystone.wire.storage.Outcome;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -114,6 +115,41 @@ final class EarlierReleaseFolderTest {
     assertStaysDownUntilTheFirstIsEmptied();
   }
 
+  /**
+   * The directory has never heard of its writes, or even of their session. It stays down though
+   * failed writes then take the same numbers.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andBesidePeersThatHoldNoWrite(boolean ofALaterSession) throws IOException {
+    SimCluster other = new SimCluster(2, 3, 2, NO_FLUSHES);
+    if (ofALaterSession) {
+      other.newClient();
+    }
+    new Ledger(other).write(20);
+    outrun(other);
+    replaceFirstLogAndStart(other);
+    abortTransactions(20);
+
+    assertStaysDownUntilTheFirstIsEmptied();
+  }
+
+  /** The directory keeps aborted transactions in one set with the committed. */
+  @Test
+  @Tag("known-issue")
+  void alsoIfThisClusterHasAbortedTransactionsOfTheSameNumbers() throws IOException {
+    SimCluster other = new SimCluster(2, 3, 2, NO_FLUSHES);
+    new Ledger(other).write(20);
+    abortTransactions(20);
+    outrun(other);
+    replaceFirstLogAndStart(other);
+
+    assertThat(all).allMatch(machine -> machine.process.isAlive());
+    boolean spread = all.getLast().node.replicas().get(0).heldCopy().commitVersion() > 0;
+    assertThat(isDown()).isNotEqualTo(spread);
+    assumeTrue(isDown(), "Known issue: its peers take the other cluster's writes");
+  }
+
   /** Its members' logs then differ in their tails, and in how far they are sealed. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
@@ -176,6 +212,13 @@ final class EarlierReleaseFolderTest {
     }
   }
 
+  private void abortTransactions(int count) {
+    ReadVersion at = ledger.client.await(ledger.client.version());
+    for (int i = 0; i < count; i++) {
+      ledger.client.finish(ledger.client.newId(at), List.of(), Outcome.ABORTED);
+    }
+  }
+
   private static void deleteNewestFile(SimCluster.Machine machine) {
     machine.disk.delete(EarlierRelease.logFiles(machine.disk).getLast());
   }
@@ -200,11 +243,14 @@ final class EarlierReleaseFolderTest {
   }
 
   private void startWithALogOf(SimCluster other) throws IOException {
-    SimDisk foreign = other.machines.getFirst().disk;
     // Its directory has come further than the other's, or that alone would stop it (T8).
     ledger.write(400);
+    replaceFirstLogAndStart(other);
+  }
+
+  private void replaceFirstLogAndStart(SimCluster other) throws IOException {
     EarlierRelease.leave(cluster);
-    EarlierRelease.replaceLog(all.getFirst().disk, foreign);
+    EarlierRelease.replaceLog(all.getFirst().disk, other.machines.getFirst().disk);
     all.forEach(SimCluster.Machine::restart);
     cluster.runFor(5_000);
   }

@@ -165,7 +165,8 @@ final class TestClient {
     return call(read.requestId(), () -> read, () -> address, _ -> true);
   }
 
-  private long finish(TransactionId id, List<Integer> partitions, long version) {
+  /** Sends the outcome, and then tells the directory that the transaction has finished. */
+  long finish(TransactionId id, List<Integer> partitions, long version) {
     allOf(partitions.stream().map(at -> outcome(new Outcome(at, id, version))).toList())
         .thenRun(() -> session.finished(id));
     return version;

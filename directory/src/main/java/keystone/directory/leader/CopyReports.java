@@ -132,7 +132,7 @@ final class CopyReports {
     if (disputed) {
       warn(
           placement,
-          "stays down, since the logs of %s are not all of one cluster. Start the node that has another's log with its own folder, or with an empty one"
+          "stays down, since the logs of %s are not all this cluster's. Start the node that has another's log with its own folder, or with an empty one"
               .formatted(disputants));
     }
     return disputed;

@@ -26,6 +26,13 @@ final class InheritedCopies {
   private final Loop loop;
   private final DirectoryState state;
   private final Map<Integer, Map<Integer, ReportHistory>> byPartition = new TreeMap<>();
+
+  /**
+   * Processes whose logs have a commit that this directory never made. They are judged as they
+   * report, since writes that fail meanwhile may come to take the same transaction id.
+   */
+  private final Set<Integer> foreignIncarnations = new TreeSet<>();
+
   private long firstHeardNanos;
 
   InheritedCopies(Loop loop, DirectoryState state) {
@@ -43,6 +50,12 @@ final class InheritedCopies {
     byPartition
         .computeIfAbsent(report.partition(), _ -> new TreeMap<>())
         .put(report.copy().node(), report);
+    // A state that has the reporting process also has every commit from before its start.
+    if (state.image().isAlive(report.copy())
+        && report.lastCommit() != null
+        && !state.sessions().mayHaveCommitted(report.lastCommit())) {
+      foreignIncarnations.add(report.copy().incarnation());
+    }
   }
 
   /** Whether it was a process of an earlier release that held it. */
@@ -52,13 +65,14 @@ final class InheritedCopies {
         && !state.image().isAlive(named);
   }
 
-  /** The names of the nodes of which two cannot both have this cluster's log. */
+  /** The names of the nodes that cannot have this cluster's log, or of which two cannot both. */
   Set<String> disputants() {
     Set<String> names = new TreeSet<>();
     for (int partition : byPartition.keySet()) {
       List<ReportHistory> reports = currentOf(partition);
       for (ReportHistory one : reports) {
-        if (reports.stream().anyMatch(other -> belies(one, other) || belies(other, one))) {
+        if (foreignIncarnations.contains(one.copy().incarnation())
+            || reports.stream().anyMatch(other -> belies(one, other) || belies(other, one))) {
           names.add(state.image().node(one.copy().node()).name());
         }
       }

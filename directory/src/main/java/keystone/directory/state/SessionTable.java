@@ -78,6 +78,14 @@ public final class SessionTable {
     return version == 0 && session.isLive() && !session.isFinished(id.sequence()) ? OPEN : version;
   }
 
+  /** A finished transaction may have, and so may any of a session that has been forgotten. */
+  public boolean mayHaveCommitted(TransactionId id) {
+    Session session = get(id.session());
+    return session == null
+        ? id.session() <= lastId
+        : session.isFinished(id.sequence()) || session.decisions().commitVersion(id) != 0;
+  }
+
   void open(long nonce, @Nullable Address boltAddress) {
     if (withNonce(nonce) == null) {
       lastId++;

@@ -39,6 +39,7 @@ public final class Copy {
   private long replicatedIndex;
   private long importVersion;
   private long commitVersion;
+  private @Nullable TransactionId lastCommit;
 
   /** A transaction that is logged, with no outcome yet. */
   public static final class Pending {
@@ -100,6 +101,11 @@ public final class Copy {
   /** No commit in the log has a higher version. */
   public long commitVersion() {
     return commitVersion;
+  }
+
+  /** The transaction of the last commit that was applied, if any. */
+  public @Nullable TransactionId lastCommit() {
+    return lastCommit;
   }
 
   public Partition data() {
@@ -290,6 +296,7 @@ public final class Copy {
         data.commit(decided.parts.get(i), version);
       }
       commitVersion = Math.max(commitVersion, version);
+      lastCommit = id;
       importVersion = decided.imports ? Math.max(importVersion, version) : importVersion;
     }
   }

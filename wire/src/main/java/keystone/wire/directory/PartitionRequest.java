@@ -5,6 +5,7 @@ import keystone.model.TransactionId;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
+import org.jspecify.annotations.Nullable;
 
 /** Something that a storage node asks or tells about a partition, naming the epoch that it sees. */
 public sealed interface PartitionRequest {
@@ -71,6 +72,7 @@ public sealed interface PartitionRequest {
    * @param baseIndex that of the manifest record in effect, or 0
    * @param hasManifest whether it has any, in effect or not
    * @param digests of the log's first records, which all members have alike
+   * @param lastCommit the last transaction that the log shows as committed, if any
    */
   record ReportHistory(
       int partition,
@@ -82,7 +84,8 @@ public sealed interface PartitionRequest {
       long lastIndex,
       long lastTerm,
       boolean hasManifest,
-      List<Integer> digests)
+      List<Integer> digests,
+      @Nullable TransactionId lastCommit)
       implements PartitionRequest {
     @Override
     public void write(ByteWriter out) {
@@ -95,6 +98,7 @@ public sealed interface PartitionRequest {
       out.writeVarLong(lastTerm);
       out.writeBoolean(hasManifest);
       out.writeList(digests, (digest, to) -> to.writeInt(digest));
+      out.writeOptional(lastCommit, TransactionId::write);
     }
   }
 
@@ -202,7 +206,8 @@ public sealed interface PartitionRequest {
               in.readVarLong(),
               in.readVarLong(),
               in.readBoolean(),
-              in.readList(ByteReader::readInt));
+              in.readList(ByteReader::readInt),
+              in.readOptional(TransactionId::read));
       default -> throw new FormatException("unknown partition request: " + kind);
     };
   }
