@@ -91,4 +91,5 @@ tried. The figures above were taken as root. A proxy that is refused, or is not 
 A pause that falls between a connection's acceptance and the answer to its `HELLO` is not covered either. That is about a millisecond for each new connection.
 
 **Tests.** `AcceptDeadlineTest`, and `PausedRouterTest` with a driver that always dials. Its second case runs proxies without the filter. That one is
-expected to fail, and is reported as skipped while it does.
+expected to fail, and is reported as skipped while it does. `AcceptDeadlineTest` fails without the deadline, since no reset comes in 60 s. If the filter stays on an
+accepted connection, both its cases fail, since a large reply stalls. It is skipped for an account that may not attach a filter.

@@ -17,6 +17,7 @@ longer while that peer is away. Its address is unreachable 7 s longer, which `bo
 
 **Tests.** `LastProxyTest` and `QuietDriverTest`, and `ProxyRoutesTest` on real processes. The first failed before the fix.
 Independent review (a model) found that only timings of real processes then covered a stop's steps. `ProxyTablesTest` checks each on a simulated clock.
+It fails if a proxy does not stay away, if a lone one does, or if one without clients ends at once.
 
 **What was tried first.** Each proxy watched the directory's list, and left an address out of its tables for 7 s after its process had ended.
 

@@ -13,7 +13,8 @@ line ends do no harm. A version 1 export numbers its files from 0, so its manife
 such a file that it does not list.
 
 **What is left.** A version 1 export that has lost both the end of its manifest and exactly the highest-numbered files is the same as a smaller
-export, so nothing can tell.
+export, so nothing can tell. A later audit (a model) read the earlier exporter and agreed: it writes no count or total, and no file names another. The manifest
+is sorted by name, so the lost files must also be the last by name.
 
 **Cost.** An import reads the export once more before it starts, in each of its parts. Not measured. Earlier releases cannot read a new export.
 

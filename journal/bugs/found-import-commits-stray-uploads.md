@@ -13,4 +13,4 @@ seal (`UploadsProof`). If any of that fails, nothing is loaded.
 
 **Cost.** One small read for each object, 64 at a time. An import now also fails if the bucket is out of reach, or is being handed over, just as it ends. Not measured.
 
-**Test.** `StrayUploadsTest`. A restore shares the code, and has no such test of its own.
+**Test.** `StrayUploadsTest`. With the proof taken out it fails, since the import reports success. A restore shares the code, and has no such test of its own.

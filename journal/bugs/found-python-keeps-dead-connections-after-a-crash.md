@@ -32,4 +32,5 @@ is out of reach. By reading, so is one that uses two database names, since it ke
 connection to the router that it asks.
 
 **Tests.** `DeadConnectionsTest`, `ProxyTablesTest`, and `IdlePythonDriverTest`, whose two ordinary cases failed before the fix. The tester's script had one
-error, and none after the proxy was back.
+error, and none after the proxy was back. Four cases of `DeadConnectionsTest` fail if no proxy is left out, or if that table lives 5 s, and one with the wrong guess put back.
+`ProxyTablesTest` fails if the list carries no session, or if a stop ignores a table from which the only peer was left out.

@@ -22,3 +22,14 @@ AWS SDK, which shows no progress, and were retried without the look at the marke
 
 **Tests.** `UploadTimeoutTest`, `LongUploadTest` and `SlowUploadTest`. `GuardedEndpointTest` had come to check only that deletes are held back, as a tester (a model) noticed. It now checks
 uploads and parts too.
+
+An audit (a model) took each part of the fix out in turn:
+
+| Without | What fails |
+|---|---|
+| The small read, so that the limit always doubles | `UploadTimeoutTest`: 240, 480 and 539 s after a hang |
+| The doubling, or its restriction to timeouts | Its other two cases |
+| The restart of the limit at each slice | `LongUploadTest`: four uploads are begun for two |
+| `TCP_NOTSENT_LOWAT` | The same, with three |
+| Keeping the first completion open | The same test, with `NoSuchUpload` |
+| Repeating a completion | The same test, unfinished after four minutes |
