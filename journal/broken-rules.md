@@ -158,7 +158,7 @@ Seeds 1 to 10,000 then ran again at `8cd9fca0`, on 18 machines with 80 cores in 
 
 ## Every variant
 
-These are the 196 variants in `sim/broken-rules/rules`, each with the check that must catch it. A name is that of its rule in
+These are the 197 variants in `sim/broken-rules/rules`, each with the check that must catch it. A name is that of its rule in
 [the protocol](../docs/protocol.md), with a suffix. H is the table of conflicts, L flow control, and Sec users' rights. The table is drawn
 from those files, and is not the result of one run. [A review](bugs/f-rules-judged-by-tests.md) tried the simulator's seeds on some that a test judges.
 
@@ -270,6 +270,7 @@ from those files, and is not the result of one run. [A review](bugs/f-rules-judg
 | P7l | An earlier release's logs need not hold the last commit | `EarlierReleaseFolderTest` |
 | P7m | Their first records are not compared | `EarlierReleaseFolderTest` |
 | P7n | One of them may run past another's manifest without having it | `EarlierReleaseFolderTest` |
+| P7o | One of them may have a commit that the directory never made | `EarlierReleaseFolderTest` |
 | P8c1 | A backup leads without having offered to | `BalancerTest` |
 | P8c2 | A node offers to lead while it is cold | `MoveTest` |
 | P10b1 | A late link between two nodes is left in their sets | `BenchingTest` |
