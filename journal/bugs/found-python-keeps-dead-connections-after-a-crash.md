@@ -27,7 +27,9 @@ time. Independent testing (a model) used `localhost` for the survivor, paused th
 6 s later. All 8 drivers were stranded, and none had been before the fix. A quiet driver keeps even an expired table, and a proxy cannot tell where a name leads.
 
 **What is left.** With two proxies and a URI that spells neither's address, a driver can still meet a dead connection. `IdlePythonDriverTest` has a case
-for that, which is expected to fail. Within 5 s of a crash a driver still uses its old table. A driver that is [idle for over 35 s](e2-rolling-restart-of-proxies.md#still-open-an-idle-python-driver)
+for that, which is expected to fail. Independent testing of the clients (a model) showed the same with three proxies behind a balancer, when two of them
+restart: 5 of 10 drivers failed a statement. `DeadConnectionsTest` has that case. Leaving them out in turn was not built, since the request between the two tables could still
+go to the second. Within 5 s of a crash a driver still uses its old table. A driver that is [idle for over 35 s](e2-rolling-restart-of-proxies.md#still-open-an-idle-python-driver)
 is out of reach. By reading, so is one that uses two database names, since it keeps every address of either table, and one that has no older
 connection to the router that it asks.
 

@@ -4,13 +4,16 @@ import static keystone.wire.directory.KnownProxy.Standing.GONE;
 import static keystone.wire.directory.KnownProxy.Standing.LEAVING;
 import static keystone.wire.directory.KnownProxy.Standing.SERVING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import keystone.wire.Address;
 import keystone.wire.directory.KnownProxy;
 import keystone.wire.directory.KnownProxy.Standing;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The tables on one connection to proxy b, while its peers come and go. */
@@ -84,6 +87,20 @@ class DeadConnectionsTest {
   void aThirdProxyMakesThatSafe() {
     connect(PYTHON, A, B, C);
     assertThat(table("b:1", B, C, NEW_A)).isEqualTo("0 s: [b:1, c:1] [b:1, c:1] [b:1, c:1]");
+  }
+
+  @Test
+  @Tag("known-issue")
+  void alsoIfTwoOfThreeHaveRestartedBehindABalancer() {
+    connect(PYTHON, A, B, C);
+    KnownProxy[] proxies = {NEW_A, B, proxy("c", SERVING, 5)};
+    List<String> tables = List.of(table("balancer:1", proxies), table("balancer:1", proxies));
+
+    assertThat(tables).allMatch(table -> table.contains("b:1"));
+    assumeTrue(
+        Stream.of("a:1", "c:1")
+            .allMatch(restarted -> tables.stream().anyMatch(table -> !table.contains(restarted))),
+        "Known issue: no table lacks them, so the driver keeps its dead connections");
   }
 
   @Test

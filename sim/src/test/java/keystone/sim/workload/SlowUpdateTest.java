@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -138,6 +139,9 @@ final class SlowUpdateTest {
     assertThat(update).isDone();
     boolean committed = !update.isCompletedExceptionally();
     assertThat(cluster.run(1, ACCOUNT + "RETURN a.score")).isEqualTo(committed ? "[1]" : "[0]");
+    if (!committed) {
+      assertConflict(update);
+    }
     assumeTrue(committed, "Known issue: no writer is kept waiting for so long an update");
   }
 
@@ -148,11 +152,7 @@ final class SlowUpdateTest {
     touchUntilDone(update, 1);
 
     assertThat(update).isDone();
-    assertThatThrownBy(() -> cluster.await(update))
-        .cause()
-        .isInstanceOfSatisfying(
-            KeystoneException.class,
-            refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.CONFLICT));
+    assertConflict(update);
     assertThat(cluster.run(1, ACCOUNT + "RETURN a.score")).isEqualTo("[0]");
     assertThat(Duration.ofNanos(longestWaitNanos)).isLessThan(Duration.ofSeconds(2));
   }
@@ -179,20 +179,38 @@ final class SlowUpdateTest {
     cluster.simulation.runFor(Duration.ofSeconds(5));
     touch(1);
     long longestNanos = 0;
+    List<CompletableFuture<String>> increments = new ArrayList<>(List.of(update));
     while (!update.isDone()) {
       cluster.simulation.runFor(Duration.ofSeconds(1));
       long startNanos = cluster.simulation.nowNanos();
       List<CompletableFuture<String>> rivals =
           List.of(start(0, ACCOUNT + SCORE), start(0, ACCOUNT + SCORE));
+      increments.addAll(rivals);
       while (!rivals.stream().allMatch(CompletableFuture::isDone)) {
         cluster.simulation.runFor(Duration.ofMillis(100));
       }
       longestNanos = Math.max(longestNanos, cluster.simulation.nowNanos() - startNanos);
     }
 
+    List<CompletableFuture<String>> failed =
+        increments.stream().filter(CompletableFuture::isCompletedExceptionally).toList();
+    assertThat(failed)
+        .allSatisfy(rival ->
+            assertThat(rival.exceptionNow())
+                .hasMessageContaining("other transactions that change the same data"));
+    assertThat(cluster.run(1, ACCOUNT + "RETURN a.score"))
+        .isEqualTo("[" + (increments.size() - failed.size()) + "]");
     assertThat(Duration.ofNanos(longestNanos)).isPositive().isLessThan(Duration.ofSeconds(25));
     assumeTrue(
         longestNanos < Duration.ofSeconds(12).toNanos(), "Known issue: its turn does not lapse");
+  }
+
+  private void assertConflict(CompletableFuture<String> update) {
+    assertThatThrownBy(() -> cluster.await(update))
+        .cause()
+        .isInstanceOfSatisfying(
+            KeystoneException.class,
+            refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.CONFLICT));
   }
 
   private static String afterHops(int hops) {

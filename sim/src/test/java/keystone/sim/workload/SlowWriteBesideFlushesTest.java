@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import keystone.model.KeystoneException;
 import keystone.node.replica.NodeSettings;
 import keystone.simkit.SimNetwork;
 import org.junit.jupiter.api.Tag;
@@ -58,7 +59,11 @@ final class SlowWriteBesideFlushesTest {
     cluster.runUntil(write::isDone);
 
     if (write.isCompletedExceptionally()) {
-      assertThat(write.exceptionNow()).hasMessageContaining("no room");
+      assertThat(write.exceptionNow())
+          .hasMessageContaining("no room")
+          .isInstanceOfSatisfying(
+              KeystoneException.class, refusal -> assertThat(refusal.code().isRetried()).isTrue());
+      assertThat(cluster.run(1, "MATCH (a:A {id: 1}) RETURN a.n")).isEqualTo("[0]");
     }
     assumeTrue(!write.isCompletedExceptionally(), "Known issue: quick writes take the room first");
   }
