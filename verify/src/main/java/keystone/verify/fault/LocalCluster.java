@@ -75,17 +75,25 @@ public final class LocalCluster implements Closeable {
   }
 
   Status status() throws IOException, InterruptedException {
-    String json = keystone.run(Commands.LIMIT, false, "status", "--json").output();
-    return new Status(new ObjectMapper().readTree(json));
+    Result result = run(false, "status", "--json");
+    if (!result.ok()) {
+      throw new IOException("the status command failed, or was interrupted");
+    }
+    return new Status(new ObjectMapper().readTree(result.output()));
   }
 
   Result run(String... arguments) throws IOException, InterruptedException {
+    return run(true, arguments);
+  }
+
+  private Result run(boolean withErrors, String... arguments)
+      throws IOException, InterruptedException {
     commands.readLock().lock();
     try {
       if (stopped) {
         throw new IOException("the run was interrupted");
       }
-      return keystone.run(Commands.LIMIT, true, arguments);
+      return keystone.run(Commands.LIMIT, withErrors, arguments);
     } finally {
       commands.readLock().unlock();
     }
