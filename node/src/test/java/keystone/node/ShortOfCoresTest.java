@@ -3,7 +3,6 @@ package keystone.node;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -13,7 +12,6 @@ import keystone.simkit.SimProcess;
 import keystone.wire.directory.Placement;
 import keystone.wire.directory.Slowness;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Every process has to wait for a core about half of the time (P10d). */
@@ -24,6 +22,7 @@ final class ShortOfCoresTest {
   private final Machine busiest = cluster.primaryOf(0);
   private long busiestWaitMillis = 30;
   private boolean starving = true;
+  private boolean busiestStarving = true;
 
   @BeforeEach
   void starveAll() {
@@ -62,22 +61,35 @@ final class ShortOfCoresTest {
   }
 
   @Test
-  @Tag("known-issue")
   void oneThatStandsStillForMostOfEverySecondStaysOut() {
     starving = false;
     cluster.runFor(100);
     boolean out = true;
     for (int second = 0; second < 10; second++) {
-      busiest.process.pause();
-      cluster.runFor(700);
-      busiest.process.resume();
-      cluster.runFor(300);
+      standStillForMostOfASecond();
       out &= second < 5 || !cluster.primaryOf(0).equals(busiest);
     }
 
     ledger.stopWriting();
     ledger.checkAll();
-    assumeTrue(out, "Known issue: stalls of under 2 s draw no complaint while cores are short");
+    assertThat(out).as("out from its sixth stall on").isTrue();
+  }
+
+  @Test
+  void besideOthersThatStayShortOfCoresItIsOutUntilItsStallsEnd() {
+    busiestStarving = false;
+    cluster.runFor(100);
+    for (int second = 0; second < 60; second++) {
+      standStillForMostOfASecond();
+      if (second >= 35) {
+        assertThat(slowness()).isNotEqualTo(Slowness.NONE);
+      }
+    }
+
+    busiestStarving = true;
+    starve(busiest.process);
+    cluster.runFor(20_000);
+    assertThat(slowness()).isEqualTo(Slowness.NONE);
   }
 
   @Test
@@ -99,12 +111,19 @@ final class ShortOfCoresTest {
     assertThat(cluster.primaryOf(0)).isNotSameAs(busiest);
   }
 
+  private void standStillForMostOfASecond() {
+    busiest.process.pause();
+    cluster.runFor(700);
+    busiest.process.resume();
+    cluster.runFor(300);
+  }
+
   private Slowness slowness() {
     return requireNonNull(cluster.image().nodeNamed(busiest.name)).slowness();
   }
 
   private void starve(SimProcess process) {
-    if (starving) {
+    if (starving && (busiestStarving || !process.equals(busiest.process))) {
       long mostMillis = process.equals(busiest.process) ? busiestWaitMillis : 30;
       long waitNanos = random.nextLong(MILLISECONDS.toNanos(mostMillis));
       process.pause();

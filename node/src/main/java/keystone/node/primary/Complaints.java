@@ -53,10 +53,15 @@ final class Complaints {
     if (self.isBenched() && lateNanos > MARGIN_NANOS) {
       node.agent().complain(self, Slowness.STALLS);
     }
-    // If most peers cannot be reached, none is late beside the others.
     for (NodeInfo peer : node.image().nodes()) {
-      if (node.peers().ofNode(peer.id()).isSilent() && !node.image().isInSync(peer)) {
+      PeerNode link = node.peers().ofNode(peer.id());
+      // If most peers cannot be reached, none is late beside the others.
+      if (link.isSilent() && !node.image().isInSync(peer)) {
         complain(peer.id(), Slowness.LATE);
+      }
+      // A stall holds up the writes that would show the next one.
+      if (shortage.isOn() && link.health().arrearsNanos(loop.nowNanos()) > 0) {
+        node.probeNow(peer.id());
       }
     }
   }
@@ -78,7 +83,10 @@ final class Complaints {
   }
 
   private boolean isToBlame(PeerHealth peer) {
-    return peer.isOverdue() && peer.lateNanos(loop.nowNanos()) >= shortage.patienceNanos(0);
+    long nowNanos = loop.nowNanos();
+    return peer.isOverdue()
+        && (peer.lateNanos(nowNanos) >= shortage.patienceNanos(0)
+            || peer.arrearsNanos(nowNanos) >= shortage.inexcusableArrearsNanos());
   }
 
   /** Each review adds one, so that their number says for how long it was late. */

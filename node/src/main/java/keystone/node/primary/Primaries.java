@@ -270,6 +270,10 @@ public final class Primaries {
     }
     PeerNode peer = peers.ofNode(node);
     peer.heard(reply);
+    // It runs now, and unless it is asked again it stays late into its next stall (P10d).
+    if (peer.health().isLate()) {
+      probeNow(node);
+    }
     for (AppendReply.Entry entry : reply.entries()) {
       Primary primary = get(entry.partition());
       touched[0] += primary == null ? 0 : primary.touch();

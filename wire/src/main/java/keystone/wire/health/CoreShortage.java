@@ -27,6 +27,12 @@ public final class CoreShortage {
   /** A starved process is on time for a while by luck. */
   private static final long LINGER_NANOS = SECONDS.toNanos(15);
 
+  /**
+   * The arrears of a peer that is merely busier come and go. This leaves room for one that is late
+   * half of the time, for up to a second, while this process waits for 25 ms.
+   */
+  private static final int OWN_DELAYS_IN_ARREARS = 200;
+
   /** A ring. */
   private final long[] delaysNanos = new long[REMEMBERED_TIMERS];
 
@@ -59,5 +65,13 @@ public final class CoreShortage {
   /** How long to wait before blaming another, given how long that is with cores to spare. */
   public long patienceNanos(long usualNanos) {
     return on ? Math.max(usualNanos, PATIENCE_NANOS) : usualNanos;
+  }
+
+  /**
+   * The {@link PeerHealth#arrearsNanos} that no shortage explains. In a deep one, that is more than
+   * any peer can have.
+   */
+  public long inexcusableArrearsNanos() {
+    return PATIENCE_NANOS + OWN_DELAYS_IN_ARREARS * delayNanos;
   }
 }

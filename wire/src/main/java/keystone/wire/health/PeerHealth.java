@@ -1,6 +1,7 @@
 package keystone.wire.health;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
  * What a {@link HealthMonitor} knows of one peer. Requests carry rising numbers, and the peer takes
@@ -19,6 +20,9 @@ public final class PeerHealth {
 
   /** Short enough that a peer which stands still for 60 ms at a time is caught in most of them. */
   private static final long PROBE_GAP_NANOS = MILLISECONDS.toNanos(20);
+
+  /** So that a peer which has been late for long is soon clear of it. */
+  private static final long MOST_ARREARS_NANOS = SECONDS.toNanos(10);
 
   private static final int TRIPS_IN_MEAN = 4;
 
@@ -40,6 +44,7 @@ public final class PeerHealth {
   private long unhealthySinceNanos;
   private long lateSinceNanos;
   private long latenessNanos;
+  private long arrearsNanos;
   private long latenessAsOfNanos;
 
   PeerHealth(HealthMonitor monitor, String zone, long nowNanos) {
@@ -124,6 +129,15 @@ public final class PeerHealth {
     return nowNanos - lateSinceNanos;
   }
 
+  /**
+   * How much longer it has lately been late than in time. That grows only in a peer that is late
+   * for most of the time, and shrinks while it is asked nothing.
+   */
+  public long arrearsNanos(long nowNanos) {
+    long inTimeNanos = late ? 0 : Math.max(0, nowNanos - latenessAsOfNanos);
+    return Math.max(0, arrearsNanos - inTimeNanos);
+  }
+
   public boolean owesAnswer() {
     return !unanswered.isEmpty();
   }
@@ -165,6 +179,8 @@ public final class PeerHealth {
   boolean addLateness(long nanos, long nowNanos) {
     unhealthySinceNanos = isHealthy() ? nowNanos : unhealthySinceNanos;
     lateSinceNanos = late ? lateSinceNanos : nowNanos;
+    long addedNanos = late ? nanos : owedNanos();
+    arrearsNanos = Math.min(arrearsNanos(nowNanos - addedNanos) + addedNanos, MOST_ARREARS_NANOS);
     late = true;
     long earlierNanos = remainingLatenessNanos(nowNanos - nanos);
     latenessNanos = Math.min(earlierNanos + nanos, SLOW_AFTER_LATE_NANOS);
