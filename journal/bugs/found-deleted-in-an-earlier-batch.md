@@ -18,7 +18,7 @@ another 400 differed. The first two rows were told by their shape, and the other
 |---|---|---|
 | 25 | Returning the vertex whole fails in Neo4j as `Outdated`. Keystone gives an empty one | Neo4j gives an empty one within a transaction, and its error asks for a retry of batches that have committed |
 | 12 | A vertex has the `elementId()` of the deleted one whose key it took | The id is made from the key, and must be the same before the delete and after the commit. The manual now says so |
-| 7 | Keystone gives the deleted vertex's key where it knows the label, and Neo4j null | Neo4j gives it too if it has read it before, as in one of these |
+| 7 | Keystone gives the deleted vertex's key where it knows the label, and Neo4j null | It did not stay: [the key is now null](found-small-differences-from-neo4j.md) |
 | 5 | Neo4j gives properties that a later batch has deleted | They are its copy from the batch that returned the vertex |
 
 **Cost.** A batch that computes with a property of a vertex that was deleted meanwhile now gets null, where it used to end the statement.

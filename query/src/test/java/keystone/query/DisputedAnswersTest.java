@@ -3,6 +3,7 @@ package keystone.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import keystone.model.ErrorCode;
@@ -51,6 +52,23 @@ final class DisputedAnswersTest {
     assertThatExceptionOfType(KeystoneException.class)
         .isThrownBy(() -> database.run(statement, Map.of("n", 1L)))
         .matches(failure -> failure.code() == ErrorCode.ARITHMETIC);
+  }
+
+  /** Neo4j gives these for an edge of a variable length, and otherwise null and a vertex -1. */
+  @Test
+  void anEdgeThatAnEarlierBatchDeletedKeepsItsTypeAndEnds() {
+    String statement =
+        "MATCH (:N {id: 1})-[e]->() CALL (e) { DELETE e } IN TRANSACTIONS RETURN type(e), startNode(e).id";
+    assertThat(database.run(statement).rows()).containsExactly(List.of("R", 1L));
+  }
+
+  /** Neo4j gives this if the vertex has passed through a list, and otherwise null. */
+  @Test
+  void aProjectionOfWhatAnEarlierBatchDeletedHoldsNulls() {
+    String statement =
+        "MATCH (n:N {id: 1}) CALL (n) { DETACH DELETE n } IN TRANSACTIONS RETURN n {.id}";
+    assertThat(database.run(statement).rows())
+        .containsExactly(List.of(Collections.singletonMap("id", null)));
   }
 
   /** Neo4j's ALL SHORTEST finds none of these, though its plain MATCH finds all six. */

@@ -116,6 +116,19 @@ final class WritesTest {
         .containsExactly(List.of(Map.of("id", 1L, "risk", 0L), Map.of("ts", 5L)));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (x:Account {id: 1}) SET x.n = 2, x.n = 3",
+        "MATCH (x:Account {id: 1}) SET x.risk = null, x['risk'] = 3",
+        "MATCH ()-[e]->() SET e.ts = 2, e.ts = null",
+        "MERGE (x:Account {id: 1}) ON MATCH SET x.n = 2, x.n = 3"
+      })
+  void aPropertyThatNeighboursSetTwiceCountsOnce(String statement) {
+    assertThat(database.run(statement).summary().counters())
+        .isEqualTo(Map.of(Counter.PROPERTIES_SET, 1L));
+  }
+
   @Test
   void aNewEdgeTakesOneRoundAndOnlyGuardsItsEnds() {
     Outcome outcome =

@@ -14,6 +14,9 @@ public sealed interface Assignment {
   /** {@code SET target.key = value}. Null removes the property. */
   record SetProperty(Expression target, String key, Expression value) implements Assignment {}
 
+  /** A value that a neighbouring item replaces. It must be storable, but is not stored. */
+  record Overwritten(Expression target, Expression value) implements Assignment {}
+
   /** {@code SET target[key] = value}. */
   record SetComputed(Expression target, Expression key, Expression value) implements Assignment {}
 

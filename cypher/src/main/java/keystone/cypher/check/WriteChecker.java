@@ -83,6 +83,8 @@ final class WriteChecker {
         checkKey(assignment.target(), key);
         yield new Assignment.SetProperty(target, key, expressions.check(value).expression());
       }
+      case Assignment.Overwritten(_, var value) ->
+          new Assignment.Overwritten(target, expressions.check(value).expression());
       case Assignment.SetComputed(_, var key, var value) ->
           new Assignment.SetComputed(
               target,

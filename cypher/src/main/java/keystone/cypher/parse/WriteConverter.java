@@ -86,7 +86,7 @@ final class WriteConverter {
       if (!run.isEmpty()
           && !(next instanceof Assignment.SetProperty
               && next.target().equals(run.getFirst().target()))) {
-        all.addAll(together(run));
+        all.addAll(lastOfEachName(run));
         run.clear();
       }
       if (next instanceof Assignment.SetProperty property) {
@@ -95,8 +95,22 @@ final class WriteConverter {
         all.add(next);
       }
     }
-    all.addAll(together(run));
+    all.addAll(lastOfEachName(run));
     return List.copyOf(all);
+  }
+
+  /** Neighbouring assignments to one element write each property once, with its last value. */
+  private static List<Assignment> lastOfEachName(List<Assignment.SetProperty> run) {
+    List<Assignment> all = new ArrayList<>();
+    Map<String, Assignment.SetProperty> last = new LinkedHashMap<>();
+    for (Assignment.SetProperty set : run) {
+      Assignment.SetProperty earlier = last.put(set.key(), set);
+      if (earlier != null) {
+        all.add(new Assignment.Overwritten(earlier.target(), earlier.value()));
+      }
+    }
+    all.addAll(together(List.copyOf(last.values())));
+    return all;
   }
 
   /**

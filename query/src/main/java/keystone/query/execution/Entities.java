@@ -176,11 +176,13 @@ public final class Entities {
     return !keyless.isEmpty();
   }
 
-  /** The key of a vertex whose label has one. A deleted vertex keeps it. */
+  /**
+   * The key of a vertex whose label has one. A deleted vertex loses it with its other properties.
+   */
   public @Nullable Object key(VertexId vertex) {
-    return isKeyless(vertex)
+    return isKeyless(vertex) || (hasDeletedVertices() && isDeleted(vertex))
         ? row(vertex).get(execution.catalog().keyProperty(vertex.label()))
-        : replacements.original(vertex).keyValue();
+        : vertex.keyValue();
   }
 
   /** The vertex from which a value's id is made. */

@@ -13,7 +13,7 @@ public record KeyOf(int slot) implements Evaluator {
   @Override
   public Column evaluate(Batch batch, Execution execution) {
     VertexColumn vertices = batch.vertices(slot);
-    if (vertices.isPlain() && !vertices.isNull(0)) {
+    if (vertices.isPlain() && !vertices.isNull(0) && !execution.entities().hasDeletedVertices()) {
       return new ValueColumn(vertices.keys(), vertices.size());
     }
     ValueColumn keys = new ValueColumn(vertices.size());

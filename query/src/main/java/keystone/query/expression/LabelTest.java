@@ -43,7 +43,9 @@ public record LabelTest(
       switch (subjects.value(row)) {
         case null -> truths.addNull();
         case VertexId vertex -> truths.addBoolean(passes(vertex, entities));
-        case EdgeValue edge -> truths.addBoolean(types.get(edge.type()));
+        case EdgeValue edge ->
+            truths.addBoolean(
+                entities.isDeleted(edge) ? test.matches(List.of()) : types.get(edge.type()));
         case Object other -> throw Columns.mismatch("a node or a relationship", other);
       }
     }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import keystone.cypher.function.Operators;
 import keystone.model.VertexId;
+import keystone.model.catalog.Catalog;
 import keystone.model.column.Column;
 import keystone.model.column.ValueColumn;
 import keystone.model.value.EdgeValue;
@@ -35,6 +36,8 @@ public record PropertyOf(Evaluator subject, PropertyName property) implements Ev
       Object value = subjects.value(row);
       values.add(
           switch (value) {
+            // No element has had the name, so even a deleted one can tell.
+            case VertexId _, EdgeValue _ when token == Catalog.UNKNOWN -> null;
             case VertexId vertex -> entities.property(vertex, token);
             case EdgeValue edge -> entities.row(edge).get(token);
             case null, default -> Operators.property(value, property.name());

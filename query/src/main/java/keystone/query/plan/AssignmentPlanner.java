@@ -89,6 +89,8 @@ final class AssignmentPlanner {
           items.add(
               new Assignments.OfProperties(target, CreatePlanner.properties(builder, map), false));
         }
+        case Assignment.Overwritten(_, var value) ->
+            items.add(new Assignments.Overwritten(target, builder.compile(value)));
         case Assignment.SetComputed(_, var key, var value) -> {
           read.add(key);
           Evaluator entry =

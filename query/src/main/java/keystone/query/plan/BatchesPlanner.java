@@ -46,7 +46,12 @@ final class BatchesPlanner {
           .forEach(name -> variables.put(name, unknown()));
       after =
           new PlannedStage(
-              context, variables, stage -> new QueryPlanner(stage).plan(new Query.Single(rest)));
+              context,
+              variables,
+              stage -> {
+                stage.setAfterWrite(Mentions.of(call.query()).writes);
+                return new QueryPlanner(stage).plan(new Query.Single(rest));
+              });
     }
     InTransactionsStep step = new InTransactionsStep(carried, each, after, slots);
     builder.add(step);

@@ -22,11 +22,14 @@ import keystone.query.read.ExpandStep;
 import keystone.query.read.FetchStep;
 import keystone.query.read.ScanStep;
 import keystone.query.read.VertexRead;
+import keystone.query.relational.AggregateStep;
 import keystone.query.relational.ApplyStep;
 import keystone.query.relational.FilterStep;
 import keystone.query.relational.ProjectStep;
 import keystone.query.relational.RankStep;
+import keystone.query.relational.SortStep;
 import keystone.query.relational.UnwindStep;
+import keystone.query.write.WritingStep;
 import org.jspecify.annotations.Nullable;
 
 /** A pipeline under construction, with the variables that are in scope at its end. */
@@ -48,6 +51,10 @@ final class Builder {
   // The slot that numbers the rows as they were when a clause last gave them an order.
   private int rankSlot = UNORDERED;
   private boolean inExpression;
+  // Whether the rows come from a write, with no sort, aggregation or LIMIT since.
+  private boolean afterWrite;
+  // Whether something that can fail has been computed from those rows.
+  private boolean fallibleAfterWrite;
 
   Builder(PlanContext context, @Nullable Builder outer, Scope scope) {
     this.context = context;
@@ -91,6 +98,9 @@ final class Builder {
   /** Compiles an expression for the next step. It may add a fetch before that step. */
   Evaluator compile(Expression expression) {
     confirmFor(expression);
+    if (context.writes && Failures.mayFail(expression, scope)) {
+      noteFallible();
+    }
     return new ExpressionCompiler(this, scope).compile(expression);
   }
 
@@ -113,6 +123,32 @@ final class Builder {
       pipeline.add(step);
     }
     placeSubqueries(step);
+    if (step instanceof WritingStep || step instanceof SortStep || step instanceof AggregateStep) {
+      setAfterWrite(step instanceof WritingStep);
+    }
+  }
+
+  /** Notes whether the rows from here on are those of a write. */
+  void setAfterWrite(boolean written) {
+    afterWrite = written;
+    fallibleAfterWrite = false;
+  }
+
+  private void noteFallible() {
+    fallibleAfterWrite = afterWrite;
+    if (outer != null) {
+      outer.noteFallible();
+    }
+  }
+
+  /**
+   * Notes a LIMIT, and returns whether the steps before it must go on past it. As in Neo4j, every
+   * row of a write can fail the statement.
+   */
+  boolean noteLimit() {
+    boolean exhaustive = fallibleAfterWrite;
+    setAfterWrite(false);
+    return exhaustive;
   }
 
   /** Whether it may give some results of a later row before all those of an earlier one. */
@@ -169,8 +205,9 @@ final class Builder {
     if (context.writes
         && !inExpression
         && !(value instanceof Slot)
-        && Failures.mayFail(expression, source)) {
+        && (Failures.mayFail(expression, source) || Failures.takesProperty(expression))) {
       // Its failure undoes the statement's writes, so it is worked out even if nothing reads it.
+      noteFallible();
       int slot = project(value, name);
       ((ProjectStep) Objects.requireNonNull(pipeline.lastStep())).keep(slot);
       return new Binding.Value(value instanceof Constant ? value : new Slot(slot));

@@ -167,6 +167,7 @@ final class Effects {
       add(assignment.target()).add(assignment.value());
       switch (assignment) {
         case Assignment.SetProperty one -> changed.add(new Part(Kind.PROPERTY, one.key()));
+        case Assignment.Overwritten _ -> {}
         case Assignment.SetLabels change -> {
           labelChanges.add(change);
           change.labels().stream()

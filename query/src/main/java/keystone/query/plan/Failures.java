@@ -3,6 +3,7 @@ package keystone.query.plan;
 import java.util.function.Predicate;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expressions;
+import keystone.cypher.ast.UnaryOperator;
 
 /** Tells which expressions some rows may make fail, so that none is computed before its guard. */
 final class Failures {
@@ -11,6 +12,20 @@ final class Failures {
   /** Whether it computes anything that can fail. */
   static boolean mayFail(Expression expression, Scope scope) {
     return Expressions.contains(expression, part -> !isTotal(part, scope));
+  }
+
+  /**
+   * Whether it takes a property's value, which fails for what is deleted or has no properties.
+   * Neo4j can test a deleted element for a null without that.
+   */
+  static boolean takesProperty(Expression expression) {
+    return switch (expression) {
+      case Expression.Property _ -> true;
+      case Expression.Unary(var operator, Expression.Property _)
+          when operator == UnaryOperator.IS_NULL || operator == UnaryOperator.IS_NOT_NULL ->
+          false;
+      default -> Expressions.children(expression).stream().anyMatch(Failures::takesProperty);
+    };
   }
 
   /** Whether it computes something that can fail from a variable that passes the test. */

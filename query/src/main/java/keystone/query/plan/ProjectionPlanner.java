@@ -57,8 +57,10 @@ final class ProjectionPlanner {
     builder.scope = withItems(grouped ? before.onlyImports() : before.copy());
     sort(projection.orderBy());
     if (projection.skip() != null || projection.limit() != null) {
+      boolean exhaustive = projection.limit() != null && builder.noteLimit();
       builder.add(
-          new SliceStep(count(projection.skip(), 0), count(projection.limit(), Long.MAX_VALUE)));
+          new SliceStep(
+              count(projection.skip(), 0), count(projection.limit(), Long.MAX_VALUE), exhaustive));
     }
     bindItems(name -> !items.containsKey(name));
     builder.scope = withItems(builder.scope);

@@ -18,13 +18,19 @@ public final class SliceStep implements Step {
   private final Evaluator skip;
   private final Evaluator limit;
   private final boolean dropsSkipped;
+  private final boolean exhaustive;
 
-  /** Takes expressions without variables. */
-  public SliceStep(Evaluator skip, Evaluator limit) {
-    this(skip, limit, true);
+  /**
+   * Takes expressions without variables.
+   *
+   * @param exhaustive whether earlier steps go on past the limit, so that any row can fail them
+   */
+  public SliceStep(Evaluator skip, Evaluator limit, boolean exhaustive) {
+    this(skip, limit, true, exhaustive);
   }
 
-  private SliceStep(Evaluator skip, Evaluator limit, boolean dropsSkipped) {
+  private SliceStep(Evaluator skip, Evaluator limit, boolean dropsSkipped, boolean exhaustive) {
+    this.exhaustive = exhaustive;
     this.skip = skip;
     this.limit = limit;
     this.dropsSkipped = dropsSkipped;
@@ -32,14 +38,14 @@ public final class SliceStep implements Step {
 
   /** Keeps all the rows that a later slice needs, those that it skips among them. */
   public static SliceStep withSkipped(Evaluator skip, Evaluator limit) {
-    return new SliceStep(skip, limit, false);
+    return new SliceStep(skip, limit, false, false);
   }
 
   @Override
   public void require(Demand demand) {
     demand.consumeAll(Demand.Duplicates.KEPT);
     demand.setOrdered(true);
-    if (skip instanceof Constant first && limit instanceof Constant count) {
+    if (!exhaustive && skip instanceof Constant first && limit instanceof Constant count) {
       demand.keepOnly(
           new Demand.FirstRows(
               execution -> end(first.value(execution), count.value(execution)),
@@ -74,7 +80,10 @@ public final class SliceStep implements Step {
           }
           unfinished -= position == ends[origin] - 1 ? 1 : 0;
         }
-        return (count == 0 || next.accept(batch.keep(rows, count))) && unfinished > 0;
+        if (count > 0 && !next.accept(batch.keep(rows, count))) {
+          unfinished = 0;
+        }
+        return exhaustive || unfinished > 0;
       }
 
       @Override

@@ -8,6 +8,7 @@ import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.column.Column;
 import keystone.model.value.EdgeValue;
+import keystone.model.value.PropertyValues;
 import keystone.query.batch.Batch;
 import keystone.query.batch.Columns;
 import keystone.query.execution.Demand;
@@ -39,6 +40,9 @@ public record Assignments(
   public record OfProperties(Evaluator target, Properties properties, boolean replace)
       implements Item {}
 
+  /** An item whose value is only checked, since a neighbour sets the same property. */
+  public record Overwritten(Evaluator target, Evaluator value) implements Item {}
+
   /** An item that adds labels, or removes them. */
   public record OfLabels(Evaluator target, List<String> labels, boolean present) implements Item {}
 
@@ -53,6 +57,8 @@ public record Assignments(
       item.target().require(demand);
       if (item instanceof OfProperties values) {
         values.properties().evaluators().forEach(value -> value.require(demand));
+      } else if (item instanceof Overwritten overwritten) {
+        overwritten.value().require(demand);
       }
     }
     if (dependent) {
@@ -97,6 +103,14 @@ public record Assignments(
     return switch (item) {
       case OfProperties properties -> prepare(execution, batch, targets, properties);
       case OfLabels labels -> prepare(execution, targets, labels);
+      case Overwritten(_, Evaluator value) -> {
+        Column values = value.evaluate(batch, execution);
+        yield row -> {
+          if (!targets.isNull(row)) {
+            execution.checkpointIfLarge(PropertyValues.storable(values.value(row)));
+          }
+        };
+      }
     };
   }
 
