@@ -92,6 +92,7 @@ All finders were models. What is still open is in the [known issues](../../READM
 - [A copy's proxy sent its drivers to the original cluster](found-copy-routes-drivers-to-the-original.md)
 - [A copy that took the bucket's place just after a flush left neither whole](found-copy-swapped-in-just-after-a-flush.md)
 - [An export that was cut short or damaged imported as if whole](found-cut-export-imports-as-whole.md)
+- [`expireBefore` drops a datetime's fraction of a second](found-cutoff-drops-its-fraction.md)
 - [A date silently moved its day](found-date-moves-its-day.md)
 - [Dates and times were built and truncated unlike Neo4j's](found-dates-built-from-fields.md)
 - [Reading what an earlier batch had deleted failed](found-deleted-in-an-earlier-batch.md)
@@ -106,6 +107,7 @@ All finders were models. What is still open is in the [known issues](../../READM
 - [A healed cluster refused requests, or answered late, on busy cores](found-healed-cluster-refuses.md)
 - [An import committed segments that had gone to another bucket](found-import-commits-stray-uploads.md)
 - [Import loaded part of a damaged `.csv.gz`, and succeeded](found-import-drops-rest-of-damaged-gzip.md)
+- [An import or a restore gave up on a seal that was only slow](found-import-gives-up-on-a-slow-seal.md)
 - [Four more ways in which import changed values](found-import-silently-changes-values.md)
 - [An import could not read the bucket's marker while another filled the link](found-import-times-out-on-the-marker.md)
 - [JDBC's exceptions did not say what was wrong](found-jdbc-message-is-vague.md)
@@ -155,8 +157,9 @@ All finders were models. What is still open is in the [known issues](../../READM
 - [A slow update keeps others on its proxy waiting until they fail](found-slow-update-keeps-its-turn.md)
 - [A slow write never committed while its node was short of memory](found-slow-write-beside-flushes.md)
 - [Small differences from Neo4j around deletes and counters](found-small-differences-from-neo4j.md)
+- [Small nodes refuse a read that is within the stated limits](found-small-nodes-refuse-large-reads.md)
 - [The proxies' background work failed, or stood still, unreported](found-stalled-jobs-go-unreported.md)
-- [On busy cores, a node that keeps stalling is let back](found-stalling-node-is-let-back.md)
+- [On busy cores, a node that kept stalling was let back](found-stalling-node-is-let-back.md)
 - [`take-bucket` chose a tenure that was taken](found-take-bucket-ignores-deeds.md)
 - [Two equal changes of a team lost one update](found-team-change-loses-update.md)
 - [A term failed for a row that Neo4j drops first](found-term-fails-on-a-dropped-row.md)
@@ -173,6 +176,7 @@ All finders were models. What is still open is in the [known issues](../../READM
 - [Calls of users and teams did not work beside batches](found-user-calls-beside-batches.md)
 - [A transaction drew the same UUID before and after a schema command](found-uuid-repeats-after-schema-command.md)
 - [Two regressions from planning batches in stages](found-variable-changes-across-batches.md)
+- [`keystone verify` ended with a `NoSuchElementException` after SIGTERM](found-verify-misreads-an-interrupted-status.md)
 - [`verify` fails where a local cluster makes its own certificates](found-verify-needs-plain-http.md)
 - [A wide update starved, and kept its rivals waiting in vain](found-wide-update-starves-and-stalls.md)
 - [A node whose clock was 15 minutes off exited at every start](found-wrong-clock-stops-node.md)
