@@ -12,6 +12,7 @@ then put to Keystone and to both of Neo4j's runtimes, which showed the other cas
 | A property of a deleted element, by a name that was never used | An error | Null | Changed so that the fix above fails nothing that Neo4j runs |
 | A failing row past a `LIMIT`, after batches | No error | An error | The limit stopped the steps before it. They now go on if something that can fail lies between a write and the limit, with no sort, aggregation or other limit |
 | The same after a plain write of 9,000 rows, or with a `MATCH` in between | No error, and the writes committed | An error | The same |
+| A failing row that is not needed, after a write and then a sort or a limit, or inside a subquery's own limit or `EXISTS` | An error | No error | Any row failed once the statement had written. Now only the steps that take the write's rows do so |
 | `SET a.x = 2, a.x = 3` | Counted two | Counts one | Each item was written. An overwritten value is now only worked out and checked |
 | `SET a.x = 1 / 0, a.x = a.x` | No error | An error | The overwritten value was dropped unchecked, even with an undefined variable in it. The same fix |
 
@@ -28,7 +29,7 @@ then put to Keystone and to both of Neo4j's runtimes, which showed the other cas
 | `a {.g}` and `a.g IS NULL`, if the transaction deleted `a` | Null, and true | An error | An error |
 | The count for `SET a.x = null, a.y = 1`, if `a` has no `x` | 2, but 1 if no element has ever had an `x` | The same | 1 |
 
-After an aggregation, which groups lie past a `LIMIT` depends on their order, which is not defined. Keystone may fail there where Neo4j runs.
+After an aggregation, which groups lie past a `LIMIT` depends on their order, which is not defined, so either may fail where the other runs.
 
 **Cost.** `DELETE a RETURN a.id` used to run and now fails, so copy the key first: `WITH a, a.id AS id`. A statement that writes pays for the
 properties in its unread items, and a `LIMIT` after a write no longer cuts short a read whose rows can fail. Not measured.

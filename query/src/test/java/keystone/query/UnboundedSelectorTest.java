@@ -80,6 +80,22 @@ final class UnboundedSelectorTest {
     assumeTrue(outcome.equals("[[2]]"), "Known issue: each search reads all the middles again");
   }
 
+  @Test
+  @Tag("known-issue")
+  void largeBoundsEndOnASmallCycle() {
+    database.run("CREATE CONSTRAINT FOR (n:U) REQUIRE n.id IS UNIQUE");
+    database.run("CREATE (a:U {id: 1})-[:D]->(:U {id: 2})-[:D]->(:U {id: 3})-[:D]->(a)");
+    database.limitCheckpoints(300);
+    String statement =
+        "MATCH p = ANY SHORTEST (:U {id: 1})-[:D]->#()-[:D]->#(:U) RETURN length(p) AS n ORDER BY n";
+    assertThat(outcomeOf(statement.replace("#", "+"))).isEqualTo("[[2], [3]]");
+
+    String outcome = outcomeOf(statement.replace("#", "{1,1000}"));
+
+    assertThat(outcome).isIn("[[2], [3]]", "TIMED_OUT");
+    assumeTrue(outcome.equals("[[2], [3]]"), "Known issue: it walks round the cycle to its bounds");
+  }
+
   private String onAGrid(String pattern) {
     database.run("CREATE CONSTRAINT FOR (g:G) REQUIRE g.id IS UNIQUE");
     database.run("UNWIND range(0, 35) AS i CREATE (:G {id: i})");

@@ -14,17 +14,22 @@ import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
 import keystone.model.value.IndexedList;
+import keystone.query.graph.Footprint;
 import keystone.query.graph.Read;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A read whose longest lists stay in the proxy. A storage node decodes and hashes a request's lists
- * in one turn of its loop, while all its other reads wait. So the nodes are asked for the values
- * instead, and those are tested here, where the work is charged, takes turns and can be stopped.
+ * A read whose largest operands stay in the proxy. A storage node decodes and hashes a request's
+ * lists in one turn of its loop, while all its other reads wait. So the nodes are asked for the
+ * values instead, and those are tested here, where the work is charged, takes turns and can be
+ * stopped.
  */
 final class ProxyFilteredRead implements Read {
   /** A node takes some milliseconds over this many. No index looks up even a tenth as many. */
   private static final int MAX_SENT_ITEMS = 100_000;
+
+  /** In memory. Encoded it is at most twice that, which the smallest node takes in one request. */
+  private static final int MAX_SENT_BYTES = 8 << 20;
 
   private final Execution execution;
   private final Projection wanted;
@@ -40,15 +45,18 @@ final class ProxyFilteredRead implements Read {
     fetched = spec instanceof ReadSpec.Fetch ? input.vertices() : null;
     tables = execution.reserve();
     List<Filter> sent = new ArrayList<>();
-    long room = MAX_SENT_ITEMS;
+    long itemsLeft = MAX_SENT_ITEMS;
+    long bytesLeft = MAX_SENT_BYTES;
     for (Filter filter : spec.filters()) {
       long items = itemsIn(filter.operand());
-      if (items <= room) {
-        room -= items;
+      long bytes = Footprint.of(filter.operand());
+      if (items <= itemsLeft && bytes <= bytesLeft) {
+        itemsLeft -= items;
+        bytesLeft -= bytes;
         sent.add(filter);
       } else {
         kept.add(filter);
-        // No comparison with a list passes a null.
+        // No comparison with a value passes a null.
         sent.add(new Filter(filter.property(), Comparison.IS_NOT_NULL, null));
       }
     }
@@ -57,10 +65,15 @@ final class ProxyFilteredRead implements Read {
 
   static boolean isNeededFor(ReadSpec spec) {
     long items = 0;
+    long bytes = 0;
     for (Filter filter : spec.filters()) {
       items += itemsIn(filter.operand());
+      if (items > MAX_SENT_ITEMS) {
+        return true;
+      }
+      bytes += Footprint.of(filter.operand());
     }
-    return items > MAX_SENT_ITEMS;
+    return bytes > MAX_SENT_BYTES;
   }
 
   /** It stops counting once there are too many. */

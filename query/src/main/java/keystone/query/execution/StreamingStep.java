@@ -9,6 +9,12 @@ public abstract class StreamingStep implements Step {
   private static final int SLICE_GROWTH = 8;
 
   private int firstSliceRows = Integer.MAX_VALUE;
+  private boolean failsOnAnyRow;
+
+  /** For a step whose rows come from a write, which any row's failure must undo. */
+  public final void failOnAnyRow() {
+    failsOnAnyRow = true;
+  }
 
   /**
    * For a step that reads. If later steps may stop early, it takes its first rows in growing
@@ -47,10 +53,7 @@ public abstract class StreamingStep implements Step {
     };
   }
 
-  /**
-   * Passes on the rows before one that fails, since later steps may then want no more. Once the
-   * statement has written, every row's failure must undo that.
-   */
+  /** Passes on the rows before one that fails, since later steps may then want no more. */
   private boolean processUpToFailure(Execution execution, Batch batch, Sink next) {
     if (batch.size() == 1) {
       return process(execution, batch, next);
@@ -65,7 +68,7 @@ public abstract class StreamingStep implements Step {
             return next.accept(rows);
           });
     } catch (KeystoneException e) {
-      if (passedOn[0] || !e.isFaultOfData() || execution.hasMutations()) {
+      if (passedOn[0] || !e.isFaultOfData() || failsOnAnyRow) {
         throw e;
       }
     }

@@ -113,6 +113,9 @@ final class Builder {
   }
 
   void add(Step step) {
+    if (afterWrite && step instanceof StreamingStep streaming) {
+      streaming.failOnAnyRow();
+    }
     if (rankSlot != UNORDERED && step instanceof StreamingStep reading && mixesRows(step)) {
       if (rankSlot == UNRANKED) {
         rankSlot = newSlot();

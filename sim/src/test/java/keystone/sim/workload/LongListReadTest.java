@@ -2,6 +2,7 @@ package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import keystone.node.replica.NodeSettings;
 import keystone.wire.storage.Read;
 import org.junit.jupiter.api.Test;
@@ -32,6 +33,17 @@ final class LongListReadTest {
             .max()
             .orElseThrow();
     assertThat(longest).isLessThanOrEqualTo(ITEMS_PER_TURN);
+  }
+
+  @Test
+  void aListOfMoreBytesThanANodeTakesIsAnswered() {
+    CalmCluster small = new CalmCluster(2, NodeSettings.withMemory(32 << 20));
+    String with = "WITH '" + "x".repeat(20_000) + "' AS s ";
+    String list = IntStream.range(0, 1000).mapToObj(i -> "s + " + i).toList().toString();
+    small.run(0, with + "CREATE (:K {a: s + 7}), (:K {a: 'y'}), (:K)");
+
+    assertThat(small.run(0, with + "MATCH (n:K) WHERE n.a IN " + list + " RETURN count(n)"))
+        .isEqualTo("[1]");
   }
 
   @ParameterizedTest
