@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import keystone.model.ErrorCode;
 import keystone.model.TransactionId;
+import keystone.model.io.ByteWriter;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.Decisions;
 import keystone.wire.directory.LogPosition;
@@ -37,14 +38,19 @@ final class Outbox {
   static final class Submitted {
     private final Consumer<CommandResult> done;
     private SessionCommand command;
+    private int bytes;
 
     Submitted(SessionCommand command, Consumer<CommandResult> done) {
       this.command = command;
       this.done = done;
+      ByteWriter encoded = new ByteWriter();
+      command.write(encoded);
+      bytes = encoded.size();
     }
 
     void abandon() {
       command = new SessionCommand.Skip();
+      bytes = 0;
     }
   }
 
@@ -107,6 +113,14 @@ final class Outbox {
   /** How many callers wait for a reply. */
   int waiting() {
     return commits.size() + commands.size();
+  }
+
+  long commandBytes() {
+    long bytes = 0;
+    for (Submitted submitted : commands) {
+      bytes += submitted.bytes;
+    }
+    return bytes;
   }
 
   boolean hasFinished() {

@@ -249,7 +249,7 @@ public final class ProxySession {
         session,
         nonce,
         session == 0 ? boltAddress : null,
-        lane.take(image.proxyCount()),
+        lane.take(image.proxyCount(), lane.equals(work) ? outbox.commandBytes() : 0),
         late,
         link.hearsTooFewFollowers(),
         image.version(),

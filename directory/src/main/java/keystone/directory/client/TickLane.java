@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.function.LongSupplier;
 import keystone.runtime.Alarm;
 import keystone.runtime.Loop;
+import keystone.wire.directory.WorkDeadline;
 
 /**
  * One of a session's two series of ticks: their numbers, and when the next may go.
@@ -17,6 +18,9 @@ import keystone.runtime.Loop;
  *
  * <p>A reply answers every tick before it too. One that is late is followed by another, which also
  * makes TCP repair a lost packet at once.
+ *
+ * <p>The next tick repeats a large one's commands, so it waits for as long as a slow link needs to
+ * carry them. A new leader ends that wait.
  */
 final class TickLane {
   private static final int LANES = 2;
@@ -24,6 +28,15 @@ final class TickLane {
   private static final long MEMORY_NANOS = MILLISECONDS.toNanos(50);
   private static final long MAX_RESEND_NANOS = MILLISECONDS.toNanos(30);
   private static final int REMEMBERED = 32;
+
+  /** Commands up to this size do not slow a lane. */
+  private static final int SMALL_BYTES = 4 << 10;
+
+  /** A slow link carries a megabyte a second. */
+  private static final long NANOS_PER_BYTE = 1_000;
+
+  /** Resends back off to one in this many transfer times, since each goes to every member. */
+  private static final int MAX_RESEND_TRANSFERS = 8;
 
   /**
    * How a lane is paced.
@@ -52,6 +65,7 @@ final class TickLane {
   private long answered;
   private long owedSinceNanos;
   private long gapNanos;
+  private long transferNanos;
   private double recentCallers;
   private boolean wanted;
 
@@ -104,14 +118,18 @@ final class TickLane {
     wanted = true;
     long overlapping = (next - answered) / LANES - 1;
     if (overlapping < MAX_OVERLAPPING) {
-      long waitNanos = overlapping == 0 ? gapNanos : Math.max(gapNanos, pace.overlapNanos);
+      long waitNanos =
+          overlapping == 0 ? gapNanos : Math.max(gapNanos, pace.overlapNanos + transferNanos);
       sending.setNoLaterThan(sentAtNanos(next - LANES) + waitNanos);
     }
   }
 
   /** Numbers a tick that is being sent. */
-  long take(int proxies) {
+  long take(int proxies, long commandBytes) {
     long now = loop.nowNanos();
+    // A tick that takes longer than its deadline is ignored, so more patience would gain nothing.
+    transferNanos =
+        Math.min(Math.max(0, commandBytes - SMALL_BYTES) * NANOS_PER_BYTE, WorkDeadline.LIFE_NANOS);
     recentCallers *= Math.exp(-(double) quietNanos() / MEMORY_NANOS);
     double perSecond = recentCallers * 1e9 / MEMORY_NANOS;
     gapNanos =
@@ -174,11 +192,12 @@ final class TickLane {
     long owedNanos = lastNanos - owedSinceNanos;
     long patienceNanos = patienceNanos();
     long waitNanos = owedNanos < patienceNanos ? patienceNanos - owedNanos : owedNanos;
-    return lastNanos + Math.min(waitNanos, MAX_RESEND_NANOS);
+    long backoffNanos = Math.min(MAX_RESEND_TRANSFERS * transferNanos, WorkDeadline.LIFE_NANOS);
+    return lastNanos + Math.min(waitNanos, MAX_RESEND_NANOS + backoffNanos);
   }
 
   private long patienceNanos() {
-    return pace.roundTrips * roundTripNanos.getAsLong() + pace.slackNanos;
+    return pace.roundTrips * roundTripNanos.getAsLong() + pace.slackNanos + transferNanos;
   }
 
   private long sentAtNanos(long number) {
