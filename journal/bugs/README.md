@@ -88,6 +88,7 @@ All finders were models. What is still open is in the [known issues](../../READM
 
 - [Every batch had the first one's time](found-batches-share-one-clock.md)
 - [A blind write of many keys starved beside short updates](found-blind-batch-starves.md)
+- [A selector with large bounds times out on a cycle of three edges](found-bounded-selector-spins-on-a-cycle.md)
 - [A byte array did not equal a list of its bytes](found-byte-array-is-a-list.md)
 - [A copy's proxy sent its drivers to the original cluster](found-copy-routes-drivers-to-the-original.md)
 - [A copy that took the bucket's place just after a flush left neither whole](found-copy-swapped-in-just-after-a-flush.md)
@@ -116,6 +117,7 @@ All finders were models. What is still open is in the [known issues](../../READM
 - [A key that one row set was invisible to the next](found-key-set-in-subquery.md)
 - [SHOW INDEXES left keys out](found-keys-are-not-listed-as-indexes.md)
 - [A reservation that lapsed while its proxy changed sessions stayed for ever](found-lapsed-reservation-stays.md)
+- [A large command flooded a slow link to the directory](found-large-command-floods-slow-link.md)
 - [The last flush before a power cut was forgotten](found-last-flush-is-forgotten.md)
 - [A limited writer could test for a forbidden vertex's unique value](found-limited-writer-learns-unique-values.md)
 - [One lost partition stopped the writes of all](found-lost-partition-stops-all-flushes.md)
@@ -125,6 +127,7 @@ All finders were models. What is still open is in the [known issues](../../READM
 - [`backup` and `export` refused the root of a new file system](found-new-file-system-is-not-empty.md)
 - [A node with an old folder called the real bucket an old copy](found-old-folder-accuses-the-bucket.md)
 - [An optional selector invented a path](found-optional-selector-invents-a-path.md)
+- [Two regressions from answering as Neo4j does around deletes](found-overwritten-value-splits-a-set.md)
 - [An empty row group among others failed a Parquet import](found-parquet-empty-row-group.md)
 - [A Parquet time with a zone was stored as a local time](found-parquet-utc-time-loses-its-zone.md)
 - [PROFILE left out the batches after a change of the catalog](found-profile-missed-replanned-batches.md)
@@ -157,7 +160,7 @@ All finders were models. What is still open is in the [known issues](../../READM
 - [A slow update keeps others on its proxy waiting until they fail](found-slow-update-keeps-its-turn.md)
 - [A slow write never committed while its node was short of memory](found-slow-write-beside-flushes.md)
 - [Small differences from Neo4j around deletes and counters](found-small-differences-from-neo4j.md)
-- [Small nodes refuse a read that is within the stated limits](found-small-nodes-refuse-large-reads.md)
+- [Small nodes refused a list that was within the limit](found-small-nodes-refuse-a-list.md)
 - [The proxies' background work failed, or stood still, unreported](found-stalled-jobs-go-unreported.md)
 - [On busy cores, a node that kept stalling was let back](found-stalling-node-is-let-back.md)
 - [`take-bucket` chose a tenure that was taken](found-take-bucket-ignores-deeds.md)

@@ -25,6 +25,9 @@ snapshot holds flushes back, so quick writes had nearly always filled their team
 runs and the team has had a refusal in the last 5 s, its quick writes stop at three quarters (W14). In the simulator, with rooms of 2 and 8 MiB, 18 of 40 writes of 0.8 to 7 s had
 failed, and none does. One may still need several runs. The quick writers' rate changed by between -16% and +5%.
 
+Independent testing on real processes (a model) had 13 of 14 slow writes commit beside 48 quick writers, against 0 of 6 before. Quick writes alone ran at 5.3 a second
+against 7.3. Those are single runs, which shared two cores unevenly.
+
 | Tried first | What happened |
 |---|---|
 | Send the same changes again, as a large transaction does. We had blamed the few tries that a replay leaves | It helped, but by luck: 1 of 16 small writes still failed, and others took up to 24 s, holding flushes back all the while. The known issue's write was already being sent again |

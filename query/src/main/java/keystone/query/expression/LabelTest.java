@@ -26,6 +26,9 @@ import keystone.query.execution.Execution;
 public record LabelTest(
     Evaluator subject, LabelExpression test, BitSet must, BitSet unsure, BitSet types)
     implements Evaluator {
+  /** A deleted edge has a type, as in Neo4j, but not one that a statement can name. */
+  private static final List<String> NAMELESS_TYPE = List.of("");
+
   @Override
   public Column evaluate(Batch batch, Execution execution) {
     Column subjects = subject.evaluate(batch, execution);
@@ -45,7 +48,7 @@ public record LabelTest(
         case VertexId vertex -> truths.addBoolean(passes(vertex, entities));
         case EdgeValue edge ->
             truths.addBoolean(
-                entities.isDeleted(edge) ? test.matches(List.of()) : types.get(edge.type()));
+                entities.isDeleted(edge) ? test.matches(NAMELESS_TYPE) : types.get(edge.type()));
         case Object other -> throw Columns.mismatch("a node or a relationship", other);
       }
     }

@@ -37,7 +37,7 @@ final class AssignmentPlanner {
     int start = 0;
     for (int from = 0, to; from < assignments.size(); from = to) {
       to = from + 1;
-      while (to < assignments.size() && areOneItem(assignments.get(from), assignments.get(to))) {
+      while (to < assignments.size() && areOneItem(assignments.get(to - 1), assignments.get(to))) {
         to++;
       }
       List<Assignment> item = assignments.subList(from, to);
@@ -54,10 +54,12 @@ final class AssignmentPlanner {
     return sizes;
   }
 
-  private static boolean areOneItem(Assignment one, Assignment other) {
-    return one instanceof Assignment.SetProperty
-        && other instanceof Assignment.SetProperty
-        && one.target().equals(other.target());
+  /** Overwritten values stand just before the rest of their item. */
+  private static boolean areOneItem(Assignment one, Assignment next) {
+    return one instanceof Assignment.Overwritten
+        || (one instanceof Assignment.SetProperty
+            && next instanceof Assignment.SetProperty
+            && one.target().equals(next.target()));
   }
 
   /**

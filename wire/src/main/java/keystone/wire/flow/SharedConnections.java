@@ -14,7 +14,7 @@ import keystone.wire.Receiver;
 
 /**
  * Divides a process's peers among several {@link FlowControl}s, each on a thread of its own, so
- * that all its loops share one connection to each address (R8). While the process has few peers,
+ * that all its loops share one connection to each address. While the process has few peers,
  * hand-offs cost more than sharing saves, and each loop keeps its own connections.
  */
 public final class SharedConnections {
