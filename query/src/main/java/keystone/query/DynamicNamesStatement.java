@@ -43,6 +43,11 @@ record DynamicNamesStatement(
   }
 
   @Override
+  public Kind reportedKind() {
+    return shape.reportedKind();
+  }
+
+  @Override
   public List<String> columns() {
     return shape.columns();
   }

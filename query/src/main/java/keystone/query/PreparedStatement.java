@@ -22,6 +22,11 @@ public interface PreparedStatement {
 
   Kind kind();
 
+  /** The kind that clients are told. EXPLAIN only reads, but reports that of what it explains. */
+  default Kind reportedKind() {
+    return kind();
+  }
+
   List<String> columns();
 
   /** False if its outcome depends on no vertex and no edge. */

@@ -56,12 +56,17 @@ final class QueryStatement implements PreparedStatement {
 
   @Override
   public Kind kind() {
+    return statement.mode() == Mode.EXPLAIN ? Kind.READ : purpose.kind();
+  }
+
+  @Override
+  public Kind reportedKind() {
     return purpose.kind();
   }
 
   @Override
   public boolean readsGraph() {
-    return purpose.readsGraph();
+    return statement.mode() != Mode.EXPLAIN && purpose.readsGraph();
   }
 
   @Override

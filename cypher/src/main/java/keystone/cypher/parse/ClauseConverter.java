@@ -81,12 +81,18 @@ final class ClauseConverter {
     for (int i = 0; i < contexts.size(); i++) {
       ParseTree rule = contexts.get(i).getChild(0);
       boolean last = i == contexts.size() - 1;
+      boolean followsCommand =
+          i > 0 && contexts.get(i - 1).getChild(0) instanceof ComposableCommandClausesContext;
       conversion.step(rule);
       switch (rule) {
         case ComposableCommandClausesContext show ->
             new ShowConverter(conversion)
                 .show(show, last)
                 .forEach(clause -> clauses.add(conversion.at(rule, clause)));
+        case ReturnClauseContext result when followsCommand ->
+            clauses.add(
+                conversion.at(
+                    rule, new ShowConverter(conversion).returnAfter(clauses.getLast(), result)));
         case FinishClauseContext _ when !last ->
             throw conversion.invalid(rule, "FINISH can only be used at the end of the query");
         case FinishClauseContext _ ->

@@ -47,7 +47,7 @@ final class Literals {
   }
 
   static String string(Conversion conversion, ParseTree context) {
-    String text = context.getText();
+    String text = withoutUnicodeEscapes(conversion, context);
     StringBuilder value = new StringBuilder(text.length());
     int end = text.length() - 1;
     int i = 1;
@@ -57,6 +57,9 @@ final class Literals {
         value.append(c);
         continue;
       }
+      if (i == end) {
+        throw conversion.invalid(context, "Invalid input: a string ends in a single backslash");
+      }
       char escaped = text.charAt(i++);
       switch (escaped) {
         case 't' -> value.append('\t');
@@ -65,14 +68,6 @@ final class Literals {
         case 'r' -> value.append('\r');
         case 'f' -> value.append('\f');
         case '\'', '"', '\\' -> value.append(escaped);
-        case 'u' -> {
-          if (i + 4 > end || !text.substring(i, i + 4).chars().allMatch(HexFormat::isHexDigit)) {
-            throw conversion.invalid(
-                context, "Invalid input: expected four hexadecimal digits in a unicode escape");
-          }
-          value.append((char) HexFormat.fromHexDigits(text, i, i + 4));
-          i += 4;
-        }
         default -> value.append(c).append(escaped);
       }
     }
@@ -80,5 +75,34 @@ final class Literals {
       throw conversion.invalid(context, "Invalid input: half of a surrogate pair in a string");
     }
     return value.toString();
+  }
+
+  /**
+   * As in Neo4j these go first, so a backslash that one spells starts an escape of another kind.
+   */
+  private static String withoutUnicodeEscapes(Conversion conversion, ParseTree context) {
+    String text = context.getText();
+    StringBuilder replaced = new StringBuilder(text.length());
+    int i = 0;
+    while (i < text.length()) {
+      char c = text.charAt(i++);
+      if (c != '\\') {
+        replaced.append(c);
+        continue;
+      }
+      char escaped = text.charAt(i++);
+      if (escaped != 'u') {
+        replaced.append(c).append(escaped);
+        continue;
+      }
+      if (i + 4 > text.length()
+          || !text.substring(i, i + 4).chars().allMatch(HexFormat::isHexDigit)) {
+        throw conversion.invalid(
+            context, "Invalid input: expected four hexadecimal digits in a unicode escape");
+      }
+      replaced.append((char) HexFormat.fromHexDigits(text, i, i + 4));
+      i += 4;
+    }
+    return replaced.toString();
   }
 }

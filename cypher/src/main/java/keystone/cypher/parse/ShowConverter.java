@@ -92,9 +92,34 @@ final class ShowConverter {
     ReturnClauseContext result = options == null ? null : options.returnClause();
     List<Clause> steps = show(Procedure.CURRENT_USER, List.of(), options, result == null);
     if (result != null) {
-      steps.add(conversion.clauses().clause(result));
+      steps.add(returnAfter(steps.getLast(), result));
     }
     return new Query.Single(List.copyOf(steps));
+  }
+
+  /** The RETURN that follows a command's last step. Its star keeps the order of the YIELD. */
+  Clause returnAfter(Clause step, ReturnClauseContext context) {
+    Clause result = conversion.clauses().clause(context);
+    if (!(result instanceof Clause.Return(Projection body)
+        && body.star()
+        && step instanceof Clause.With yielded)) {
+      return result;
+    }
+    List<String> starred = new ArrayList<>(yielded.projection().names());
+    starred.removeAll(body.names());
+    List<Projection.Item> items = new ArrayList<>(Projection.of(starred).items());
+    items.addAll(body.items());
+    // The star stays, for any other variable in scope.
+    return new Clause.Return(
+        conversion.at(
+            context.returnBody(),
+            new Projection(
+                body.distinct(),
+                true,
+                List.copyOf(items),
+                body.orderBy(),
+                body.skip(),
+                body.limit())));
   }
 
   /** The transaction ids that a command names, as its procedure's arguments. */

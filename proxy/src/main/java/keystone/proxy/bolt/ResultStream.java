@@ -208,7 +208,7 @@ final class ResultStream implements RowSink {
   }
 
   private String type() {
-    return switch (statement.kind()) {
+    return switch (statement.reportedKind()) {
       case READ -> "r";
       case WRITE -> "w";
       case READ_WRITE -> "rw";
