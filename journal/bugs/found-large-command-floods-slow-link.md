@@ -17,6 +17,7 @@ a new leader is still sent the work at once.
 **Cost.** A large tick that is really lost is repeated later, by up to 5 s, and that proxy's commits wait with it. An idle proxy may notice a
 silent leader only at its next keep-alive, 200 ms on. Each command is encoded once more, to measure it.
 
-**What remains.** By the code, a command that needs over 5 s to reach the leader misses its deadline every time (W16).
+**Still open.** A command that needs over 5 s to reach the leader misses its deadline every time (W16). The same restore at 0.5 Mbit/s failed after 28 s, and loaded
+nothing. A longer deadline would put off every "outcome unknown" by as much, and sending a command in parts has not been tried.
 
-**Tests.** `LargeCommandTest`. Without the fix, its two tests that count the copies of a large command fail.
+**Tests.** `LargeCommandTest`. Without the fix, its two tests that count the copies of a large command fail. Its last is expected to fail.

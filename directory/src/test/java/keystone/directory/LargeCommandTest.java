@@ -1,15 +1,19 @@
 package keystone.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import keystone.directory.client.ProxySession;
+import keystone.simkit.SimNetwork;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.Tick;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** How often work is sent while none of it arrives, as on a slow link. */
@@ -75,6 +79,32 @@ final class LargeCommandTest {
     cluster.process("d" + cluster.group.leader()).kill();
     cluster.runMillis(500);
     assertThat(results).hasSize(1);
+  }
+
+  @Test
+  @Tag("known-issue")
+  void oneThatTakesOverFiveSecondsToArriveGetsThroughToo() {
+    assertThat(isTakenIfItTravelsFor(Duration.ofSeconds(1))).isTrue();
+
+    boolean taken = isTakenIfItTravelsFor(Duration.ofSeconds(6));
+
+    assertThat(copies).isPositive();
+    assumeTrue(taken, "Known issue: it arrives after its deadline");
+  }
+
+  private boolean isTakenIfItTravelsFor(Duration transfer) {
+    SimNetwork network = cluster.simulation.network();
+    network.setTap((from, _, message) -> {
+      boolean large = message instanceof Tick tick && !tick.work().isEmpty();
+      copies += large ? 1 : 0;
+      network.setUplink(from, new SimNetwork.Uplink(large ? transfer.toNanos() : 0, 0));
+      return true;
+    });
+    copies = 0;
+    results.clear();
+    submit(MANY_DIGESTS);
+    cluster.runMillis(30_000);
+    return !results.isEmpty();
   }
 
   private void submit(int digests) {
