@@ -98,6 +98,7 @@ All finders were models. What is still open is in the [known issues](../../READM
 - [Dates and times were built and truncated unlike Neo4j's](found-dates-built-from-fields.md)
 - [Reading what an earlier batch had deleted failed](found-deleted-in-an-earlier-batch.md)
 - [Deleted vertices that had one key were equal after batches](found-deleted-vertices-equal-after-batches.md)
+- [Columns of SHOW, the type of EXPLAIN, statuses and escapes](found-details-that-drivers-show.md)
 - [A directory member could not run behind address translation](found-directory-cannot-advertise.md)
 - [An outage of the directory let nodes flush into a copy that they had refused](found-directory-outage-flushes-into-a-copy.md)
 - [A PROFILE whose rows were discarded gave no profile](found-discarded-profile.md)
