@@ -16,6 +16,18 @@ with no error and no wrong answer.
 Each new median lies within the old range, so these runs show no cost. The worst new run took 10% more CPU than any old one. They say nothing of
 the peak, or of [overload](bugs/e5-benching-in-turn.md). Nothing was tuned.
 
+The same command then ran on the final code:
+
+| Runs in order | 271d43c0 | 81112b00 |
+|---|---|---|
+| CPU for a traversal, µs | 904, 868, 933 | 925, 980, 1,078 |
+| Traversals' p99, ms | 5.2, 4.6, 5.4 | 4.9, 5.2, 6.0 |
+| Writes' p99, ms | 12.9, 12.6, 13.9 | 13.2, 14.1, 16.0 |
+| The worst second's p99, ms | 12.9, 8.0, 42.5 | 9.5, 16.6, 32.0 |
+
+Again every run held its rate, with no error and no wrong answer. The medians show 8% more CPU and 9% more at the writes' p99, both above the old range.
+Traversals' median p99 is the same. The new runs spread by 17%, so the size of the cost is uncertain, and which fix causes it was not measured.
+
 ## Beside flushes, moves and index builds
 
 ```sh

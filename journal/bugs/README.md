@@ -128,7 +128,7 @@ All finders were models. What is still open is in the [known issues](../../READM
 - [`backup` and `export` refused the root of a new file system](found-new-file-system-is-not-empty.md)
 - [A node with an old folder called the real bucket an old copy](found-old-folder-accuses-the-bucket.md)
 - [An optional selector invented a path](found-optional-selector-invents-a-path.md)
-- [Two regressions from answering as Neo4j does around deletes](found-overwritten-value-splits-a-set.md)
+- [Regressions from answering as Neo4j does around deletes](found-overwritten-value-splits-a-set.md)
 - [An empty row group among others failed a Parquet import](found-parquet-empty-row-group.md)
 - [A Parquet time with a zone was stored as a local time](found-parquet-utc-time-loses-its-zone.md)
 - [PROFILE left out the batches after a change of the catalog](found-profile-missed-replanned-batches.md)

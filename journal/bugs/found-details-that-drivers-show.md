@@ -25,6 +25,9 @@ Each has a known-issue case in `DriverDetailsTest`. No fix was tried.
 - **The `YIELD` of a `SHOW` drops the variables of earlier clauses,** so `UNWIND [1] AS d SHOW FUNCTIONS YIELD name RETURN *` lacks `d`. It is
   converted to a `WITH` of only its own columns. Neo4j keeps them in Cypher 25, and refuses the statement in Cypher 5. This was found while
   fixing the order of the columns.
+- **Two commands have another query type.** `SHOW CURRENT USER` gives `r` for Neo4j's `s`. `EXPLAIN TERMINATE TRANSACTIONS` gives `s` for `r`, which
+  the fix above caused. Independent testing of that fix (a model) found these and the next.
+- **`EXPLAIN` needs the parameter that names a label,** as in `CREATE (:$($label))`, since such a statement is planned once its names are known.
 
 ## Kept
 

@@ -1,4 +1,4 @@
-# Two regressions from answering as Neo4j does around deletes
+# Regressions from answering as Neo4j does around deletes
 
 **Found by** independent testing of [that fix](found-small-differences-from-neo4j.md) (a model), which compared generated statements with Neo4j.
 
@@ -10,3 +10,7 @@
 **Cost.** None.
 
 **Tests.** Three paragraphs of `known-answers.txt`, which failed before.
+
+**Still open.** `UNWIND [2, 1, 0] AS i CREATE (:L) WITH i OPTIONAL MATCH (:U {id: 2 / i}) WITH DISTINCT i RETURN i LIMIT 1` now fails, where Neo4j commits. Neo4j seems to leave
+out an `OPTIONAL MATCH` that a `DISTINCT` makes needless, and Keystone used to stop at the limit. No fix was tried. The first fix stays, since before it writes committed that should have failed.
+`SmallDifferencesTest` has the case. The same testing saw three statements with two limits fail that used to commit. Neo4j skips some of their writes, so it gives no answer to go by.

@@ -52,6 +52,35 @@ class DriverDetailsTest {
     assumeTrue(status.equals(right), "Known issue: a GQL status gives only its class");
   }
 
+  @ParameterizedTest
+  @Tag("known-issue")
+  @CsvSource({
+    "SHOW CURRENT USER, SCHEMA_WRITE",
+    "EXPLAIN TERMINATE TRANSACTIONS 'neo4j-transaction-1', READ_ONLY"
+  })
+  void anAdministrativeCommandHasNeo4jsType(String statement, QueryType right) {
+    try (Session session = CLUSTER.driver().session()) {
+      QueryType type = session.run(statement).consume().queryType();
+
+      assertThat(type).isIn(QueryType.SCHEMA_WRITE, QueryType.READ_ONLY);
+      assumeTrue(type == right, "Known issue: it is typed by what it does here");
+    }
+  }
+
+  @Test
+  @Tag("known-issue")
+  void explainNeedsNoParameterForALabel() {
+    String outcome = "ok";
+    try {
+      CLUSTER.query("EXPLAIN CREATE (:$($label))");
+    } catch (Neo4jException e) {
+      outcome = e.code();
+    }
+
+    assertThat(outcome).isIn("ok", "Neo.ClientError.Statement.ParameterMissing");
+    assumeTrue(outcome.equals("ok"), "Known issue: a plan needs its labels' names");
+  }
+
   @Test
   @Tag("known-issue")
   void aUnicodeEscapeIsReadOutsideQuotes() {

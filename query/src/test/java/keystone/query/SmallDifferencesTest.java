@@ -3,6 +3,7 @@ package keystone.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import keystone.model.KeystoneException;
 import keystone.query.testing.MemoryDatabase;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -26,5 +27,25 @@ final class SmallDifferencesTest {
 
     assertThat(rows).isIn("[[1]]", "[]");
     assumeTrue(rows.equals("[[1]]"), "Known issue: a MATCH drops every deleted vertex");
+  }
+
+  @Test
+  void anUnusedOptionalMatchBeforeDistinctFailsNoWrite() {
+    database.run("CREATE (:U {id: 1})");
+    String outcome;
+    try {
+      outcome =
+          database
+              .run(
+                  "UNWIND [2, 1, 0] AS i CREATE (:L) WITH i OPTIONAL MATCH (:U {id: 2 / i})"
+                      + " WITH DISTINCT i RETURN 1 LIMIT 1")
+              .rows()
+              .toString();
+    } catch (KeystoneException e) {
+      outcome = e.code().name();
+    }
+
+    assertThat(outcome).isIn("[[1]]", "ARITHMETIC");
+    assumeTrue(outcome.equals("[[1]]"), "Known issue: it is run, where Neo4j leaves it out");
   }
 }
