@@ -354,3 +354,52 @@ The simulator passed seeds 101 to 1,000 at 13297c10.
 The new fixes again went to testers who had not written them, and every tester found a regression. Two of the regressions wrote wrongly: an
 [optional selector's path](bugs/found-optional-selector-invents-a-path.md), and a [skipped guard](bugs/found-unread-item-undid-a-good-write.md).
 One let nodes [use an old copy of the bucket](bugs/found-throttled-bucket-fails-jobs.md), and was itself the cure for a smaller regression.
+
+### Before the last fixes
+
+Another such model ran the promise checker at 5bb6d89e, with fresh seeds and shortened runs. Eighteen scenarios held. `failover` and `wide` **failed** the check
+that a healed cluster serves promptly, and were not run again. After [the fixes for busy cores](bugs/found-healed-cluster-refuses.md), `txn`, `clocks` and `teams` still **failed** it on four cores.
+
+Yet another ran part of it at d2055aa2, with seed 948103 and 75 s of faults, and added three scenarios.
+
+| Scenario | Result |
+|---|---|
+| `expiry`, `import`, `backup`, `erase`, `misc`, `unique`, `rolling`, `supernode`, `directory-loss` | Held |
+| `batches`, `clocks` | **Failed** the check that misreads the message for a batch in doubt. It was replaced, and a later reviewer (a model) judged the new one as strict |
+| `clocks`, `damage`, `access` | **Failed:** answers took over 5 s, on four shared cores. Each held alone on eight |
+| `strangers` (wrong buckets, folders and clusters) and `hubs` (racing staged deletes), both new | Held |
+| `overtaken` (slow writes beside flushes, and a team over its quota), new | **Failed** with seed 20811: three statements of a team with a quota of 60 ms had no answer after 60 s |
+
+Its author then raised that quota and shortened the statements, and the scenario held. The reviewer judged that workload **less strict**, and ran the first again.
+The statements ended, 46 to 106 s after the load, which is the delay that the manual allows. By reading, a team is also charged for its refusals and for
+the polling of its queue, so on saturated cores a tiny quota goes mostly on waiting. No other team was affected, and nothing was changed.
+
+### The final check
+
+All of these ran on 81112b00. Only tests and documents changed afterwards. No write was lost, and no answer was wrong.
+
+A model that wrote none of the code ran every scenario of the promise checker once, with the fresh seed 110753, each on five or six cores: 289,979 requests and
+250 faults. Faults went on for 60 s, a third of the usual time or less, so most runs had three to six rounds of them. `strangers` met only an old and an empty bucket.
+
+| Runs | Result | The same seed on eight cores |
+|---|---|---|
+| 38 of 43 | Held | |
+| `overtaken`, `sick-mix`, `fresh`, `teams` | **Failed:** seven writes took 5.1 to 5.7 s. Each came within 25 s of a start of every process, with the cores 98 to 100% busy. That is [a known issue](bugs/found-healed-cluster-refuses.md#answers-after-over-5-s-open) | Held |
+| `rot` | **Could not finish:** the checker opened a cache file that the node had just removed | Held, once it skipped such files |
+
+As a control, `teams` failed alike at d2055aa2, and `sick-mix` held there. Of 164 listed promises, 125 held, one was broken, and 38 have no check in this checker.
+Those are mostly about Cypher's answers, imports, rights and upgrades.
+
+| Also run | Result |
+|---|---|
+| `verify --seconds 180 --cold --copies --imports` | Passed: 67,956 requests, 4 rounds of faults |
+| `verify --planned` | Passed: 42,540 requests |
+| `verify` with TLS between processes | Passed on eight cores: 46,396 requests. It had [failed twice on two shared ones](bugs/found-verify-needs-plain-http.md) |
+| The simulator, seeds 1 to 10,000 | All passed |
+| The 162 scripts that had shown the bugs of release 0.2.0 | All passed, two of them at a second try: one had been copied without a file that it loads, and one opened an object that had just been deleted |
+
+Three of those scripts could no longer run, since they relied on the bug or on an old message. They were replaced, and a model that wrote neither them nor the fixes judged them as
+strict. Each still fails on 271d43c0. One other needs four cores to itself, and was given them. At d2055aa2 it could not reach its rate on shared cores, and another met a snapshot that had just been deleted.
+Both passed when run alone.
+
+The broken variants were not run as a whole on this code.
