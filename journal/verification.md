@@ -387,7 +387,7 @@ A model that wrote none of the code ran every scenario of the promise checker on
 | `overtaken`, `sick-mix`, `fresh`, `teams` | **Failed:** seven writes took 5.1 to 5.7 s. Each came within 25 s of a start of every process, with the cores 98 to 100% busy. That is [a known issue](bugs/found-healed-cluster-refuses.md#answers-after-over-5-s-open) | Held |
 | `rot` | **Could not finish:** the checker opened a cache file that the node had just removed | Held, once it skipped such files |
 
-As a control, `teams` failed alike at d2055aa2, and `sick-mix` held there. Of 164 listed promises, 125 held, one was broken, and 38 have no check in this checker.
+As a control, `teams` failed alike at d2055aa2, and `sick-mix` held there once, so a regression is not ruled out for it. Of 127 listed promises, 88 held, one was broken, and 38 have no check in this checker.
 Those are mostly about Cypher's answers, imports, rights and upgrades.
 
 | Also run | Result |
