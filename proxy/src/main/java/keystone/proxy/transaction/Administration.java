@@ -198,6 +198,11 @@ public final class Administration implements Transactor, AutoCloseable {
     change(new SessionCommand.DeclareKey(fence.session(), key));
   }
 
+  /** Returns once the constraint is ready. It is never a key, even on an empty label. */
+  public void createUnique(SessionCommand.DeclareUnique declaration) {
+    new UniqueChanges(this, lane.loop, lifeline).create(declaration);
+  }
+
   /**
    * Gives a new cluster a backup's catalog. The fence that this session holds on the unlabelled
    * vertices is replaced by the one returned, which closes everything.
@@ -293,7 +298,7 @@ public final class Administration implements Transactor, AutoCloseable {
   }
 
   /** Applies a command that users can see the effect of, so that silence is an unknown outcome. */
-  CommandResult change(SessionCommand command) {
+  public CommandResult change(SessionCommand command) {
     CatalogLimits.check(command, lane.latestCatalog());
     CommandResult result;
     try {
