@@ -3,6 +3,8 @@ package keystone.blob;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import keystone.wire.storage.BucketResidue;
 
 /**
  * Named, immutable objects. A name is written once and never reused, so any copy of an object's
@@ -35,6 +37,16 @@ public interface BlobStore extends AutoCloseable {
 
   /** Lists every object whose name starts with the prefix, in order of name. */
   CompletableFuture<List<BlobInfo>> list(String prefix);
+
+  /**
+   * Asks the store in which ways it may still hold objects that have been deleted. Call it on the
+   * {@link #origin}. The future does not fail.
+   *
+   * @param isData tells the names that matter
+   */
+  default CompletableFuture<BucketResidue> residue(Predicate<String> isData) {
+    return CompletableFuture.completedFuture(BucketResidue.NONE);
+  }
 
   /** Whether a new object had better take another name, since this one's server is silent. */
   default boolean avoids(String name) {

@@ -11,9 +11,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import keystone.blob.BlobInfo;
+import keystone.blob.BlobStore;
+import keystone.blob.ForwardingBlobStore;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
 import keystone.directory.client.ReadVersion;
@@ -31,6 +34,7 @@ import keystone.store.manifest.BucketLayout;
 import keystone.store.page.BlobSink;
 import keystone.store.segment.SegmentWriter;
 import keystone.wire.directory.AdminCommand;
+import keystone.wire.storage.BucketResidue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -51,6 +55,34 @@ final class ErasureTest {
     // A higher -Dkeystone.seeds finds rarer bugs, by how much was not measured. It is low to keep
     // the suite short; raise it after a change to erasure. See journal/erasure.md.
     return LongStream.range(0, Long.getLong("keystone.seeds", 6));
+  }
+
+  @Test
+  void oneNodeAsksTheStoreWhatItKeepsOnceTheObjectsAreDeleted() {
+    BucketResidue versions = new BucketResidue(List.of("versioning"), List.of("soft delete"));
+    List<List<String>> objectsWhenAsked = new ArrayList<>();
+    for (Machine machine : cluster.machines) {
+      machine.blobLayers =
+          (store, _) ->
+              new ForwardingBlobStore(store) {
+                @Override
+                public BlobStore origin() {
+                  return this;
+                }
+
+                @Override
+                public CompletableFuture<BucketResidue> residue(Predicate<String> isData) {
+                  objectsWhenAsked.add(cluster.blobs.names().stream().filter(isData).toList());
+                  return CompletableFuture.completedFuture(versions);
+                }
+              };
+      machine.restart();
+      cluster.settle();
+    }
+    store();
+    delete();
+    assertThat(cluster.simulation.await(erase(Set.of()), SimCluster.PATIENCE)).isEqualTo(versions);
+    assertThat(objectsWhenAsked).containsExactly(cluster.objects());
   }
 
   @ParameterizedTest
@@ -230,14 +262,14 @@ final class ErasureTest {
     }
   }
 
-  private CompletableFuture<?> erase(Set<String> skipped) {
+  private CompletableFuture<BucketResidue> erase(Set<String> skipped) {
     long version = client.await(client.version()).version();
     return Fiber.submit(
         client.process,
         () -> {
-          new ErasurePoll(client.process, cluster::image, version, skipped)
-              .run(left -> waitingFor = left);
-          return true;
+          ErasurePoll poll = new ErasurePoll(client.process, cluster::image, version, skipped);
+          poll.run(left -> waitingFor = left);
+          return poll.residue();
         });
   }
 

@@ -64,7 +64,7 @@ final class ErasureTest {
       // It waits for the dead node, and partitions move meanwhile.
       cluster.run("up", "--storage", 4).succeeded();
       cluster.run("admin drain", "storage-1").succeeded();
-      erase.join().succeeded();
+      assertThat(erase.join().succeeded().out()).contains("Nothing that was deleted");
 
       assertThat(filesWith(SECRET, cluster.folder())).isEmpty();
       assertThat(filesWith(digest, cluster.folder())).isEmpty();

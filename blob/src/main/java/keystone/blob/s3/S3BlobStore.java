@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import keystone.blob.BlobException;
@@ -22,6 +23,7 @@ import keystone.blob.Retries;
 import keystone.blob.Urgency;
 import keystone.blob.WriteGuard;
 import keystone.wire.netty.NettyLoop;
+import keystone.wire.storage.BucketResidue;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
@@ -117,6 +119,11 @@ public final class S3BlobStore implements BlobStore {
                 .flatMap(listing -> listing.join().stream())
                 .sorted(Comparator.comparing(BlobInfo::name))
                 .toList());
+  }
+
+  @Override
+  public CompletableFuture<BucketResidue> residue(Predicate<String> isData) {
+    return ResidueSurvey.of(settings, this::sdk, isData);
   }
 
   @Override

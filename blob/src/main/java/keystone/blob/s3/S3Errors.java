@@ -55,9 +55,10 @@ record S3Errors(Route route, Credentials credentials) {
           case 429, 503 -> Kind.THROTTLED;
           default -> passing ? Kind.UNAVAILABLE : Kind.REJECTED;
         };
+    String object = name.isEmpty() ? "" : " for " + name;
     String pointer = location == null ? "" : ", pointing to " + location;
     return new BlobException(
-        kind, "the blob store answered " + status + " " + code + " for " + name + pointer);
+        kind, "the blob store answered " + status + " " + code + object + pointer);
   }
 
   private static Kind ofNotFound(String code) {

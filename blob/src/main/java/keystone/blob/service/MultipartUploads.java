@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +24,8 @@ import keystone.blob.BlobUpload;
 final class MultipartUploads {
   private static final long ABANDONED_AFTER_NANOS = TimeUnit.DAYS.toNanos(1);
 
-  private record Upload(String name, long startedNanos, Map<Integer, Path> parts) {}
+  private record Upload(
+      String name, long startedNanos, Instant started, Map<Integer, Path> parts) {}
 
   private final ObjectFolder folder;
   private final Map<String, Upload> uploads = new HashMap<>();
@@ -40,8 +42,23 @@ final class MultipartUploads {
       }
     }
     String id = UUID.randomUUID().toString();
-    uploads.put(id, new Upload(name, nowNanos, new HashMap<>()));
+    uploads.put(id, new Upload(name, nowNanos, Instant.now(), new HashMap<>()));
     return id;
+  }
+
+  /** The answer to ListMultipartUploads, on one page. */
+  synchronized Xml list(String bucket, String prefix) {
+    Xml result = new Xml("ListMultipartUploadsResult").add("IsTruncated", false);
+    uploads.forEach((id, upload) -> {
+      if (upload.name.startsWith(bucket + "/" + prefix)) {
+        result.add(
+            new Xml("Upload")
+                .add("Key", upload.name.substring(bucket.length() + 1))
+                .add("UploadId", id)
+                .add("Initiated", upload.started));
+      }
+    });
+    return result;
   }
 
   /** Takes over a scratch file as a part, replacing any earlier one of that number. */

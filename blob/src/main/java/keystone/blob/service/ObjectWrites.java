@@ -27,9 +27,9 @@ final class ObjectWrites {
   private final MultipartUploads uploads;
   private final Traffic traffic;
 
-  ObjectWrites(ObjectFolder folder, Traffic traffic) {
+  ObjectWrites(ObjectFolder folder, MultipartUploads uploads, Traffic traffic) {
     this.folder = folder;
-    this.uploads = new MultipartUploads(folder);
+    this.uploads = uploads;
     this.traffic = traffic;
   }
 

@@ -20,6 +20,7 @@ final class Operations {
   private final Executor diskThreads;
   private final ObjectReads reads;
   private final ObjectWrites writes;
+  private final BucketQueries queries;
 
   Operations(ObjectFolder folder, FaultInjector faults, Traffic traffic, Executor diskThreads) {
     this.folder = folder;
@@ -27,7 +28,9 @@ final class Operations {
     this.traffic = traffic;
     this.diskThreads = diskThreads;
     this.reads = new ObjectReads(folder, traffic);
-    this.writes = new ObjectWrites(folder, traffic);
+    MultipartUploads uploads = new MultipartUploads(folder);
+    this.writes = new ObjectWrites(folder, uploads, traffic);
+    this.queries = new BucketQueries(uploads);
   }
 
   /** Called on a request's head. Returns where its body goes, or null if it changes no object. */
@@ -53,7 +56,9 @@ final class Operations {
       if (request.method().equals(HttpMethod.HEAD)) {
         return request.key().isEmpty() ? Reply.empty(200) : reads.head(request);
       }
-      return request.key().isEmpty() ? reads.list(request) : reads.get(request);
+      return request.key().isEmpty()
+          ? queries.answer(request).orElseGet(() -> reads.list(request))
+          : reads.get(request);
     } catch (IOException | RuntimeException e) {
       return failure(e);
     }

@@ -12,17 +12,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import keystone.blob.BlobException.Kind;
 import keystone.blob.BlobStore;
 import keystone.blob.BlobStoreContract;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
+import keystone.wire.storage.BucketResidue;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import software.amazon.awssdk.services.s3.S3AsyncClient;
 import software.amazon.awssdk.services.s3.model.BucketAlreadyOwnedByYouException;
 
 /** The client against MinIO, a real S3 server that checks signatures, from conda-forge. */
@@ -106,6 +109,38 @@ class MinioTest extends BlobStoreContract {
         assertThat(failureOf(refused.put("new", ByteBuffer.allocate(1), Priority.DURABILITY)))
             .isEqualTo(Kind.REJECTED);
       }
+    }
+  }
+
+  @Test
+  void deletedObjectsAreFoundToStayUnderVersioningAndAfterIt() {
+    S3Settings versioned =
+        new S3Settings(
+            settings.endpoints(), "versioned", settings.region(), settings.credentials());
+    try (SdkClients sdk = new SdkClients(versioned);
+        BlobStore keeping = S3BlobStore.open(versioned)) {
+      S3AsyncClient s3 = sdk.forEndpoint(0);
+      Consumer<String> setVersioning =
+          status ->
+              s3.putBucketVersioning(put ->
+                      put.bucket("versioned").versioningConfiguration(to -> to.status(status)))
+                  .join();
+      s3.createBucket(create -> create.bucket("versioned")).join();
+      BucketResidue plain = keeping.residue(_ -> true).join();
+      assertThat(plain.kept()).isEmpty();
+      assertThat(plain.unknown()).singleElement().asString().contains("soft delete");
+      setVersioning.accept("Enabled");
+      keeping.put("erased", ByteBuffer.allocate(1), Priority.DURABILITY).join();
+      keeping.delete("erased").join();
+      assertThat(keeping.residue(_ -> true).join().kept())
+          .singleElement()
+          .asString()
+          .contains("has versioning");
+      setVersioning.accept("Suspended");
+      assertThat(keeping.residue(_ -> true).join().kept())
+          .singleElement()
+          .asString()
+          .contains("one of erased");
     }
   }
 

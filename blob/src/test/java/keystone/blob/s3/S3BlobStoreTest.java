@@ -15,12 +15,14 @@ import keystone.blob.BlobException.Kind;
 import keystone.blob.BlobInfo;
 import keystone.blob.BlobStore;
 import keystone.blob.BlobStoreContract;
+import keystone.blob.BlobUpload;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
 import keystone.blob.service.BlobServer;
 import keystone.blob.service.BlobSettings;
 import keystone.blob.service.Faults;
 import keystone.wire.Address;
+import keystone.wire.storage.BucketResidue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,7 +38,11 @@ class S3BlobStoreTest extends BlobStoreContract {
   void start(@TempDir Path folder) throws IOException {
     first = BlobServer.start(checking(folder.resolve("first")));
     second = BlobServer.start(checking(folder.resolve("second")));
-    store = S3BlobStore.open(S3Settings.local(List.of(first.endpoint(), second.endpoint())));
+    store = S3BlobStore.open(S3Settings.local(List.of(asOwn(first), asOwn(second))));
+  }
+
+  private static URI asOwn(BlobServer service) {
+    return URI.create(S3Settings.OWN_SCHEME + "://" + service.endpoint().getAuthority());
   }
 
   @AfterEach
@@ -49,6 +55,20 @@ class S3BlobStoreTest extends BlobStoreContract {
   @Override
   protected BlobStore store() {
     return store;
+  }
+
+  @Test
+  void theServiceKeepsNothingButUnfinishedUploads() {
+    put("there", 1);
+    assertThat(store.residue(_ -> true).join()).isEqualTo(BucketResidue.NONE);
+    BlobUpload upload = store.upload("unfinished", Priority.BACKGROUND);
+    upload.write(ByteBuffer.allocate(1)).join();
+    assertThat(store.residue(_ -> true).join().unknown())
+        .singleElement()
+        .asString()
+        .contains("(1), the oldest of unfinished");
+    upload.abort().join();
+    assertThat(store.residue(_ -> true).join()).isEqualTo(BucketResidue.NONE);
   }
 
   @Test

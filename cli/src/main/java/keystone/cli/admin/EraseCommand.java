@@ -1,15 +1,18 @@
 package keystone.cli.admin;
 
+import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import keystone.bulk.cluster.ClusterSession;
 import keystone.cli.CommandFailure;
 import keystone.cli.Units;
 import keystone.cli.local.ClusterTarget;
 import keystone.node.upkeep.ErasurePoll;
 import keystone.wire.directory.NodeInfo;
+import keystone.wire.storage.BucketResidue;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,7 +25,8 @@ import picocli.CommandLine.Spec;
     name = "erase",
     description = {
       "Take all that has been deleted or overwritten out of the bucket, logs and disk caches now.",
-      "It returns once that is true. Earlier backups and exports are not touched."
+      "It returns once that is done, and fails if the store says that it keeps deleted objects.",
+      "Earlier backups and exports are not touched."
     })
 final class EraseCommand implements Callable<Integer> {
   private static final Duration REPORT_GAP = Duration.ofSeconds(5);
@@ -80,13 +84,29 @@ final class EraseCommand implements Callable<Integer> {
                 "%d partitions got a new primary in the last 15 minutes. If an earlier one left an upload unanswered, it may still arrive. The nodes go on looking for those until then.%n",
                 done.youngTerms());
       }
-      spec.commandLine()
-          .getOut()
-          .printf(
-              "Nothing that was deleted or overwritten by version %d is left in the bucket, the logs or the disk caches%s.%n",
-              version, skipped.isEmpty() ? "" : ", other than on " + String.join(", ", skipped));
+      conclude(spec.commandLine().getOut(), version, skipped, done.residue());
     }
     return 0;
+  }
+
+  /** Claims no more than the store has told. */
+  static void conclude(PrintWriter out, long version, Set<String> skipped, BucketResidue residue) {
+    String others = skipped.isEmpty() ? "" : ", other than on " + String.join(", ", skipped);
+    if (residue.equals(BucketResidue.NONE)) {
+      out.printf(
+          "Nothing that was deleted or overwritten by version %d is left in the bucket, the logs or the disk caches%s.%n",
+          version, others);
+      return;
+    }
+    out.printf(
+        "What was deleted or overwritten by version %d is gone from the logs and the disk caches%s. The objects that held it have been deleted, but the store may still have their bytes:%n",
+        version, others);
+    Stream.concat(residue.kept().stream(), residue.unknown().stream())
+        .forEach(sentence -> out.println("- " + sentence));
+    if (!residue.kept().isEmpty()) {
+      throw new CommandFailure(
+          "the store keeps copies of deleted objects. The erasure is not complete until those are gone");
+    }
   }
 
   private static void requireDown(String name, @Nullable NodeInfo node) {

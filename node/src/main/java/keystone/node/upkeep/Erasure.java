@@ -8,6 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import keystone.blob.BlobStore;
+import keystone.blob.claim.Markers;
 import keystone.directory.client.NodeAgent;
 import keystone.model.VertexHash;
 import keystone.model.catalog.Expiry;
@@ -16,15 +18,18 @@ import keystone.node.primary.Primary;
 import keystone.node.replica.NodeParts;
 import keystone.store.job.ExpiredRows;
 import keystone.store.job.PurgeSchedule;
+import keystone.store.manifest.BucketLayout;
 import keystone.store.manifest.Manifest;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.SessionCensus;
+import keystone.wire.storage.BucketResidue;
 import keystone.wire.storage.ErasureReport;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * This node's part in taking deleted data out of the bucket, its log and its disk cache (X1 to X4).
+ * This node's part in taking deleted data out of the bucket, its log and its disk cache (X1 to X5).
  * It does so in rounds, and at once when an {@link ErasurePoll} asks. Call it on the node's loop.
  */
 public final class Erasure {
@@ -44,6 +49,7 @@ public final class Erasure {
   private final Jobs jobs;
   private final WalCutter walCutter;
   private final Garbage garbage;
+  private final BlobStore blobs;
   private final OrphanedImports imports;
   private long round = NONE;
   private long heardVersion;
@@ -60,6 +66,8 @@ public final class Erasure {
     boolean allPurged;
     boolean scrubbing;
     boolean scrubbed;
+    boolean surveying;
+    @Nullable BucketResidue residue;
 
     Progress(long version, List<Expiry> cutoffs) {
       this.cutoffs = cutoffs;
@@ -73,7 +81,9 @@ public final class Erasure {
       Primaries primaries,
       Jobs jobs,
       WalCutter walCutter,
-      Garbage garbage) {
+      Garbage garbage,
+      BlobStore blobs) {
+    this.blobs = blobs;
     this.garbage = garbage;
     this.imports = new OrphanedImports(agent, garbage);
     this.node = node;
@@ -110,7 +120,7 @@ public final class Erasure {
 
   public ErasureReport answer(ErasureReport.Request request) {
     if (agent.incarnation() == 0 || request.process() != node.replicas().process()) {
-      return new ErasureReport(request.version(), -1, "is starting", false, new int[0], 0, 0);
+      return new ErasureReport(request.version(), -1, "is starting", false, new int[0], 0, 0, null);
     }
     List<Expiry> cutoffs = laterOf(progress.cutoffs, request.cutoffs());
     if (request.version() > progress.version
@@ -129,6 +139,9 @@ public final class Erasure {
           .limit(SWEEPS_A_REQUEST)
           .forEach(partition -> startSweep(asked, partition));
     }
+    if (request.survey() && request.version() == asked.version) {
+      startSurvey(asked);
+    }
     return new ErasureReport(
         asked.version,
         agent.node(),
@@ -136,7 +149,8 @@ public final class Erasure {
         asked.scrubbed,
         asked.swept.stream().toArray(),
         garbage.mayReturn(),
-        jobs.sweeps().watchedCount());
+        jobs.sweeps().watchedCount(),
+        asked.residue);
   }
 
   /** A poll that has taken over a later one's version still sends its own cutoffs. */
@@ -207,6 +221,18 @@ public final class Erasure {
             LOG.warn("Could not overwrite the unused parts of the disk cache", failure);
           }
         });
+  }
+
+  private void startSurvey(Progress asked) {
+    if (!asked.surveying) {
+      asked.surveying = true;
+      long clusterId = agent.image().clusterId();
+      blobs
+          .origin()
+          .residue(
+              name -> BucketLayout.isOfCluster(name, clusterId) && !Markers.isMarkerOrVote(name))
+          .thenAcceptAsync(found -> asked.residue = found, node.loop());
+    }
   }
 
   private void startSweep(Progress asked, int partition) {

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -22,7 +23,9 @@ import keystone.wire.Network;
 import keystone.wire.Peer;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.NodeInfo;
+import keystone.wire.storage.BucketResidue;
 import keystone.wire.storage.ErasureReport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has every node erase what was deleted by a version, and waits until that is true (X3). It keeps
@@ -41,6 +44,8 @@ public final class ErasurePoll {
   private final List<Expiry> cutoffs;
   private long version;
   private boolean allPurged;
+  private boolean allErased;
+  private @Nullable BucketResidue residue;
 
   /**
    * Makes a poll that has asked nothing yet.
@@ -94,7 +99,18 @@ public final class ErasurePoll {
     return reports.values().stream().mapToInt(ErasureReport::youngTerms).sum();
   }
 
+  /** What the store may keep of the deleted objects. Call it once {@link #run} has returned. */
+  public BucketResidue residue() {
+    return Objects.requireNonNull(residue);
+  }
+
   private Optional<String> remaining(ClusterImage image, List<NodeInfo> nodes) {
+    Optional<String> left = leftToErase(image, nodes);
+    allErased = left.isEmpty();
+    return allErased && residue == null ? Optional.of("asking the store what it keeps") : left;
+  }
+
+  private Optional<String> leftToErase(ClusterImage image, List<NodeInfo> nodes) {
     for (NodeInfo node : nodes) {
       ErasureReport report = reports.get(node.id());
       if (!scrubbed.get(node.id()) && (report == null || !node.alive())) {
@@ -122,13 +138,17 @@ public final class ErasurePoll {
             .filter(partition -> !swept.get(partition))
             .boxed()
             .collect(Collectors.groupingBy(each -> image.placement(each).primary().node()));
+    // Only nodes have the bucket's credentials.
+    int surveyor = allErased ? image.placement(0).primary().node() : -1;
     // One that is down may be running for the cluster of which this is a copy (W15).
     for (NodeInfo node : nodes.stream().filter(NodeInfo::alive).toList()) {
       int[] partitions =
           toSweep.getOrDefault(node.id(), List.of()).stream().mapToInt(Integer::intValue).toArray();
       links
           .computeIfAbsent(node.coreAddress(), at -> network.connect(at, this::receive))
-          .send(new ErasureReport.Request(node.process(), version, cutoffs, allPurged, partitions));
+          .send(
+              new ErasureReport.Request(
+                  node.process(), version, cutoffs, allPurged, partitions, node.id() == surveyor));
     }
   }
 
@@ -138,6 +158,8 @@ public final class ErasurePoll {
       // Nodes work for the latest poll that they know of, and its outcome includes this one's.
       version = report.version();
       allPurged = false;
+      allErased = false;
+      residue = null;
       reports.clear();
       scrubbed.clear();
       swept.clear();
@@ -146,6 +168,9 @@ public final class ErasurePoll {
       reports.put(report.node(), report);
       scrubbed.set(report.node(), scrubbed.get(report.node()) || report.scrubbed());
       IntStream.of(report.swept()).forEach(swept::set);
+      if (report.residue() != null) {
+        residue = report.residue();
+      }
     }
   }
 }

@@ -5,6 +5,7 @@ import keystone.model.catalog.Expiry;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.wire.Message;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far a node has come in erasing what was deleted by a version (X1 to X3).
@@ -17,6 +18,7 @@ import keystone.wire.Message;
  * @param mayReturn how many objects that it has deleted had an upload that was never answered
  * @param youngTerms how many of its swept partitions had another primary so lately that such an
  *     upload of that one may still arrive
+ * @param residue what the store has said, once this node has been told to ask it
  */
 public record ErasureReport(
     long version,
@@ -25,7 +27,8 @@ public record ErasureReport(
     boolean scrubbed,
     int[] swept,
     int mayReturn,
-    int youngTerms)
+    int youngTerms,
+    @Nullable BucketResidue residue)
     implements Message {
   /**
    * Asks a node, at its core address, to hurry and to report. It is repeated until all is done.
@@ -34,9 +37,15 @@ public record ErasureReport(
    * @param cutoffs those that held at the version, which the catalog soon forgets
    * @param allPurged whether every node has reported no obstacle, so that it may scrub and sweep
    * @param toSweep partitions that the node leads
+   * @param survey whether all else is done, and this node is to ask the store what it keeps
    */
   public record Request(
-      long process, long version, List<Expiry> cutoffs, boolean allPurged, int[] toSweep)
+      long process,
+      long version,
+      List<Expiry> cutoffs,
+      boolean allPurged,
+      int[] toSweep,
+      boolean survey)
       implements Message {
     public static Request read(ByteReader in) {
       return new Request(
@@ -44,7 +53,8 @@ public record ErasureReport(
           in.readVarLong(),
           in.readList(Expiry::read),
           in.readBoolean(),
-          in.readIntArray());
+          in.readIntArray(),
+          in.readBoolean());
     }
 
     @Override
@@ -59,6 +69,7 @@ public record ErasureReport(
       out.writeList(cutoffs, Expiry::write);
       out.writeBoolean(allPurged);
       out.writeIntArray(toSweep);
+      out.writeBoolean(survey);
     }
   }
 
@@ -70,7 +81,8 @@ public record ErasureReport(
         in.readBoolean(),
         in.readIntArray(),
         in.readVarInt(),
-        in.readVarInt());
+        in.readVarInt(),
+        in.readBoolean() ? BucketResidue.read(in) : null);
   }
 
   @Override
@@ -87,5 +99,9 @@ public record ErasureReport(
     out.writeIntArray(swept);
     out.writeVarInt(mayReturn);
     out.writeVarInt(youngTerms);
+    out.writeBoolean(residue != null);
+    if (residue != null) {
+      residue.write(out);
+    }
   }
 }
