@@ -1,12 +1,13 @@
 package keystone.bench.command;
 
-import java.io.Closeable;
 import java.io.IOException;
-import java.util.List;
-import keystone.bench.index.IndexBuilds;
+import java.time.Duration;
+import java.util.stream.Stream;
 import keystone.bench.load.BoltClient;
 import keystone.bench.load.Login;
 import keystone.bench.report.Report;
+import keystone.bench.run.Background;
+import keystone.bench.run.Progress;
 import keystone.bench.system.KeystoneCluster;
 import keystone.bench.system.Launcher;
 import keystone.bench.system.Product;
@@ -22,14 +23,19 @@ final class Churn {
       description = "With --attach, the directory's members, which are told to move partitions.")
   @Nullable String directory;
 
-  /** Sets the share of the partitions that keep moving, and returns what the servers said. */
-  private interface Mover {
-    String keepMoving(String percent) throws IOException;
-  }
+  @Option(
+      names = "--progress-within",
+      paramLabel = "S",
+      description =
+          "A run holds only if a build and a move complete this often (default: ${DEFAULT-VALUE}).")
+  int progressSeconds = 20;
 
   void prepare(ServerOptions servers, TierOptions tiers) {
     if (attachedToKeystone(servers) && directory == null) {
       throw new IllegalArgumentException("churn needs --directory with --attach");
+    }
+    if (progressSeconds < 1) {
+      throw new IllegalArgumentException("--progress-within must be at least 1");
     }
     tiers.memoryPercent = tiers.memoryPercent == 0 ? 15 : tiers.memoryPercent;
     // With three nodes, three replicas have nowhere to move to.
@@ -38,32 +44,26 @@ final class Churn {
   }
 
   /** Starts the moves and builds, if the servers are Keystone's and this is the first generator. */
-  Closeable start(Target target, ServerOptions servers, Login administrator, Report report)
+  Background start(Target target, ServerOptions servers, Login administrator, Report report)
       throws IOException {
+    Progress progress = new Progress(Duration.ofSeconds(progressSeconds));
     if (target instanceof KeystoneCluster cluster) {
-      return start(
-          percent -> cluster.admin("churn", percent), cluster.client(administrator), report);
+      return new MovesAndBuilds(cluster::command, cluster.client(administrator), progress, report);
     }
     if (attachedToKeystone(servers) && servers.generator == 0) {
       Launcher launcher = new Launcher(servers.launcher, servers.serverCores);
-      return start(
-          percent -> launcher.run(List.of("admin", "churn", percent, "--directory=" + directory)),
+      return new MovesAndBuilds(
+          words ->
+              launcher.run(
+                  Stream.concat(Stream.of(words), Stream.of("--directory=" + directory)).toList()),
           new BoltClient(servers.attach.getFirst()).as(administrator),
+          progress,
           report);
     }
-    return () -> {};
+    return Background.NONE;
   }
 
   private static boolean attachedToKeystone(ServerOptions servers) {
     return !servers.attach.isEmpty() && servers.products.contains(Product.KEYSTONE);
-  }
-
-  private static Closeable start(Mover mover, BoltClient client, Report report) throws IOException {
-    IndexBuilds builds = new IndexBuilds(client);
-    mover.keepMoving("2");
-    return () -> {
-      report.line(mover.keepMoving("0").strip());
-      report.line(builds.stop());
-    };
   }
 }

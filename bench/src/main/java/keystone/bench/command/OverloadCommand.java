@@ -1,6 +1,5 @@
 package keystone.bench.command;
 
-import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -9,6 +8,7 @@ import keystone.bench.load.Endpoint;
 import keystone.bench.load.Login;
 import keystone.bench.report.Result;
 import keystone.bench.report.Surge;
+import keystone.bench.run.Background;
 import keystone.bench.run.Runner;
 import keystone.bench.run.Trial;
 import keystone.bench.system.BoltTarget;
@@ -64,7 +64,7 @@ abstract class OverloadCommand extends WorkloadCommand {
     }
 
     @Override
-    Closeable background(Target target) throws IOException {
+    Background background(Target target) throws IOException {
       return churn.start(target, servers, administrator(), report);
     }
   }

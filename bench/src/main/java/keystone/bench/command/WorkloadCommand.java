@@ -1,6 +1,5 @@
 package keystone.bench.command;
 
-import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import keystone.bench.report.Report;
 import keystone.bench.report.Result;
 import keystone.bench.report.SpanTable;
 import keystone.bench.report.SpanTable.Span;
+import keystone.bench.run.Background;
 import keystone.bench.run.Fault;
 import keystone.bench.run.FaultInjector;
 import keystone.bench.run.PeakSearch;
@@ -94,7 +94,7 @@ abstract class WorkloadCommand implements Callable<Integer> {
     }
 
     @Override
-    Closeable background(Target target) throws IOException {
+    Background background(Target target) throws IOException {
       return churn.start(target, servers, Login.NONE, report);
     }
   }
@@ -246,8 +246,8 @@ abstract class WorkloadCommand implements Callable<Integer> {
   }
 
   /** Starts whatever else the servers do meanwhile, from the warm-up to the end of the last run. */
-  Closeable background(Target target) throws IOException {
-    return () -> {};
+  Background background(Target target) throws IOException {
+    return Background.NONE;
   }
 
   /** Checks the servers once all work on them has stopped. */
@@ -264,14 +264,16 @@ abstract class WorkloadCommand implements Callable<Integer> {
       FaultInjector.prepare(cluster, faults);
     }
     Result result;
-    try (Closeable _ = background(target)) {
+    try (Background background = background(target)) {
       WarmUp.run(runner, trial.mix(), rate, warmupSeconds, step -> report.step("warm-up", step));
+      runner.require(background);
       result = run(target, runner, trial);
       describe(result);
       for (double tried : sweep) {
         attempt(runner, trial.mix(), "sweep", tried, probeSeconds);
       }
     }
+    runner.require(Background.NONE);
     afterwards(target);
     Verdict verdict = runner.verdict();
     wrongAnswers += verdict.wrong();

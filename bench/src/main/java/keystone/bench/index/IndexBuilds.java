@@ -18,6 +18,7 @@ public final class IndexBuilds {
 
   private final BoltClient client;
   private final DoubleSummaryStatistics seconds = new DoubleSummaryStatistics();
+  private final Completions completions = new Completions(System.nanoTime());
   private final CompletableFuture<Void> builder;
   private volatile boolean stopped;
   private double unfinishedSeconds;
@@ -28,6 +29,11 @@ public final class IndexBuilds {
     client.run(DROP);
     client.run(CREATE);
     this.builder = CompletableFuture.runAsync(this::buildUntilStopped, Thread::startVirtualThread);
+  }
+
+  /** The longest time without a completed build that reaches into this span of time. */
+  public Duration longestGap(long fromNanos, long toNanos) {
+    return completions.longestGap(fromNanos, toNanos);
   }
 
   /** Abandons the build under way, and describes them all. */
@@ -53,6 +59,7 @@ public final class IndexBuilds {
         return;
       }
       seconds.accept(unfinishedSeconds);
+      completions.add(System.nanoTime());
       untilItSucceeds(DROP);
     }
   }

@@ -30,6 +30,7 @@ public record Report(PrintStream out) {
         result.held() ? "held" : result.completed() ? "not held" : "not held, and stopped early");
     if (!result.held()) {
       errors(timings);
+      stalls(result);
     }
     wrongAnswers(result.verdict());
   }
@@ -45,6 +46,7 @@ public record Report(PrintStream out) {
     }
     timings.byOperation().forEach((each, times) -> row("  " + each.label(), timings, times, ""));
     errors(timings);
+    stalls(result);
     if (!timings.failures().isEmpty()) {
       out.printf(
           "Answered requests alone, from their sending: p50 %s ms, p99 %s ms%n",
@@ -99,7 +101,7 @@ public record Report(PrintStream out) {
             + " %s%d errors",
         timings.perSecond(traversals),
         timings.perSecond(timings.of(Traffic.WRITES)),
-        result.held() ? "held" : "NOT HELD",
+        result.held() ? "held" : result.stalls().isEmpty() ? "NOT HELD" : "NOT HELD (stalled)",
         Latencies.text(traversals.millis(50), " ms"),
         Latencies.text(traversals.millis(99), " ms"),
         Latencies.text(timings.of(Traffic.WRITES).millis(99), " ms"),
@@ -130,6 +132,10 @@ public record Report(PrintStream out) {
         .failures()
         .forEach(
             (code, each) -> out.printf("  %d x %s: %.200s%n", each.count(), code, each.example()));
+  }
+
+  private void stalls(Result result) {
+    result.stalls().forEach(stall -> out.println("  Stalled: " + stall));
   }
 
   private void size(String what, Verdict verdict) {

@@ -12,6 +12,7 @@ import keystone.bench.workload.Traffic;
  * @param completed false if the run was stopped early as hopeless
  * @param serverCores cores kept busy, by role; empty if the server's processes are not known
  * @param events what was done to the servers, and when
+ * @param stalls the background work that did not keep completing
  */
 public record Result(
     double rate,
@@ -21,11 +22,15 @@ public record Result(
     Verdict cold,
     Map<String, Double> serverCores,
     double loadCores,
-    List<String> events) {
+    List<String> events,
+    List<String> stalls) {
 
-  /** Whether traversals and writes both kept their 99th percentile within the limit. */
+  /**
+   * Whether traversals and writes kept their 99th percentile within the limit, and nothing stalled.
+   */
   public boolean held() {
     return completed
+        && stalls.isEmpty()
         && timings.of(Traffic.TRAVERSALS).withinLimit()
         && timings.of(Traffic.WRITES).withinLimit();
   }

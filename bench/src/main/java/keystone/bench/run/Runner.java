@@ -59,6 +59,7 @@ public final class Runner implements Closeable {
   private final String origin;
   private final Fleet fleet;
   private @Nullable LoadGenerator generator;
+  private Background background = Background.NONE;
   private Verdict verdict = Verdict.NONE;
 
   /** The file must hold every write that the database was sent since it was loaded. */
@@ -100,6 +101,11 @@ public final class Runner implements Closeable {
     }
   }
 
+  /** Has later trials hold only if this work keeps advancing. */
+  public void require(Background work) {
+    background = work;
+  }
+
   public Workload workload() {
     return workload;
   }
@@ -129,6 +135,7 @@ public final class Runner implements Closeable {
             : workload.next(trial.mix(), share, trial.seconds(), settings.threads());
     load.connect();
     List<ServerProcess> processes = target.processes();
+    Background.Watch watch = background.watch();
     // Collect now, so that the collector has no reason to stop the load threads later.
     System.gc();
     Played played;
@@ -140,6 +147,7 @@ public final class Runner implements Closeable {
       model.record(run);
       writes.append(run);
     }
+    List<String> stalls = watch.stalls();
     List<Fleet.Part> parts = new ArrayList<>();
     parts.add(new Fleet.Part(run, 0, played.completed(), played.loadCores()));
     for (Fleet.Part other : fleet.gather(parts.getFirst())) {
@@ -165,7 +173,8 @@ public final class Runner implements Closeable {
             fleet.total(check(run, Traffic.COLD)),
             played.serverCores(),
             parts.stream().mapToDouble(Fleet.Part::cores).sum(),
-            events);
+            events,
+            stalls);
     verdict = verdict.plus(result.verdict());
     return result;
   }

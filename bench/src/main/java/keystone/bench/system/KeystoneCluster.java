@@ -47,14 +47,6 @@ public final class KeystoneCluster implements BoltTarget {
     this(new Launcher(Programs.launcher(), cores), folder, upFlags);
   }
 
-  /** Runs {@code keystone admin}, and returns what it printed. */
-  public String admin(String... words) throws IOException {
-    List<String> command = new ArrayList<>(List.of("admin"));
-    command.addAll(List.of(words));
-    command.addAll(List.of("--dir", folder.toString()));
-    return launcher.run(command);
-  }
-
   @Override
   public void prepare() throws IOException {
     up(upFlags);
@@ -67,7 +59,7 @@ public final class KeystoneCluster implements BoltTarget {
 
   /** Imports the files that these arguments name. */
   public void load(List<String> importArguments) throws IOException {
-    keystone("import", importArguments);
+    command(List.of("import"), importArguments);
   }
 
   /** Starts whichever processes are missing. */
@@ -78,7 +70,7 @@ public final class KeystoneCluster implements BoltTarget {
 
   /** Where accounts cannot be told apart, {@code up} makes certificates by itself. */
   private void up(List<String> flags) throws IOException {
-    keystone("up", flags);
+    command(List.of("up"), flags);
     if (Files.exists(certificates())) {
       Security.useCertificates(certificates());
     }
@@ -124,6 +116,11 @@ public final class KeystoneCluster implements BoltTarget {
 
   public InetSocketAddress blobService() throws IOException {
     return Endpoint.address(status("blob").getFirst().path("address").asText());
+  }
+
+  /** Runs a command of the launcher on this cluster, and returns what it printed. */
+  public String command(String... words) throws IOException {
+    return command(List.of(words), List.of());
   }
 
   /** Runs {@code bench audit}, with lookups through a proxy, and throws if it fails. */
@@ -219,7 +216,7 @@ public final class KeystoneCluster implements BoltTarget {
   @Override
   public void close() throws IOException {
     if (Files.exists(folder)) {
-      keystone("down", List.of());
+      command("down");
     }
   }
 
@@ -228,11 +225,12 @@ public final class KeystoneCluster implements BoltTarget {
   }
 
   private JsonNode status() throws IOException {
-    return new ObjectMapper().readTree(keystone("status", List.of("--json"))).path("processes");
+    return new ObjectMapper().readTree(command("status", "--json")).path("processes");
   }
 
-  private String keystone(String subcommand, List<String> flags) throws IOException {
-    List<String> words = new ArrayList<>(List.of(subcommand, "--dir", folder.toString()));
+  private String command(List<String> subcommand, List<String> flags) throws IOException {
+    List<String> words = new ArrayList<>(subcommand);
+    words.addAll(List.of("--dir", folder.toString()));
     words.addAll(flags);
     return launcher.run(words);
   }
