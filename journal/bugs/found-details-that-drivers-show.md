@@ -17,9 +17,6 @@
 
 Each has a known-issue case in `DriverDetailsTest`. No fix was tried.
 
-- **A GQL status gives only its class:** 22000 for a division by zero, where Neo4j gives 22012. An overflow there is 22003, and a syntax error
-  42001. The status is derived from the error's code, which is the same for an overflow and a division by zero, so the whole fix needs a finer
-  cause wherever an error is raised.
 - **Unicode escapes are read only within quotes.** `RETURN 1 \u002B 1` is a syntax error, and 2 in Neo4j. An escaped quote ends a string there,
   but not here. Replacing them before lexing would move the positions in errors, and the redaction of logs would have to do the same.
 - **The `YIELD` of a `SHOW` drops the variables of earlier clauses,** so `UNWIND [1] AS d SHOW FUNCTIONS YIELD name RETURN *` lacks `d`. It is

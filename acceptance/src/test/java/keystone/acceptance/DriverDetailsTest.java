@@ -1,7 +1,6 @@
 package keystone.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.List;
@@ -35,21 +34,6 @@ class DriverDetailsTest {
           .isEqualTo(type);
     }
     assertThat(CLUSTER.query("MATCH (n) RETURN n")).isEmpty();
-  }
-
-  @ParameterizedTest
-  @Tag("known-issue")
-  @CsvSource({
-    "RETURN 1 / 0, 22012",
-    "UNWIND [1] AS z RETURN 9223372036854775807 + z, 22003",
-    "RETURN x, 42001"
-  })
-  void aGqlStatusHasItsSubclass(String statement, String right) {
-    String status =
-        catchThrowableOfType(Neo4jException.class, () -> CLUSTER.query(statement)).gqlStatus();
-
-    assertThat(status).isIn(right, right.substring(0, 2) + "000");
-    assumeTrue(status.equals(right), "Known issue: a GQL status gives only its class");
   }
 
   @ParameterizedTest

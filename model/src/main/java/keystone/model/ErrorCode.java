@@ -48,6 +48,47 @@ public enum ErrorCode {
     return status;
   }
 
+  /** The GQL status of a failure that names no more exact one. */
+  GqlStatus gqlStatus() {
+    return switch (this) {
+      case SYNTAX, SEMANTIC, PARAMETER_MISSING, PROCEDURE_NOT_FOUND, DATABASE_NOT_FOUND ->
+          GqlStatus.INVALID_SYNTAX;
+      case TYPE -> GqlStatus.INVALID_TYPE;
+      case ARGUMENT, CONSTRAINT_VIOLATED, SCHEMA_RULE_EXISTS -> GqlStatus.INVALID_DATA;
+      case ARITHMETIC -> GqlStatus.OUT_OF_RANGE;
+      case ENTITY_NOT_FOUND -> GqlStatus.ENTITY_REMOVED;
+      case ACCESS_MODE -> GqlStatus.CANNOT_WRITE;
+      case CONSTRAINT_CREATION_FAILED -> GqlStatus.CONSTRAINT_CREATION_FAILED;
+      case CONSTRAINT_DROP_FAILED -> GqlStatus.CONSTRAINT_DROP_FAILED;
+      case INDEX_DROP_FAILED -> GqlStatus.INDEX_DROP_FAILED;
+      case INDEX_NOT_FOUND -> GqlStatus.NO_SUCH_INDEX;
+      case MIXED_TRANSACTION -> GqlStatus.MIXED_STATEMENTS;
+      case NOT_AUTO_COMMIT -> GqlStatus.NEEDS_AUTO_COMMIT;
+      case UNAUTHORIZED, SIGN_IN_EXPIRED, FORBIDDEN -> GqlStatus.ACCESS_DENIED;
+      case INVALID_REQUEST -> GqlStatus.PROTOCOL_ERROR;
+      case TIMED_OUT, TERMINATED -> GqlStatus.TERMINATED;
+      case CONFLICT -> GqlStatus.ROLLED_BACK;
+      case OUTCOME_UNKNOWN -> GqlStatus.COMPLETION_UNKNOWN;
+      case INTERNAL -> GqlStatus.INTERNAL_ERROR;
+      case UNSUPPORTED,
+          LIMIT_EXCEEDED,
+          PROCEDURE_TIMED_OUT,
+          PARTLY_APPLIED,
+          ALREADY_APPLIED,
+          UNAVAILABLE,
+          OVERLOADED ->
+          GqlStatus.GENERAL;
+    };
+  }
+
+  /** The second part of the code as GQL's diagnostics spell it, such as {@code CLIENT_ERROR}. */
+  public String classification() {
+    if (isTransient()) {
+      return "TRANSIENT_ERROR";
+    }
+    return status.startsWith("Neo.ClientError.") ? "CLIENT_ERROR" : "DATABASE_ERROR";
+  }
+
   /**
    * Whether drivers call it retryable, so that it must not follow anything that has taken effect.
    */

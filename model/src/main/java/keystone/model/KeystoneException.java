@@ -7,15 +7,33 @@ public class KeystoneException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
   private final ErrorCode code;
+  private final GqlStatus gqlStatus;
 
   public KeystoneException(ErrorCode code, String message) {
     this(code, message, null);
   }
 
-  /** Only internal errors pay for a stack trace: the others are ordinary outcomes. */
+  public KeystoneException(ErrorCode code, GqlStatus gqlStatus, String message) {
+    this(code, gqlStatus, message, null);
+  }
+
+  /** A failure that restates its cause under the same code keeps that one's GQL status. */
   public KeystoneException(ErrorCode code, String message, @Nullable Throwable cause) {
+    this(
+        code,
+        cause instanceof KeystoneException inner && inner.code == code
+            ? inner.gqlStatus
+            : code.gqlStatus(),
+        message,
+        cause);
+  }
+
+  /** Only internal errors pay for a stack trace: the others are ordinary outcomes. */
+  private KeystoneException(
+      ErrorCode code, GqlStatus gqlStatus, String message, @Nullable Throwable cause) {
     super(message, cause, false, code == ErrorCode.INTERNAL);
     this.code = code;
+    this.gqlStatus = gqlStatus;
   }
 
   /** Refuses a construct by name. */
@@ -25,6 +43,10 @@ public class KeystoneException extends RuntimeException {
 
   public ErrorCode code() {
     return code;
+  }
+
+  public GqlStatus gqlStatus() {
+    return gqlStatus;
   }
 
   /**

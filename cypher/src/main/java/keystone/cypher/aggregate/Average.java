@@ -38,7 +38,7 @@ final class Average implements Aggregator {
       return count == 0 ? null : (Object) mean;
     }
     if (numbers > 0) {
-      throw Errors.type("avg()", "only numbers or only durations", others.result());
+      throw Errors.argumentType("avg()", "only numbers or only durations", others.result());
     }
     return Arithmetic.apply(BinaryOperator.DIVIDE, others.result(), count);
   }

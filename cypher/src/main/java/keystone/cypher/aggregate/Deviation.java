@@ -18,7 +18,7 @@ final class Deviation implements Aggregator {
   @Override
   public void add(Object value, long weight) {
     if (!(value instanceof Number number)) {
-      throw Errors.type("stDev()", "a number", value);
+      throw Errors.argumentType("stDev()", "a number", value);
     }
     double rows = (double) weight;
     double distance = number.doubleValue() - mean;

@@ -3,6 +3,7 @@ package keystone.cypher.aggregate;
 import java.util.ArrayList;
 import java.util.List;
 import keystone.cypher.function.Errors;
+import keystone.model.GqlStatus;
 import keystone.model.value.Values;
 import org.jspecify.annotations.Nullable;
 
@@ -22,18 +23,19 @@ final class Percentile implements Aggregator {
   @Override
   public void parameter(@Nullable Object value) {
     if (!(value instanceof Number number)) {
-      throw Errors.type("a percentile", "a number", value);
+      throw Errors.argumentType("a percentile", "a number", value);
     }
     fraction = number.doubleValue();
     if (!(fraction >= 0 && fraction <= 1)) {
-      throw Errors.argument("A percentile must be between 0.0 and 1.0, but was " + value);
+      throw Errors.argument(
+          GqlStatus.OUT_OF_RANGE, "A percentile must be between 0.0 and 1.0, but was " + value);
     }
   }
 
   @Override
   public void add(Object value, long weight) {
     if (!(value instanceof Number number)) {
-      throw Errors.type("a percentile", "a number", value);
+      throw Errors.argumentType("a percentile", "a number", value);
     }
     values.add(new Weighted(number, weight));
     count += weight;

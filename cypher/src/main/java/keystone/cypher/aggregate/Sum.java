@@ -13,7 +13,7 @@ final class Sum implements Aggregator {
   @Override
   public void add(Object value, long weight) {
     if (!(value instanceof Number || value instanceof CypherDuration)) {
-      throw Errors.type("sum() or avg()", "a number or a duration", value);
+      throw Errors.argumentType("sum() or avg()", "a number or a duration", value);
     }
     Object term = weight == 1 ? value : Arithmetic.apply(BinaryOperator.MULTIPLY, value, weight);
     total = total == null ? term : Arithmetic.apply(BinaryOperator.ADD, total, term);

@@ -2,6 +2,7 @@ package keystone.cypher.ast;
 
 import java.util.IdentityHashMap;
 import keystone.model.ErrorCode;
+import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
 import keystone.model.Strings;
 
@@ -40,8 +41,17 @@ public final class Positions {
 
   /** An error whose message ends in the node's position, if it has one. */
   public KeystoneException error(ErrorCode code, Object node, String message) {
+    return new KeystoneException(code, placed(node, message));
+  }
+
+  /** The same, with a GQL status that is more exact than the code's own. */
+  public KeystoneException error(ErrorCode code, GqlStatus status, Object node, String message) {
+    return new KeystoneException(code, status, placed(node, message));
+  }
+
+  private String placed(Object node, String message) {
     Integer offset = offsets.get(node);
-    return new KeystoneException(code, offset == null ? message : message + describe(offset));
+    return offset == null ? message : message + describe(offset);
   }
 
   /** The line and column of an offset, then that line with a caret under the place. */

@@ -36,6 +36,7 @@ import keystone.cypher.function.ScalarFunction;
 import keystone.cypher.function.Signature;
 import keystone.cypher.type.StaticType;
 import keystone.model.ErrorCode;
+import keystone.model.GqlStatus;
 import keystone.model.value.ValueType;
 import org.jspecify.annotations.Nullable;
 
@@ -83,7 +84,8 @@ final class ExpressionChecker {
   Typed expect(Expression e, StaticType wanted) {
     Typed checked = check(e);
     if (!checked.type().overlaps(wanted)) {
-      throw positions.invalid(e, TypeRules.mismatch(wanted, checked.type()));
+      throw positions.error(
+          ErrorCode.SYNTAX, GqlStatus.INVALID_TYPE, e, TypeRules.mismatch(wanted, checked.type()));
     }
     return checked;
   }
@@ -154,7 +156,8 @@ final class ExpressionChecker {
         List<Typed> checked = arguments(function.signature(), arguments);
         if (function == ScalarFunction.RANGE
             && checked.stream().anyMatch(argument -> argument.type().within(StaticType.FLOAT))) {
-          throw positions.error(ErrorCode.ARGUMENT, e, "range() takes only integers");
+          throw positions.error(
+              ErrorCode.ARGUMENT, GqlStatus.INVALID_TYPE, e, "range() takes only integers");
         }
         yield new Typed(
             new FunctionCall(function, expressions(checked)), TypeRules.result(function, checked));

@@ -5,6 +5,7 @@ import java.time.temporal.Temporal;
 import java.util.List;
 import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.temporal.Durations;
+import keystone.model.GqlStatus;
 import keystone.model.value.ByteLists;
 import keystone.model.value.CypherDuration;
 import keystone.model.value.ValueLimits;
@@ -29,8 +30,17 @@ public final class Arithmetic {
       }
       return result;
     } catch (ArithmeticException | DateTimeException e) {
-      throw Errors.arithmetic(e);
+      throw Errors.arithmetic(statusOfFailure(operator, left, right), e);
     }
+  }
+
+  private static GqlStatus statusOfFailure(BinaryOperator operator, Object left, Object right) {
+    if (operator == BinaryOperator.DIVIDE && right instanceof Number n && n.doubleValue() == 0) {
+      return GqlStatus.DIVISION_BY_ZERO;
+    }
+    return left instanceof Number && right instanceof Number
+        ? GqlStatus.OUT_OF_RANGE
+        : GqlStatus.DURATION_OVERFLOW;
   }
 
   static Object negate(Object value) {

@@ -11,6 +11,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import keystone.model.ErrorCode;
+import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
 import keystone.model.value.CypherDuration;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +61,8 @@ public final class Conversions {
     if (lenient) {
       return null;
     }
-    throw new KeystoneException(ErrorCode.TYPE, "The integer " + text + " is too large");
+    throw new KeystoneException(
+        ErrorCode.TYPE, GqlStatus.OUT_OF_RANGE, "The integer " + text + " is too large");
   }
 
   static @Nullable Double toFloat(Object value) {

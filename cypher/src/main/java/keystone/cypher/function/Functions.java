@@ -62,7 +62,7 @@ public final class Functions {
         argument = ByteLists.listOf(bytes);
       }
       if (!signature.parameter(i).includes(ValueType.of(argument))) {
-        throw Errors.type(signature.name() + "()", signature.parameter(i), argument);
+        throw Errors.argumentType(signature.name() + "()", signature.parameter(i), argument);
       }
       present[i] = argument;
     }

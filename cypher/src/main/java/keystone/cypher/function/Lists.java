@@ -3,6 +3,7 @@ package keystone.cypher.function;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import keystone.model.GqlStatus;
 import keystone.model.value.IntegerRange;
 import keystone.model.value.ValueLimits;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +59,7 @@ final class Lists {
   static List<Long> range(Object[] arguments) {
     for (Object argument : arguments) {
       if (!(argument instanceof Long)) {
-        throw Errors.argument("range() takes only integers");
+        throw Errors.argument(GqlStatus.INVALID_TYPE, "range() takes only integers");
       }
     }
     long first = (Long) arguments[0];

@@ -2,6 +2,7 @@ package keystone.cypher.function;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import keystone.model.GqlStatus;
 
 /** The functions on numbers. */
 final class Maths {
@@ -67,6 +68,7 @@ final class Maths {
       }
     }
     throw Errors.argument(
+        GqlStatus.INVALID_DATA,
         "Unknown rounding mode: use UP, DOWN, CEILING, FLOOR, HALF_UP, HALF_DOWN or HALF_EVEN");
   }
 }

@@ -3,6 +3,7 @@ package keystone.cypher.function;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import keystone.model.ErrorCode;
+import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
 import keystone.model.value.ValueTooLarge;
 
@@ -52,7 +53,8 @@ final class Regex {
           .useTransparentBounds(true)
           .matches();
     } catch (PatternSyntaxException e) {
-      throw new KeystoneException(ErrorCode.SEMANTIC, "Invalid Regex: " + e.getDescription());
+      throw new KeystoneException(
+          ErrorCode.SEMANTIC, GqlStatus.INVALID_DATA, "Invalid Regex: " + e.getDescription());
     } catch (StackOverflowError _) {
       throw tooComplex();
     }

@@ -6,6 +6,7 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
 import java.time.temporal.Temporal;
 import java.util.Map;
+import keystone.cypher.temporal.BadField;
 import keystone.cypher.temporal.Between;
 import keystone.cypher.temporal.DurationText;
 import keystone.cypher.temporal.Durations;
@@ -13,6 +14,7 @@ import keystone.cypher.temporal.InstantBuilder;
 import keystone.cypher.temporal.InstantText;
 import keystone.cypher.temporal.InstantType;
 import keystone.cypher.temporal.Truncation;
+import keystone.model.GqlStatus;
 
 /** Routes the functions that make dates, times and durations. */
 final class TemporalFunctions {
@@ -22,9 +24,9 @@ final class TemporalFunctions {
     try {
       return call(function, arguments, clock);
     } catch (DateTimeException e) {
-      throw Errors.argument(String.valueOf(e.getMessage()));
+      throw Errors.argument(BadField.statusOf(e), String.valueOf(e.getMessage()));
     } catch (ArithmeticException e) {
-      throw Errors.arithmetic(e);
+      throw Errors.arithmetic(GqlStatus.DURATION_OVERFLOW, e);
     }
   }
 

@@ -119,7 +119,7 @@ final class Texts implements AutoCloseable {
   private @Nullable String delimiterAt(String text, int at, List<?> delimiters) {
     for (Object candidate : delimiters) {
       if (!(candidate instanceof String delimiter)) {
-        throw Errors.type("split()", "String", candidate);
+        throw Errors.argumentType("split()", "String", candidate);
       }
       spend(1L + delimiter.length());
       if (text.startsWith(delimiter, at)) {

@@ -18,6 +18,7 @@ import java.util.regex.Pattern;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Positions;
 import keystone.model.ErrorCode;
+import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
 import keystone.model.Strings;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -66,6 +67,11 @@ final class Conversion {
 
   KeystoneException invalid(ParseTree where, String message) {
     return positions.invalid(at(where, where), message);
+  }
+
+  KeystoneException tooLarge(ParseTree number, String kind) {
+    return positions.error(
+        ErrorCode.SYNTAX, GqlStatus.OUT_OF_RANGE, at(number, number), kind + " is too large");
   }
 
   KeystoneException noSuchProcedure(ParseTree where, String name) {

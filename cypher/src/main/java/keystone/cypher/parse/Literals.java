@@ -26,14 +26,14 @@ final class Literals {
     if (isFloat) {
       double value = Double.parseDouble(text);
       if (Double.isInfinite(value)) {
-        throw conversion.invalid(context, "floating point number is too large");
+        throw conversion.tooLarge(context, "floating point number");
       }
       return value;
     }
     try {
       return text.contains("o") ? Long.parseLong(text.replace("0o", ""), 8) : Long.decode(text);
     } catch (NumberFormatException _) {
-      throw conversion.invalid(context, "integer is too large");
+      throw conversion.tooLarge(context, "integer");
     }
   }
 

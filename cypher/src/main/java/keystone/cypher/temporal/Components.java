@@ -11,6 +11,7 @@ import java.time.temporal.TemporalField;
 import java.util.Locale;
 import java.util.Map;
 import keystone.model.ErrorCode;
+import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
 import keystone.model.value.CypherDuration;
 import keystone.model.value.ValueType;
@@ -101,6 +102,8 @@ public final class Components {
 
   private static KeystoneException missing(Object value, String key) {
     return new KeystoneException(
-        ErrorCode.TYPE, "This " + ValueType.of(value).displayName() + " has no field " + key);
+        ErrorCode.TYPE,
+        GqlStatus.TEMPORAL_FIELD_NAME,
+        "This " + ValueType.of(value).displayName() + " has no field " + key);
   }
 }

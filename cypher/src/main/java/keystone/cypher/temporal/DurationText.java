@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import keystone.model.ErrorCode;
+import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
 import keystone.model.Strings;
 import keystone.model.value.CypherDuration;
@@ -34,6 +35,7 @@ public final class DurationText {
     if (!matcher.matches()) {
       throw new KeystoneException(
           ErrorCode.SYNTAX,
+          GqlStatus.INVALID_TEMPORAL,
           "Text cannot be parsed to a Duration: \"%s\"".formatted(Strings.cut(text, 100)));
     }
     Map<String, BigDecimal> amounts = new HashMap<>();

@@ -2,11 +2,11 @@ package keystone.cypher.temporal;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.Temporal;
 import java.util.Map;
+import keystone.model.GqlStatus;
 import keystone.model.value.CypherDuration;
 
 /**
@@ -35,7 +35,7 @@ public final class Durations {
             .add(take(fields, "milliseconds", "1e-3"))
             .add(take(fields, "microseconds", "1e-6"))
             .add(take(fields, "nanoseconds", "1e-9"));
-    fields.finish();
+    fields.finish(GqlStatus.DURATION_FIELD_NAME);
     return quotient(months, days, seconds, BigDecimal.ONE);
   }
 
@@ -98,7 +98,9 @@ public final class Durations {
     return switch (fields.take(name)) {
       case null -> BigDecimal.ZERO;
       case Number amount -> decimal(amount).multiply(new BigDecimal(unit));
-      default -> throw new DateTimeException("The field " + name + " must be a number");
+      default ->
+          throw new BadField(
+              GqlStatus.DURATION_FIELD_VALUE, "The field " + name + " must be a number");
     };
   }
 

@@ -3,6 +3,7 @@ package keystone.cypher.temporal;
 import java.time.DateTimeException;
 import java.util.Map;
 import java.util.TreeMap;
+import keystone.model.GqlStatus;
 import org.jspecify.annotations.Nullable;
 
 /** The entries of a map that describes a temporal value. Names may be in any letter case. */
@@ -38,15 +39,16 @@ final class Fields {
   @Nullable Long takeInteger(String name) {
     Object value = take(name);
     if (value != null && !(value instanceof Long)) {
-      throw new DateTimeException("The field " + name + " must be an integer");
+      throw new BadField(
+          GqlStatus.TEMPORAL_FIELD_VALUE, "The field " + name + " must be an integer");
     }
     return (Long) value;
   }
 
   /** Refuses any entry that nobody took. */
-  void finish() {
+  void finish(GqlStatus refusal) {
     if (!left.isEmpty()) {
-      throw new DateTimeException("These fields are unknown or do not fit here: " + left.keySet());
+      throw new BadField(refusal, "These fields are unknown or do not fit here: " + left.keySet());
     }
   }
 }

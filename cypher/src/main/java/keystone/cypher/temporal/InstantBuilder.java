@@ -16,6 +16,7 @@ import java.time.temporal.TemporalField;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import keystone.model.GqlStatus;
 import keystone.model.value.CypherDuration;
 import org.jspecify.annotations.Nullable;
 
@@ -91,7 +92,7 @@ public final class InstantBuilder {
       }
       value = withTime(value, fields, timeSource == null);
     }
-    fields.finish();
+    fields.finish(GqlStatus.INVALID_TEMPORAL);
     return zone == null ? value : inZone(value, zone, own != null, now);
   }
 

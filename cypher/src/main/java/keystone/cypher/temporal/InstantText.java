@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import keystone.model.ErrorCode;
+import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
 import keystone.model.Strings;
 import keystone.model.value.ValueType;
@@ -65,6 +66,7 @@ public final class InstantText {
         || (!type.hasZone && (time.group("offset") != null || time.group("zone") != null))) {
       throw new KeystoneException(
           ErrorCode.SYNTAX,
+          GqlStatus.INVALID_TEMPORAL,
           "Text cannot be parsed to a %s: \"%s\""
               .formatted(ValueType.valueOf(type.name()).displayName(), Strings.cut(text, 100)));
     }

@@ -6,6 +6,7 @@ import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.temporal.Temporal;
 import java.time.temporal.TemporalQueries;
+import keystone.model.GqlStatus;
 import keystone.model.value.ValueType;
 import org.jspecify.annotations.Nullable;
 
@@ -25,14 +26,16 @@ record Parts(@Nullable LocalDate date, @Nullable LocalTime time, @Nullable ZoneI
 
   LocalDate requireDate() {
     if (date == null) {
-      throw new DateTimeException("Cannot take a date from a value that is only a time");
+      throw new BadField(
+          GqlStatus.TEMPORAL_FIELD_NAME, "Cannot take a date from a value that is only a time");
     }
     return date;
   }
 
   LocalTime requireTime() {
     if (time == null) {
-      throw new DateTimeException("Cannot take a time from a value that is only a date");
+      throw new BadField(
+          GqlStatus.TEMPORAL_FIELD_NAME, "Cannot take a time from a value that is only a date");
     }
     return time;
   }

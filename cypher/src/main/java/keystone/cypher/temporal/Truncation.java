@@ -12,6 +12,7 @@ import java.time.temporal.IsoFields;
 import java.time.temporal.Temporal;
 import java.util.Locale;
 import java.util.Map;
+import keystone.model.GqlStatus;
 
 /** {@code date.truncate(unit, value, fields)} and its kin. */
 public final class Truncation {
@@ -34,7 +35,8 @@ public final class Truncation {
     Fields fields = new Fields(map);
     ChronoUnit timeUnit = TIME_UNITS.get(unit);
     if (timeUnit == null ? !type.hasDate : timeUnit != ChronoUnit.DAYS && !type.hasTime) {
-      throw new DateTimeException("Cannot truncate this type of value to " + unitName);
+      throw new BadField(
+          GqlStatus.TEMPORAL_FIELD_NAME, "Cannot truncate this type of value to " + unitName);
     }
     LocalDate date = LocalDate.EPOCH;
     if (type.hasDate) {
@@ -49,7 +51,7 @@ public final class Truncation {
     Temporal result = type.assemble(date, time, zone == null ? ZoneOffset.UTC : zone, now);
     result = type.hasDate ? InstantBuilder.withDate(result, fields, false) : result;
     result = type.hasTime ? InstantBuilder.withTime(result, fields, false) : result;
-    fields.finish();
+    fields.finish(GqlStatus.INVALID_TEMPORAL);
     return result;
   }
 

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelOutboundBuffer;
 import java.util.Map;
+import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
 import keystone.model.Strings;
 import keystone.proxy.admission.MemoryBudget;
@@ -84,12 +85,12 @@ final class Responses {
         whole.length() <= MAX_FAILURE_CHARS ? whole : Strings.cut(whole, MAX_FAILURE_CHARS) + "...";
     writer.writeEntry("message", message);
     if (gql) {
-      GqlStatus status = GqlStatus.of(failure.code());
+      GqlStatus status = failure.gqlStatus();
       writer.writeEntry("gql_status", status.code());
       // JDBC's driver shows this in place of the message.
       writer.writeEntry("description", "error: " + status.condition() + ". " + message);
       writer.writeEntry(
-          "diagnostic_record", Map.of("_classification", GqlStatus.classify(failure.code())));
+          "diagnostic_record", Map.of("_classification", failure.code().classification()));
     }
     end();
   }

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import keystone.model.ErrorCode;
+import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
@@ -61,6 +62,7 @@ public final class Mutations {
     if (halvesLeft.containsKey(vertex)) {
       throw new KeystoneException(
           ErrorCode.CONSTRAINT_VIOLATED,
+          GqlStatus.EDGES_REMAIN,
           "A deleted node's key cannot be used again until its relationships have been deleted");
     }
     entities.created(vertex, row);
@@ -242,6 +244,7 @@ public final class Mutations {
     if (!halvesLeft.isEmpty()) {
       throw new KeystoneException(
           ErrorCode.CONSTRAINT_VIOLATED,
+          GqlStatus.EDGES_REMAIN,
           "Cannot delete a node that still has relationships. Delete them in the same statement,"
               + " or use DETACH DELETE.");
     }

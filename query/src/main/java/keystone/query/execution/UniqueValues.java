@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import keystone.model.ErrorCode;
+import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
@@ -200,6 +201,7 @@ public final class UniqueValues {
   private KeystoneException duplicate(Claim claim) {
     return new KeystoneException(
         ErrorCode.CONSTRAINT_VIOLATED,
+        GqlStatus.NOT_UNIQUE,
         "A node already exists with %s, which the constraint `%s` forbids"
             .formatted(
                 EntryTable.describe(claim.unique(), claim.values(), execution.catalog()),

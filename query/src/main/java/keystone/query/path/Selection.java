@@ -1,6 +1,7 @@
 package keystone.query.path;
 
 import keystone.model.ErrorCode;
+import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
 import keystone.query.execution.Execution;
 import keystone.query.expression.Constant;
@@ -18,7 +19,9 @@ public record Selection(Constant count, boolean groups) {
       return new Tally(wanted, groups);
     }
     throw new KeystoneException(
-        ErrorCode.ARGUMENT, "The path count must be a positive integer, but was " + value);
+        ErrorCode.ARGUMENT,
+        GqlStatus.OUT_OF_RANGE,
+        "The path count must be a positive integer, but was " + value);
   }
 
   /** Is offered paths from the shortest up. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import keystone.model.ErrorCode;
+import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
 import keystone.model.column.Column;
 import keystone.model.column.ValueColumn;
@@ -59,6 +60,7 @@ public final class ShortestPathStep extends StreamingStep {
   public static KeystoneException sameEnds() {
     return new KeystoneException(
         ErrorCode.ARGUMENT,
+        GqlStatus.SAME_PATH_ENDS,
         "The shortest path algorithm does not work when the start and end nodes are the same."
             + " Exclude such rows with WHERE, or allow paths of length 0.");
   }

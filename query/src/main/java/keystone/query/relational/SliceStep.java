@@ -2,6 +2,7 @@ package keystone.query.relational;
 
 import java.util.Arrays;
 import keystone.model.ErrorCode;
+import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
 import keystone.model.column.Column;
 import keystone.query.batch.Batch;
@@ -104,7 +105,9 @@ public final class SliceStep implements Step {
       return rows;
     }
     throw new KeystoneException(
-        ErrorCode.ARGUMENT, clause + " needs an integer that is not negative, but got " + value);
+        ErrorCode.ARGUMENT,
+        GqlStatus.OUT_OF_RANGE,
+        clause + " needs an integer that is not negative, but got " + value);
   }
 
   @Override

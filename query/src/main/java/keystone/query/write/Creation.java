@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import keystone.model.ErrorCode;
+import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
 import keystone.model.PropertyMap;
 import keystone.model.Strings;
@@ -135,7 +136,9 @@ final class Creation {
       execution.checkpointAt(row);
       if (starts.isNull(row) || ends.isNull(row)) {
         throw new KeystoneException(
-            ErrorCode.SEMANTIC, "Cannot create a relationship with a node that is null");
+            ErrorCode.SEMANTIC,
+            GqlStatus.INVALID_TYPE,
+            "Cannot create a relationship with a node that is null");
       }
       PropertyMap properties = propertiesOf(element, values, row);
       long id = execution.graph().newId();
@@ -207,6 +210,7 @@ final class Creation {
     }
     if (vertex == null) {
       throw violation(
+          GqlStatus.INVALID_DATA,
           label,
           "A `%s` node must have the property `%s`, its key, and it must be an integer or a string",
           "");
@@ -217,14 +221,18 @@ final class Creation {
   private KeystoneException alreadyExists(VertexId vertex) {
     String key = vertex.text() == null ? Long.toString(vertex.key()) : "'" + vertex.text() + "'";
     return violation(
-        vertex.label(), "A node already exists with label `%s` and property `%s` = ", key);
+        GqlStatus.NOT_UNIQUE,
+        vertex.label(),
+        "A node already exists with label `%s` and property `%s` = ",
+        key);
   }
 
-  private KeystoneException violation(int label, String template, String suffix) {
+  private KeystoneException violation(GqlStatus status, int label, String template, String suffix) {
     Catalog catalog = execution.catalog();
     String key = catalog.properties().name(catalog.keyProperty(label));
     return new KeystoneException(
         ErrorCode.CONSTRAINT_VIOLATED,
+        status,
         template.formatted(catalog.labels().name(label), key) + suffix);
   }
 }

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import keystone.cypher.ast.Clause;
 import keystone.model.ErrorCode;
+import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
 import keystone.model.column.Column;
 import keystone.model.column.ValueColumn;
@@ -91,7 +92,9 @@ public final class InTransactionsStep implements Step {
   public Sink open(Execution execution, Batch argument, Sink next) {
     if (!(call.rows.value(execution) instanceof Long rows && rows > 0)) {
       throw new KeystoneException(
-          ErrorCode.ARGUMENT, "The size of a batch must be a positive integer");
+          ErrorCode.ARGUMENT,
+          GqlStatus.OUT_OF_RANGE,
+          "The size of a batch must be a positive integer");
     }
 
     return new Run(execution, (int) Math.min(rows, Integer.MAX_VALUE), argument.slotCount(), next);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import keystone.model.ErrorCode;
+import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
 import keystone.model.column.Column;
 import keystone.model.column.VertexColumn;
@@ -178,7 +179,9 @@ public final class MergeStep extends WritingStep {
       Object value = values.value(row);
       if (!Boolean.TRUE.equals(Values.equal(value, value))) {
         throw new KeystoneException(
-            ErrorCode.SEMANTIC, "Cannot merge on a property whose value is null or NaN");
+            ErrorCode.SEMANTIC,
+            GqlStatus.INVALID_TYPE,
+            "Cannot merge on a property whose value is null or NaN");
       }
     }
     return values;
