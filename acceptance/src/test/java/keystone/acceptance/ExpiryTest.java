@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -18,6 +19,8 @@ import org.neo4j.driver.Values;
 /** Retentions and cutoffs, as an administrator and an application see them. */
 @Timeout(600)
 class ExpiryTest {
+  private static final String OPTIONS = "{unit: 'milliseconds', allowOtherTimes: true}";
+
   @AutoClose private static final TestCluster cluster = TestCluster.start(8);
 
   @Test
@@ -30,7 +33,7 @@ class ExpiryTest {
         """);
     cluster.query(
         """
-        MATCH (hub:Hub) UNWIND [null, 'text', 1.5, datetime('1970-01-01T00:00:01Z')] AS ts
+        MATCH (hub:Hub) UNWIND [null, 'text', 5001.5, datetime('1970-01-01T00:00:01Z')] AS ts
         CREATE (hub)-[:PAID {n: 0, ts: ts}]->(:Payee {n: 0})\
         """);
     try (Session session = cluster.driver().session();
@@ -67,7 +70,8 @@ class ExpiryTest {
         UNWIND [datetime() - duration('P2D'), timestamp() - 172800000, datetime(), timestamp(), 1000 * timestamp()] AS at
         CREATE (a)-[:SAW {at: at}]->(a)\
         """);
-    cluster.query("CALL keystone.setRetention('SAW', 'at', duration('P1D'), 'milliseconds')");
+    refused("setRetention('SAW', 'at', duration('P1D'), 'milliseconds')", "like microseconds");
+    cluster.query("CALL keystone.setRetention('SAW', 'at', duration('P1D'), " + OPTIONS + ")");
     String left = "MATCH (:Visitor)-[e:SAW]->() RETURN count(e)";
     assertThat(count(cluster, left)).isEqualTo(3);
 
@@ -82,7 +86,7 @@ class ExpiryTest {
     assertThat(declared.values())
         .containsExactly(Values.isoDuration(0, 1, 0, 0), Values.value("milliseconds"));
 
-    cluster.query("CALL keystone.setRetention('SAW', 'at', duration('PT1S'), 'milliseconds')");
+    cluster.query("CALL keystone.setRetention('SAW', 'at', duration('PT1S'), " + OPTIONS + ")");
     while (count(cluster, left) > 1) {
       Thread.sleep(100);
     }
@@ -94,15 +98,40 @@ class ExpiryTest {
   void mistakesAreRefusedAndLoseNothing() {
     cluster.query("CREATE (a:Caller)-[:CALLED {ts: timestamp() / 1000}]->(a)");
     cluster.query("CALL keystone.setTimeProperty('CALLED', 'ts')");
-    refused("setRetention('CALLED', 'ts', duration('P9D'), 'milliseconds')", "every edge");
+    refused("setRetention('CALLED', 'ts', duration('P9D'), 'milliseconds')", "looks like seconds");
     refused("setRetention('CALLED', 'ts', duration('P9D'), 'hours')", "unit");
     refused("setRetention('CALLED', 'ts', duration('P1Y'))", "without months");
     refused("setRetention('CALLED', 'ts', duration('-P1D'))", "from a second");
     refused("setRetention('CALLED', 'ts', 86400)", "duration");
     refused("setRetention('CALLED', 'other', duration('P1D'))", "time property");
     refused("expireBefore('CALLED', 'ts', datetime() + duration('P1D'))", "future");
-    refused("expireBefore('CALLED', 'ts', 1.5)", "integer or a datetime");
+    refused("expireBefore('CALLED', 'ts', 'now')", "a number, a date");
     assertThat(count(cluster, "MATCH ()-[e:CALLED]->() RETURN count(e)")).isOne();
+  }
+
+  @Test
+  void aLateEdgeIsRefusedOrElseReported() throws IOException {
+    String retain =
+        "CALL keystone.setRetention('RANG', 'ts', duration('P1D'), {dropLateEdges: %s})";
+    String write = "UNWIND [1, 2, timestamp() / 1000] AS ts CREATE ()-[:RANG {ts: ts}]->()";
+    try (Scratch scratch = new Scratch()) {
+      Path file = scratch.path().resolve("rang.csv");
+      Files.writeString(file, "src,dst,ts\n1,2,3900000000\n1,2,7\n");
+      String edges = "--edges=RANG:Phone:Phone=" + file;
+      cluster.query("CREATE CONSTRAINT FOR (p:Phone) REQUIRE p.id IS UNIQUE");
+      cluster.query("CREATE (:Phone {id: 1}), (:Phone {id: 2})");
+
+      cluster.query(retain.formatted(false));
+      assertThatThrownBy(() -> cluster.query(write)).hasMessageContaining("before the cutoff");
+      assertThat(cluster.run("import", edges).err())
+          .contains("line 3, column ts: the time is before the cutoff", "Nothing was loaded");
+
+      cluster.query(retain.formatted(true));
+      assertThat(cluster.run("import", edges).succeeded().err()).contains("expire at once: 1");
+    }
+    assertThat(cluster.driver().executableQuery(write).execute().summary().gqlStatusObjects())
+        .anyMatch(status -> status.statusDescription().endsWith("have expired: 2."));
+    assertThat(count(cluster, "MATCH ()-[e:RANG]->() RETURN count(e)")).isEqualTo(2);
   }
 
   private static void refused(String call, String why) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.util.ArrayList;
@@ -133,6 +134,27 @@ final class RetentionTest {
     cluster.runMillis(5_000);
     restartAll(0);
     assertOnTime();
+  }
+
+  @Test
+  void statusSaysWhatOneKeepsUntilItIsSetAgain() {
+    Retention.Unit unit = Retention.Unit.MILLISECONDS;
+    Retention stopped = Retention.stopped(KEPT_SECONDS, unit, Retention.Rules.DEFAULT);
+    submit(new SessionCommand.SetRetention(0, 0, stopped)).orThrow();
+    cluster.runMillis(5_000);
+    assertThat(cluster.status().stalledJobs()).singleElement(STRING).contains("is stopped");
+
+    Retention current = Retention.declared(KEPT_SECONDS, unit, trueSeconds());
+    Retention earlier = current.with(Retention.Rules.ofEarlierReleases(false));
+    submit(new SessionCommand.SetRetention(0, 0, earlier)).orThrow();
+    cluster.runMillis(5_000);
+    assertThat(cluster.status().stalledJobs())
+        .singleElement(STRING)
+        .contains("whole floats, floats with a fraction, localdatetimes, dates", "milliseconds");
+
+    submit(new SessionCommand.SetRetention(0, 0, current)).orThrow();
+    cluster.runMillis(5_000);
+    assertThat(cluster.status().stalledJobs()).isEmpty();
   }
 
   /** Expected to fail: it is reported as skipped for as long as the issue shows. */

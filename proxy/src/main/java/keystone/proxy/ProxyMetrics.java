@@ -68,6 +68,8 @@ final class ProxyMetrics {
       errors.add(code.name().toLowerCase(Locale.ROOT), outcomes.failures(code));
     }
     out.counter("proxy_replays", "Attempts run again at a new snapshot.", outcomes.replays());
+    out.counter(
+        "proxy_late_edges", "Edges written with a time that had expired.", outcomes.lateEdges());
   }
 
   private static void addReads(Readings out, ReadCounts reads) {

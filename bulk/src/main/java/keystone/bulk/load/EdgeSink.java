@@ -16,9 +16,11 @@ import org.jspecify.annotations.Nullable;
 final class EdgeSink implements FileScan.Sink<Layout.Edges> {
   private final Names names;
   private final Buckets buckets;
+  private final EdgeTimes times;
   private volatile Problems dangling = new Problems();
 
-  EdgeSink(Names names, Buckets buckets) {
+  EdgeSink(Names names, Buckets buckets, EdgeTimes times) {
+    this.times = times;
     this.names = names;
     this.buckets = buckets;
   }
@@ -39,7 +41,7 @@ final class EdgeSink implements FileScan.Sink<Layout.Edges> {
     ValueColumn ends = batch.columns()[layout.to().column()];
     boolean labelled = fromLabel != Catalog.UNKNOWN && toLabel != Catalog.UNKNOWN;
     boolean typed = layout.typeColumn() == Layout.NO_COLUMN && fileType != Catalog.UNKNOWN;
-    if (labelled && typed && starts.allLongs() && ends.allLongs()) {
+    if (labelled && typed && !times.matterTo(fileType) && starts.allLongs() && ends.allLongs()) {
       long tokens = RecordFormat.tokens(fileType, fromLabel, toLabel);
       for (int row = 0; row < batch.size(); row++) {
         spillPlain(worker, rows, row, tokens, starts.getLong(row), ends.getLong(row));
@@ -56,6 +58,7 @@ final class EdgeSink implements FileScan.Sink<Layout.Edges> {
       VertexId from = end(rows, layout.from(), fromLabel, row);
       VertexId to = from == null ? null : end(rows, layout.to(), toLabel, row);
       if (from != null && to != null) {
+        times.check(rows, row, type);
         ByteWriter out = buckets.outgoing.add(worker, buckets.of(from));
         rows.end(out, RecordFormat.begin(out, type, from, to, rows.origin(row)), row);
       }
@@ -71,6 +74,7 @@ final class EdgeSink implements FileScan.Sink<Layout.Edges> {
   public void restart() throws IOException {
     buckets.outgoing.close();
     dangling = new Problems();
+    times.restart();
   }
 
   /** The usual row, whose ends are integer keys, has nothing to look up or check. */

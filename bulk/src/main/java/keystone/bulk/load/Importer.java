@@ -93,11 +93,13 @@ public final class Importer {
           workers, new VertexSink(target, mapping.vertices(), labels, names, entries, buckets));
       mapping.poolVertices(crew);
       Shuffle.complete(crew, workers, buckets, buckets.vertices, "vertices");
-      EdgeSink edges = new EdgeSink(names, buckets);
+      EdgeTimes times = new EdgeTimes(target.catalog());
+      EdgeSink edges = new EdgeSink(names, buckets, times);
       edgeScan.run(workers, edges);
       names.poolTypes(crew);
       Shuffle.complete(crew, workers, buckets, buckets.outgoing, "edges");
       noteInferredTypes();
+      noteLateEdges(crew.numbers(times.lateEdges()).sum());
       try {
         return load(names, buckets, edges.dangling());
       } finally {
@@ -193,6 +195,12 @@ public final class Importer {
     workers
         .atMost(buckets.affordableWorkers())
         .forEach(step, owned.length, (worker, piece) -> task.run(worker, owned[piece]));
+  }
+
+  private void noteLateEdges(long count) {
+    if (count > 0) {
+      progress.note("Edges with a time before their type's cutoff, which expire at once: " + count);
+    }
   }
 
   private void noteInferredTypes() {

@@ -62,12 +62,18 @@ final class RowContext {
 
   /** The row's value of a property, or null. */
   @Nullable Object value(int property, int row) {
+    int column = columnOf(property, row);
+    return column == Layout.NO_COLUMN ? null : batch.columns()[column].get(row);
+  }
+
+  /** The column that gives the row a value of a property, or {@link Layout#NO_COLUMN}. */
+  int columnOf(int property, int row) {
     for (int i = 0; i < tokens.length; i++) {
       if (tokens[i] == property && !properties[i].isNull(row)) {
-        return properties[i].get(row);
+        return layout.cells().properties().get(i).column();
       }
     }
-    return null;
+    return Layout.NO_COLUMN;
   }
 
   long origin(int row) {

@@ -71,11 +71,11 @@ public enum Procedure {
   SET_TIME_PROPERTY("keystone.setTimeProperty", 2, 3),
   TIME_PROPERTIES("keystone.timeProperties", 0, 0, "relationshipType", "property", "recentWindow"),
   /**
-   * Takes an edge type, its time property, a duration or null, and optionally the unit in which an
-   * integer time counts from 1970.
+   * Takes an edge type, its time property, a duration or null, and optionally the unit in which a
+   * number counts from 1970, or a map of options.
    */
   SET_RETENTION("keystone.setRetention", 3, 4),
-  /** Takes an edge type, its time property, and an integer or a datetime. */
+  /** Takes an edge type, its time property, and a time. */
   EXPIRE_BEFORE("keystone.expireBefore", 3, 3),
   RETENTIONS(
       "keystone.retentions",
@@ -86,7 +86,10 @@ public enum Procedure {
       "retention",
       "unit",
       "integersBefore",
-      "datetimesBefore"),
+      "datetimesBefore",
+      "dropLateEdges",
+      "allowOtherTimes",
+      "keeps"),
   USERS("keystone.users", 0, 0, "user", "team", "role", "labels", "types"),
   /** Takes a name, and a map of the settings to change. */
   SET_USER("keystone.setUser", 2, 2),

@@ -39,7 +39,7 @@ public final class RetentionAges {
     Map<Integer, Move> next = new TreeMap<>();
     for (TimeProperty time : seen) {
       Retention retention = time.retention();
-      if (retention != null) {
+      if (retention != null && !retention.isStopped()) {
         Move known = moves.get(time.type());
         next.put(
             time.type(),

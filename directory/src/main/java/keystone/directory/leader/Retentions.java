@@ -4,10 +4,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Retention;
+import keystone.model.catalog.TimeKind;
 import keystone.model.catalog.TimeProperty;
 import keystone.runtime.Loop;
 import keystone.wire.directory.RetentionAge;
@@ -56,7 +59,7 @@ final class Retentions {
     }
     for (TimeProperty time : catalog.timeProperties()) {
       Retention retention = time.retention();
-      if (retention != null) {
+      if (retention != null && !retention.isStopped()) {
         move(time.type(), retention, agreedSeconds);
       } else {
         clocks.remove(time.type());
@@ -67,7 +70,30 @@ final class Retentions {
 
   /** A sentence for each retention that waits for an operator. */
   List<String> stalled() {
-    return lags.entrySet().stream().map(lag -> describe(lag.getKey(), lag.getValue())).toList();
+    return Stream.concat(
+            lags.entrySet().stream().map(lag -> describe(lag.getKey(), lag.getValue())),
+            state.image().catalog().timeProperties().stream().flatMap(this::describeKept))
+        .toList();
+  }
+
+  /** The directory sees no edges, so it names the kinds of time, whether or not any has one. */
+  private Stream<String> describeKept(TimeProperty time) {
+    Retention retention = time.retention();
+    if (retention == null || time.keptKinds().isEmpty()) {
+      return Stream.empty();
+    }
+    String type = state.image().catalog().types().name(time.type());
+    return Stream.of(
+        retention.isStopped()
+            ? "The retention of '%s' is stopped, and keeps every edge. Call keystone.setRetention to start it"
+                .formatted(type)
+            : "The retention of '%s' is from an earlier release. It keeps edges whose times are %s, or numbers in a finer unit than %s, and it drops late edges. Call keystone.setRetention again"
+                .formatted(
+                    type,
+                    time.keptKinds().stream()
+                        .map(TimeKind::plural)
+                        .collect(Collectors.joining(", ")),
+                    retention.unit().label()));
   }
 
   private void move(int type, Retention retention, long agreedSeconds) {

@@ -3,8 +3,6 @@ package keystone.directory.state;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
-import keystone.model.ErrorCode;
-import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Cutoffs;
 import keystone.model.catalog.Expiry;
@@ -35,18 +33,18 @@ final class TimeProperties {
     TimeProperty time = old.time(set.type());
     TimeProperty next = new TimeProperty(set.type(), set.property(), set.recentWindow());
     if (time != null && (time.retention() != null || !time.cutoffs().equals(Cutoffs.NONE))) {
-      next = next.with(time.retention(), of(set.type(), set.property()).cutoffs());
+      next = next.with(time.retention(), old.timeToExpireBy(set.type(), set.property()).cutoffs());
     }
     put(next);
   }
 
   void setRetention(SessionCommand.SetRetention set) {
-    TimeProperty time = of(set.type(), set.property());
+    TimeProperty time = old.timeToExpireBy(set.type(), set.property());
     put(time.with(set.retention(), time.cutoffs()));
   }
 
   void expire(Expiry expiry) {
-    TimeProperty time = of(expiry.type(), expiry.property());
+    TimeProperty time = old.timeToExpireBy(expiry.type(), expiry.property());
     put(time.with(time.retention(), time.cutoffs().raisedTo(expiry, version)));
   }
 
@@ -74,18 +72,6 @@ final class TimeProperties {
     for (TimeProperty time : backup.timeProperties()) {
       times.add(time.with(time.retention(), time.cutoffs().restartedAt(version)));
     }
-  }
-
-  /** The type's declaration, which must name this property, or else a new one. */
-  private TimeProperty of(int type, int property) {
-    TimeProperty time = old.time(type);
-    if (time != null && time.property() != property) {
-      throw new KeystoneException(
-          ErrorCode.ARGUMENT,
-          "The time property of '%s' is '%s'. Edges expire only by that, and once they can it cannot be changed"
-              .formatted(old.types().name(type), old.properties().name(time.property())));
-    }
-    return time != null ? time : new TimeProperty(type, property);
   }
 
   private void put(TimeProperty time) {

@@ -7,6 +7,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -239,6 +241,18 @@ public record Catalog(
       }
     }
     return null;
+  }
+
+  /** The type's declaration, which must name this property, or else a new one. */
+  public TimeProperty timeToExpireBy(int type, int property) {
+    TimeProperty time = time(type);
+    if (time != null && time.property() != property) {
+      throw new KeystoneException(
+          ErrorCode.ARGUMENT,
+          "The time property of '%s' is '%s'. Edges expire only by that, and once they can it cannot be changed"
+              .formatted(types.name(type), properties.name(time.property())));
+    }
+    return time != null ? time : new TimeProperty(type, property);
   }
 
   /** What has expired of a type for every reader at or after a version, or null (E3). */

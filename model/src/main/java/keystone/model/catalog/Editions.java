@@ -31,9 +31,9 @@ public final class Editions {
     return new Editions(time -> time);
   }
 
-  /** Editions that also ignore expiry, on which only reads of edges depend. */
+  /** Editions that also ignore how far edges have expired, on which only reads of them depend. */
   public static Editions withoutCutoffs() {
-    return new Editions(time -> time.with(null, Cutoffs.NONE));
+    return new Editions(TimeProperty::withoutCutoffs);
   }
 
   public long of(Catalog catalog) {

@@ -1,5 +1,7 @@
 package keystone.model.catalog;
 
+import java.util.EnumSet;
+import java.util.Set;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record TimeProperty(
     int type, int property, long recentWindow, @Nullable Retention retention, Cutoffs cutoffs) {
-  private static final int FORMAT = 3;
+  static final int FORMAT = 4;
 
   public TimeProperty(int type, int property) {
     this(type, property, 0);
@@ -36,15 +38,63 @@ public record TimeProperty(
             .equals(cutoffs);
   }
 
-  /** Whether whole floats count as integers, as its cutoff has it now or soon will. */
+  /** Whether whole floats expire, now or at the retention's next move. */
   public boolean countsFloats() {
+    return expires() && kinds().contains(TimeKind.WHOLE_FLOAT);
+  }
+
+  /**
+   * The kinds of time that a cutoff applies to: all, unless an earlier release began the expiry.
+   */
+  public Set<TimeKind> kinds() {
+    if (!expires()) {
+      return TimeKind.ALL;
+    }
+    Set<TimeKind> kinds = EnumSet.noneOf(TimeKind.class);
     Expiry current = cutoffs.current();
-    return (retention != null && retention.floats()) || (current != null && current.floats());
+    kinds.addAll(current == null ? Set.of() : current.cutoffs().keySet());
+    kinds.addAll(retention == null ? Set.of() : retention.rules().kinds());
+    return kinds;
+  }
+
+  /** The kinds of time that its retention, or else its cutoffs, do not expire. In order. */
+  public Set<TimeKind> keptKinds() {
+    Set<TimeKind> kept = EnumSet.allOf(TimeKind.class);
+    if (retention == null || !retention.isStopped()) {
+      kept.removeAll(retention == null ? kinds() : retention.rules().kinds());
+    }
+    return kept;
+  }
+
+  /** Whether an edge with this time has expired. */
+  public boolean hasExpired(@Nullable Object time) {
+    Expiry current = cutoffs.current();
+    return current != null && current.hasExpired(time);
+  }
+
+  /** Why no edge may be given this time, as the rest of a sentence about it; or else null. */
+  public @Nullable String objectionTo(@Nullable Object time) {
+    if (time == null || retention == null || retention.isStopped()) {
+      return null;
+    }
+    String misfit = retention.rules().allowsOtherTimes() ? null : retention.misfit(time);
+    if (misfit != null) {
+      return misfit + ". To take such times, set the retention with allowOtherTimes";
+    }
+    return !retention.rules().dropsLateEdges() && (retention.hasPassed(time) || hasExpired(time))
+        ? "is before the cutoff, so the edge would expire at once. To take such edges and drop them, set the retention with dropLateEdges"
+        : null;
   }
 
   /** Whether it has a retention, or anything has expired. */
   public boolean expires() {
     return retention != null || cutoffs.current() != null;
+  }
+
+  /** This one as it would be whatever the time, and however far its edges had expired. */
+  TimeProperty withoutCutoffs() {
+    return with(
+        retention == null || retention.isStopped() ? null : retention.movedAt(0), Cutoffs.NONE);
   }
 
   public TimeProperty with(@Nullable Retention newRetention, Cutoffs newCutoffs) {

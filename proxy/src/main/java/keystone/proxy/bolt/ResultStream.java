@@ -174,13 +174,13 @@ final class ResultStream implements RowSink {
 
   private void sendSummary() {
     boolean autoCommit = mode == Mode.AUTO_COMMIT;
-    Map<Counter, Long> counters = summary.counters();
+    Map<Counter, Long> counters = summary.updates();
     PackStreamWriter out =
         client.startSuccess(
             3
                 + (autoCommit ? 1 : 0)
                 + (counters.isEmpty() ? 0 : 1)
-                + (warnings.reports(summary.warnings()) ? 1 : 0)
+                + (warnings.reports(summary) ? 1 : 0)
                 + (summary.plan() == null ? 0 : 1)
                 + (summary.profile() == null ? 0 : 1));
     out.writeEntry("type", type());
@@ -195,8 +195,8 @@ final class ResultStream implements RowSink {
       counters.forEach((counter, count) -> out.writeEntry(counter.boltName(), count));
       out.writeEntry("contains-updates", true);
     }
-    if (warnings.reports(summary.warnings())) {
-      warnings.write(summary.warnings(), out);
+    if (warnings.reports(summary)) {
+      warnings.write(summary, out);
     }
     if (summary.plan() != null) {
       out.writeEntry("plan", summary.plan());

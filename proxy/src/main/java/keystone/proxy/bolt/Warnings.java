@@ -2,22 +2,28 @@ package keystone.proxy.bolt;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import keystone.proxy.packstream.PackStreamWriter;
+import keystone.query.result.Summary;
 import keystone.query.result.UnknownName;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How a client is told of names that do not exist, with Neo4j's codes, or that it is not told.
+ * How a client is told of names that do not exist, with Neo4j's codes, and of late edges; or that
+ * it is not told.
  *
  * @param asStatuses from Bolt 5.6 they are GQL statuses, and before that notifications
  */
-record Warnings(boolean asStatuses, boolean severityWanted, boolean categoryWanted) {
+record Warnings(boolean asStatuses, boolean severityWanted, List<?> disabledCategories) {
   private static final int FIRST_MINOR_WITH_STATUSES = 6;
   private static final String SEVERITY = "WARNING";
-  private static final String CATEGORY = "UNRECOGNIZED";
+  private static final String UNRECOGNIZED = "UNRECOGNIZED";
+  private static final String GENERIC = "GENERIC";
+
+  private record Warning(String status, String code, String category, String title, String text) {}
 
   static Warnings of(int minorVersion) {
-    return new Warnings(minorVersion >= FIRST_MINOR_WITH_STATUSES, true, true);
+    return new Warnings(minorVersion >= FIRST_MINOR_WITH_STATUSES, true, List.of());
   }
 
   /** These, with the settings of a HELLO, a BEGIN or a RUN. */
@@ -33,60 +39,82 @@ record Warnings(boolean asStatuses, boolean severityWanted, boolean categoryWant
         : new Warnings(
             asStatuses,
             severity == null ? severityWanted : !severity.equals("OFF"),
-            disabled instanceof List<?> categories
-                ? !categories.contains(CATEGORY)
-                : categoryWanted);
+            disabled instanceof List<?> categories ? categories : disabledCategories);
   }
 
-  /** Whether {@link #write} should be called for these. */
-  boolean reports(List<UnknownName> names) {
-    return severityWanted && categoryWanted && !names.isEmpty();
+  /** Whether {@link #write} should be called for this summary. */
+  boolean reports(Summary summary) {
+    return severityWanted
+        && (!summary.warnings().isEmpty() || summary.lateEdges() > 0)
+        && !wanted(summary).isEmpty();
   }
 
   /** Writes one entry of a summary. */
-  void write(List<UnknownName> names, PackStreamWriter out) {
+  void write(Summary summary, PackStreamWriter out) {
     out.writeEntry(
-        asStatuses ? "statuses" : "notifications", names.stream().map(this::describe).toList());
+        asStatuses ? "statuses" : "notifications",
+        wanted(summary).stream().map(this::describe).toList());
   }
 
-  private Map<String, Object> describe(UnknownName unknown) {
+  private List<Warning> wanted(Summary summary) {
+    return Stream.concat(
+            summary.warnings().stream().map(Warnings::unknown),
+            summary.lateEdges() == 0 ? Stream.empty() : Stream.of(late(summary.lateEdges())))
+        .filter(warning -> !disabledCategories.contains(warning.category))
+        .toList();
+  }
+
+  private static Warning late(long edges) {
+    return new Warning(
+        "01000",
+        "ExpiredRelationshipWarning",
+        GENERIC,
+        "Expired at once",
+        "Relationships that were written with a time before their type's cutoff, and so have expired: %d."
+            .formatted(edges));
+  }
+
+  private static Warning unknown(UnknownName unknown) {
     return switch (unknown.kind()) {
-      case LABEL -> describe("01N50", "UnknownLabelWarning", "label", unknown.name());
+      case LABEL -> unknown("01N50", "UnknownLabelWarning", "label", unknown.name());
       case RELATIONSHIP_TYPE ->
-          describe("01N51", "UnknownRelationshipTypeWarning", "relationship type", unknown.name());
+          unknown("01N51", "UnknownRelationshipTypeWarning", "relationship type", unknown.name());
       case PROPERTY_KEY ->
-          describe("01N52", "UnknownPropertyKeyWarning", "property key", unknown.name());
+          unknown("01N52", "UnknownPropertyKeyWarning", "property key", unknown.name());
     };
   }
 
-  private Map<String, Object> describe(String status, String code, String kind, String name) {
-    String fullCode = "Neo.ClientNotification.Statement." + code;
-    String title = "Unknown " + kind;
+  private static Warning unknown(String status, String code, String kind, String name) {
     String text = "The " + kind + " `" + name + "` does not exist. Check its spelling.";
+    return new Warning(status, code, UNRECOGNIZED, "Unknown " + kind, text);
+  }
+
+  private Map<String, Object> describe(Warning warning) {
+    String fullCode = "Neo.ClientNotification.Statement." + warning.code;
     return asStatuses
         ? Map.of(
             "gql_status",
-            status,
+            warning.status,
             "status_description",
-            "warn: " + text,
+            "warn: " + warning.text,
             "neo4j_code",
             fullCode,
             "title",
-            title,
+            warning.title,
             "description",
-            text,
+            warning.text,
             "diagnostic_record",
-            Map.of("_severity", SEVERITY, "_classification", CATEGORY))
+            Map.of("_severity", SEVERITY, "_classification", warning.category))
         : Map.of(
             "code",
             fullCode,
             "title",
-            title,
+            warning.title,
             "description",
-            text,
+            warning.text,
             "severity",
             SEVERITY,
             "category",
-            CATEGORY);
+            warning.category);
   }
 }

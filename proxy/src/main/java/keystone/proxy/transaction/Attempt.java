@@ -79,6 +79,7 @@ final class Attempt implements Graph {
   private long statementMillis;
   private long chargedWriteBytes;
   private boolean hasRead;
+  private boolean replaying;
 
   /** Null where a vertex may not be deleted in stages. */
   private VertexDeletes.@Nullable Staging staging;
@@ -144,6 +145,25 @@ final class Attempt implements Graph {
     Summary summary = statement.run(this, parameters, sink);
     chargeWrites();
     return summary;
+  }
+
+  /** Runs a statement that has succeeded in an earlier attempt. */
+  Summary replay(
+      PreparedStatement statement,
+      Map<String, @Nullable Object> parameters,
+      long startMillis,
+      RowSink sink) {
+    replaying = true;
+    try {
+      return run(statement, parameters, startMillis, sink);
+    } finally {
+      replaying = false;
+    }
+  }
+
+  @Override
+  public boolean isReplay() {
+    return replaying;
   }
 
   /** Everything to commit, with the system's own records. Empty if the statements wrote nothing. */

@@ -88,7 +88,7 @@ final class History {
               startMillis,
               draws,
               unfinishedRows,
-              summary.counters(),
+              summary.updates(),
               calls.settled(),
               calls.position()));
       unfinishedRows = new ArrayList<>();
@@ -141,7 +141,7 @@ final class History {
       Summary summary;
       try {
         summary =
-            attempt.run(
+            attempt.replay(
                 step.statement(),
                 step.parameters(),
                 step.startMillis(),
@@ -153,7 +153,7 @@ final class History {
       } catch (KeystoneException e) {
         throw isAboutTheData(e.code()) ? diverged() : e;
       }
-      require(!seen.hasNext() && summary.counters().equals(step.counters()));
+      require(!seen.hasNext() && summary.updates().equals(step.counters()));
       require(calls.position().equals(step.callsTo()));
     }
     calls.restartStatement();

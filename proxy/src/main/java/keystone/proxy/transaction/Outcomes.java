@@ -9,6 +9,7 @@ public final class Outcomes {
   private final Durations writes = new Durations();
   private final long[] failures = new long[ErrorCode.values().length];
   long replays;
+  long lateEdges;
 
   /** From beginning to end, for transactions that took a snapshot and only read. */
   public Durations reads() {
@@ -26,6 +27,11 @@ public final class Outcomes {
   /** Attempts that were given up for a new snapshot. */
   public long replays() {
     return replays;
+  }
+
+  /** Edges that statements wrote with a time that had expired. */
+  public long lateEdges() {
+    return lateEdges;
   }
 
   void failed(ErrorCode code) {

@@ -119,6 +119,7 @@ final class ProxyTransaction implements Transaction {
       attempts.pending.startExpiry();
       run.rows().deliver();
       summary = run.summary();
+      lane.outcomes.lateEdges += summary.lateEdges();
     } else {
       BiFunction<Attempt, RowSink, Summary> body =
           (current, rows) -> execute(current, statement, parameters, startMillis, rows);
@@ -187,6 +188,7 @@ final class ProxyTransaction implements Transaction {
           attempts.publish();
           return result;
         });
+    lane.outcomes.lateEdges += summary.lateEdges();
     Summary whole = attempts.deletes.complete(summary);
     // The client may still be given up on, but must not be told that nothing was applied.
     attempts.caller.effects().note(LastingEffects.Extent.COMMIT);

@@ -4,30 +4,77 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
-import keystone.model.catalog.Expiry;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.TimeProperty;
 import keystone.model.value.EdgeValue;
 
 /**
- * The edges that a statement has written with an expired time. No read finds them, but a variable
- * may still hold one, so they must be deleted with either of their ends.
+ * The edges that a statement has written with a time that has expired, or that their retention
+ * objects to. They are judged at its end, since it may yet change or delete them. No read finds an
+ * expired one, but a variable may still hold it, so it must be deleted with either of its ends.
  */
 final class ExpiredWrites {
   private final Execution execution;
   private final Map<VertexId, Map<Long, EdgeValue>> byEnd = new HashMap<>();
+  private final Map<Long, EdgeValue> toJudge = new LinkedHashMap<>();
 
   ExpiredWrites(Execution execution) {
     this.execution = execution;
   }
 
-  /** Notes that an edge has been given this row. */
+  /** Notes that an edge has been created with this row. */
   void note(EdgeValue edge, PropertyMap row) {
-    if (hasExpired(edge, row)) {
+    note(edge, PropertyMap.EMPTY, row);
+  }
+
+  /** Notes a change of an edge's row. A time that it had before is not held against it. */
+  void note(EdgeValue edge, PropertyMap before, PropertyMap after) {
+    TimeProperty time = execution.catalog().time(edge.type());
+    if (time == null || !time.expires()) {
+      return;
+    }
+    Object value = after.get(time.property());
+    boolean expired = time.hasExpired(value);
+    if (expired) {
       for (VertexId end : List.of(edge.start(), edge.end())) {
         byEnd.computeIfAbsent(end, _ -> new LinkedHashMap<>()).put(edge.id(), edge);
       }
     }
+    if ((expired || time.objectionTo(value) != null)
+        && !Objects.equals(value, before.get(time.property()))) {
+      toJudge.put(edge.id(), edge);
+    }
+  }
+
+  /** Throws if a retention refuses one of them, and else returns how many have expired. */
+  long judge() {
+    Catalog catalog = execution.catalog();
+    Entities entities = execution.entities();
+    long expired = 0;
+    for (EdgeValue edge : toJudge.values()) {
+      TimeProperty time = catalog.time(edge.type());
+      if (time == null || entities.isDeleted(edge)) {
+        continue;
+      }
+      Object value = entities.row(edge).get(time.property());
+      String objection = execution.graph().isReplay() ? null : time.objectionTo(value);
+      if (objection != null) {
+        throw new KeystoneException(
+            ErrorCode.CONSTRAINT_VIOLATED,
+            "The time in `%s` of a `%s` relationship %s"
+                .formatted(
+                    catalog.properties().name(time.property()),
+                    catalog.types().name(edge.type()),
+                    objection));
+      }
+      expired += time.hasExpired(value) ? 1 : 0;
+    }
+    return expired;
   }
 
   /** Returns, and forgets, those of a vertex that have been neither deleted nor brought back. */
@@ -42,11 +89,7 @@ final class ExpiredWrites {
   }
 
   private boolean hasExpired(EdgeValue edge, PropertyMap row) {
-    for (Expiry expiry : execution.catalog().expiries(edge.type())) {
-      if (expiry.hasExpired(row.get(expiry.property()))) {
-        return true;
-      }
-    }
-    return false;
+    TimeProperty time = execution.catalog().time(edge.type());
+    return time != null && time.hasExpired(row.get(time.property()));
   }
 }

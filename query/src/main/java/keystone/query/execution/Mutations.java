@@ -173,7 +173,7 @@ public final class Mutations {
     PropertyMap after = before.patched(changes);
     writes.replaceEdge(edge.start(), edge.type(), edge.end(), edge.id(), after);
     entities.changed(edge, after);
-    expired.note(edge, after);
+    expired.note(edge, before, after);
     count(Counter.PROPERTIES_SET, changes.size());
   }
 
@@ -248,6 +248,7 @@ public final class Mutations {
           "Cannot delete a node that still has relationships. Delete them in the same statement,"
               + " or use DETACH DELETE.");
     }
+    count(Counter.RELATIONSHIPS_EXPIRED, expired.judge());
     unique.settle();
     Map<Counter, Long> counters = new EnumMap<>(Counter.class);
     for (Counter counter : COUNTERS) {

@@ -1,7 +1,8 @@
 package keystone.query.graph;
 
-import java.time.ZonedDateTime;
 import keystone.model.catalog.Retention;
+import keystone.model.catalog.TimeKind;
+import keystone.model.catalog.TimePoint;
 
 /** What an administrator asks about the expiry of a type's edges. */
 public sealed interface ExpiryChange {
@@ -10,16 +11,20 @@ public sealed interface ExpiryChange {
   /** The type's time property. */
   String property();
 
-  /** Keeps edges for so long, by the directory's clock. */
-  record Retain(String type, String property, long seconds, Retention.Unit unit)
+  /** Keeps edges for so long, by the directory's clock. The flags are {@link Retention.Rules}. */
+  record Retain(
+      String type,
+      String property,
+      long seconds,
+      Retention.Unit unit,
+      boolean dropsLateEdges,
+      boolean allowsOtherTimes)
       implements ExpiryChange {}
 
   /** Ends the retention, and leaves the cutoffs where they are. */
   record Stop(String type, String property) implements ExpiryChange {}
 
-  /** With {@code asFloat} the time was given as one, which asks for whole floats to expire too. */
-  record BeforeInteger(String type, String property, long time, boolean asFloat)
+  /** Raises the cutoffs of all numbers, or of all other times, as the kind is one or the other. */
+  record Before(String type, String property, TimeKind kind, TimePoint time)
       implements ExpiryChange {}
-
-  record BeforeDateTime(String type, String property, ZonedDateTime time) implements ExpiryChange {}
 }

@@ -116,6 +116,11 @@ public interface Graph {
     throw KeystoneException.unsupported("Deleting a vertex with this many edges");
   }
 
+  /** Whether the statement is being run again, after its client was told that it had succeeded. */
+  default boolean isReplay() {
+    return false;
+  }
+
   default Batches batches() {
     throw new KeystoneException(
         ErrorCode.NOT_AUTO_COMMIT,

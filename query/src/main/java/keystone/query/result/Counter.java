@@ -14,7 +14,9 @@ public enum Counter {
   INDEXES_ADDED,
   INDEXES_REMOVED,
   CONSTRAINTS_ADDED,
-  CONSTRAINTS_REMOVED;
+  CONSTRAINTS_REMOVED,
+  /** Those written with a time before their cutoff. Drivers know only its notification. */
+  RELATIONSHIPS_EXPIRED;
 
   private final String boltName = name().toLowerCase(Locale.ROOT).replace('_', '-');
 

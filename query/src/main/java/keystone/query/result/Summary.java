@@ -1,5 +1,6 @@
 package keystone.query.result;
 
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -24,5 +25,20 @@ public record Summary(
       @Nullable Map<String, Object> plan,
       @Nullable Map<String, Object> profile) {
     this(counters, plan, profile, List.of());
+  }
+
+  /** How many edges it wrote with a time that had expired. */
+  public long lateEdges() {
+    return counters.getOrDefault(Counter.RELATIONSHIPS_EXPIRED, 0L);
+  }
+
+  /** The counters that depend on the graph alone, and not on how far its edges have expired. */
+  public Map<Counter, Long> updates() {
+    if (lateEdges() == 0) {
+      return counters;
+    }
+    Map<Counter, Long> updates = new EnumMap<>(counters);
+    updates.remove(Counter.RELATIONSHIPS_EXPIRED);
+    return updates;
   }
 }

@@ -1,13 +1,14 @@
 package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** A cutoff for datetimes is stored in whole seconds. */
+/**
+ * A cutoff for datetimes may divide a second, though columns of datetimes are judged by their
+ * seconds.
+ */
 final class FractionalCutoffTest {
   private final CalmCluster cluster = new CalmCluster(4);
 
@@ -20,12 +21,8 @@ final class FractionalCutoffTest {
   }
 
   @Test
-  @Tag("known-issue")
   void anEdgeEarlierInTheCutoffsSecondExpires() {
-    String left = leftAfterExpiringBefore("01.5");
-
-    assertThat(left).isIn("[01.5]", "[01.1][01.5]");
-    assumeTrue(left.equals("[01.5]"), "Known issue: the cutoff's fraction is dropped");
+    assertThat(leftAfterExpiringBefore("01.5")).isEqualTo("[01.5]");
   }
 
   @Test

@@ -36,7 +36,8 @@ final class ShortWriteTest {
   @BeforeEach
   void load() {
     cluster.run(0, "CREATE CONSTRAINT FOR (n:Account) REQUIRE n.id IS UNIQUE");
-    cluster.run(0, "CREATE (:Account {id: 1, n: 0})-[:PAID]->(:Account {id: 2})-[:USED]->()");
+    cluster.run(
+        0, "CREATE (:Account {id: 1, n: 0})-[:PAID {ts: 100}]->(:Account {id: 2})-[:USED]->()");
     cluster.run(0, "CREATE (:Account {id: 5})");
     cluster.run(1, "RETURN 1");
   }

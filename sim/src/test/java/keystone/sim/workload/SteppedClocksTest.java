@@ -82,7 +82,8 @@ final class SteppedClocksTest {
   void anEdgeWithNoTimeBearsNoFastProxyOut() {
     cluster.run(1, "CREATE ()-[:T]->(), ()-[:T {ts: 'text'}]->()");
     cluster.setClockError(0, Duration.ofDays(2));
-    cluster.run(0, RETAIN);
+    cluster.run(
+        0, "CALL keystone.setRetention('T', 'ts', duration('PT1H'), {allowOtherTimes: true})");
     assertThat(cluster.run(1, COUNT)).isEqualTo("[3]");
   }
 

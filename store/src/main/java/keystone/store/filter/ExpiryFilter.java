@@ -2,6 +2,8 @@ package keystone.store.filter;
 
 import java.util.List;
 import keystone.model.catalog.Expiry;
+import keystone.model.catalog.TimeKind;
+import keystone.model.catalog.TimePoint;
 import keystone.store.column.Chunk;
 import keystone.store.column.Shape;
 import org.jspecify.annotations.Nullable;
@@ -13,10 +15,14 @@ import org.jspecify.annotations.Nullable;
 public final class ExpiryFilter {
   private final Expiry expiry;
   private final int secondsToken;
+  private final long integersBefore;
+  private final TimePoint datetimesBefore;
 
   private ExpiryFilter(Expiry expiry) {
     this.expiry = expiry;
     secondsToken = Shape.secondsOf(expiry.property());
+    integersBefore = expiry.integersBefore();
+    datetimesBefore = expiry.cutoff(TimeKind.DATETIME);
   }
 
   /** The filter for a type, or null if none of these is of that type. */
@@ -37,33 +43,41 @@ public final class ExpiryFilter {
    */
   public boolean excludes(Shape summary) {
     int column = timeColumn(summary);
-    return column >= 0 && summary.max(column) < cutoff(summary, column);
+    return column >= 0 && summary.max(column) < firstNotAllExpired(summary, column);
   }
 
   /** Whether no row of a group has. */
   public boolean includes(Shape summary) {
     int column = timeColumn(summary);
-    return column >= 0 && summary.min(column) >= cutoff(summary, column);
+    return column >= 0 && summary.min(column) >= firstLive(summary, column);
   }
 
   /** Narrows a selection to the rows that have not expired, and returns its new size. */
   public int narrow(Chunk chunk, int[] selection, int count) {
     Shape shape = chunk.shape();
     int column = timeColumn(shape);
+    int left = count;
     if (column >= 0) {
-      long cutoff = cutoff(shape, column);
-      if (shape.min(column) >= cutoff) {
+      if (shape.min(column) >= firstLive(shape, column)) {
         return count;
       }
-      return shape.max(column) < cutoff
-          ? 0
-          : chunk.keepBetween(column, cutoff, Long.MAX_VALUE, selection, count);
+      long cutoff = firstNotAllExpired(shape, column);
+      if (shape.max(column) < cutoff) {
+        return 0;
+      }
+      left = chunk.keepBetween(column, cutoff, Long.MAX_VALUE, selection, count);
+      if (cutoff == firstLive(shape, column)) {
+        return left;
+      }
     }
-    column = shape.find(expiry.property());
+    int values = shape.find(expiry.property());
     int kept = 0;
-    for (int i = 0; i < count; i++) {
-      if (column < 0 || !expiry.hasExpired(chunk.value(column, selection[i]))) {
-        selection[kept++] = selection[i];
+    for (int i = 0; i < left; i++) {
+      int row = selection[i];
+      if (values < 0
+          || (column >= 0 && chunk.bits(column, row) >= datetimesBefore.ceiling())
+          || !expiry.hasExpired(chunk.value(values, row))) {
+        selection[kept++] = row;
       }
     }
     return kept;
@@ -75,7 +89,13 @@ public final class ExpiryFilter {
     return column >= 0 ? column : shape.findLongs(secondsToken);
   }
 
-  private long cutoff(Shape shape, int column) {
-    return shape.token(column) == secondsToken ? expiry.secondsBefore() : expiry.integersBefore();
+  /** Every row below this has expired. */
+  private long firstNotAllExpired(Shape shape, int column) {
+    return shape.token(column) == secondsToken ? datetimesBefore.whole() : integersBefore;
+  }
+
+  /** No row from this on has. A second that a cutoff divides lies between the two. */
+  private long firstLive(Shape shape, int column) {
+    return shape.token(column) == secondsToken ? datetimesBefore.ceiling() : integersBefore;
   }
 }

@@ -189,7 +189,7 @@ public sealed interface SessionCommand {
       implements SessionCommand {
     @Override
     public void write(ByteWriter out) {
-      out.writeByte(62);
+      out.writeByte(64);
       out.writeVarInt(type);
       out.writeVarInt(property);
       out.writeOptional(retention, Retention::write);
@@ -200,7 +200,7 @@ public sealed interface SessionCommand {
   record Expire(Expiry expiry) implements SessionCommand {
     @Override
     public void write(ByteWriter out) {
-      out.writeByte(63);
+      out.writeByte(65);
       expiry.write(out);
     }
   }
@@ -483,13 +483,18 @@ public sealed interface SessionCommand {
       case 30 -> new AdoptCatalog(Catalog.read(in), in.readVarLong());
       case 50 -> new SetCommonValue(in.readVarInt(), in.readOptional(CommonValue::read));
       case 51 -> new ListOutliers(Outliers.read(in));
-      case 60, 62 ->
+      case 60, 62, 64 ->
           new SetRetention(
               in.readVarInt(),
               in.readVarInt(),
-              in.readOptional(from -> Retention.read(from, kind == 60 ? 2 : 3)));
-      case 61, 63 -> new Expire(Expiry.read(in, kind == 61 ? 2 : 3));
+              in.readOptional(from -> Retention.read(from, expiryFormat(kind))));
+      case 61, 63, 65 -> new Expire(Expiry.read(in, expiryFormat(kind)));
       default -> throw new FormatException("unknown session command: " + kind);
     };
+  }
+
+  /** Each format of a time property, from the second, has had a pair of commands. */
+  private static int expiryFormat(int kind) {
+    return 2 + (kind - 60) / 2;
   }
 }

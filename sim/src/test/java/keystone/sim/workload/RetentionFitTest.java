@@ -1,0 +1,168 @@
+package keystone.sim.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A retention or a cutoff expires every time that has a meaning, or else it is refused. */
+final class RetentionFitTest {
+  private static final String LEFT = "MATCH ()-[e:T]->() RETURN e.n ORDER BY e.n";
+  private static final String DECLARED = "CALL keystone.retentions() YIELD keeps RETURN keeps";
+
+  private final CalmCluster cluster = new CalmCluster(4);
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          date(t)                      | seconds
+          localdatetime(t)             | seconds
+          t                            | milliseconds
+          t.epochSeconds + 0.25        | seconds
+          t.epochMillis + 0.5          | milliseconds
+          t.epochMillis * 1000.0       | microseconds
+          t.epochMillis * 1000000      | nanoseconds
+          """)
+  void everyKindOfTimeExpires(String time, String unit) {
+    store(
+        "[t IN [datetime() - duration('P3D'), datetime() - duration('PT23H'), datetime()] | %s]"
+            .formatted(time));
+    retain("'" + unit + "'");
+    assertThat(cluster.run(1, LEFT)).isEqualTo("[1][2]");
+    assertThat(cluster.run(1, DECLARED)).isEqualTo("[[]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          [timestamp()]                        | seconds      | looks like milliseconds
+          [toFloat(timestamp())]               | seconds      | looks like milliseconds
+          [timestamp() * 1000]                 | milliseconds | looks like microseconds
+          [timestamp() / 1000, null]           | milliseconds | looks like seconds
+          [timestamp() / 1000.0, timestamp()]  | milliseconds | looks like seconds
+          [timestamp(), datetime()]            | nanoseconds  | looks like milliseconds
+          [timestamp() / 1000, timestamp()]    | seconds      | looks like milliseconds
+          [946684800000]                       | seconds      | after the year 9999
+          [20260101, null]                     | seconds      | every edge
+          [date('2000-01-01')]                 | seconds      | every edge
+          [toString(datetime()), datetime()]   | seconds      | can never expire
+          [time()]                             | seconds      | can never expire
+          [[1, 2]]                             | seconds      | can never expire
+          [0.0 / 0.0]                          | seconds      | being NaN
+          [null]                               | seconds      | has the property
+          """)
+  void aRetentionThatDoesNotFitIsRefused(String times, String unit, String why) {
+    store(times);
+    String before = cluster.run(1, LEFT);
+    assertThatThrownBy(() -> retain("'" + unit + "'")).hasMessageContaining(why);
+    assertThat(cluster.run(1, DECLARED)).isEmpty();
+    assertThat(cluster.run(1, LEFT)).isEqualTo(before);
+  }
+
+  @Test
+  void oneEdgeInACoarserUnitIsFoundAmongMoreThanASample() {
+    cluster.run(
+        0,
+        "CREATE (a) WITH a UNWIND range(0, 15000) AS n"
+            + " CREATE (a)-[:T {ts: timestamp() / CASE n WHEN 15000 THEN 1000 ELSE 1 END}]->(a)");
+    assertThatThrownBy(() -> retain("'milliseconds'")).hasMessageContaining("looks like seconds");
+  }
+
+  @Test
+  void otherTimesAreKeptIfAllowed() {
+    store("[1000, 'text', timestamp(), null, timestamp() / 1000]");
+    retain("{allowOtherTimes: true}");
+    cluster.run(0, "CREATE ()-[:T {n: 5, ts: 'more'}]->()");
+    assertThat(cluster.run(1, LEFT)).isEqualTo("[1][2][3][4][5]");
+  }
+
+  @Test
+  void aTypeWhoseTimesHaveAllExpiredTakesARetention() {
+    store("[1000, null]");
+    expireBefore("2000");
+    retain("'seconds'");
+    assertThat(cluster.run(1, LEFT)).isEqualTo("[1]");
+  }
+
+  @Test
+  void aMistakenOptionIsRefused() {
+    assertThatThrownBy(() -> retain("{units: 'milliseconds'}")).hasMessageContaining("no option");
+    assertThatThrownBy(() -> retain("{dropLateEdges: 'yes'}")).hasMessageContaining("boolean");
+    assertThatThrownBy(() -> retain("{unit: null}")).hasMessageContaining("The unit");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          [1, 1.0, 1.25, 1.5, 1.75, 2]                                   | 1.5                | [3][4][5]
+          [-0.5, 1.999, 2.0, 2.5]                                        | 2                  | [2][3]
+          [date('2000-01-01'), date('2000-01-02')]                       | date('2000-01-02') | [1]
+          [date('2000-01-01'), date('2000-01-02')]                       | datetime('2000-01-02T12:00Z') | [1]
+          [localdatetime('2000-01-01T23:59'), datetime('2000-01-02'), 5] | date('2000-01-02') | [1][2]
+          [datetime('2000-01-01T12:30+01:00'), datetime('2000-01-01T12:30Z')] | localdatetime('2000-01-01T12:00') | [1]
+          [1600000000, 1700000000000]                                    | 1650000000         | [1]
+          [1600000000]                                                   | 9223372036854775807 | ''
+          """)
+  void aCutoffExpiresTheTimesBeforeIt(String times, String cutoff, String left) {
+    store(times);
+    expireBefore(cutoff);
+    assertThat(cluster.run(1, LEFT)).isEqualTo(left);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          [datetime()]                       | 1600000000             | has a number
+          [1600000000]                       | datetime('2001-01-01') | has a date
+          ['2000-01-01']                     | date('2001-01-01')     | has a date
+          [null]                             | 5                      | has a number
+          [1700000000]                       | 1600000000000          | another unit
+          [1700000000.5, 1700000000000]      | 946684800000           | another unit
+          [1600000000000]                    | 1700000000             | another unit
+          [date()]                           | date() + duration('P1D') | future
+          """)
+  void aCutoffThatDoesNotFitIsRefused(String times, String cutoff, String why) {
+    store(times);
+    assertThatThrownBy(() -> expireBefore(cutoff)).hasMessageContaining(why);
+    assertThat(cluster.run(1, DECLARED)).isEmpty();
+  }
+
+  @Test
+  void aLaterCutoffInAFinerUnitIsRefused() {
+    store("[1700000000]");
+    expireBefore("1600000000");
+    assertThatThrownBy(() -> expireBefore("1600000001000")).hasMessageContaining("another unit");
+  }
+
+  @Test
+  void aRetentionsUnitShowsThatANumberLiesInTheFuture() {
+    retain("'seconds'");
+    assertThatThrownBy(() -> expireBefore("timestamp()")).hasMessageContaining("future");
+    expireBefore("timestamp() / 1000.0");
+  }
+
+  private void store(String times) {
+    cluster.run(
+        0,
+        "WITH %s AS times UNWIND range(0, size(times) - 1) AS n CREATE ()-[:T {n: n, ts: times[n]}]->()"
+            .formatted(times));
+  }
+
+  private void retain(String options) {
+    cluster.run(0, "CALL keystone.setRetention('T', 'ts', duration('P1D'), " + options + ")");
+  }
+
+  private void expireBefore(String cutoff) {
+    cluster.run(0, "CALL keystone.expireBefore('T', 'ts', " + cutoff + ")");
+  }
+}
