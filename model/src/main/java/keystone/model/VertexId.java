@@ -1,5 +1,6 @@
 package keystone.model;
 
+import java.util.Comparator;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,13 @@ import org.jspecify.annotations.Nullable;
  * @param text the string key, or null for an integer key
  */
 public record VertexId(int label, long key, @Nullable String text) implements Comparable<VertexId> {
+  /** By unsigned hash, so also by partition, and then by identity. */
+  public static final Comparator<VertexId> BY_HASH =
+      (a, b) -> {
+        int byHash = Long.compareUnsigned(a.hash(), b.hash());
+        return byHash != 0 ? byHash : a.compareTo(b);
+      };
+
   public static VertexId of(int label, long key) {
     return new VertexId(label, key, null);
   }

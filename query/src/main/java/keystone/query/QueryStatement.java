@@ -35,6 +35,7 @@ final class QueryStatement implements PreparedStatement {
   private final int sizeBytes;
   private final Plans plans;
   private final Plans unmerged;
+  private volatile boolean sumsFloats;
 
   QueryStatement(
       CheckedStatement statement, Query query, Catalog catalog, Editions editions, int sizeBytes) {
@@ -94,8 +95,9 @@ final class QueryStatement implements PreparedStatement {
       Graph graph, Map<String, ? extends @Nullable Object> parameters, RowSink sink) {
     try {
       try {
-        return run(plans, graph, parameters, sink);
-      } catch (FloatsMerged _) {
+        return run(sumsFloats ? unmerged : plans, graph, parameters, sink);
+      } catch (FloatsMerged floats) {
+        sumsFloats = floats.recurs();
         return run(unmerged, graph, parameters, sink);
       }
     } catch (ArithmeticException e) {

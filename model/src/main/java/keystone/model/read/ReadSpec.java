@@ -24,6 +24,10 @@ public sealed interface ReadSpec {
 
   Projection projection();
 
+  default Limit limit() {
+    return Limit.NONE;
+  }
+
   void write(ByteWriter out);
 
   /** The edges that it must not see. A type may be named twice. */
@@ -117,7 +121,8 @@ public sealed interface ReadSpec {
   }
 
   /**
-   * Gives the vertices of a label, from every partition. It takes no input; groups name input 0.
+   * Gives the vertices of a label, from every partition. It takes no input; groups name input 0, or
+   * anything if it is {@linkplain #isStableScan stable}, since a node then names their target.
    */
   record Scan(int label, List<Filter> filters, Limit limit, Projection projection)
       implements ReadSpec {
@@ -131,7 +136,7 @@ public sealed interface ReadSpec {
 
   /**
    * Gives the edges of a type, by their outgoing halves, from every partition. It takes no input;
-   * groups name input 0. The projection's vertices are the edges' ends.
+   * groups are named as a {@link Scan}'s. The projection's vertices are the edges' ends.
    *
    * @param starts also gives each edge's start, in {@link Rows#starts()}
    */
@@ -177,6 +182,11 @@ public sealed interface ReadSpec {
   /** Whether its targets are partitions, not the rows of an input. */
   default boolean isScan() {
     return this instanceof Scan || this instanceof EdgeScan;
+  }
+
+  /** Whether the answers of its partitions must be put in their order. */
+  default boolean isStableScan() {
+    return isScan() && limit().stable();
   }
 
   /** Whether its answer says nothing but which of its input vertices exist. */

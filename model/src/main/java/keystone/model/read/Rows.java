@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * of consecutive rows.
  *
  * <p>A group belongs to one row of the {@link ReadInput} and, for edges, to one type and direction.
- * It is never empty. An input may have any number of groups, in any order, in any chunks. To
- * produce rows, append to the columns and then call {@link #endGroup}.
+ * It is never empty. An input may have any number of groups, in any chunks, and in any order unless
+ * its {@link Limit} is stable. To produce rows, append to the columns and then call {@link
+ * #endGroup}.
  */
 public final class Rows {
   private static final int INPUT = 0;
@@ -64,7 +65,7 @@ public final class Rows {
   }
 
   /** Takes some rows of another chunk, but none of its groups. */
-  private Rows(Rows all, int[] rows) {
+  private Rows(Rows all, int[] rows, int groupCapacity) {
     vertices = all.vertices.size() == 0 ? all.vertices : all.vertices.gather(rows, rows.length);
     edgeIds = all.edgeIds.size() == 0 ? all.edgeIds : all.edgeIds.gather(rows, rows.length);
     properties = new ValueColumn[all.properties.length];
@@ -74,7 +75,7 @@ public final class Rows {
       wholeRows.add(all.wholeRows.get(rows[i]));
     }
     starts = all.starts == null ? null : all.starts.gather(rows, rows.length);
-    groups = new int[all.groupCount * FIELDS];
+    groups = new int[groupCapacity * FIELDS];
   }
 
   /** A chunk of the rows that pass, in their groups. Not for a chunk of counts. */
@@ -83,7 +84,7 @@ public final class Rows {
     if (rows.length == size()) {
       return this;
     }
-    Rows selected = new Rows(this, rows);
+    Rows selected = new Rows(this, rows, groupCount);
     int taken = 0;
     for (int group = 0; group < groupCount; group++) {
       int before = taken;
@@ -93,6 +94,59 @@ public final class Rows {
       selected.endGroup(input(group), type(group), direction(group), taken - before);
     }
     return selected;
+  }
+
+  /** A chunk of a range of the groups. */
+  public Rows slice(int fromGroup, int toGroup) {
+    if (toGroup - fromGroup == groupCount) {
+      return this;
+    }
+    Rows slice =
+        new Rows(
+            this, IntStream.range(start(fromGroup), start(toGroup)).toArray(), toGroup - fromGroup);
+    for (int group = fromGroup; group < toGroup; group++) {
+      slice.endGroup(input(group), type(group), direction(group), end(group) - start(group));
+    }
+    return slice;
+  }
+
+  /**
+   * Replaces the rows of the group that has not been ended by the first few that {@code order}
+   * names, counting from that group's start. Their starts are added afterwards.
+   */
+  public void reorderOpenGroup(int[] order, int count) {
+    int first = size();
+    int[] rows = new int[count];
+    Arrays.setAll(rows, i -> first + order[i]);
+    if (vertices.size() > first) {
+      VertexColumn moved = vertices.gather(rows, count);
+      vertices.truncate(first);
+      vertices.addRange(moved, 0, count);
+    }
+    reorder(edgeIds, first, rows);
+    for (ValueColumn column : properties) {
+      reorder(column, first, rows);
+    }
+    if (wholeRows.size() > first) {
+      List<PropertyMap> moved = Arrays.stream(rows).mapToObj(wholeRows::get).toList();
+      wholeRows.subList(first, wholeRows.size()).clear();
+      wholeRows.addAll(moved);
+    }
+  }
+
+  private static void reorder(ValueColumn column, int first, int[] rows) {
+    if (column.size() > first) {
+      ValueColumn moved = column.gather(rows, rows.length);
+      column.truncate(first);
+      column.addRange(moved, 0, rows.length);
+    }
+  }
+
+  /** Gives the groups from this one on to an input. */
+  public void nameInput(int fromGroup, int input) {
+    for (int group = fromGroup; group < groupCount; group++) {
+      groups[group * FIELDS + INPUT] = input;
+    }
   }
 
   public static Rows read(ByteReader in) {

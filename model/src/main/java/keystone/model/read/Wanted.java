@@ -21,15 +21,8 @@ public record Wanted(@Nullable BitSet starts, @Nullable BitSet vertices, boolean
 
   /** Whether {@link #of} can drop rows from such a read's answer, and leave it complete. */
   public boolean narrows(ReadSpec spec) {
-    Limit limit =
-        switch (spec) {
-          case ReadSpec.Fetch _ -> Limit.NONE;
-          case ReadSpec.Expand expand -> expand.limit();
-          case ReadSpec.Scan scan -> scan.limit();
-          case ReadSpec.EdgeScan scan -> scan.limit();
-        };
     return vertices != null
-        && limit.equals(Limit.NONE)
+        && !spec.limit().isBounded()
         && spec.projection().vertices()
         && !spec.projection().countOnly()
         && (!(spec instanceof ReadSpec.EdgeScan scan) || (starts != null && scan.starts()));

@@ -40,6 +40,10 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
   private final List<Part> inFlight = new ArrayList<>(3);
   private final ArrayDeque<Chunk> arrived = new ArrayDeque<>(3);
   private final List<Part> toRepeat = new ArrayList<>(0);
+
+  /** Holds the replies of a stable scan, in place of {@link #arrived}. */
+  private final @Nullable PartitionOrder order;
+
   private Map<TransactionId, Long> verdicts;
   private long unchangedSince;
   private @Nullable KeystoneException failure;
@@ -57,6 +61,10 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
     this.view = view;
     this.hop = hop;
     this.verdicts = view.verdicts();
+    this.order =
+        hop.spec().isStableScan()
+            ? new PartitionOrder(view, hop.spec().limit().enoughRows())
+            : null;
   }
 
   /** Asks for a range of the targets. */
@@ -78,14 +86,21 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
         repeatEarlyParts();
         continue;
       }
+      if (order != null && order.hasWork()) {
+        order.resume(this::sendRest);
+        Rows rows = order.poll();
+        if (rows != null) {
+          return rows;
+        }
+        continue;
+      }
       Chunk chunk = arrived.poll();
       if (chunk == null) {
         return null;
       }
       view.release(chunk.chargedBytes());
       if (chunk.rest() != null) {
-        view.lifeline.meter().pace(router.nowNanos());
-        send(chunk.rest());
+        sendRest(chunk.rest());
       }
       if (chunk.rows().size() > 0) {
         return chunk.rows();
@@ -96,7 +111,10 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
   /** Whether {@link #next} has something to do. */
   @Override
   public boolean getAsBoolean() {
-    return !arrived.isEmpty() || !toRepeat.isEmpty() || (inFlight.isEmpty() && postponed == 0);
+    return !arrived.isEmpty()
+        || (order != null && order.hasWork())
+        || !toRepeat.isEmpty()
+        || (inFlight.isEmpty() && postponed == 0);
   }
 
   @Override
@@ -109,6 +127,9 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
     }
     while (!arrived.isEmpty()) {
       view.release(arrived.remove().chargedBytes());
+    }
+    if (order != null) {
+      order.close();
     }
   }
 
@@ -247,13 +268,15 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
                 part.failedNodes,
                 null,
                 FIRST_PATIENCE_NANOS);
-    if (rows.size() > 0 || rest != null) {
-      try {
+    try {
+      if (order != null) {
+        order.add(part.share.targets, reply, rest);
+      } else if (rows.size() > 0 || rest != null) {
         arrived.add(new Chunk(rows, view.charge(rows), rest));
-      } catch (KeystoneException noMemory) {
-        fail(noMemory);
-        return;
       }
+    } catch (KeystoneException noMemory) {
+      fail(noMemory);
+      return;
     }
     if (!reply.refused().isEmpty()) {
       askOthers(part, reply.refused());
@@ -331,6 +354,11 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
       part.early = parent == null ? !view.hasVersion() : parent.early;
       send(part);
     }
+  }
+
+  private void sendRest(Part rest) {
+    view.lifeline.meter().pace(router.nowNanos());
+    send(rest);
   }
 
   private void send(Part part) {

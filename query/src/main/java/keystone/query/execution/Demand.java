@@ -39,6 +39,9 @@ public final class Demand {
   private @Nullable FirstRows firstRows;
   private boolean stopsEarly;
   private boolean ordered;
+  private boolean paged;
+  private boolean anyArrival;
+  private int positionSlot = -1;
   private boolean unrepeatable;
   private int subqueries;
 
@@ -53,6 +56,8 @@ public final class Demand {
     copy.firstRows = firstRows;
     copy.stopsEarly = stopsEarly;
     copy.ordered = ordered;
+    copy.paged = paged;
+    copy.anyArrival = anyArrival;
     return copy;
   }
 
@@ -98,6 +103,7 @@ public final class Demand {
   /** Passes a demand through a nested pipeline, and adds what that needs from its argument. */
   public void includeSubquery(Pipeline pipeline, Demand onOutput) {
     subqueries++;
+    onOutput.paged |= paged;
     pipeline.require(onOutput);
     live.or(onOutput.live);
     if (onOutput.unrepeatable) {
@@ -134,6 +140,41 @@ public final class Demand {
 
   public void setOrdered(boolean matters) {
     ordered = matters;
+    anyArrival = false;
+  }
+
+  /** For SKIP and LIMIT, whose pages fit together only if each run gives them the same rows. */
+  public void takePage() {
+    paged = true;
+    setOrdered(true);
+  }
+
+  /** Whether some later step takes a page, so that no value may depend on how replies arrive. */
+  public boolean isPaged() {
+    return paged;
+  }
+
+  /**
+   * Whether the rows must come in the same order in each run on the same data. Every step then
+   * gives the results of one row before those of the next, and reads in the stable order.
+   */
+  public boolean isStable() {
+    return paged && ordered && !anyArrival;
+  }
+
+  /** For a step that keeps an order which a clause gave, but needs no stable one. */
+  public void tolerateAnyArrival() {
+    anyArrival = true;
+  }
+
+  /** Notes a slot that only numbers the rows of a batch, so that rows may be equal despite it. */
+  void usePosition(int slot) {
+    use(slot);
+    positionSlot = slot;
+  }
+
+  public boolean isPosition(int slot) {
+    return slot == positionSlot;
   }
 
   public @Nullable FirstRows firstRows() {

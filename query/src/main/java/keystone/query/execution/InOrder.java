@@ -1,5 +1,8 @@
 package keystone.query.execution;
 
+import java.util.stream.LongStream;
+import keystone.model.KeystoneException;
+import keystone.model.column.ValueColumn;
 import keystone.query.batch.Batch;
 import keystone.query.batch.Columns;
 import keystone.query.batch.RowBuffer;
@@ -19,17 +22,31 @@ final class InOrder {
 
   private final StreamingStep step;
   private final int rankSlot;
+  private final boolean byPosition;
   private final int[] passedOn;
   private final boolean stopsEarly;
 
-  /** Turns the demand on the step's output into that on its input. */
-  InOrder(StreamingStep step, int rankSlot, Demand demand) {
+  private InOrder(StreamingStep step, int rankSlot, boolean byPosition, Demand demand) {
+    this.byPosition = byPosition;
     this.step = step;
     this.rankSlot = rankSlot;
     stopsEarly = demand.stopsEarly();
-    demand.use(rankSlot);
     passedOn = demand.liveSlots();
     step.require(demand);
+  }
+
+  /** Turns the demand on the step's output into that on its input. */
+  static InOrder ofRanks(StreamingStep step, int rankSlot, Demand demand) {
+    demand.use(rankSlot);
+    return new InOrder(step, rankSlot, false, demand);
+  }
+
+  /** Like {@link #ofRanks}, where each row has a rank of its own, which it puts in a free slot. */
+  static InOrder ofPositions(StreamingStep step, int freeSlot, Demand demand) {
+    demand.usePosition(freeSlot);
+    InOrder inOrder = new InOrder(step, freeSlot, true, demand);
+    demand.define(freeSlot);
+    return inOrder;
   }
 
   Sink open(Execution execution, Batch argument, Sink next) {
@@ -41,6 +58,7 @@ final class InOrder {
     private final Batch argument;
     private final Sink next;
     private int pieceRanks;
+    private int mostGrowth = FACTOR;
     // Of the latest piece.
     private long resultRows;
     private boolean overflowed;
@@ -49,11 +67,15 @@ final class InOrder {
       this.execution = execution;
       this.argument = argument;
       this.next = next;
-      pieceRanks = stopsEarly && argument.size() == 1 ? 1 : Batch.ROWS;
+      pieceRanks = stopsEarly && argument.size() == 1 ? step.firstRows() : Batch.ROWS;
     }
 
     @Override
     public boolean accept(Batch batch) {
+      if (byPosition) {
+        batch.set(
+            rankSlot, new ValueColumn(LongStream.range(0, batch.size()).toArray(), batch.size()));
+      }
       long[] ranks = ranksOf(batch);
       for (int from = 0; from < batch.size(); ) {
         int to = from + 1;
@@ -71,10 +93,12 @@ final class InOrder {
         }
         if (overflowed) {
           pieceRanks = Math.ceilDiv(count, FACTOR);
+          mostGrowth = 2;
         } else {
           from = to;
-          boolean few = resultRows < MOST_ROWS / FACTOR;
-          pieceRanks = few ? Math.min(Batch.ROWS, 2 * pieceRanks) : pieceRanks;
+          // Aims well below the most, since what overflows is read in vain.
+          long growth = Math.clamp(MOST_ROWS / (FACTOR / 2) / (resultRows + 1), 1, mostGrowth);
+          pieceRanks = (int) Math.clamp(growth * count, pieceRanks, Batch.ROWS);
         }
       }
       return true;
@@ -99,7 +123,15 @@ final class InOrder {
             scope.grow(overflowed ? 0 : held.sizeBytes() - before);
             return !overflowed;
           };
-      step.open(execution, argument, holding).accept(piece);
+      try {
+        step.open(execution, argument, holding).accept(piece);
+      } catch (KeystoneException e) {
+        if (!step.sparesEarlierRows(e)) {
+          throw e;
+        }
+        // Later steps may want no more once they have had the rows before it.
+        overflowed = true;
+      }
       resultRows = held.size();
       if (overflowed || held.size() == 0) {
         return true;

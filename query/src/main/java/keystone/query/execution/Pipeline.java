@@ -69,8 +69,13 @@ public final class Pipeline {
     steps.add(step);
   }
 
-  /** Adds a step whose results must keep the order of some ranks, if later steps could tell. */
-  public void addInOrder(StreamingStep step, int rankSlot) {
+  /**
+   * Adds a step that may give some results of a later row before all those of an earlier one. If
+   * later steps could tell, they are put back in order.
+   *
+   * @param rankSlot negative unless a clause has given the rows an order
+   */
+  public void addMixing(StreamingStep step, int rankSlot) {
     steps.add(step);
     rankSlots.put(step, rankSlot);
   }
@@ -99,8 +104,10 @@ public final class Pipeline {
         demand.consumeAll(demand.duplicates());
       }
       Integer rankSlot = rankSlots.get(step);
-      if (rankSlot != null && demand.isOrdered()) {
-        keptInOrder.put(step, new InOrder((StreamingStep) step, rankSlot, demand));
+      if (rankSlot != null && demand.isStable()) {
+        keptInOrder.put(step, InOrder.ofPositions((StreamingStep) step, newSlot(), demand));
+      } else if (rankSlot != null && rankSlot >= 0 && demand.isOrdered()) {
+        keptInOrder.put(step, InOrder.ofRanks((StreamingStep) step, rankSlot, demand));
       } else {
         step.require(demand);
       }

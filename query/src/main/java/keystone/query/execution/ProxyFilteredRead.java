@@ -102,12 +102,13 @@ final class ProxyFilteredRead implements Read {
 
   /** A limit would be used up by rows that are dropped here. */
   private static ReadSpec unlimited(ReadSpec spec, List<Filter> filters, Projection projection) {
+    Limit limit = spec.limit().unbounded();
     return switch (spec) {
       case ReadSpec.Fetch _ -> new ReadSpec.Fetch(filters, projection);
-      case ReadSpec.Scan scan -> new ReadSpec.Scan(scan.label(), filters, Limit.NONE, projection);
+      case ReadSpec.Scan scan -> new ReadSpec.Scan(scan.label(), filters, limit, projection);
       case ReadSpec.EdgeScan scan ->
           new ReadSpec.EdgeScan(
-              scan.type(), scan.starts(), filters, Limit.NONE, projection, scan.expiries());
+              scan.type(), scan.starts(), filters, limit, projection, scan.expiries());
       case ReadSpec.Expand hop ->
           new ReadSpec.Expand(
               hop.outgoing(),
@@ -117,7 +118,7 @@ final class ProxyFilteredRead implements Read {
               filters,
               hop.bound(),
               hop.farEnds(),
-              Limit.NONE,
+              limit,
               projection,
               hop.expiries());
     };

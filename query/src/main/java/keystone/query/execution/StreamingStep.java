@@ -24,6 +24,16 @@ public abstract class StreamingStep implements Step {
     firstSliceRows = demand.stopsEarly() ? firstRows : Integer.MAX_VALUE;
   }
 
+  /** The rows that it takes first if later steps may stop early. */
+  final int firstRows() {
+    return firstSliceRows == Integer.MAX_VALUE ? 1 : firstSliceRows;
+  }
+
+  /** Whether the rows before one that fails like this should still be passed on. */
+  final boolean sparesEarlierRows(KeystoneException failure) {
+    return failure.isFaultOfData() && !failsOnAnyRow;
+  }
+
   /** Pushes what it makes of the batch. Returns false if no more rows are wanted. */
   protected abstract boolean process(Execution execution, Batch batch, Sink next);
 
@@ -68,7 +78,7 @@ public abstract class StreamingStep implements Step {
             return next.accept(rows);
           });
     } catch (KeystoneException e) {
-      if (passedOn[0] || !e.isFaultOfData() || failsOnAnyRow) {
+      if (passedOn[0] || !sparesEarlierRows(e)) {
         throw e;
       }
     }

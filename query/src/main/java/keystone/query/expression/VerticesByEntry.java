@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The list of the vertices that could have given values of a unique constraint's properties: the
  * owner of their entry, and those that the statement has given them. The plan tests each as a scan
- * would (U3).
+ * would (U3), and they come in its stable order.
  *
  * @param choices for each property, the list of the values that it may have
  * @param labels the identifying labels that the vertices may have
@@ -101,6 +101,6 @@ public record VerticesByEntry(Unique unique, List<Evaluator> choices, BitSet lab
       }
     }
     found.removeIf(vertex -> !labels.get(vertex.label()) || execution.entities().isDeleted(vertex));
-    return List.copyOf(found);
+    return found.stream().sorted(VertexId.BY_HASH).toList();
   }
 }

@@ -23,8 +23,9 @@ public interface Read extends AutoCloseable {
   }
 
   /**
-   * Waits for the next chunk, in any order, whose groups name rows of the whole input. Returns null
-   * only once the answer is complete. The chunk then belongs to the caller.
+   * Waits for the next chunk, in any order unless the limit is stable, whose groups name rows of
+   * the whole input. Returns null only once the answer is complete. The chunk then belongs to the
+   * caller.
    */
   @Nullable Rows next();
 

@@ -31,6 +31,7 @@ public final class KeepShortestStep implements Step {
   @Override
   public void require(Demand demand) {
     demand.consumeAll(Demand.Duplicates.KEPT);
+    demand.setOrdered(true);
     demand.use(lengthSlot);
     ends.forEach(end -> end.require(demand));
   }

@@ -35,6 +35,7 @@ final class Neighbourhood {
     final int part;
     final List<@Nullable Object> recalled;
     List<Arc> arcs = new ArrayList<>(2);
+    private boolean sorted;
     // The numbers of the states that have an arc to it.
     private final IntArrayList sources = new IntArrayList(1);
     // Whether its arcs are all that it has, and not only those that the backward search came by.
@@ -45,6 +46,15 @@ final class Neighbourhood {
       this.vertex = key.vertex;
       this.part = key.part;
       this.recalled = key.recalled;
+    }
+
+    /** By the ids of their edges, and so whichever side they were read from, and whenever. */
+    List<Arc> sortedArcs() {
+      if (!sorted) {
+        arcs.sort((one, other) -> Arrays.compare(one.edgeIds, other.edgeIds));
+        sorted = true;
+      }
+      return arcs;
     }
   }
 
@@ -212,6 +222,7 @@ final class Neighbourhood {
 
   private void add(State from, Arc arc) {
     from.arcs.add(arc);
+    from.sorted = false;
     arc.to.sources.add(from.number);
     arcCount++;
     itemBytes += Footprint.of(arc.items);

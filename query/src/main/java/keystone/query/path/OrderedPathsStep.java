@@ -86,7 +86,7 @@ public final class OrderedPathsStep extends StreamingStep {
     demand.use(link.toSlot());
     strides
         .all()
-        .forEach(stride -> stride.require(demand, Demand.Duplicates.KEPT, true, liveItems));
+        .forEach(stride -> stride.require(demand, Demand.Duplicates.KEPT, true, liveItems, false));
   }
 
   @Override

@@ -100,7 +100,7 @@ final class PathsOfLength {
         }
       }
       int depth = path.size();
-      List<Neighbourhood.Arc> arcs = (depth == 0 ? graph.start : path.getLast().to()).arcs;
+      List<Neighbourhood.Arc> arcs = (depth == 0 ? graph.start : path.getLast().to()).sortedArcs();
       if (depth == length && tried[depth] == 0) {
         fruitlessSteps = 0;
         if (!visitor.test(path)) {

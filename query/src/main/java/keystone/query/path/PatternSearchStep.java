@@ -96,9 +96,9 @@ public final class PatternSearchStep extends StreamingStep {
               .toArray();
       demand.define(leg.nodeSlot());
       for (Stride stride : leg.strides()) {
-        stride.require(demand, Demand.Duplicates.KEPT, true, liveLists[i]);
+        stride.require(demand, Demand.Duplicates.KEPT, true, liveLists[i], false);
       }
-      leg.node().require(demand, Demand.Duplicates.KEPT, false, new int[0]);
+      leg.node().require(demand, Demand.Duplicates.KEPT, false, new int[0], false);
     }
     demand.mayDropRows();
     demand.use(shape.fromSlot);

@@ -1,11 +1,8 @@
 package keystone.query.path;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -43,11 +40,9 @@ public final class RepeatStep extends StreamingStep {
   private boolean trailNeeded;
   private boolean lengthNeeded;
   private boolean onlyEnds;
+  private boolean stable;
   // What later steps read, or null if they may be waiting for just the first few rows.
   private int @Nullable [] gathered;
-
-  /** Paths of one length: for each, its row of the batch, its last vertex and its edges. */
-  private record Paths(int length, IntArrayList rows, VertexColumn ends, List<Trail> trails) {}
 
   /**
    * Makes the step.
@@ -66,6 +61,7 @@ public final class RepeatStep extends StreamingStep {
   @Override
   public void require(Demand demand) {
     gathered = demand.stopsEarly() || link.into() ? null : demand.liveSlots();
+    stable = demand.isStable();
     liveLists = link.defineLists(demand);
     liveItems =
         IntStream.concat(
@@ -94,7 +90,8 @@ public final class RepeatStep extends StreamingStep {
           demand,
           onlyEnds ? Demand.Duplicates.IGNORED : Demand.Duplicates.KEPT,
           !onlyEnds || Reach.needsEdgeIds(link, stride),
-          liveItems);
+          liveItems,
+          stable);
     }
   }
 
@@ -121,12 +118,12 @@ public final class RepeatStep extends StreamingStep {
           rows, group -> new Reach(execution, link, stride, batch, group).run(next));
     }
     Memory.Reservation memory = execution.reserve();
-    Deque<Paths> pending = new ArrayDeque<>();
+    PendingPaths pending = new PendingPaths(stable);
     VertexColumn starts = batch.vertices(link.fromSlot()).gather(rows.elements(), rows.size());
     Predicate<Paths> reached =
         paths -> {
           if (paths.length() < link.max()) {
-            pending.addLast(paths);
+            pending.add(paths);
             memory.grow(sizeBytes(paths));
           }
           return paths.length() < link.min() || emit(batch, paths, next);
@@ -134,7 +131,7 @@ public final class RepeatStep extends StreamingStep {
     boolean more =
         reached.test(new Paths(0, rows, starts, Collections.nCopies(rows.size(), Trail.EMPTY)));
     while (more && !pending.isEmpty()) {
-      Paths paths = pending.removeLast();
+      Paths paths = pending.take();
       more = advance(execution, batch, paths, reached);
       memory.grow(-sizeBytes(paths));
     }
@@ -174,12 +171,7 @@ public final class RepeatStep extends StreamingStep {
     Column[] items = new Column[liveItems.length];
     Arrays.setAll(items, i -> stride.items().get(liveItems[i]).evaluate(found, execution));
     VertexColumn ends = found.vertices(stride.endSlot());
-    Paths longer =
-        new Paths(
-            paths.length() + 1,
-            new IntArrayList(found.size()),
-            new VertexColumn(found.size()),
-            new ArrayList<>(found.size()));
+    Paths longer = new Paths(paths.length() + 1, found.size());
     for (int row = 0; row < found.size(); row++) {
       Trail trail = paths.trails().get(found.origin(row)).extend(edgeIds, items, row);
       if (trail != null) {
@@ -216,13 +208,10 @@ public final class RepeatStep extends StreamingStep {
   }
 
   private static Paths endingAtTarget(VertexColumn targets, Paths paths) {
-    Paths kept =
-        new Paths(paths.length(), new IntArrayList(), new VertexColumn(0), new ArrayList<>());
+    Paths kept = new Paths(paths.length(), 0);
     for (int i = 0; i < paths.rows().size(); i++) {
       if (paths.ends().same(i, targets, paths.rows().getInt(i))) {
-        kept.rows().add(paths.rows().getInt(i));
-        kept.ends().addFrom(paths.ends(), i);
-        kept.trails().add(paths.trails().get(i));
+        kept.addFrom(paths, i);
       }
     }
     return kept;

@@ -73,8 +73,10 @@ public final class ShortestPathStep extends StreamingStep {
     demand.use(link.fromSlot());
     demand.use(link.toSlot());
     Demand.Duplicates duplicates = all ? Demand.Duplicates.KEPT : Demand.Duplicates.IGNORED;
-    forward.require(demand, duplicates, false, liveLists);
-    backward.require(demand, duplicates, false, liveLists);
+    // The order of the edges decides which of several paths is taken, or comes first.
+    boolean stable = liveLists.length > 0 && (all ? demand.isStable() : demand.isPaged());
+    forward.require(demand, duplicates, false, liveLists, stable);
+    backward.require(demand, duplicates, false, liveLists, stable);
   }
 
   @Override

@@ -30,9 +30,12 @@ public record Stride(
    * Adds what the pipeline needs from the rows that it is run for.
    *
    * @param liveItems the positions of the items that will be evaluated
+   * @param stable whether its results must come in the stable order
    */
-  void require(Demand demand, Demand.Duplicates duplicates, boolean ids, int[] liveItems) {
+  void require(
+      Demand demand, Demand.Duplicates duplicates, boolean ids, int[] liveItems, boolean stable) {
     Demand onOutput = new Demand(duplicates);
+    onOutput.setOrdered(stable);
     onOutput.use(endSlot);
     if (ids) {
       edges.forEach(edge -> onOutput.use(edge.id()));

@@ -88,7 +88,7 @@ final class Builder {
 
   /** Whether the statement can start again until a step here has given its first row. */
   boolean mayRestart() {
-    return outer == null && context.onlyReads;
+    return outer == null && context.onlyReads && context.uses(Optimisation.MERGED_ROWS);
   }
 
   int newSlot() {
@@ -116,12 +116,12 @@ final class Builder {
     if (afterWrite && step instanceof StreamingStep streaming) {
       streaming.failOnAnyRow();
     }
-    if (rankSlot != UNORDERED && step instanceof StreamingStep reading && mixesRows(step)) {
+    if (step instanceof StreamingStep reading && mixesRows(step)) {
       if (rankSlot == UNRANKED) {
         rankSlot = newSlot();
         pipeline.add(new RankStep(rankSlot));
       }
-      pipeline.addInOrder(reading, rankSlot);
+      pipeline.addMixing(reading, rankSlot);
     } else {
       pipeline.add(step);
     }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import keystone.cypher.CheckedStatement;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Clause;
@@ -214,11 +215,11 @@ final class PlanContext {
     return key != null && key.property() == catalog.properties().token(property);
   }
 
-  /** The names of the ready indexes of a label or a type, by the property that each leads with. */
-  Map<String, String> indexes(boolean onEdges, int labelOrType) {
+  /** The names of some indexes of a label or a type, by the property that each leads with. */
+  Map<String, String> indexes(boolean onEdges, int labelOrType, Predicate<Index> which) {
     Map<String, String> byLead = new HashMap<>();
     for (Index index : catalog.indexes()) {
-      if (index.ready() && index.onEdges() == onEdges && index.labelOrType() == labelOrType) {
+      if (which.test(index) && index.onEdges() == onEdges && index.labelOrType() == labelOrType) {
         byLead.putIfAbsent(catalog.properties().name(index.properties().getFirst()), index.name());
       }
     }

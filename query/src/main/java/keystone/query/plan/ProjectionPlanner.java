@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import keystone.cypher.ast.Expression;
+import keystone.cypher.ast.Expressions;
 import keystone.cypher.ast.Projection;
 import keystone.query.execution.Evaluator;
 import keystone.query.expression.Constant;
@@ -106,8 +107,17 @@ final class ProjectionPlanner {
       int slot = builder.slotOf(values.get(i), Text.of(expressions.get(i)));
       keys.add(new SortStep.Key(slot, order.get(i).descending()));
     }
-    builder.add(new SortStep(keys, Text.of(expressions)));
+    builder.add(new SortStep(keys, mayTie(expressions), Text.of(expressions)));
     builder.markOrdered();
+  }
+
+  /** Groups cannot tie if they are sorted by all that they were grouped by. */
+  private boolean mayTie(List<Expression> keys) {
+    return !(projection.aggregates() || projection.distinct())
+        || projection.items().stream()
+            .anyMatch(item ->
+                !Expressions.hasAggregate(item.expression())
+                    && !keys.contains(new Expression.Variable(item.name())));
   }
 
   /** A SKIP or a LIMIT. It is worked out once, unless each run of a subquery may give another. */

@@ -14,6 +14,7 @@ import keystone.cypher.ast.Expressions;
 import keystone.cypher.ast.LabelExpression;
 import keystone.cypher.ast.PathPattern;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Index;
 import keystone.model.read.Comparison;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Wanted;
@@ -50,7 +51,7 @@ final class ScanPlanner {
   /** How narrow a scan for a node is likely to be. Higher is better. */
   int merit(String node) {
     int label = predicates.labelOf(node);
-    int tests = selectivity(node, context.indexes(false, label));
+    int tests = selectivity(node, false, label);
     return tests + (label == ReadSpec.ANY_LABEL ? 0 : 2);
   }
 
@@ -66,7 +67,7 @@ final class ScanPlanner {
       return -1;
     }
     // With no tests, it beats a node only if that has no label either.
-    return selectivity(link.name(), context.indexes(true, context.catalog.types().token(type))) + 2;
+    return selectivity(link.name(), true, context.catalog.types().token(type)) + 2;
   }
 
   void scan(String node) {
@@ -92,7 +93,9 @@ final class ScanPlanner {
             label == ReadSpec.ANY_LABEL ? HopPlanner.testedLabels(predicates, node) : null);
     builder.add(
         new ScanStep(
-            new ScannedVertices(label, read, wanted), join, context.indexes(false, label)));
+            new ScannedVertices(label, read, wanted),
+            join,
+            context.indexes(false, label, Index::ready)));
     builder.scope.bind(node, new Binding.Vertex(read.slot(), label, false));
   }
 
@@ -107,7 +110,7 @@ final class ScanPlanner {
     EdgeSlots edge = new EdgeSlots(builder.pipeline, start, end, true, false, types);
     Scanned edges =
         new ScannedEdges(Text.of(link, false), edge, filters, endsOf(link, syntax.arrow()));
-    builder.add(new ScanStep(edges, join, context.indexes(true, types[0])));
+    builder.add(new ScanStep(edges, join, context.indexes(true, types[0], Index::ready)));
     uniqueness.addScannedEdge(link, edge);
     builder.scope.bind(link.name(), new Binding.Edge(edge, false));
     if (syntax.arrow() == PathPattern.Arrow.EITHER) {
@@ -208,7 +211,8 @@ final class ScanPlanner {
   }
 
   /** Higher for more tests, for equalities, and above all for tests that an index can answer. */
-  private int selectivity(String variable, Map<String, String> indexes) {
+  private int selectivity(String variable, boolean onEdges, int labelOrType) {
+    Map<String, String> indexes = context.indexes(onEdges, labelOrType, _ -> true);
     int sum = 0;
     for (Predicates.Test test : predicates.testsOn(variable)) {
       boolean indexed =

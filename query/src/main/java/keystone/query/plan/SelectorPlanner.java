@@ -74,7 +74,7 @@ final class SelectorPlanner {
     new MatchPlanner(inner, new MatchPattern(inner, List.of(match), searched::get)).plan();
 
     int length = inner.slotOf(((Binding.Path) inner.scope.get(path)).length(), path);
-    inner.add(new SortStep(List.of(new SortStep.Key(length, false)), "length"));
+    inner.add(new SortStep(List.of(new SortStep.Key(length, false)), true, "length"));
     inner.add(
         new KeepShortestStep(
             ends.stream().map(name -> inner.scope.get(name).value()).toList(),

@@ -9,6 +9,7 @@ import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.function.ScalarFunction;
 import keystone.model.VertexId;
+import keystone.model.catalog.Unique;
 import keystone.model.read.Comparison;
 import keystone.model.read.ReadSpec;
 import keystone.model.value.ByteLists;
@@ -91,7 +92,7 @@ final class StartPlanner {
     Predicates.Test keys = keyTest(node, Comparison.IN);
     Expression elementIds = idTest(node, ScalarFunction.ELEMENT_ID);
     Expression numbers = idTest(node, ScalarFunction.ID);
-    UniqueSeek seek = UniqueSeek.find(node, context, predicates);
+    UniqueSeek seek = UniqueSeek.find(node, context, predicates, Unique::isReady);
     if (candidates != null) {
       bind(node, builder.unwind(builder.compile(candidates), node), ReadSpec.ANY_LABEL);
     } else if (keys != null) {
@@ -125,6 +126,10 @@ final class StartPlanner {
     return pattern.nodes.stream().filter(node -> !builder.scope.has(node)).toList();
   }
 
+  /**
+   * An index or a constraint that is being built counts, since the start decides the order of
+   * pages.
+   */
   private int merit(String node) {
     if (pattern.candidates.containsKey(node)) {
       return Integer.MAX_VALUE;
@@ -132,7 +137,7 @@ final class StartPlanner {
     if (keyTest(node, Comparison.IN) != null
         || idTest(node, ScalarFunction.ELEMENT_ID) != null
         || idTest(node, ScalarFunction.ID) != null
-        || UniqueSeek.find(node, context, predicates) != null) {
+        || UniqueSeek.find(node, context, predicates, unique -> !unique.isDropped()) != null) {
       return Integer.MAX_VALUE - 1;
     }
     return scans.merit(node);

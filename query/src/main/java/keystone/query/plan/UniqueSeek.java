@@ -2,6 +2,7 @@ package keystone.query.plan;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Expression;
 import keystone.model.catalog.Unique;
@@ -18,10 +19,11 @@ import org.jspecify.annotations.Nullable;
  * @param tests one for each of the constraint's properties. At most one is an IN
  */
 record UniqueSeek(String node, Unique unique, List<Predicates.Test> tests) {
-  /** Null if no constraint that is ready has all its properties tested. */
-  static @Nullable UniqueSeek find(String node, PlanContext context, Predicates predicates) {
+  /** Null if none of these constraints has all its properties tested. */
+  static @Nullable UniqueSeek find(
+      String node, PlanContext context, Predicates predicates, Predicate<Unique> which) {
     for (Unique unique : context.catalog.uniques()) {
-      if (!unique.isReady()
+      if (!which.test(unique)
           || !context.uses(Optimisation.KEY_LOOKUPS)
           || !predicates.mustHave(node, context.catalog.labels().name(unique.label()))) {
         continue;

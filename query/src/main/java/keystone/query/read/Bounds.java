@@ -54,9 +54,14 @@ final class Bounds {
     return new ReadInput(vertices, sendable(values.gather(askedRow, inputs)), null);
   }
 
-  /** Lets one row stand for another of the same input as well, if it can. */
-  boolean absorb(int keeper, int row, boolean counted) {
-    if (counted) {
+  /**
+   * Lets one row stand for another of the same input as well, if it can.
+   *
+   * @param exact whether their results must be the same, and not only the same once repeats are
+   *     dropped
+   */
+  boolean absorb(int keeper, int row, boolean exact) {
+    if (exact) {
       return Columns.identical(values, boundRow[keeper], row);
     }
     int weaker = weakerOf(boundRow[keeper], row);

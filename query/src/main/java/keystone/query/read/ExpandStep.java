@@ -39,7 +39,7 @@ public final class ExpandStep extends StreamingStep {
     boolean wholeRow = demand.define(edge.row());
     int[] carried =
         Arrays.stream(demand.liveSlots())
-            .filter(slot -> slot != edge.from() && slot != edge.to())
+            .filter(slot -> slot != edge.from() && slot != edge.to() && !demand.isPosition(slot))
             .toArray();
     Demand.FirstRows first = demand.firstRows();
 
@@ -65,6 +65,7 @@ public final class ExpandStep extends StreamingStep {
             edge.properties().size(),
             carried,
             demand.duplicates(),
+            demand.isStable(),
             first != null && edge.properties().canLimit(first) ? first : null);
   }
 

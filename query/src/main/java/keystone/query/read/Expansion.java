@@ -94,13 +94,17 @@ final class Expansion {
             properties(recheck != null),
             needed.wholeRow(),
             false);
-    Limit limit = recheck != null || wholeLists ? Limit.NONE : limit(checksIds);
+    boolean stable = needed.stable() && !needed.isEmpty();
+    Limit limit =
+        (recheck != null || wholeLists ? Limit.NONE : limit(checksIds)).withStable(stable);
     // A limit on both directions at once could be used up by the halves of self-loops that get
-    // dropped.
+    // dropped. A stable order must be the same with and without one, and from either side.
     boolean split = hop.edge().isUndirected() && !limit.equals(Limit.NONE);
-    try (Read read = execution.open(spec(limit, projection, true, !split), input);
+    try (Read read =
+            execution.open(
+                spec(limit, projection, !split || !reversed, !split || reversed), input);
         Read incoming =
-            split ? execution.open(spec(limit, projection, false, true), input) : null) {
+            split ? execution.open(spec(limit, projection, reversed, !reversed), input) : null) {
       EdgeJoin join = new EdgeJoin(execution, hop, needed, batch, sources, recheck, reversed);
       Sweep sweep = new Sweep(execution, read, incoming);
       while (sweep.advance(SWEEP_ROWS)) {

@@ -17,6 +17,7 @@ record HopOutput(
     int propertyCount,
     int[] carried,
     Demand.Duplicates duplicates,
+    boolean stable,
     Demand.@Nullable FirstRows firstRows) {
 
   /** Whether only the number of edges matters. */

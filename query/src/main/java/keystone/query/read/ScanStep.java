@@ -43,6 +43,7 @@ public final class ScanStep extends StreamingStep {
   private int[] outputs = {};
   private boolean countOnly;
   private boolean stopsEarly;
+  private boolean stable;
   private Demand.@Nullable FirstRows firstRows;
 
   /**
@@ -81,6 +82,7 @@ public final class ScanStep extends StreamingStep {
             : demand.firstRows();
     firstRows = join == null && first != null && properties.canLimit(first) ? first : null;
     stopsEarly = demand.stopsEarly();
+    stable = demand.isStable() && outputs.length > 0;
     countOnly = outputs.length == 0 && demand.duplicates() == Demand.Duplicates.COUNTED;
     demand.mayDropRows();
     if (join != null) {
@@ -106,7 +108,7 @@ public final class ScanStep extends StreamingStep {
             : properties.limit(firstRows, firstRows.count().applyAsLong(execution), execution);
     try (Read read =
         execution.open(
-            scanned.spec(execution, filters, limit, tokens, countOnly),
+            scanned.spec(execution, filters, limit.withStable(stable), tokens, countOnly),
             ReadInput.NONE.wanting(scanned.wanted()))) {
       if (countOnly) {
         long[] count = Sweep.countByInput(read, 1);

@@ -57,7 +57,7 @@ public final class ScannedVertices implements Scanned {
     return new ReadSpec.Scan(
         label,
         filters,
-        orderedByKeys ? Limit.NONE : limit,
+        orderedByKeys ? limit.unbounded() : limit,
         new Projection(verticesNeeded, false, tokens, target.wantsWholeRows(), countOnly));
   }
 

@@ -99,7 +99,7 @@ final class Sources {
       int keeper = keeperOf[source];
       if (keeper == NONE
           || !sameAfterHop(keeper, row, needed)
-          || (bounds != null && !bounds.absorb(keeper, row, counted))) {
+          || (bounds != null && !bounds.absorb(keeper, row, counted || needed.stable()))) {
         keeperOf[source] = row;
         continue;
       }

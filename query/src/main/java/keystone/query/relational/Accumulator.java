@@ -24,6 +24,7 @@ final class Accumulator {
   private static final int AGGREGATOR_BYTES = 48;
 
   private final Aggregation call;
+  private final boolean refusesFloats;
   private final Memory sizes;
   private final Memory.Reservation memory;
   private final @Nullable Grouper seen;
@@ -34,8 +35,11 @@ final class Accumulator {
 
   /**
    * The reservation is for aggregators and their values, which are counted as they are taken in.
+   *
+   * @param refusesFloats whether a sum must be the same in each run, and its rows come in any order
    */
-  Accumulator(Aggregation call, Memory sizes, Memory.Reservation memory) {
+  Accumulator(Aggregation call, boolean refusesFloats, Memory sizes, Memory.Reservation memory) {
+    this.refusesFloats = refusesFloats;
     this.sizes = sizes;
     this.memory = memory;
     this.call = call;
@@ -90,7 +94,7 @@ final class Accumulator {
   private void addEvery(
       Execution execution, Batch batch, int @Nullable [] groups, Column[] arguments) {
     boolean sums = call.function() == AggregateFunction.SUM;
-    if (sums && call.mayRestart()) {
+    if (call.presumesIntegers()) {
       requireExact(batch, arguments[0]);
     }
     long[] addends = sums && aggregators.length == 0 ? Columns.longs(arguments[0]) : null;
@@ -113,8 +117,8 @@ final class Accumulator {
       metWeights |= batch.weight(row) > 1;
       metFloats |= !integers && terms.value(row) instanceof Double;
     }
-    if (metWeights && metFloats) {
-      throw new FloatsMerged();
+    if (metFloats && (metWeights || refusesFloats)) {
+      throw new FloatsMerged(refusesFloats);
     }
   }
 

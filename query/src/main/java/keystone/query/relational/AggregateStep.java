@@ -25,6 +25,7 @@ public final class AggregateStep implements Step {
   private final int[] keySlots;
   private final List<Aggregation> aggregations;
   private final String details;
+  private boolean refusesFloats;
 
   public AggregateStep(
       List<Evaluator> keys, int[] keySlots, List<Aggregation> aggregations, String details) {
@@ -43,9 +44,16 @@ public final class AggregateStep implements Step {
             .map(Aggregation::tolerates)
             .min(Comparator.naturalOrder())
             .orElseThrow());
+    boolean stableGroups = demand.isStable() && !keys.isEmpty();
     demand.setOrdered(
         (demand.isOrdered() && !keys.isEmpty())
             || aggregations.stream().anyMatch(Aggregation::dependsOnOrder));
+    if (!stableGroups
+        && aggregations.stream()
+            .allMatch(call -> !call.dependsOnOrder() || call.presumesIntegers())) {
+      demand.tolerateAnyArrival();
+      refusesFloats = demand.isPaged();
+    }
     keys.forEach(key -> key.require(demand));
     aggregations.forEach(call -> call.arguments().forEach(argument -> argument.require(demand)));
   }
@@ -78,7 +86,8 @@ public final class AggregateStep implements Step {
       this.memory = execution.reserve();
       this.aggregated = execution.reserve();
       Arrays.setAll(
-          accumulators, i -> new Accumulator(aggregations.get(i), execution.memory(), aggregated));
+          accumulators,
+          i -> new Accumulator(aggregations.get(i), refusesFloats, execution.memory(), aggregated));
     }
 
     @Override

@@ -23,9 +23,14 @@ public record Aggregation(
     if (distinct || function == AggregateFunction.MIN || function == AggregateFunction.MAX) {
       return Demand.Duplicates.IGNORED;
     }
-    return function == AggregateFunction.COUNT || (function == AggregateFunction.SUM && mayRestart)
+    return function == AggregateFunction.COUNT || presumesIntegers()
         ? Demand.Duplicates.COUNTED
         : Demand.Duplicates.KEPT;
+  }
+
+  /** Whether it is a sum that starts the statement again if floats need more than integers. */
+  boolean presumesIntegers() {
+    return function == AggregateFunction.SUM && !distinct && mayRestart;
   }
 
   /** Lists keep the order of their rows, and floats are rounded in it. */

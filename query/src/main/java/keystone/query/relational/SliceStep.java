@@ -45,7 +45,7 @@ public final class SliceStep implements Step {
   @Override
   public void require(Demand demand) {
     demand.consumeAll(Demand.Duplicates.KEPT);
-    demand.setOrdered(true);
+    demand.takePage();
     if (!exhaustive && skip instanceof Constant first && limit instanceof Constant count) {
       demand.keepOnly(
           new Demand.FirstRows(

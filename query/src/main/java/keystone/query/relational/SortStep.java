@@ -24,6 +24,7 @@ public final class SortStep implements Step {
   private static final int FEW_ROWS = 64;
 
   private final List<Key> keys;
+  private final boolean mayTie;
   private final String details;
   private int[] kept = {};
   private Demand.@Nullable FirstRows firstRows;
@@ -31,7 +32,9 @@ public final class SortStep implements Step {
   /** A slot to order by. */
   public record Key(int slot, boolean descending) {}
 
-  public SortStep(List<Key> keys, String details) {
+  /** Takes whether rows can tie on all keys, so that the order in which they come shows. */
+  public SortStep(List<Key> keys, boolean mayTie, String details) {
+    this.mayTie = mayTie;
     this.keys = keys;
     this.details = details;
   }
@@ -43,6 +46,9 @@ public final class SortStep implements Step {
     keys.forEach(key -> demand.use(key.slot()));
     kept = demand.liveSlots();
     demand.consumeAll(Demand.Duplicates.KEPT);
+    if (!mayTie) {
+      demand.setOrdered(false);
+    }
     if (firstRows != null) {
       Key key = keys.getFirst();
       demand.keepOnly(new Demand.FirstRows(firstRows.count(), key.slot(), key.descending()));

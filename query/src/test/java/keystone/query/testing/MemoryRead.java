@@ -2,13 +2,16 @@ package keystone.query.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.model.Direction;
@@ -61,6 +64,12 @@ final class MemoryRead implements Read {
   /** A storage node ends a reply at about this size. */
   private static final int REPLY_BYTES = 8 << 20;
 
+  private static final Comparator<Row> STABLE_ORDER =
+      Comparator.comparing(Row::near, VertexId.BY_HASH)
+          .thenComparingInt(Row::type)
+          .thenComparing(Row::direction)
+          .thenComparingLong(Row::edgeId);
+
   private final ReadSpec spec;
   private final Random random;
   private final Consumer<Event> listener;
@@ -98,6 +107,14 @@ final class MemoryRead implements Read {
     }
     if (random.nextBoolean()) {
       Collections.shuffle(rows, random);
+    }
+    if (spec.limit().stable()) {
+      // The inputs stay mixed, and the rows of each take its places in order.
+      Map<Integer, ArrayDeque<Row>> sorted =
+          rows.stream()
+              .sorted(STABLE_ORDER)
+              .collect(Collectors.groupingBy(Row::input, Collectors.toCollection(ArrayDeque::new)));
+      rows.replaceAll(row -> Objects.requireNonNull(sorted.get(row.input())).remove());
     }
   }
 
@@ -160,6 +177,9 @@ final class MemoryRead implements Read {
         new ArrayList<>(
             candidates.filter(row -> spec.filters().stream().allMatch(row::passes)).toList());
     Collections.shuffle(passing, random);
+    if (limit.stable()) {
+      passing.sort(STABLE_ORDER);
+    }
     int count = (int) Math.min(limit.rows(), passing.size());
     if (limit.orderBy() != Limit.ANY_ORDER) {
       Comparator<Row> order =

@@ -7,6 +7,7 @@ import keystone.model.column.VertexColumn;
 import keystone.model.column.VertexSet;
 import keystone.model.read.Comparison;
 import keystone.model.read.Filter;
+import keystone.model.read.Limit;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.store.column.Chunk;
@@ -27,6 +28,7 @@ final class EdgeFilter {
   private static final int MAX_FAR_LOOKUPS = 64;
 
   private final ReadSpec.Expand spec;
+  private final Limit limit;
   private final ReadInput input;
   private final RowFilter conditions;
   private final @Nullable VertexSet farEnds;
@@ -46,6 +48,7 @@ final class EdgeFilter {
 
   EdgeFilter(ReadSpec.Expand spec, ReadInput input) {
     this.spec = spec;
+    limit = spec.limit().ofOneList();
     this.input = input;
     farEnds = spec.farEnds();
     conditions = new RowFilter(spec.filters());
@@ -129,7 +132,7 @@ final class EdgeFilter {
 
   /** Also drops the integers and datetimes that come after a cutoff in the limit's order. */
   void narrowTo(Cutoff worst) {
-    int token = spec.limit().orderBy();
+    int token = limit.orderBy();
     cutoff = narrowed(cutoff, token, worst.integer());
     if (token >= 0) {
       secondsCutoff = narrowed(secondsCutoff, Shape.secondsOf(token), worst.seconds());
@@ -137,11 +140,11 @@ final class EdgeFilter {
   }
 
   private @Nullable Condition narrowed(@Nullable Condition known, int token, long worst) {
-    if (known == null && worst == Cutoff.none(spec.limit()).integer()) {
+    if (known == null && worst == Cutoff.none(limit).integer()) {
       return null;
     }
     Condition condition = known != null ? known : conditions.add(token);
-    boolean descending = spec.limit().descending();
+    boolean descending = limit.descending();
     condition.setLenient(descending ? worst : Long.MIN_VALUE, descending ? Long.MAX_VALUE : worst);
     return condition;
   }

@@ -72,8 +72,7 @@ final class EdgeScanReader implements TargetReader {
 
     this.spec = spec;
     tag = spec.type() < 0 ? -1 : ListTag.of(spec.type(), Direction.OUT);
-    anyOrderLimit =
-        spec.limit().orderBy() == Limit.ANY_ORDER ? spec.limit().rows() : Long.MAX_VALUE;
+    anyOrderLimit = spec.limit().enoughRows();
     filter = new RowFilter(spec.filters());
     expiry = ExpiryFilter.of(spec.expiries(), spec.type());
     best = new BestSoFar(spec.limit(), spec.projection(), context.rows);

@@ -1,5 +1,6 @@
 package keystone.store.read;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import keystone.model.VertexId;
@@ -8,6 +9,7 @@ import keystone.model.read.Limit;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.store.column.Chunk;
+import keystone.store.column.RowOrder;
 import keystone.store.column.Shape;
 import keystone.store.partition.Partition;
 import keystone.store.partition.PartitionView;
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * is all of them, which is enough for a selective read; when a window turns out to hold too much,
  * it is thrown away and a narrower one is tried, and the width then follows what windows yield. Any
  * list whose rows take too many bytes is read in windows too, which end where the reply is full.
+ *
+ * <p>Lists and windows come in the stable order, so a stable read has only to sort each by itself.
  */
 final class ExpandReader implements TargetReader, EdgeSink {
 
@@ -43,7 +47,11 @@ final class ExpandReader implements TargetReader, EdgeSink {
   private final ListWalk walk;
   private final RowEmitter emitter;
   private final VertexKey vertex = new VertexKey();
+  private final Limit limit;
+  // A walk may stop at the first. Under a stable limit only a whole list or window may reach the
+  // second.
   private final long anyOrderLimit;
+  private final long enoughRows;
   private final boolean hasOrderedLimit;
   private final boolean isDegree;
 
@@ -51,6 +59,8 @@ final class ExpandReader implements TargetReader, EdgeSink {
   private int target;
   private long emitted;
   private int open;
+  // The ids of those rows, if they must be sorted.
+  private final @Nullable LongArrayList openIds;
 
   // What the list in hand has in segments.
   private long storedRows;
@@ -70,11 +80,13 @@ final class ExpandReader implements TargetReader, EdgeSink {
     lists = ListChoice.of(spec);
     filter = new EdgeFilter(spec, input);
     layers = new VertexLayers(context, lists);
-    walk = new ListWalk(context, filter, layers, vertex, spec.limit().descending());
+    limit = spec.limit().ofOneList();
+    walk = new ListWalk(context, filter, layers, vertex, limit.descending());
     emitter = new RowEmitter(context, spec.projection());
-    Limit limit = spec.limit();
     boolean ordered = limit.orderBy() != Limit.ANY_ORDER && limit.rows() > 0;
     anyOrderLimit = ordered ? Long.MAX_VALUE : limit.rows();
+    enoughRows = Math.min(anyOrderLimit, spec.limit().enoughRows());
+    openIds = limit.stable() ? new LongArrayList() : null;
     hasOrderedLimit = ordered && limit.rows() <= MAX_CUTOFF_ROWS;
     isDegree = spec.projection().countOnly() && filter.testsOnlyFarLabel();
   }
@@ -102,8 +114,8 @@ final class ExpandReader implements TargetReader, EdgeSink {
             begun && context.replyBytes >= limits.replyBytes()
                 ? Position.beforeList(tag, emitted)
                 : readList(view, tag, from != null && tag == from.tag() ? from : null);
-        if (reached != null) {
-          return emitted >= anyOrderLimit ? null : reached;
+        if (reached != null || emitted >= enoughRows) {
+          return emitted >= enoughRows ? null : reached;
         }
         begun = true;
       }
@@ -125,6 +137,12 @@ final class ExpandReader implements TargetReader, EdgeSink {
   public void accept(Chunk chunk, int count) {
     int taken = (int) Math.min(count, anyOrderLimit - emitted - open);
     emitter.edges(chunk, taken);
+    if (openIds != null) {
+      openIds.size(open);
+      for (int i = 0; i < taken; i++) {
+        openIds.add(chunk.bits(Chunk.ID_COLUMN, context.selection[i]));
+      }
+    }
     open += taken;
   }
 
@@ -149,7 +167,7 @@ final class ExpandReader implements TargetReader, EdgeSink {
           ? null
           : readWindow(view, tag, from != null ? from : startOfLongList(view, tag));
     }
-    if (hasOrderedLimit && storedRows > 2 * spec.limit().rows()) {
+    if (hasOrderedLimit && storedRows > 2 * limit.rows()) {
       filter.narrowTo(findCutoff(view, tag));
     }
     long bytesBefore = context.replyBytes;
@@ -220,15 +238,13 @@ final class ExpandReader implements TargetReader, EdgeSink {
 
   private Cutoff findCutoff(PartitionView view, int tag) {
     int wantedBefore = context.fetches.wantedCount();
-    BestValues best = new BestValues(context, filter, spec.limit(), limits.examinedRows());
+    BestValues best = new BestValues(context, filter, limit, limits.examinedRows());
     walk.walk(view, tag, best);
     if (context.attempt >= MAX_CUTOFF_ATTEMPTS) {
       context.fetches.truncateWanted(wantedBefore);
     }
     // With pages still wanted this attempt is lost, so let it look for nothing more.
-    return context.fetches.wantedCount() > wantedBefore
-        ? Cutoff.strictest(spec.limit())
-        : best.cutoff();
+    return context.fetches.wantedCount() > wantedBefore ? Cutoff.strictest(limit) : best.cutoff();
   }
 
   private @Nullable Position readWindow(PartitionView view, int tag, Position start) {
@@ -322,6 +338,11 @@ final class ExpandReader implements TargetReader, EdgeSink {
   }
 
   private void endGroup(int tag) {
+    if (openIds != null && open > 1) {
+      int[] order = new RowOrder().sortedBy(openIds.elements(), open);
+      open = (int) Math.min(open, enoughRows - emitted);
+      context.rows.reorderOpenGroup(order, open);
+    }
     context.rows.endGroup(target, ListTag.type(tag), ListTag.direction(tag), open);
     emitted += open;
     open = 0;

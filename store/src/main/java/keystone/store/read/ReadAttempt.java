@@ -40,6 +40,7 @@ final class ReadAttempt {
   private final Prefetcher prefetcher;
   private final Function<Throwable, Reason> reasons;
   private final boolean sampled;
+  private final long enoughRows;
   private final List<Refusal> refused = new ArrayList<>();
   private final IntList missed = new IntArrayList();
   private boolean progressed;
@@ -61,6 +62,11 @@ final class ReadAttempt {
     request = task.request;
     fetches = context.fetches;
     rows = context.rows;
+    // Later partitions of a stable scan have only rows that come after these.
+    enoughRows =
+        request.spec().isStableScan()
+            ? Math.clamp(request.spec().limit().enoughRows(), 1, context.rowBudget)
+            : context.rowBudget;
     reader =
         switch (request.spec()) {
           case ReadSpec.Fetch fetch
@@ -158,6 +164,8 @@ final class ReadAttempt {
       rows.truncate(groupsBefore);
       context.replyBytes = bytesBefore;
       missed.add(target);
+    } else if (request.spec().isStableScan()) {
+      rows.nameInput(groupsBefore, target);
     }
   }
 
@@ -200,7 +208,7 @@ final class ReadAttempt {
 
   private boolean isFull() {
     int size = request.spec().projection().countOnly() ? rows.groupCount() : rows.size();
-    return size >= context.rowBudget
+    return size >= enoughRows
         || context.examinedRows >= context.limits.examinedRows()
         || context.isOutOfBytes()
         || (task.isTimeUp != null && hasHadItsTurn(task.isTimeUp));

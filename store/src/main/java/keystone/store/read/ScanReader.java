@@ -1,5 +1,6 @@
 package keystone.store.read;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -68,12 +69,14 @@ final class ScanReader implements TargetReader {
   private int emitted;
   // Made on demand, since nearly every partition of a lookup has no candidate.
   private @Nullable VertexSet chosen;
+  // The vertices that the step has given, while several layers give rows that must be sorted.
+  private @Nullable VertexColumn unsorted;
 
   ScanReader(ReadContext context, ReadSpec.Scan spec) {
     this.context = context;
     label = spec.label();
     limit = spec.limit();
-    anyOrderLimit = limit.orderBy() == Limit.ANY_ORDER ? limit.rows() : Long.MAX_VALUE;
+    anyOrderLimit = limit.enoughRows();
     decidingTokens =
         RowEmitter.tokenMask(spec.filters(), Projection.COUNT)
             | (limit.orderBy() >= 0 ? Entry.maskOf(limit.orderBy()) : 0);
@@ -163,9 +166,12 @@ final class ScanReader implements TargetReader {
   private void readLayers(Partition partition, PartitionView view, List<Source> sources) {
     collectChanged(partition, view, null, _ -> true);
     VertexSet spokenFor = chosen();
+    unsorted = limit.stable() ? new VertexColumn(0) : null;
     resolveAll(view, spokenFor.vertices());
-    for (int i = 0; i < sources.size() && emitted < wanted; i++) {
+    for (int i = 0; i < sources.size() && (limit.stable() || emitted < wanted); i++) {
       boolean hasOlder = i < sources.size() - 1;
+      // The first rows in the stable order are among the first of each layer.
+      int uncounted = limit.stable() ? emitted : 0;
       ((Source.Blocks) sources.get(i))
           .forEachRecord(
               range,
@@ -175,18 +181,43 @@ final class ScanReader implements TargetReader {
                   if (hasOlder) {
                     spokenFor.add(vertex.label(), vertex.key(), vertex.text());
                   }
-                  emit(record);
+                  if (emitted - uncounted < wanted
+                      && record.tag() == ListTag.ROW
+                      && emitter.vertex(vertex, record.firstChunk(chunk), filter)) {
+                    countEmitted();
+                  }
                 }
               });
     }
+    if (unsorted != null) {
+      emitted = (int) Math.min(emitted, wanted);
+      context.rows.reorderOpenGroup(inKeyOrder(unsorted), emitted);
+      unsorted = null;
+    }
   }
 
-  private void emit(VertexRecord record) {
-    if (emitted < wanted
-        && record.tag() == ListTag.ROW
-        && emitter.vertex(vertex, record.firstChunk(chunk), filter)) {
-      emitted++;
+  private void countEmitted() {
+    emitted++;
+    if (unsorted != null) {
+      unsorted.add(vertex.label(), vertex.key(), vertex.text());
     }
+  }
+
+  /** The rows, in the order of {@link VertexKey#ORDER}. */
+  private static int[] inKeyOrder(VertexColumn vertices) {
+    long[] hashes = new long[vertices.size()];
+    Arrays.setAll(hashes, row -> vertices.hash(row) + Long.MIN_VALUE);
+    int[] order = new RowOrder().sortedBy(hashes, hashes.length);
+    for (int from = 0, to = 1; from < hashes.length; to++) {
+      if (to == hashes.length || hashes[order[to]] != hashes[order[from]]) {
+        if (to - from > 1) {
+          IntArrays.quickSort(
+              order, from, to, (a, b) -> vertices.get(a).compareTo(vertices.get(b)));
+        }
+        from = to;
+      }
+    }
+    return order;
   }
 
   private void propose(Source source, @Nullable IndexCutoff cutoff, VertexSet candidates) {
@@ -214,17 +245,15 @@ final class ScanReader implements TargetReader {
 
   /** Goes in order of hash, and ends the range early if the reply or the round has no more room. */
   private void resolveAll(PartitionView view, VertexColumn vertices) {
-    long[] hashes = new long[vertices.size()];
-    Arrays.setAll(hashes, row -> vertices.hash(row) + Long.MIN_VALUE);
-    int[] order = new RowOrder().sortedBy(hashes, hashes.length);
+    int[] order = inKeyOrder(vertices);
     int wantedBefore = context.fetches.wantedCount();
     for (int i = 0;
-        i < hashes.length
+        i < vertices.size()
             && emitted + context.expectedToPass(context.fetches.wantedCount() - wantedBefore)
                 < wanted;
         i++) {
       vertex.set(vertices, order[i]);
-      boolean mayEnd = i > 0 && hashes[order[i - 1]] != hashes[order[i]];
+      boolean mayEnd = i > 0 && vertices.hash(order[i - 1]) != vertex.hash();
       boolean ends = mayEnd && context.isOutOfBytes();
       boolean hadAll = context.fetches.wantedCount() == 0;
       context.examinedRows += COST_OF_A_RECORD;
@@ -235,7 +264,7 @@ final class ScanReader implements TargetReader {
         return;
       }
       if (exists && emitter.vertex(vertex, resolver, filter)) {
-        emitted++;
+        countEmitted();
       }
     }
   }

@@ -11,11 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** A reusable vertex identity, with its hash, so that looking one up allocates nothing. */
 public final class VertexKey implements Comparable<VertexKey> {
   /** The order of a segment's records: by unsigned hash, so also by partition, then by identity. */
-  public static final Comparator<VertexId> ORDER =
-      (a, b) -> {
-        int byHash = Long.compareUnsigned(a.hash(), b.hash());
-        return byHash != 0 ? byHash : a.compareTo(b);
-      };
+  public static final Comparator<VertexId> ORDER = VertexId.BY_HASH;
 
   private int label;
   private long key;

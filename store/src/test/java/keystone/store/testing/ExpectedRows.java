@@ -21,11 +21,17 @@ import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
 import keystone.model.value.Values;
+import keystone.store.segment.VertexKey;
 import keystone.wire.storage.ReadReply;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a read from the model in the plainest way, and holds the store's replies to that. */
 public final class ExpectedRows {
+  private static final Comparator<Row> LIST_ORDER =
+      Comparator.comparingInt(Row::type)
+          .thenComparing(Row::direction)
+          .thenComparingLong(Row::edgeId);
+
   private ExpectedRows() {}
 
   private record Row(
@@ -56,19 +62,18 @@ public final class ExpectedRows {
   public static void check(
       ModelGraph graph, ReadSpec spec, ReadInput input, List<ReadReply> replies) {
     replies.forEach(reply -> assertThat(reply.refused()).isEmpty());
-    Limit limit =
-        switch (spec) {
-          case ReadSpec.Fetch _ -> Limit.NONE;
-          case ReadSpec.Expand expand -> expand.limit();
-          case ReadSpec.Scan scan -> scan.limit();
-          case ReadSpec.EdgeScan scan -> scan.limit();
-        };
+    Limit limit = spec.limit();
     for (int target = 0; target < Math.max(1, input.size()); target++) {
       List<Row> rows = expected(graph, spec, input, target);
       List<String> all = describe(rows, spec.projection());
-      List<String> actual = actual(replies, spec.projection(), target);
-      if (limit.equals(Limit.NONE)) {
-        assertThat(actual).as("%s for input %d", spec, target).isEqualTo(all);
+      List<String> actual = actual(replies, spec, target);
+      if (limit.stable()) {
+        checkOrder(spec, all, actual);
+      }
+      if (!limit.isBounded()) {
+        assertThat(actual.stream().sorted().toList())
+            .as("%s for input %d", spec, target)
+            .isEqualTo(all.stream().sorted().toList());
         continue;
       }
       List<String> unmatched = new ArrayList<>(all);
@@ -81,6 +86,17 @@ public final class ExpectedRows {
             .as("%s", spec)
             .containsAll(describe(best(rows, limit), spec.projection()));
       }
+    }
+  }
+
+  private static void checkOrder(ReadSpec spec, List<String> all, List<String> actual) {
+    if (spec.limit().orderBy() == Limit.ANY_ORDER) {
+      long needed = spec.limit().rows();
+      assertThat(actual.stream().limit(needed).toList())
+          .as("%s", spec)
+          .isEqualTo(all.stream().limit(needed).toList());
+    } else {
+      assertThat(actual).as("%s", spec).isEqualTo(all.stream().filter(actual::contains).toList());
     }
   }
 
@@ -133,6 +149,12 @@ public final class ExpectedRows {
     }
     return rows.stream()
         .filter(row -> row.passes(spec.filters()) && !row.hasExpired(spec))
+        .sorted(
+            spec instanceof ReadSpec.Expand
+                ? LIST_ORDER
+                : Comparator.comparing(
+                        (Row row) -> row.start == null ? row.vertex : row.start, VertexKey.ORDER)
+                    .thenComparing(LIST_ORDER))
         .toList();
   }
 
@@ -170,16 +192,18 @@ public final class ExpectedRows {
                     i -> row.get(projection.properties()[i]),
                     projection.wholeRows() ? row.properties : null)
                 + row.start)
-        .sorted()
         .toList();
   }
 
-  private static List<String> actual(List<ReadReply> replies, Projection projection, int target) {
+  private static List<String> actual(List<ReadReply> replies, ReadSpec spec, int target) {
+    Projection projection = spec.projection();
     List<String> described = new ArrayList<>();
     for (ReadReply reply : replies) {
       Rows rows = reply.rows();
       for (int group = 0; group < rows.groupCount(); group++) {
-        for (int i = rows.start(group); rows.input(group) == target && i < rows.end(group); i++) {
+        for (int i = rows.start(group);
+            (spec.isScan() || rows.input(group) == target) && i < rows.end(group);
+            i++) {
           int row = i;
           described.add(
               describe(
@@ -194,7 +218,7 @@ public final class ExpectedRows {
         }
       }
     }
-    return described.stream().sorted().toList();
+    return described;
   }
 
   private static String describe(

@@ -30,7 +30,8 @@ public record RandomReads(RandomData data) {
     return switch (data.random.nextInt(10)) {
       case 0 ->
           new Request(
-              new ReadSpec.Fetch(filters(Filter.KEY), projection(false)), ReadInput.of(vertices));
+              new ReadSpec.Fetch(filters(Filter.KEY), projection(false, Limit.NONE)),
+              ReadInput.of(vertices));
       case 1, 2, 3 -> new Request(scan(), ReadInput.NONE);
       case 4 -> new Request(edgeScan(), ReadInput.NONE);
       case 5, 6 -> fetchValues();
@@ -135,26 +136,26 @@ public record RandomReads(RandomData data) {
   }
 
   private Limit limit(int pseudoProperty) {
-    return data.oneIn(3)
-        ? new Limit(
-            1 + data.random.nextInt(12),
-            data.pick(List.of(Limit.ANY_ORDER, 0, 0, 1, 2, pseudoProperty)),
-            data.oneIn(2))
-        : Limit.NONE;
+    Limit limit =
+        data.oneIn(3)
+            ? new Limit(
+                1 + data.random.nextInt(12),
+                data.pick(List.of(Limit.ANY_ORDER, 0, 0, 1, 2, pseudoProperty)),
+                data.oneIn(2))
+            : Limit.NONE;
+    return limit.withStable(data.oneIn(3));
   }
 
   /** A limited read returns each row's identity, so that it can be checked. */
   private Projection projection(boolean edges, Limit limit) {
-    if (limit.equals(Limit.NONE) || (limit.orderBy() == Limit.ANY_ORDER && data.oneIn(3))) {
-      return projection(edges);
+    if (!limit.isBounded() || (limit.orderBy() == Limit.ANY_ORDER && data.oneIn(3))) {
+      return !limit.stable() && data.oneIn(4) ? Projection.COUNT : projection(edges);
     }
     return new Projection(true, edges, new int[] {0, 2}, false, false);
   }
 
   private Projection projection(boolean edges) {
-    if (data.oneIn(4)) {
-      return Projection.COUNT;
-    }
+
     int[] tokens = data.random.ints(data.random.nextInt(3), -1, RandomData.PROPERTIES).toArray();
     return new Projection(data.oneIn(2), edges && data.oneIn(2), tokens, data.oneIn(3), false);
   }
