@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import keystone.bulk.cell.NumberStyle;
 import keystone.bulk.table.ReadOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,10 +57,10 @@ class ColumnTypesTest extends ImportFixture {
     String commas = "id;v\n1;1,5\n2;2\n";
     assertRefusalOf(stray).contains("line 4, column v: 'N/A'", "--null-text", "--type v=string");
     assertRefusalOf(commas).contains("line 2, column v: '1,5'", "--decimal-comma");
-    assertRefusalOf("id;v\n1;1 234,5\n2;1\u202f000\u202f000,5\n").contains("thousands separators");
+    assertRefusalOf("id;v\n1;1 234,5\n2;1\u202f000\u202f000,5\n").contains("--thousands-separator");
     assertRefusalOf("id,v\n1,0.5\n2,9007199254740993\n").contains("line 3", "would change");
     assertRefusalOf("id\n4.61394E+18\n").contains("line 2, column id", "is no key");
-    reading = new ReadOptions(UTF_8, null, true, Set.of("N/A"), 0, false);
+    reading = new ReadOptions(UTF_8, null, new NumberStyle(true, null), Set.of("N/A"), 0, false);
     assertThat(graphOf(stray)).containsExactly("A(id=1){v=1}", "A(id=2){v=2}", "A(id=3)");
     assertThat(graphOf(commas)).containsExactly("A(id=1){v=1.5}", "A(id=2){v=2.0}");
   }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.zip.GZIPOutputStream;
+import keystone.bulk.cell.NumberStyle;
 import keystone.bulk.table.ReadOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,7 +79,7 @@ class FileFormsTest extends ImportFixture {
       reading = ReadOptions.DEFAULT;
       nodes(flag);
       assertRefusal().contains("a.csv", "--encoding");
-      reading = new ReadOptions(encoding, null, false, Set.of(), 0, false);
+      reading = new ReadOptions(encoding, null, NumberStyle.PLAIN, Set.of(), 0, false);
       nodes(flag);
       load();
       assertThat(cluster.graph()).isEqualTo(GRAPH);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import keystone.bulk.cell.NumberStyle;
 import keystone.bulk.table.ReadOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,7 +56,7 @@ class GuessesTest extends ImportFixture {
     reading = ReadOptions.EXPORT;
     graphOf("id:ID,l:long[]\na,1;2\nb,\"\"\n");
     assertThat(cluster.graph()).contains("A(id='b'){l=[]}");
-    reading = new ReadOptions(UTF_8, null, false, Set.of(), 0, false);
+    reading = new ReadOptions(UTF_8, null, NumberStyle.PLAIN, Set.of(), 0, false);
     add("id,l\nc,3;4\n");
     assertThat(cluster.graph()).contains("A(id='c'){l=[3, 4]}");
   }
@@ -101,15 +102,18 @@ class GuessesTest extends ImportFixture {
   void aLineThatMayBeAHeaderOrARowStopsTheImport() throws IOException {
     assertRefusalOf("word\nyes\nword\nno\n").contains("line 3", "cannot tell");
     assertRefusalOf("user\nbob1\nuser\nann.lee\n").contains("line 3", "cannot tell");
-    assertRefusalOf("sku1\nsku0\nsku1\n").contains("line 3", "cannot tell");
-    assertRefusalOf("a@b\nc@d\na@b\n").contains("line 3", "cannot tell");
+    for (String csv : List.of("sku1\nsku0\nsku1\n", "a@b\nc@d\na@b\n")) {
+      assertRefusalOf(csv).contains("looks like data");
+      nodes("A." + csv.substring(0, csv.indexOf('\n')) + "=" + file("a.csv", csv));
+      assertRefusal().contains("line 3", "cannot tell");
+    }
     assertRefusalOf("id,name\na,Ana\nname,id\nBo,b\n").contains("line 3", "another order");
     assertThat(graphOf("id,name\nid,Ana\nname,\n")).hasSize(2);
   }
 
   @Test
   void everyFileOfAListMayHaveTitles() throws IOException {
-    reading = new ReadOptions(UTF_8, null, false, Set.of(), 1, false);
+    reading = new ReadOptions(UTF_8, null, NumberStyle.PLAIN, Set.of(), 1, false);
     String first = file("a.csv", "Year,2025\nid,name\na,Ana\n");
     nodes("A=" + first + "," + file("bare.csv", "b,1\nc,2\n"));
     assertRefusal().contains("bare.csv: cannot tell");

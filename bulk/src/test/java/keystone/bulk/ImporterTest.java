@@ -152,7 +152,7 @@ class ImporterTest extends ImportFixture {
   void anIdThatCouldBeAnIntegerOrTextIsRefusedUntilItsTypeIsDeclared() throws IOException {
     String integers = "A=" + file("n.csv", "id:ID(N){id-type:long}\n7\n8\n");
     String texts = "A=" + file("s.csv", "id:ID(S),text:boolean\n7,true\nx,true\n");
-    String ambiguous = "T:A:A=" + file("t.csv", "s,t\nx,x\nx,7\n");
+    String ambiguous = "T:A.s:A.t=" + file("t.csv", "s,t\nx,x\nx,7\n");
     nodes(integers);
     nodes(texts);
     edges(ambiguous);

@@ -30,30 +30,6 @@ final class MisleadingHeadersTest extends ImportFixture {
     assertThat(graphOf("id:ID," + name + "\na,b\n")).containsExactly("A(id='a'){" + name + "='b'}");
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "to,from",
-        "Target,Source",
-        "dst_id,src_id",
-        "toId,fromId",
-        "toAccount,fromAccount",
-        "to-id,from-id"
-      })
-  void endsThatSeemReversedMustBeNamed(String header) throws IOException {
-    String vertices = "A=" + file("a.csv", "id\n1\n2\n");
-    String edges = file("t.csv", header + "\n2,1\n");
-    nodes(vertices);
-    edges("T:A:A=" + edges);
-    assertRefusal().contains("t.csv", "Name each end's column");
-
-    String[] names = header.split(",", -1);
-    nodes(vertices);
-    edges("T:A.%s:A.%s=%s".formatted(names[1], names[0], edges));
-    load();
-    assertThat(cluster.graph()).contains("A(id=1)-T->A(id=2)");
-  }
-
   @Test
   void aTitleAboveAHeaderThatNamesTheLabelIsSuspected() throws IOException {
     nodes(file("a.csv", "Exported in May\nid:ID,:LABEL\n1,A\n"));

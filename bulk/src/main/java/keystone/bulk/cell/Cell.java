@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +27,10 @@ public final class Cell {
     LONG_DECIMAL,
     /** Such as 12E3, with neither a point nor a signed exponent. Programs print no number so. */
     CODE,
-    /** A number with a comma in it, whose value depends on the writer's country. */
-    COMMA_NUMBER,
+    /** A number in another style than its file's, such as 1,5 or 1 250, or with a unit. */
+    FORMATTED_NUMBER,
+    /** What programs write for no number, such as NULL or N/A. */
+    PLACEHOLDER,
     BOOLEAN,
     TEXT
   }
@@ -39,7 +42,25 @@ public final class Cell {
   /** No program prints a double with more, and checking them would take quadratic time. */
   private static final int MAX_DECIMAL_CHARS = 1100;
 
-  private final boolean decimalComma;
+  private static final List<String> PLACEHOLDERS =
+      List.of(
+          "na",
+          "n/a",
+          "#n/a",
+          "<na>",
+          "null",
+          "none",
+          "nil",
+          "\\n",
+          "-",
+          "?",
+          "nan",
+          "inf",
+          "-inf",
+          "infinity",
+          "-infinity");
+
+  private final NumberStyle style;
   private char[] chars = new char[0];
   private int start;
   private int end;
@@ -50,8 +71,8 @@ public final class Cell {
   private int scale;
   private int trailingZeros;
 
-  public Cell(boolean decimalComma) {
-    this.decimalComma = decimalComma;
+  public Cell(NumberStyle style) {
+    this.style = style;
   }
 
   public Cell set(char[] buffer, int offset, int length, boolean wasQuoted) {
@@ -78,7 +99,7 @@ public final class Cell {
 
   /** A second view with the same way of reading numbers, for a part of this one. */
   Cell part(String text) {
-    return new Cell(decimalComma).set(text);
+    return new Cell(style).set(text);
   }
 
   /** Drops the spaces around it. */
@@ -121,8 +142,7 @@ public final class Cell {
 
   /** A view of a copy of the characters, which outlives the parser's buffer. */
   public Cell copy() {
-    return new Cell(decimalComma)
-        .set(Arrays.copyOfRange(chars, start, end), 0, end - start, quoted);
+    return new Cell(style).set(Arrays.copyOfRange(chars, start, end), 0, end - start, quoted);
   }
 
   public String trimmed() {
@@ -158,6 +178,16 @@ public final class Cell {
   /** The value of a cell that looks like a boolean. */
   boolean truth() {
     return (chars[trimmedStart] | ' ') == 't';
+  }
+
+  /** Whether it is a number in any style, a truth value, or what stands in for a missing one. */
+  public boolean isLiteral() {
+    return !isBlank() && look() != Look.TEXT;
+  }
+
+  /** What would let a {@link Look#FORMATTED_NUMBER} be read as a number. */
+  String advice() {
+    return style.adviceFor(trimmed());
   }
 
   /** Classifies a cell that is not blank. */
@@ -196,12 +226,12 @@ public final class Cell {
     int digits = afterDigits - firstDigit;
     boolean leadingZero = digits > 1 && chars[firstDigit] == '0';
     int at = afterDigits;
-    if (at < trimmedEnd && chars[at] == (decimalComma ? ',' : '.')) {
+    if (at < trimmedEnd && chars[at] == style.decimalMark()) {
       at = skipDigits(at + 1);
       digits += at - afterDigits - 1;
     }
     if (digits == 0) {
-      return isWord("true") || isWord("false") ? Look.BOOLEAN : Look.TEXT;
+      return lookAtText();
     }
     int afterFraction = at;
     if (at + 1 < trimmedEnd && (chars[at] | ' ') == 'e') {
@@ -211,7 +241,30 @@ public final class Cell {
     if (at == trimmedEnd) {
       return leadingZero ? Look.DIGITS : lookAtDecimal(afterDigits, afterFraction, digits);
     }
-    return isCommaNumber(firstDigit) ? Look.COMMA_NUMBER : Look.TEXT;
+    return lookAtText();
+  }
+
+  private Look lookAtText() {
+    String ungrouped = style.ungrouped(chars, trimmedStart, trimmedEnd);
+    if (ungrouped != null) {
+      Cell plain = part(ungrouped);
+      Look look = plain.look();
+      integer = plain.integer;
+      scale = plain.scale;
+      trailingZeros = plain.trailingZeros;
+      return look;
+    }
+    if (isWord("true") || isWord("false")) {
+      return Look.BOOLEAN;
+    }
+    for (String placeholder : PLACEHOLDERS) {
+      if (isWord(placeholder)) {
+        return Look.PLACEHOLDER;
+      }
+    }
+    return NumberStyle.isFormattedNumber(chars, trimmedStart, trimmedEnd)
+        ? Look.FORMATTED_NUMBER
+        : Look.TEXT;
   }
 
   private Look lookAtDecimal(int point, int afterFraction, int digits) {
@@ -259,25 +312,8 @@ public final class Cell {
   }
 
   private String withPoint() {
-    return decimalComma ? trimmed().replace(',', '.') : trimmed();
-  }
-
-  private boolean isCommaNumber(int from) {
-    boolean comma = false;
-    for (int at = from; at < trimmedEnd; at++) {
-      comma |= chars[at] == ',';
-      if (!isDigit(chars[at]) && chars[at] != ',' && chars[at] != '.' && !isGroupingSpace(at)) {
-        return false;
-      }
-    }
-    return comma;
-  }
-
-  /** As in 1 234,5. */
-  private boolean isGroupingSpace(int at) {
-    return Character.isSpaceChar(chars[at])
-        && isDigit(chars[at - 1])
-        && skipDigits(at + 1) == at + 4;
+    String ungrouped = style.ungrouped(chars, trimmedStart, trimmedEnd);
+    return (ungrouped == null ? trimmed() : ungrouped).replace(style.decimalMark(), '.');
   }
 
   private int skipDigits(int from) {
@@ -291,7 +327,7 @@ public final class Cell {
   private boolean isWord(String lowerCaseWord) {
     boolean same = trimmedEnd - trimmedStart == lowerCaseWord.length();
     for (int i = 0; same && i < lowerCaseWord.length(); i++) {
-      same = (chars[trimmedStart + i] | ' ') == lowerCaseWord.charAt(i);
+      same = Character.toLowerCase(chars[trimmedStart + i]) == lowerCaseWord.charAt(i);
     }
     return same;
   }

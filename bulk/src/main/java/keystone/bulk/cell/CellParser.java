@@ -33,7 +33,7 @@ public interface CellParser {
               throw new BadCell("bytes and lists cannot be read as another type");
           default -> value.toString();
         };
-    parse(new Cell(false).set(text), line, column);
+    parse(new Cell(NumberStyle.PLAIN).set(text), line, column);
   }
 
   /** Ends the chunk, and says whether its values can be used: see {@link InferredType}. */

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * on where in it a value lies, and yet a right guess costs only one reading.
  */
 public final class InferredType implements ColumnType {
-  private record Example(String file, long line, String text) {}
+  private record Example(String file, long line, String text, String advice) {}
 
   private static final Comparator<Example> EARLIEST =
       Comparator.comparing(Example::file).thenComparingLong(Example::line);
@@ -125,6 +125,7 @@ public final class InferredType implements ColumnType {
       out.writeString(example.file);
       out.writeVarLong(example.line);
       out.writeString(example.text);
+      out.writeString(example.advice);
     });
   }
 
@@ -134,7 +135,7 @@ public final class InferredType implements ColumnType {
       add(
           in.readEnum(LOOKS),
           in.readVarLong(),
-          new Example(in.readString(), in.readVarLong(), in.readString()));
+          new Example(in.readString(), in.readVarLong(), in.readString(), in.readString()));
     }
   }
 
@@ -170,24 +171,24 @@ public final class InferredType implements ColumnType {
 
   /** One "N/A" must not quietly turn a million amounts into text. */
   private void refuseStrays() {
-    long all = count(LOOKS);
-    if (count(Look.BOOLEAN) * 2 > all && count(Look.BOOLEAN) < all) {
+    // However many placeholders there are, they say nothing of the column's type.
+    long all = count(LOOKS) - count(Look.PLACEHOLDER);
+    if (count(Look.BOOLEAN) * 2 > all && count(Look.BOOLEAN) < count(LOOKS)) {
       throw stray("true or false", Stream.of(LOOKS).filter(look -> look != Look.BOOLEAN));
     }
     long decimals = count(Look.DECIMAL, Look.PADDED_DECIMAL, Look.LONG_DECIMAL);
     long codes = isKey ? 0 : count(Look.CODE);
-    if ((count(Look.INTEGER, Look.LARGE_INTEGER, Look.COMMA_NUMBER) + decimals + codes) * 2
+    if ((count(Look.INTEGER, Look.LARGE_INTEGER, Look.FORMATTED_NUMBER) + decimals + codes) * 2
         <= all) {
       return;
     }
-    if (count(Look.TEXT, Look.BOOLEAN) > 0) {
-      throw stray("numbers", Stream.of(Look.TEXT, Look.BOOLEAN));
+    if (count(Look.TEXT, Look.BOOLEAN, Look.PLACEHOLDER) > 0) {
+      throw stray("numbers", Stream.of(Look.TEXT, Look.BOOLEAN, Look.PLACEHOLDER));
     }
-    if (count(Look.COMMA_NUMBER) > 0) {
+    Example formatted = examples.get(Look.FORMATTED_NUMBER);
+    if (formatted != null) {
       throw refusal(
-          Stream.of(Look.COMMA_NUMBER),
-          "could be read in more than one way. Remove thousands separators, and pass"
-              + " --decimal-comma if a comma marks the decimals");
+          Stream.of(Look.FORMATTED_NUMBER), "is not plainly a number. " + formatted.advice);
     }
     if (decimals > 0 && isKey) {
       throw refusal(
@@ -275,7 +276,7 @@ public final class InferredType implements ColumnType {
     @Override
     public void take(Object value, long line, ValueColumn values) {
       if (value instanceof String text) {
-        append(new Cell(false).set(text), Look.TEXT, line, values);
+        append(new Cell(NumberStyle.PLAIN).set(text), Look.TEXT, line, values);
       } else {
         CellParser.super.take(value, line, values);
       }
@@ -283,7 +284,8 @@ public final class InferredType implements ColumnType {
 
     private void append(Cell cell, Look look, long line, ValueColumn values) {
       if (seen[look.ordinal()]++ == 0) {
-        first[look.ordinal()] = new Example(file, line, cell.trimmed());
+        String advice = look == Look.FORMATTED_NUMBER ? cell.advice() : "";
+        first[look.ordinal()] = new Example(file, line, cell.trimmed(), advice);
       }
       if (look == Look.INTEGER) {
         seenScales |= 1;

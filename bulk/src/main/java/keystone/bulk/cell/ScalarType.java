@@ -128,7 +128,12 @@ public enum ScalarType implements ColumnType, CellParser {
         default -> TemporalCells.parse(this, text);
       };
     } catch (IllegalArgumentException | DateTimeException | ArithmeticException e) {
-      throw new BadCell(BadCell.quote(text) + " is not " + description());
+      boolean formatted = (this == LONG || this == DOUBLE) && cell.look() == Look.FORMATTED_NUMBER;
+      throw new BadCell(
+          BadCell.quote(text)
+              + " is not "
+              + description()
+              + (formatted ? ". " + cell.advice() : ""));
     }
   }
 

@@ -7,6 +7,7 @@ import keystone.bulk.cell.Cell;
 import keystone.bulk.cell.CellParser;
 import keystone.bulk.cell.EncodedValues;
 import keystone.bulk.cell.ListType;
+import keystone.bulk.cell.NumberStyle;
 import keystone.bulk.cell.ScalarType;
 import keystone.model.column.ValueColumn;
 
@@ -30,7 +31,7 @@ record TypedText(CellParser type, String text) {
   private boolean readsBackAs(Object value) {
     ValueColumn parsed = new ValueColumn(1);
     try {
-      type.parse(new Cell(false).set(text), 0, parsed);
+      type.parse(new Cell(NumberStyle.PLAIN).set(text), 0, parsed);
       return value.equals(parsed.get(0));
     } catch (BadCell e) {
       return false;

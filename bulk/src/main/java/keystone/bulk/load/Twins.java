@@ -3,6 +3,7 @@ package keystone.bulk.load;
 import java.util.BitSet;
 import java.util.function.Function;
 import keystone.bulk.cell.Cell;
+import keystone.bulk.cell.NumberStyle;
 import keystone.bulk.mapping.Layout;
 import keystone.bulk.table.Problems;
 import keystone.model.VertexId;
@@ -71,7 +72,7 @@ record Twins(StoredVertices cluster, Catalog catalog, Buckets buckets, Problems 
     if (text == null) {
       return VertexId.of(vertex.label(), Long.toString(vertex.key()));
     }
-    Long key = new Cell(false).set(text).plainInteger();
+    Long key = new Cell(NumberStyle.PLAIN).set(text).plainInteger();
     return key == null ? null : VertexId.of(vertex.label(), key.longValue());
   }
 }

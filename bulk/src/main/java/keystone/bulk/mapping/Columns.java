@@ -32,6 +32,17 @@ final class Columns {
         column.addNull();
       };
 
+  /** pandas and R number the rows in a first column without a name. */
+  private static final CellParser ROW_NUMBERS =
+      (cell, _, column) -> {
+        if (!cell.isBlank() && cell.plainInteger() == null) {
+          throw new BadCell(
+              "the header gives this column no name, and it holds no row number. Name it with"
+                  + " --rename 1=NAME, or leave it out with --type 1=ignore");
+        }
+        column.addNull();
+      };
+
   private final ColumnOptions options;
   private final Set<String> unusedOptions = new TreeSet<>();
   private final Map<String, InferredType> inferred = new LinkedHashMap<>();
@@ -60,6 +71,11 @@ final class Columns {
   String propertyOf(Field field) {
     String renamed = option(options.renames(), field);
     return renamed == null ? field.name() : renamed;
+  }
+
+  /** Whether a flag speaks of the column, so that the user takes its heading for a name. */
+  boolean isMentioned(Field field) {
+    return option(options.types(), field) != null || option(options.renames(), field) != null;
   }
 
   @Nullable ColumnType declaredType(Field field) {
@@ -119,6 +135,9 @@ final class Columns {
       ColumnType type = special.get(field.index());
       if (type == null && field.role() != Role.PROPERTY && field.role() != Role.IGNORE) {
         throw header.failure(BadCell.quote(field.heading()) + " has no use in this file");
+      }
+      if (type == null && field.index() == 0 && field.heading().isEmpty() && !isMentioned(field)) {
+        type = _ -> ROW_NUMBERS;
       }
       if (type == null && field.role() == Role.PROPERTY && !field.name().isEmpty()) {
         type =

@@ -1,7 +1,6 @@
 package keystone.bulk.mapping;
 
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import keystone.bulk.BulkException;
 import keystone.bulk.cell.BadCell;
@@ -16,12 +15,6 @@ import org.jspecify.annotations.Nullable;
  *     text
  */
 record Header(InputFile file, List<Field> fields, boolean isAnnotated) {
-  private static final Pattern REVERSED_ENDS =
-      Pattern.compile(
-          "(to|target|dst|dest|destination|end)%1$s,(from|source|src|start)%1$s"
-              .formatted("([-_ ]\\w+|id|(?-i:[A-Z][a-z])\\w*)?"),
-          Pattern.CASE_INSENSITIVE);
-
   static Header of(InputFile file) {
     List<String> headings = file.header();
     List<Field> fields =
@@ -33,13 +26,6 @@ record Header(InputFile file, List<Field> fields, boolean isAnnotated) {
             fields.stream().anyMatch(f -> f.role() != Role.PROPERTY && f.role() != Role.IGNORE));
     if (headings.isEmpty()) {
       throw header.failure("it has no columns");
-    }
-    if (!file.isTyped() && headings.getFirst().matches("-?[0-9][0-9.]*")) {
-      throw header.failure(
-          "it starts with "
-              + BadCell.quote(headings.getFirst())
-              + ", which looks like data."
-              + " The first line has to name the columns");
     }
     for (Field field : header.fields) {
       if (header.isAnnotated() && field.hasUnknownAnnotation()) {
@@ -54,6 +40,10 @@ record Header(InputFile file, List<Field> fields, boolean isAnnotated) {
 
   private static Field field(InputFile file, int index) {
     String heading = file.header().get(index);
+    if (index == 0 && heading.isEmpty()) {
+      // Flags call it as messages do, by its number.
+      return new Field(index, heading, "1", Role.PROPERTY, null, "", null);
+    }
     try {
       return Field.parse(index, heading);
     } catch (BadCell e) {
@@ -81,27 +71,20 @@ record Header(InputFile file, List<Field> fields, boolean isAnnotated) {
         .orElse(null);
   }
 
-  /** The column that a flag names, or else the one with the role, or else a plain header's nth. */
-  @Nullable Field choose(@Nullable String name, Role role, int position) {
-    if (name != null) {
-      Field named = find(name);
-      if (named == null) {
-        throw failure(
-            "it has no column "
-                + name
-                + ", only "
-                + headings()
-                + ". If those are a title, pass --skip-lines");
-      }
-      return named;
+  /** The column that a flag names. */
+  Field named(String name) {
+    Field named = find(name);
+    if (named == null) {
+      throw failure(
+          "it has no column %s, only %s. If those are a title, pass --skip-lines. If they are data, add a header"
+              .formatted(name, headings()));
     }
-    return isAnnotated() || position >= fields.size() ? withRole(role) : fields.get(position);
+    return named;
   }
 
-  /** Whether two columns are named like an edge's end and then its start. */
-  boolean seemsReversed(int start, int end) {
-    String names = fields.get(start).name() + "," + fields.get(end).name();
-    return REVERSED_ENDS.matcher(names).matches();
+  /** The columns that have a name, other than those in which a program has numbered the rows. */
+  List<Field> withoutRowNumbers() {
+    return fields.stream().filter(field -> !ColumnNames.isRowNumber(field.heading())).toList();
   }
 
   String headings() {

@@ -108,6 +108,12 @@ public final class Labels {
     return property == Catalog.UNKNOWN ? null : catalog.properties().name(property);
   }
 
+  /** The key that the cluster or an earlier file gives the label. */
+  synchronized @Nullable String keyOf(String label) {
+    Use use = used.get(label);
+    return use == null ? declaredKey(label) : use.key;
+  }
+
   /** Goes by one vertex, so it serves only as a guess that is checked later. */
   synchronized boolean seemsToHaveIntegerKeys(String label) {
     return declaredKey(label) != null

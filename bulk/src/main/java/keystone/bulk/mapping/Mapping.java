@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import keystone.bulk.BulkException;
 import keystone.bulk.ImportRequest;
 import keystone.bulk.ImportTarget;
 import keystone.bulk.cell.ColumnType;
@@ -26,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 /** Works out what every column of every file means, from the flags, the headers and the schema. */
 public final class Mapping {
   private static final String IF_TITLED = ". If the file starts with a title, pass --skip-lines";
-  private static final String USUAL_KEY = "id";
 
   /** A file's keys, whose type the user has not declared, and those that their label has. */
   private record OpenKeys(String file, IdSpace space, SeenTypes seen) {}
@@ -47,14 +47,22 @@ public final class Mapping {
     this.tableBytesLeft = new AtomicLong(request.memoryBytes() / 2);
     for (VertexFiles list : request.vertices()) {
       List<InputFile> files = InputFile.of(list.files(), request.reading());
+      Header first = Header.of(files.getFirst());
+      String key = keyColumn(list.key(), first, files.size() > 1);
       for (InputFile file : files) {
-        vertices.add(layOutVertices(list, Header.of(file), Header.of(files.getFirst())));
+        Header header = Header.of(file);
+        // A later file may have its columns in another order, so it goes by their names.
+        String column = first.isAnnotated() ? keyColumn(list.key(), header, false) : key;
+        vertices.add(layOutVertices(list, header, column));
       }
     }
     for (EdgeFiles list : request.edges()) {
       List<InputFile> files = InputFile.of(list.files(), request.reading());
+      Header first = Header.of(files.getFirst());
+      EndColumns.Choice ends = endColumns(list, first);
       for (InputFile file : files) {
-        edges.add(layOutEdges(list, Header.of(file), Header.of(files.getFirst())));
+        Header header = Header.of(file);
+        edges.add(layOutEdges(list, header, first.isAnnotated() ? endColumns(list, header) : ends));
       }
     }
     columns.refuseUnusedOptions();
@@ -102,14 +110,10 @@ public final class Mapping {
     return columns.inferred();
   }
 
-  private Layout.Vertices layOutVertices(VertexFiles list, Header header, Header first) {
+  private Layout.Vertices layOutVertices(VertexFiles list, Header header, @Nullable String column) {
     LabelColumn flag = list.key();
-    if (flag == null && !header.isAnnotated()) {
-      throw header.failure(
-          "name the vertices' label, as in --nodes Account=" + header.file().name() + IF_TITLED);
-    }
     Field labelField = header.withRole(Role.LABEL);
-    Field id = choose(header, first, keyColumn(flag, header), Role.ID, 0);
+    Field id = column == null ? header.withRole(Role.ID) : header.named(column);
     String label = flag != null ? flag.label() : id == null || id.label() == null ? "" : id.label();
     Map<Integer, ColumnType> special = new HashMap<>();
     if (labelField != null) {
@@ -140,17 +144,18 @@ public final class Mapping {
     return new Layout.Vertices(cells, label, list.moreLabels(), indexOf(labelField), idColumn, key);
   }
 
-  /** The column named like the label's key, or for a label without one "id", wherever it is. */
-  private @Nullable String keyColumn(@Nullable LabelColumn flag, Header header) {
-    if (flag == null || flag.column() != null || header.isAnnotated()) {
+  /** The name of the column that holds the keys, or null if the header marks it. */
+  private @Nullable String keyColumn(@Nullable LabelColumn flag, Header header, boolean ofSeveral) {
+    if (header.isAnnotated() || (flag != null && flag.column() != null)) {
       return flag == null ? null : flag.column();
     }
-    String declared = Objects.requireNonNullElse(labels.declaredKey(flag.label()), USUAL_KEY);
-    return header.fields().stream()
-        .filter(field -> columns.propertyOf(field).equalsIgnoreCase(declared))
-        .map(Field::name)
-        .findFirst()
-        .orElse(null);
+    if (flag == null) {
+      throw header.failure(
+          "name the vertices' label, as in --nodes Account=" + header.file().name() + IF_TITLED);
+    }
+    return new KeyColumn(header, flag.label(), columns)
+        .find(labels.declaredKey(flag.label()), ofSeveral)
+        .name();
   }
 
   /** The schema's or the flag's spelling wins over a header's that differs only in case. */
@@ -193,18 +198,38 @@ public final class Mapping {
     return space;
   }
 
-  private Layout.Edges layOutEdges(EdgeFiles flag, Header header, Header first) {
+  private EndColumns.Choice endColumns(EdgeFiles flag, Header header) {
+    LabelColumn from = flag.from();
+    LabelColumn to = flag.to();
+    if (header.isAnnotated()) {
+      return new EndColumns.Choice(
+          from == null ? null : from.column(), to == null ? null : to.column());
+    }
+    if (flag.type() == null || from == null || to == null) {
+      throw unnamedType(header);
+    }
+    return new EndColumns(header, flag.type(), endOf(from), endOf(to)).find();
+  }
+
+  private EndColumns.End endOf(LabelColumn flag) {
+    return new EndColumns.End(flag.label(), labels.keyOf(flag.label()), flag.column());
+  }
+
+  private static BulkException unnamedType(Header header) {
+    return header.failure(
+        "name the edges' type and their ends' labels, as in --edges OWNS:Person:Account="
+            + header.file().name()
+            + IF_TITLED);
+  }
+
+  private Layout.Edges layOutEdges(EdgeFiles flag, Header header, EndColumns.Choice ends) {
     Field typeField = header.withRole(Role.TYPE);
-    if ((flag.type() == null && typeField == null)
-        || (flag.from() == null && !header.isAnnotated())) {
-      throw header.failure(
-          "name the edges' type and their ends' labels, as in --edges OWNS:Person:Account="
-              + header.file().name()
-              + IF_TITLED);
+    if (flag.type() == null && typeField == null) {
+      throw unnamedType(header);
     }
     Map<Integer, ColumnType> special = new HashMap<>();
-    IdColumn from = end(header, first, flag.from(), Role.START_ID, special);
-    IdColumn to = end(header, first, flag.to(), Role.END_ID, special);
+    IdColumn from = end(header, ends.from(), flag.from(), Role.START_ID, special);
+    IdColumn to = end(header, ends.to(), flag.to(), Role.END_ID, special);
     if (from.column() == to.column()) {
       throw header.failure("one column cannot hold both ends. Name each, as in Account.payer");
     }
@@ -214,13 +239,6 @@ public final class Mapping {
     String type = Objects.requireNonNullElse(flag.type(), "");
     if (!header.isAnnotated() && (isUnnamed(flag.from()) || isUnnamed(flag.to()))) {
       List<String> headings = header.file().header();
-      if (isUnnamed(flag.from())
-          && isUnnamed(flag.to())
-          && header.seemsReversed(from.column(), to.column())) {
-        throw header.failure(
-            "its edges would go from the column %s to %s. Name each end's column, as in TYPE:Account.%2$s:Account.%1$s"
-                .formatted(headings.get(from.column()), headings.get(to.column())));
-      }
       choices.add(
           "%s goes from the column %s to %s"
               .formatted(type, headings.get(from.column()), headings.get(to.column())));
@@ -231,12 +249,11 @@ public final class Mapping {
 
   private IdColumn end(
       Header header,
-      Header first,
+      @Nullable String column,
       @Nullable LabelColumn flag,
       Role role,
       Map<Integer, ColumnType> special) {
-    int position = role == Role.START_ID ? 0 : 1;
-    Field field = choose(header, first, flag == null ? null : flag.column(), role, position);
+    Field field = column == null ? header.withRole(role) : header.named(column);
     if (field == null) {
       throw header.failure(
           "edges need a column for each end, but it has only " + header.headings());
@@ -299,14 +316,6 @@ public final class Mapping {
     stored.addFile(name, false, true);
     spaces.put(name, stored);
     return stored;
-  }
-
-  /** A later file of a list may have its columns in another order, so it goes by their names. */
-  private static @Nullable Field choose(
-      Header header, Header first, @Nullable String name, Role role, int position) {
-    Field inFirst = first.choose(name, role, position);
-    boolean byName = inFirst != null && !first.isAnnotated() && !inFirst.name().isEmpty();
-    return header.choose(inFirst != null && byName ? inFirst.name() : name, role, position);
   }
 
   private static boolean isUnnamed(@Nullable LabelColumn end) {

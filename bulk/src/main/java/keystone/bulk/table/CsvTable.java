@@ -16,6 +16,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.bulk.BulkException;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
@@ -48,13 +49,20 @@ final class CsvTable implements Table {
       if (isPlainlyHeader(row)) {
         return true;
       }
-      if (row.isEmpty()
-          || (!titled && (alone || hasField(header, ID_COLUMN) || hasField(row, NUMBER)))) {
+      boolean mayBeData = (alone || hasField(row, NUMBER)) && !sharesAName(row);
+      if (row.isEmpty() || (!titled && (mayBeData || hasField(header, ID_COLUMN)))) {
         return false;
       }
       throw new BulkException(
           "%s: cannot tell whether its first line, %s, is a header or data. Start it with the header of the list's first file, %s, or give it a flag of its own"
               .formatted(file, row, header));
+    }
+
+    /** As id,2024 does with id,2023. */
+    private boolean sharesAName(List<String> row) {
+      return IntStream.range(0, Math.min(row.size(), header.size()))
+          .filter(at -> header.get(at).length() > 1 && !header.get(at).matches(NUMBER))
+          .anyMatch(at -> header.get(at).equalsIgnoreCase(row.get(at)));
     }
 
     private static boolean hasField(List<String> row, String pattern) {

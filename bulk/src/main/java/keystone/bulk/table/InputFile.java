@@ -124,7 +124,7 @@ public final class InputFile {
   public Table open() {
     try {
       return isTyped()
-          ? new ParquetTable(path, spans)
+          ? new ParquetTable(path, options.nullTexts(), spans)
           : new CsvTable(path, endsWith(".gz"), options, inherited);
     } catch (IOException e) {
       throw unreadable(path, e);

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import keystone.bulk.BulkException;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,7 @@ final class ParquetTable implements Table {
   private long rowsRead;
 
   /** Measuring a file goes through all its pages, so the spans of an earlier opening are reused. */
-  ParquetTable(Path path, @Nullable List<ParquetSpan> known) {
+  ParquetTable(Path path, Set<String> nullTexts, @Nullable List<ParquetSpan> known) {
     name = path.toString();
     try {
       BoundedParquetFile bytes = new BoundedParquetFile(dev.hardwood.InputFile.of(path));
@@ -44,10 +45,10 @@ final class ParquetTable implements Table {
                   .map(SchemaNode::name)
                   .toList());
       values = new ParquetValues[header.size()];
-      Arrays.fill(values, ParquetValues.of(null, null));
+      Arrays.fill(values, ParquetValues.of(null, file.getFileMetaData(), nullTexts));
       for (ColumnSchema column : file.getFileSchema().getColumns()) {
         values[header.indexOf(column.fieldPath().elements().getFirst())] =
-            ParquetValues.of(column.logicalType(), file.getFileMetaData().createdBy());
+            ParquetValues.of(column, file.getFileMetaData(), nullTexts);
       }
     } catch (IOException | RuntimeException e) {
       throw unreadable(name, e);
@@ -76,7 +77,7 @@ final class ParquetTable implements Table {
         reader.next();
         for (int column = 0; column < header.size(); column++) {
           int at = column;
-          cells.add(values[at].detach(reader.getValue(at), () -> reader.getRawValue(at)));
+          cells.add(values[at].detach(() -> reader.getValue(at), () -> reader.getRawValue(at)));
           lengthChars += lengthOf(cells.getLast());
         }
       }

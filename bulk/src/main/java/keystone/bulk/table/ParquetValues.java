@@ -1,16 +1,23 @@
 package keystone.bulk.table;
 
+import dev.hardwood.internal.conversion.LogicalTypeConverter;
+import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.row.PqInterval;
 import dev.hardwood.row.PqList;
+import dev.hardwood.schema.ColumnSchema;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.temporal.Temporal;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -19,18 +26,31 @@ import keystone.model.value.CypherDuration;
 import org.jspecify.annotations.Nullable;
 
 /** Turns what the Parquet reader gives into Cypher's values. */
-record ParquetValues(boolean unsigned, boolean timesInUtc) {
-  /**
-   * For a column of this type, or of lists of it.
-   *
-   * @param writer the program that made the file
-   */
-  static ParquetValues of(@Nullable LogicalType type, @Nullable String writer) {
+record ParquetValues(
+    boolean unsigned,
+    boolean timesInUtc,
+    boolean int96,
+    boolean largestIsInfinite,
+    @Nullable LegacyCalendar calendar,
+    Set<String> nullTexts) {
+  /** For a column of single values or of lists, or with null for a group that has no column. */
+  static ParquetValues of(@Nullable ColumnSchema column, FileMetaData file, Set<String> nullTexts) {
+    LogicalType type = column == null ? null : column.logicalType();
+    String writer = Objects.requireNonNullElse(file.createdBy(), "");
     // Arrow has no time with a zone, and for years marked its local ones as being in UTC.
-    boolean byArrow = writer != null && writer.startsWith("parquet-cpp");
+    boolean byArrow = writer.startsWith("parquet-cpp");
+    boolean int96 = column != null && column.type() == PhysicalType.INT96;
+    // The largest count of nanoseconds is a day in 2262, which only DuckDB takes for infinity.
+    boolean nanos =
+        type instanceof LogicalType.TimestampType stamp
+            && stamp.unit() == LogicalType.TimeUnit.NANOS;
     return new ParquetValues(
         type instanceof LogicalType.IntType integer && !integer.isSigned(),
-        type instanceof LogicalType.TimeType time && time.isAdjustedToUTC() && !byArrow);
+        type instanceof LogicalType.TimeType time && time.isAdjustedToUTC() && !byArrow,
+        int96,
+        !nanos || writer.startsWith("DuckDB"),
+        LegacyCalendar.of(file.keyValueMetadata(), writer, int96),
+        nullTexts);
   }
 
   /**
@@ -39,7 +59,39 @@ record ParquetValues(boolean unsigned, boolean timesInUtc) {
    *
    * @param raw gives the value as it is stored
    */
-  @Nullable Object detach(@Nullable Object value, Supplier<@Nullable Object> raw) {
+  @Nullable Object detach(Supplier<@Nullable Object> decoded, Supplier<@Nullable Object> raw) {
+    try {
+      Object value = decoded.get();
+      String marker = value instanceof Temporal ? markerOf(raw.get()) : null;
+      if (marker == null) {
+        return convert(value, raw);
+      }
+      return nullTexts.contains(marker)
+          ? null
+          : new BadCell(
+              "%s is no date or time. To store no value for it, pass --null-text=%1$s"
+                  .formatted(marker));
+    } catch (DateTimeException e) {
+      return new BadCell(
+          "the date or time cannot be kept as it was meant: %s. Write it again, or leave it out with --type COLUMN=ignore"
+              .formatted(e.getMessage()));
+    }
+  }
+
+  /** DuckDB, PostgreSQL and pandas keep a type's extreme numbers for what is no point in time. */
+  private @Nullable String markerOf(@Nullable Object stored) {
+    if (!(stored instanceof Number number)) {
+      return null;
+    }
+    long largest = stored instanceof Integer ? Integer.MAX_VALUE : Long.MAX_VALUE;
+    long count = number.longValue();
+    if (!largestIsInfinite) {
+      return count < -largest ? "NaT" : null;
+    }
+    return count == largest ? "infinity" : count <= -largest ? "-infinity" : null;
+  }
+
+  private @Nullable Object convert(@Nullable Object value, Supplier<@Nullable Object> raw) {
     return switch (value) {
       case null -> null;
       case Long number ->
@@ -48,17 +100,18 @@ record ParquetValues(boolean unsigned, boolean timesInUtc) {
       case Short _, Byte _ -> ((Number) value).longValue();
       // By way of its digits, so that 0.1 is 0.1, as it would be in a CSV file.
       case Float number -> Double.valueOf(number.toString());
-      case Instant instant -> instant.atZone(ZoneOffset.UTC);
+      case byte[] stored when int96 -> convert(LogicalTypeConverter.int96ToInstant(stored), raw);
+      case Instant instant ->
+          (calendar == null ? instant : calendar.rebase(instant)).atZone(ZoneOffset.UTC);
+      case LocalDate date when calendar != null -> calendar.rebase(date);
       case LocalTime time when timesInUtc -> time.atOffset(ZoneOffset.UTC);
       case UUID id -> id.toString();
       case PqInterval time ->
           CypherDuration.of(time.months(), time.days(), 0, time.milliseconds() * 1_000_000L);
-      case PqList list -> {
-        List<Object> items = list.values();
-        yield IntStream.range(0, items.size())
-            .<@Nullable Object>mapToObj(at -> detach(items.get(at), () -> list.getRaw(at)))
-            .toList();
-      }
+      case PqList list ->
+          IntStream.range(0, list.size())
+              .<@Nullable Object>mapToObj(at -> detach(() -> list.get(at), () -> list.getRaw(at)))
+              .toList();
       // The reader replaces bad bytes without a word.
       case String text
           when text.indexOf('\uFFFD') >= 0

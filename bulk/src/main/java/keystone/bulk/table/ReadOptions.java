@@ -3,6 +3,7 @@ package keystone.bulk.table;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.Set;
+import keystone.bulk.cell.NumberStyle;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,15 +17,15 @@ import org.jspecify.annotations.Nullable;
 public record ReadOptions(
     Charset encoding,
     @Nullable Character delimiter,
-    boolean decimalComma,
+    NumberStyle numbers,
     Set<String> nullTexts,
     int skippedLines,
     boolean exported) {
   public static final ReadOptions EXPORT =
-      new ReadOptions(StandardCharsets.UTF_8, ',', false, Set.of(), 0, true);
+      new ReadOptions(StandardCharsets.UTF_8, ',', NumberStyle.PLAIN, Set.of(), 0, true);
 
   public static final ReadOptions DEFAULT =
-      new ReadOptions(StandardCharsets.UTF_8, null, false, Set.of(), 0, false);
+      new ReadOptions(StandardCharsets.UTF_8, null, NumberStyle.PLAIN, Set.of(), 0, false);
 
   /** No row is longer. An export's must hold the largest vertex, which grows as text. */
   public int maxRowChars() {

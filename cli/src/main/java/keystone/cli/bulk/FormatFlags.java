@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import keystone.bulk.cell.NumberStyle;
 import keystone.bulk.cell.ScalarType;
 import keystone.bulk.mapping.ColumnOptions;
 import keystone.bulk.table.ReadOptions;
@@ -57,6 +58,12 @@ final class FormatFlags {
   private boolean decimalComma;
 
   @Option(
+      names = "--thousands-separator",
+      paramLabel = "CHARACTER",
+      description = "What groups the digits of numbers: one of , . ' _ or a space.")
+  private @Nullable Character thousandsSeparator;
+
+  @Option(
       names = "--null-text",
       paramLabel = "TEXT",
       description = "A cell that stands for no value, such as NULL or N/A.")
@@ -72,12 +79,14 @@ final class FormatFlags {
     if (skippedLines < 0) {
       throw new BadFlags("--skip-lines cannot be negative");
     }
+    NumberStyle numbers =
+        BadFlags.checking(() -> new NumberStyle(decimalComma, thousandsSeparator));
     ReadOptions given =
-        new ReadOptions(charset(), separator(), decimalComma, nullTexts, skippedLines, false);
+        new ReadOptions(charset(), separator(), numbers, nullTexts, skippedLines, false);
     if (exported && !given.equals(ReadOptions.DEFAULT)) {
       throw new BadFlags(
           "an export is read as it was written, so --from takes no --delimiter, --encoding,"
-              + " --decimal-comma, --null-text or --skip-lines");
+              + " --decimal-comma, --thousands-separator, --null-text or --skip-lines");
     }
     return exported ? ReadOptions.EXPORT : given;
   }

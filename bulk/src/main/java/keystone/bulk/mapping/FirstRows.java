@@ -1,0 +1,173 @@
+package keystone.bulk.mapping;
+
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import keystone.bulk.BulkException;
+import keystone.bulk.cell.BadCell;
+import keystone.bulk.cell.Cell;
+import keystone.bulk.cell.CellParser;
+import keystone.bulk.cell.ColumnType;
+import keystone.bulk.cell.NumberStyle;
+import keystone.bulk.table.Batch;
+import keystone.bulk.table.InputFile;
+import keystone.bulk.table.Problems;
+import keystone.bulk.table.Table;
+import keystone.model.column.ValueColumn;
+import org.jspecify.annotations.Nullable;
+
+/** Compares a header whose names tell little with the rows under it, which it reads on demand. */
+final class FirstRows {
+  private static final int MAX_ROWS = 100;
+
+  /** A date, a time, an address, or a code with more digits than a year has. */
+  private static final Pattern NO_NAME =
+      Pattern.compile("\\P{L}*[0-9]\\P{L}*|[^@\\s]+@[^@\\s]+|\\w+://.*|([^0-9]*+[0-9]){7}.*");
+
+  private static final Pattern CODE = Pattern.compile("\\S*[0-9]{3}\\S*");
+
+  private static final CellParser AS_TEXT =
+      new CellParser() {
+        @Override
+        public void parse(Cell cell, long line, ValueColumn column) {
+          column.add(cell.isBlank() ? null : cell.trimmed());
+        }
+
+        @Override
+        public void take(Object value, long line, ValueColumn column) {
+          column.add(value.toString());
+        }
+      };
+
+  private final Header header;
+  private @Nullable List<List<String>> columns;
+
+  FirstRows(Header header) {
+    this.header = header;
+  }
+
+  /** The first of these columns whose heading is a value by its look, or is like those under it. */
+  @Nullable Field headedByValue(List<Field> fields) {
+    if (header.file().isTyped()
+        && header.fields().stream().allMatch(f -> f.heading().equals(String.valueOf(f.index())))) {
+      return null;
+    }
+    return fields.stream().filter(this::isHeadedByValue).findFirst().orElse(null);
+  }
+
+  /** Whether some column has a word above nothing but numbers, dates, addresses or codes. */
+  boolean contrastWithHeader() {
+    return header.withoutRowNumbers().stream()
+        .anyMatch(field -> {
+          boolean plainWord = !hasDigit(field.heading());
+          return !isValue(field.heading())
+              && !valuesOf(field).isEmpty()
+              && valuesOf(field).stream()
+                  .allMatch(
+                      value -> isValue(value) || (plainWord && CODE.matcher(value).matches()));
+        });
+  }
+
+  /** Whether the heading of one of these columns is also a value in one of them. */
+  boolean repeatHeadingOf(List<Field> fields) {
+    return fields.stream()
+        .flatMap(field -> valuesOf(field).stream())
+        .anyMatch(value -> fields.stream().anyMatch(field -> field.heading().equals(value)));
+  }
+
+  /** Whether the column counts up by ones, as far as was read. */
+  boolean countUp(Field field) {
+    List<String> values = valuesOf(field);
+    int first = !values.isEmpty() && values.getFirst().equals("0") ? 0 : 1;
+    return !values.isEmpty()
+        && IntStream.range(0, values.size())
+            .allMatch(row -> values.get(row).equals(String.valueOf(first + row)));
+  }
+
+  boolean areNone() {
+    return header.fields().stream().allMatch(field -> valuesOf(field).isEmpty());
+  }
+
+  /**
+   * The refusal of a header that looks like a row.
+   *
+   * @param flag the one that names its columns, and so says that it is a header
+   */
+  BulkException looksLikeData(Field field, String flag) {
+    return header.failure(
+        "%s looks like data, and the first line has to name the columns. %s"
+            .formatted(BadCell.quote(field.heading()), advice(flag)));
+  }
+
+  String advice(String flag) {
+    return "If it is a header, name the columns to use, as in %s. If it is a row, add a header, or list a file with only the header before this one. If it is a title, pass --skip-lines"
+        .formatted(flag);
+  }
+
+  private boolean isHeadedByValue(Field field) {
+    String heading = field.heading();
+    if (isValue(heading)) {
+      return true;
+    }
+    if (heading.length() != 1 && !hasDigit(heading)) {
+      return false;
+    }
+    List<String> values = valuesOf(field);
+    return values.stream().filter(value -> areAlike(heading, value)).count() * 2 > values.size();
+  }
+
+  /** As C100 is like C7 and D205, and one letter is like another. */
+  private static boolean areAlike(String heading, String value) {
+    return heading.replaceAll("[0-9]+", "0").equals(value.replaceAll("[0-9]+", "0"))
+        || shapeOf(heading).equals(shapeOf(value));
+  }
+
+  private static String shapeOf(String text) {
+    return text.replaceAll("\\p{L}", "a").replaceAll("[0-9]", "0");
+  }
+
+  private static boolean isValue(String text) {
+    return new Cell(NumberStyle.PLAIN).set(text).isLiteral() || NO_NAME.matcher(text).matches();
+  }
+
+  private static boolean hasDigit(String text) {
+    return text.chars().anyMatch(Character::isDigit);
+  }
+
+  private List<String> valuesOf(Field field) {
+    if (columns == null) {
+      Batch batch = read();
+      columns = header.fields().stream().map(each -> valuesIn(batch, each.index())).toList();
+    }
+    return columns.get(field.index());
+  }
+
+  private static List<String> valuesIn(@Nullable Batch batch, int column) {
+    if (batch == null) {
+      return List.of();
+    }
+    return IntStream.range(0, Math.min(batch.size(), MAX_ROWS))
+        .mapToObj(batch.columns()[column]::get)
+        .filter(Objects::nonNull)
+        .map(String::valueOf)
+        .toList();
+  }
+
+  /** Bad rows are left for the import to report, as is a file that may not fit in memory. */
+  private @Nullable Batch read() {
+    InputFile file = header.file();
+    if (file.bufferBytes() > Table.USUAL_BUFFER_BYTES) {
+      return null;
+    }
+    List<ColumnType> types = Collections.nCopies(header.fields().size(), _ -> AS_TEXT);
+    try (Table table = file.open()) {
+      Table.Chunk chunk = table.next();
+      return chunk == null ? null : chunk.parse(types, new Problems());
+    } catch (IOException e) {
+      throw InputFile.unreadable(file.name(), e);
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package keystone.bulk.mapping;
+
+import java.util.List;
+import java.util.Objects;
+import keystone.bulk.cell.BadCell;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the keys in a plain file of vertices, where no flag names their column. It refuses a first
+ * line that may be a row, and a first column that may only number the rows.
+ */
+final class KeyColumn {
+  private static final String USUAL_KEY = "id";
+
+  private final Header header;
+  private final String label;
+  private final Columns columns;
+  private final FirstRows rows;
+
+  KeyColumn(Header header, String label, Columns columns) {
+    this.header = header;
+    this.label = label;
+    this.columns = columns;
+    this.rows = new FirstRows(header);
+  }
+
+  /**
+   * The column named like the label's key, or for a label without one "id", or else the first.
+   *
+   * @param ofSeveral more files follow, so this one may be only their header
+   */
+  Field find(@Nullable String declaredKey, boolean ofSeveral) {
+    String wanted = Objects.requireNonNullElse(declaredKey, USUAL_KEY);
+    Field key =
+        header.fields().stream()
+            .filter(field -> columns.propertyOf(field).equalsIgnoreCase(wanted))
+            .findFirst()
+            .orElse(null);
+    Field first = header.fields().getFirst();
+    boolean named = key != null || isNamedLikeAKey(first);
+    // Such a name makes the line a header, even if other columns are named after years.
+    Field value = rows.headedByValue(named ? List.of(first) : header.withoutRowNumbers());
+    if (value != null && !columns.isMentioned(value) && !ColumnNames.isRowNumber(value.heading())) {
+      throw rows.looksLikeData(value, flagFor(key == null ? first : key));
+    }
+    if (key != null) {
+      return key;
+    }
+    if (header.fields().size() > 1 && mayNumberTheRows(first)) {
+      return besideRowNumbers(first);
+    }
+    if (!named && !isShownToBeAHeader(ofSeveral)) {
+      throw header.failure(
+          "cannot tell whether its first line, %s, is a header or data. %s"
+              .formatted(header.headings(), rows.advice(flagFor(first))));
+    }
+    return first;
+  }
+
+  private boolean isNamedLikeAKey(Field field) {
+    return ColumnNames.isNamedAfter(field.name(), label) || ColumnNames.isUsualKey(field.name());
+  }
+
+  private boolean mayNumberTheRows(Field first) {
+    if (ColumnNames.isRowNumber(first.heading())) {
+      return true;
+    }
+    boolean doubtful =
+        ColumnNames.mayBeRowNumber(first.name())
+            || (ColumnNames.isGenerated(first.name())
+                && !ColumnNames.isGenerated(header.fields().get(1).name()))
+            || (!isNamedLikeAKey(first) && !namedAfterLabel().isEmpty());
+    return doubtful && rows.countUp(first);
+  }
+
+  /** Only a column without a name is surely not meant as the key. */
+  private Field besideRowNumbers(Field first) {
+    List<Field> keys = namedAfterLabel();
+    if (keys.size() == 1 && first.heading().isEmpty()) {
+      return keys.getFirst();
+    }
+    throw header.failure(
+        "its first column, %s, seems to number the rows. Name the column that holds the keys, as in %s or %s"
+            .formatted(
+                BadCell.quote(first.heading()),
+                flagFor(keys.isEmpty() ? header.fields().get(1) : keys.getFirst()),
+                first.heading().isEmpty() ? "--rename 1=id" : flagFor(first)));
+  }
+
+  private List<Field> namedAfterLabel() {
+    return header.fields().stream()
+        .filter(field -> ColumnNames.isNamedAfter(field.name(), label))
+        .toList();
+  }
+
+  private boolean isShownToBeAHeader(boolean ofSeveral) {
+    return header.file().isTyped()
+        || header.fields().stream()
+            .anyMatch(field -> field.type() != null || columns.isMentioned(field))
+        || rows.contrastWithHeader()
+        || (ofSeveral && rows.areNone());
+  }
+
+  private String flagFor(Field key) {
+    return "--nodes %s.%s=FILES".formatted(label, key.name());
+  }
+}
