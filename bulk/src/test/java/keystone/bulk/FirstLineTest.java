@@ -88,6 +88,24 @@ final class FirstLineTest extends ImportFixture {
     assertThat(graphOf(heading + ",id" + rows).getFirst()).startsWith("A(id=4711)");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"limit,a_id", "name,a_id", "limit,customerId"})
+  void aFirstColumnIsNoKeyUnaskedBesideOneThatIsNamedSo(String header) throws IOException {
+    assertRefusalOf(header + "\n500,C1\n900,C2\n")
+        .contains("--nodes A." + header.split(",", -1)[1]);
+  }
+
+  @Test
+  void aRowOfTotalsIsNoVertexUnasked() throws IOException {
+    String csv = "id,limit\nC1,5\nTotal,5\n";
+    assertRefusalOf(csv).contains("line 3", "row of totals", "--type id=string");
+    graphOf("id\nC0\n");
+    nodes("A=" + file("b.csv", csv));
+    assertRefusal().contains("row of totals");
+    types.put("id", "string");
+    assertThat(graphOf(csv)).hasSize(2);
+  }
+
   @Test
   void aColumnNamedAfterTheLabelOutweighsOneThatCountsUp() throws IOException {
     assertThat(graphOf(",a_id\n0,4711\n")).containsExactly("A(a_id=4711)");

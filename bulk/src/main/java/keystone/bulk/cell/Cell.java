@@ -185,6 +185,11 @@ public final class Cell {
     return !isBlank() && look() != Look.TEXT;
   }
 
+  /** Whether it is what a spreadsheet's row of totals starts with. */
+  boolean namesATotal() {
+    return isWord("total") || isWord("totals") || isWord("grand total") || isWord("subtotal");
+  }
+
   /** What would let a {@link Look#FORMATTED_NUMBER} be read as a number. */
   String advice() {
     return style.adviceFor(trimmed());

@@ -80,10 +80,11 @@ public final class InferredType implements ColumnType {
   }
 
   /** Only in a column that is declared can a quoted empty cell be a value. */
-  private static CellParser skippingBlanks(CellParser parser) {
+  private CellParser skippingBlanks(CellParser parser) {
     return new CellParser() {
       @Override
       public void parse(Cell cell, long line, ValueColumn values) {
+        refuseTotals(cell);
         (cell.isBlank() ? IGNORING : parser).parse(cell, line, values);
       }
 
@@ -92,6 +93,14 @@ public final class InferredType implements ColumnType {
         parser.take(value, line, values);
       }
     };
+  }
+
+  private void refuseTotals(Cell cell) {
+    if (isKey && cell.namesATotal()) {
+      throw new BadCell(
+          "%s may start a row of totals. Remove that, or if it is a key, pass --type %s=string"
+              .formatted(BadCell.quote(cell.trimmed()), column));
+    }
   }
 
   /**
@@ -269,6 +278,7 @@ public final class InferredType implements ColumnType {
         values.addNull();
         return;
       }
+      refuseTotals(cell);
       append(cell, cell.look(), line, values);
     }
 

@@ -61,8 +61,12 @@ final class ColumnNames {
 
   /** A name that the keys of many labels have. */
   static boolean isUsualKey(String name) {
-    return ENDS_IN_ID.matcher(name).matches()
-        || (!fold(name).isEmpty() && USUAL_KEY.matcher(fold(name)).matches());
+    return endsInId(name) || (!fold(name).isEmpty() && USUAL_KEY.matcher(fold(name)).matches());
+  }
+
+  /** Whether a word such as id or code ends the name. */
+  static boolean endsInId(String name) {
+    return ENDS_IN_ID.matcher(name).matches();
   }
 
   static boolean isOfTime(String name) {

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the keys in a plain file of vertices, where no flag names their column. It refuses a first
- * line that may be a row, and a first column that may only number the rows.
+ * line that may be a row, and a first column that may not be the key.
  */
 final class KeyColumn {
   private static final String USUAL_KEY = "id";
@@ -54,7 +54,25 @@ final class KeyColumn {
           "cannot tell whether its first line, %s, is a header or data. %s"
               .formatted(header.headings(), rows.advice(flagFor(first))));
     }
+    Field better = betterThan(first);
+    if (better != null) {
+      throw header.failure(
+          "its keys may be in the first column or in %s. Name the column, as in %s or %s"
+              .formatted(BadCell.quote(better.heading()), flagFor(better), flagFor(first)));
+    }
     return first;
+  }
+
+  /** A column whose name has the better claim, as account_id has in name,account_id. */
+  private @Nullable Field betterThan(Field first) {
+    return header.fields().stream()
+        .filter(field -> claimOf(field) > claimOf(first) && ColumnNames.endsInId(field.name()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private int claimOf(Field field) {
+    return ColumnNames.isNamedAfter(field.name(), label) ? 2 : isNamedLikeAKey(field) ? 1 : 0;
   }
 
   private boolean isNamedLikeAKey(Field field) {

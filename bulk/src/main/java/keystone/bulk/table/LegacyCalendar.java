@@ -6,6 +6,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
 import java.util.Calendar;
 import java.util.GregorianCalendar;
 import java.util.List;
@@ -82,6 +83,6 @@ record LegacyCalendar(boolean isCertain, @Nullable String zone) {
         legacy.get(Calendar.HOUR_OF_DAY),
         legacy.get(Calendar.MINUTE),
         legacy.get(Calendar.SECOND),
-        stored.getNano());
+        stored.get(ChronoField.NANO_OF_SECOND));
   }
 }
