@@ -13,6 +13,8 @@ public enum ErrorCode {
   ACCESS_MODE("Neo.ClientError.Statement.AccessMode"),
   LIMIT_EXCEEDED("Neo.ClientError.Statement.LimitExceeded"),
   PROCEDURE_NOT_FOUND("Neo.ClientError.Procedure.ProcedureNotFound"),
+  PROCEDURE_CALL_FAILED("Neo.ClientError.Procedure.ProcedureCallFailed"),
+  TOKEN_NAME("Neo.ClientError.Schema.TokenNameError"),
   CONSTRAINT_VIOLATED("Neo.ClientError.Schema.ConstraintValidationFailed"),
   SCHEMA_RULE_EXISTS("Neo.ClientError.Schema.EquivalentSchemaRuleAlreadyExists"),
   CONSTRAINT_CREATION_FAILED("Neo.DatabaseError.Schema.ConstraintCreationFailed"),
@@ -51,7 +53,13 @@ public enum ErrorCode {
   /** The GQL status of a failure that names no more exact one. */
   GqlStatus gqlStatus() {
     return switch (this) {
-      case SYNTAX, SEMANTIC, PARAMETER_MISSING, PROCEDURE_NOT_FOUND, DATABASE_NOT_FOUND ->
+      case SYNTAX,
+          SEMANTIC,
+          PARAMETER_MISSING,
+          PROCEDURE_NOT_FOUND,
+          PROCEDURE_CALL_FAILED,
+          TOKEN_NAME,
+          DATABASE_NOT_FOUND ->
           GqlStatus.INVALID_SYNTAX;
       case TYPE -> GqlStatus.INVALID_TYPE;
       case ARGUMENT, CONSTRAINT_VIOLATED, SCHEMA_RULE_EXISTS -> GqlStatus.INVALID_DATA;

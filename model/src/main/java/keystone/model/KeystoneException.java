@@ -55,7 +55,15 @@ public class KeystoneException extends RuntimeException {
    */
   public boolean isFaultOfData() {
     return switch (code) {
-      case SYNTAX, SEMANTIC, TYPE, ARGUMENT, ARITHMETIC, ENTITY_NOT_FOUND, CONSTRAINT_VIOLATED ->
+      case SYNTAX,
+          SEMANTIC,
+          TYPE,
+          ARGUMENT,
+          ARITHMETIC,
+          ENTITY_NOT_FOUND,
+          CONSTRAINT_VIOLATED,
+          TOKEN_NAME,
+          PROCEDURE_CALL_FAILED ->
           true;
       default -> false;
     };

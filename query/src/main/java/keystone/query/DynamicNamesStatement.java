@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import keystone.cypher.TokenNames;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.NameLimits;
@@ -18,9 +19,14 @@ import org.jspecify.annotations.Nullable;
  * plan for the same text with those names written in, so keys and indexes are used as usual.
  *
  * @param shape the statement with placeholders for those names
+ * @param explains whether it is an EXPLAIN, which keeps the placeholder where it is given no name
  */
 record DynamicNamesStatement(
-    QueryEngine engine, String text, List<String> nameParameters, PreparedStatement shape)
+    QueryEngine engine,
+    String text,
+    List<String> nameParameters,
+    PreparedStatement shape,
+    boolean explains)
     implements PreparedStatement {
   /** A variant is planned on the statement's own thread, where this takes about 4 ms. */
   private static final int MAX_TEXT_CHARS = 8192;
@@ -70,14 +76,42 @@ record DynamicNamesStatement(
   @Override
   public Summary run(
       Graph graph, Map<String, ? extends @Nullable Object> parameters, RowSink sink) {
-    QueryStatement.checkGiven(nameParameters, parameters);
+    List<String> given = nameParameters;
+    if (explains) {
+      given = given.stream().filter(parameter -> holdsNames(parameters.get(parameter))).toList();
+    }
+    QueryStatement.checkGiven(given, parameters);
     Map<String, List<String>> names = new HashMap<>();
-    nameParameters.forEach(parameter -> names.put(parameter, namesIn(parameters.get(parameter))));
-    return engine.variant(text, names, graph.catalog()).run(graph, parameters, sink);
+    given.forEach(parameter -> names.put(parameter, namesIn(parameters.get(parameter))));
+    PreparedStatement variant =
+        names.isEmpty() ? shape : engine.variant(text, names, graph.catalog());
+    Summary summary = variant.run(graph, parameters, sink);
+    return explains ? withoutPlaceholders(summary) : summary;
+  }
+
+  /** No warning may say that the graph lacks a placeholder. */
+  private Summary withoutPlaceholders(Summary summary) {
+    List<String> placeholders = nameParameters.stream().map(TokenNames::placeholder).toList();
+    return new Summary(
+        summary.counters(),
+        summary.plan(),
+        summary.profile(),
+        summary.warnings().stream()
+            .filter(unknown -> !placeholders.contains(unknown.name()))
+            .toList());
+  }
+
+  private static boolean holdsNames(@Nullable Object value) {
+    return asList(value).stream()
+        .allMatch(item -> item instanceof String name && TokenNames.isValid(name));
+  }
+
+  private static List<?> asList(@Nullable Object value) {
+    return value instanceof List<?> list ? list : Collections.singletonList(value);
   }
 
   private static List<String> namesIn(@Nullable Object value) {
-    List<?> given = value instanceof List<?> list ? list : Collections.singletonList(value);
+    List<?> given = asList(value);
     if (given.size() > MAX_NAMES) {
       throw new KeystoneException(
           ErrorCode.LIMIT_EXCEEDED,
@@ -90,12 +124,11 @@ record DynamicNamesStatement(
     if (!(value instanceof String name)) {
       throw Columns.mismatch("a string or a list of strings, as a label or a type", value);
     }
-    if (name.isEmpty() || name.length() > NameLimits.MAX_CHARS || name.indexOf('\0') >= 0) {
+    TokenNames.requireValid(name);
+    if (name.length() > NameLimits.MAX_CHARS) {
       throw new KeystoneException(
           ErrorCode.ARGUMENT,
-          "A label or a type has 1 to "
-              + NameLimits.MAX_CHARS
-              + " characters, and no null character");
+          "A label or a type has at most " + NameLimits.MAX_CHARS + " characters");
     }
     return name;
   }

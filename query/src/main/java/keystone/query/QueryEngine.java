@@ -73,7 +73,8 @@ public final class QueryEngine {
                 this,
                 text,
                 checked.nameParameters(),
-                new QueryStatement(checked, query, catalog, editions, sizeBytes));
+                new QueryStatement(checked, query, catalog, editions, sizeBytes),
+                checked.mode() == Mode.EXPLAIN);
         case Query query -> new QueryStatement(checked, query, catalog, editions, sizeBytes);
         case SchemaCommand command when checked.mode() == Mode.RUN -> new SchemaStatement(command);
         case SchemaCommand _ ->

@@ -62,7 +62,7 @@ final class QueryStatement implements PreparedStatement {
 
   @Override
   public Kind reportedKind() {
-    return purpose.kind();
+    return purpose.reportedKind();
   }
 
   @Override

@@ -15,6 +15,8 @@ final class ShowColumnsTest {
         "SHOW FUNCTIONS YIELD name AS z, description AS y WHERE z <> '' RETURN *, 1 AS a; [z, y, a]",
         "SHOW FUNCTIONS YIELD name, description RETURN *, 1 AS name; [description, name]",
         "SHOW FUNCTIONS YIELD name, description RETURN *, count(*) AS c ORDER BY name; [name, description, c]",
+        "UNWIND [1] AS z UNWIND [2] AS y SHOW FUNCTIONS YIELD name, description RETURN *; [y, z, name, description]",
+        "SHOW FUNCTIONS YIELD name AS z, description AS y SHOW PROCEDURES YIELD name RETURN *; [z, y, name]",
         "SHOW CURRENT USER YIELD user, roles RETURN *; [user, roles]",
         "CALL dbms.components() YIELD name, edition RETURN *; [edition, name]"
       })

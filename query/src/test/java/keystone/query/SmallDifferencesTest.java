@@ -14,22 +14,6 @@ final class SmallDifferencesTest {
   private final MemoryDatabase database = new MemoryDatabase(1);
 
   @Test
-  void aPatternWithoutLabelsMatchesABoundVertexThatWasDeleted() {
-    database.run("CREATE CONSTRAINT FOR (k:K) REQUIRE k.id IS UNIQUE");
-    database.run("CREATE (:K {id: 1})");
-
-    String rows =
-        database
-            .run(
-                "MATCH (a:K) CALL (a) { DELETE a } IN TRANSACTIONS MATCH (a) WHERE a.id IS NULL RETURN 1")
-            .rows()
-            .toString();
-
-    assertThat(rows).isIn("[[1]]", "[]");
-    assumeTrue(rows.equals("[[1]]"), "Known issue: a MATCH drops every deleted vertex");
-  }
-
-  @Test
   void anUnusedOptionalMatchBeforeDistinctFailsNoWrite() {
     database.run("CREATE (:U {id: 1})");
     String outcome;

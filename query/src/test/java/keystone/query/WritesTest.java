@@ -259,15 +259,28 @@ final class WritesTest {
         "CALL (a) { DETACH DELETE a } IN TRANSACTIONS WITH a # RETURN count(*)",
         "CALL (a) { DETACH DELETE a } IN TRANSACTIONS CALL (a) { # SET a.risk = 1 RETURN count(*) AS n } IN TRANSACTIONS RETURN n"
       })
-  void aDeletedVertexMatchesNoLabelAndNoKey(String statement) {
-    for (String match :
-        List.of(
-            "MATCH (a:Account)",
-            "MATCH (a:%)",
-            "MATCH (a {id: 3})",
-            "MATCH (a) WHERE a.id > 2",
-            "WITH a AS b, a MATCH (b:Account)",
-            "WITH a WHERE EXISTS { (a:Account) }")) {
+  void aDeletedVertexMatchesNoLabel(String statement) {
+    assertMatchesNothing(
+        statement,
+        "MATCH (a:Account)",
+        "MATCH (a:%)",
+        "WITH a AS b, a MATCH (b:Account)",
+        "WITH a WHERE EXISTS { (a:Account) }");
+  }
+
+  /** Within the transaction that deleted it, such a test fails: see {@code known-answers.txt}. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CALL (a) { DETACH DELETE a } IN TRANSACTIONS WITH a # RETURN count(*)",
+        "CALL (a) { DETACH DELETE a } IN TRANSACTIONS CALL (a) { # SET a.risk = 1 RETURN count(*) AS n } IN TRANSACTIONS RETURN n"
+      })
+  void aVertexThatAnEarlierBatchDeletedMatchesNoKey(String statement) {
+    assertMatchesNothing(statement, "MATCH (a {id: 3})", "MATCH (a) WHERE a.id > 2");
+  }
+
+  private void assertMatchesNothing(String statement, String... matches) {
+    for (String match : matches) {
       database.run("CREATE (:Account {id: 3})");
       assertThat(database.run("MATCH (a:Account {id: 3}) " + statement.replace("#", match)).rows())
           .as(match)

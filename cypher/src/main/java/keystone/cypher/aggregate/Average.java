@@ -1,8 +1,8 @@
 package keystone.cypher.aggregate;
 
-import keystone.cypher.ast.BinaryOperator;
-import keystone.cypher.function.Arithmetic;
 import keystone.cypher.function.Errors;
+import keystone.cypher.temporal.Durations;
+import keystone.model.value.CypherDuration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +40,6 @@ final class Average implements Aggregator {
     if (numbers > 0) {
       throw Errors.argumentType("avg()", "only numbers or only durations", others.result());
     }
-    return Arithmetic.apply(BinaryOperator.DIVIDE, others.result(), count);
+    return Durations.average((CypherDuration) others.result(), count);
   }
 }

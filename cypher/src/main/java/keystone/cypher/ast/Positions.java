@@ -4,16 +4,14 @@ import java.util.IdentityHashMap;
 import keystone.model.ErrorCode;
 import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
-import keystone.model.Strings;
 
 /** Where the nodes of one statement's tree stand in its text. Not changed after checking. */
 public final class Positions {
-  private static final int EXCERPT_CHARS = 120;
 
-  private final String text;
+  private final StatementText text;
   private final IdentityHashMap<Object, Integer> offsets = new IdentityHashMap<>();
 
-  public Positions(String text) {
+  public Positions(StatementText text) {
     this.text = text;
   }
 
@@ -56,15 +54,6 @@ public final class Positions {
 
   /** The line and column of an offset, then that line with a caret under the place. */
   public String describe(int offset) {
-    int at = text.offsetByCodePoints(0, Math.clamp(offset, 0, (int) text.codePoints().count()));
-    int lineStart = text.lastIndexOf('\n', at - 1) + 1;
-    int newline = text.indexOf('\n', at);
-    int lineEnd = newline < 0 ? text.length() : newline;
-    long line = 1 + text.chars().limit(lineStart).filter(c -> c == '\n').count();
-    int from = Strings.boundaryAt(text, Math.max(lineStart, at - EXCERPT_CHARS));
-    int to = Strings.boundaryAt(text, Math.min(lineEnd, at + EXCERPT_CHARS));
-    String excerpt = text.substring(from, to).stripTrailing();
-    return " (line %d, column %d (offset: %d))\n\"%s\"\n%s^"
-        .formatted(line, at - lineStart + 1, at, excerpt, " ".repeat(at - from + 1));
+    return text.describe(offset);
   }
 }

@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import keystone.cypher.TokenNames;
 import keystone.cypher.ast.Assignment;
 import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Expression;
@@ -85,11 +86,16 @@ final class WriteChecker {
       }
       case Assignment.Overwritten(_, var value) ->
           new Assignment.Overwritten(target, expressions.check(value).expression());
-      case Assignment.SetComputed(_, var key, var value) ->
-          new Assignment.SetComputed(
-              target,
-              expressions.expect(key, StaticType.STRING).expression(),
-              expressions.check(value).expression());
+      case Assignment.SetComputed(_, var key, var value) -> {
+        if (key instanceof Expression.Literal(String name)
+            && !value.equals(new Expression.Literal(null))) {
+          checkKey(assignment.target(), name);
+        }
+        yield new Assignment.SetComputed(
+            target,
+            expressions.expect(key, StaticType.STRING).expression(),
+            expressions.check(value).expression());
+      }
       case Assignment.SetLabels(var written, var labels, var present) ->
           new Assignment.SetLabels(
               expressions.expect(written, StaticType.NODE).expression(), labels, present);
@@ -172,8 +178,8 @@ final class WriteChecker {
   }
 
   private void checkKey(Expression where, String key) {
-    if (key.isEmpty()) {
-      throw positions.invalid(where, "A property's name cannot be empty");
+    if (!TokenNames.isValid(key)) {
+      throw positions.invalid(where, TokenNames.RULE);
     }
   }
 }

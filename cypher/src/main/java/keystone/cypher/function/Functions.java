@@ -4,9 +4,12 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
 import keystone.model.VertexId;
 import keystone.model.value.ByteLists;
 import keystone.model.value.EdgeValue;
@@ -28,8 +31,8 @@ public final class Functions {
   private Functions() {}
 
   /**
-   * Holds the arguments to the function's signature, and calls it. Any null argument makes the
-   * result null, except for {@code coalesce} and {@code nullIf}. The array is not kept.
+   * Holds the arguments to the function's signature, and calls it. A null argument makes the result
+   * null, except where Neo4j has another rule. The array is not kept.
    */
   public static @Nullable Object apply(
       ScalarFunction function, @Nullable Object[] arguments, Environment environment) {
@@ -49,7 +52,10 @@ public final class Functions {
     for (int i = 0; i < arguments.length; i++) {
       Object argument = arguments[i];
       if (argument == null) {
-        return null;
+        argument = insteadOfNull(function, i);
+        if (argument == null) {
+          return null;
+        }
       }
       if (TAKING_POSITIONS.contains(function)) {
         argument =
@@ -67,6 +73,30 @@ public final class Functions {
       present[i] = argument;
     }
     return call(function, present, environment);
+  }
+
+  /** What a function takes a null argument for: null if its result is then null. */
+  private static @Nullable Object insteadOfNull(ScalarFunction function, int index) {
+    return switch (function) {
+      case RANGE -> throw Errors.argumentType("range()", "Integer", null);
+      case FROM_EPOCH, FROM_EPOCH_MILLIS -> throw takesNoNull(function);
+      case DATE_TRUNCATE,
+          TIME_TRUNCATE,
+          LOCAL_TIME_TRUNCATE,
+          DATE_TIME_TRUNCATE,
+          LOCAL_DATE_TIME_TRUNCATE -> {
+        if (!function.signature().parameter(index).includes(ValueType.MAP)) {
+          throw takesNoNull(function);
+        }
+        yield Map.of();
+      }
+      default -> null;
+    };
+  }
+
+  private static KeystoneException takesNoNull(ScalarFunction function) {
+    return new KeystoneException(
+        ErrorCode.PROCEDURE_CALL_FAILED, function.signature().name() + "() cannot be given a null");
   }
 
   private static @Nullable Object call(
@@ -152,7 +182,7 @@ public final class Functions {
     };
   }
 
-  private static Object onText(
+  private static @Nullable Object onText(
       ScalarFunction function, String text, Object[] arguments, Texts texts) {
     return switch (function) {
       case TO_LOWER -> texts.changeCase(text, part -> part.toLowerCase(Locale.ROOT));
@@ -165,7 +195,10 @@ public final class Functions {
               (Long) arguments[1],
               arguments.length > 2 ? (Long) arguments[2] : Long.MAX_VALUE);
       case REPLACE -> texts.replace(text, (String) arguments[1], (String) arguments[2]);
-      case SPLIT -> texts.split(text, Operators.asList(arguments[1]));
+      case SPLIT -> {
+        List<?> delimiters = Operators.asList(arguments[1]);
+        yield delimiters.stream().anyMatch(Objects::isNull) ? null : texts.split(text, delimiters);
+      }
       default ->
           texts.trim(
               text,

@@ -105,7 +105,7 @@ final class AtomConverter {
   private Expression literal(LiteralContext context) {
     return switch (context.getChild(0)) {
       case NumberLiteralContext number -> new Literal(Literals.number(conversion, number));
-      case StringLiteralContext string -> new Literal(Literals.string(conversion, string));
+      case StringLiteralContext string -> new Literal(Literals.string(string));
       case MapContext map -> map(map, (_, last) -> last);
       default ->
           switch (context.start.getType()) {

@@ -78,11 +78,15 @@ final class ClauseConverter {
 
   private List<Clause> clauses(List<ClauseContext> contexts) {
     List<Clause> clauses = new ArrayList<>();
+    int firstOfCommands = 0;
     for (int i = 0; i < contexts.size(); i++) {
       ParseTree rule = contexts.get(i).getChild(0);
       boolean last = i == contexts.size() - 1;
       boolean followsCommand =
           i > 0 && contexts.get(i - 1).getChild(0) instanceof ComposableCommandClausesContext;
+      if (!followsCommand) {
+        firstOfCommands = clauses.size();
+      }
       conversion.step(rule);
       switch (rule) {
         case ComposableCommandClausesContext show ->
@@ -92,7 +96,9 @@ final class ClauseConverter {
         case ReturnClauseContext result when followsCommand ->
             clauses.add(
                 conversion.at(
-                    rule, new ShowConverter(conversion).returnAfter(clauses.getLast(), result)));
+                    rule,
+                    new ShowConverter(conversion)
+                        .returnAfter(clauses.subList(firstOfCommands, clauses.size()), result)));
         case FinishClauseContext _ when !last ->
             throw conversion.invalid(rule, "FINISH can only be used at the end of the query");
         case FinishClauseContext _ ->
@@ -200,7 +206,7 @@ final class ClauseConverter {
     } else if (expression instanceof MapProjection(Variable subject, _, _)) {
       name = subject.name();
     } else {
-      name = Conversion.source(context.expression());
+      name = conversion.source(context.expression());
     }
     boolean aliased = context.variable() != null || expression instanceof MapProjection;
     return conversion.at(context, new Projection.Item(expression, name, aliased));

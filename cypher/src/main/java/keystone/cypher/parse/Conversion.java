@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,17 +11,14 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.regex.MatchResult;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import keystone.cypher.TokenNames;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Positions;
+import keystone.cypher.ast.StatementText;
 import keystone.model.ErrorCode;
 import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
-import keystone.model.Strings;
 import org.antlr.v4.runtime.ParserRuleContext;
-import org.antlr.v4.runtime.misc.Interval;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.TerminalNode;
 import org.jspecify.annotations.Nullable;
@@ -30,14 +26,11 @@ import org.neo4j.cypher.internal.parser.v25.Cypher25Parser;
 
 /** What the converters of one statement share: positions, names, limits and each other. */
 final class Conversion {
-  /** In a quoted name: a backtick, two backslashes, which stay, or a Unicode escape. */
-  private static final Pattern ESCAPE =
-      Pattern.compile("(?:`|\\\\u0060){2}|\\\\\\\\|\\\\u(\\p{XDigit}{4})");
-
   final Set<String> parameters = new LinkedHashSet<>();
   final Set<Expression> barePatterns = Collections.newSetFromMap(new IdentityHashMap<>());
 
   final Set<String> nameParameters = new LinkedHashSet<>();
+  private final StatementText text;
   private final Positions positions;
   private final Map<String, List<String>> givenNames;
   private final Set<String> propertyNames = new HashSet<>();
@@ -47,7 +40,8 @@ final class Conversion {
   // The values that enclosing shorthand has named.
   private final List<Expression> named = new ArrayList<>();
 
-  Conversion(Positions positions, Map<String, List<String>> givenNames) {
+  Conversion(StatementText text, Positions positions, Map<String, List<String>> givenNames) {
+    this.text = text;
     this.givenNames = givenNames;
     this.positions = positions;
   }
@@ -153,34 +147,26 @@ final class Conversion {
 
   /** A variable, label or key, without its backticks. */
   String name(ParseTree context) {
-    String text = context.getText();
-    if (!text.startsWith("`")) {
-      return text;
+    String token = context.getText();
+    if (!token.startsWith("`")) {
+      return token;
     }
-    String name =
-        ESCAPE.matcher(text.substring(1, text.length() - 1)).replaceAll(Conversion::unescaped);
-    if (!Strings.isWellFormed(name)) {
-      throw invalid(context, "Invalid input: half of a surrogate pair in a name");
-    }
+    String name = token.substring(1, token.length() - 1).replace("``", "`");
     if (name.indexOf('\0') >= 0) {
       throw invalid(context, "A name cannot contain a null character");
     }
     return name;
   }
 
-  private static String unescaped(MatchResult escape) {
-    String digits = escape.group(1);
-    return Matcher.quoteReplacement(
-        digits == null
-            ? (escape.group().equals("\\\\") ? escape.group() : "`")
-            : Character.toString(HexFormat.fromHexDigits(digits)));
-  }
-
   /** The name of a label, an edge type or a stored property, which cannot be empty. */
   String tokenName(ParseTree context) {
+    return tokenName(context, ErrorCode.SYNTAX);
+  }
+
+  String tokenName(ParseTree context, ErrorCode refusal) {
     String name = name(context);
-    if (name.isEmpty()) {
-      throw invalid(context, "'' is not a valid token name: it cannot be empty");
+    if (!TokenNames.isValid(name)) {
+      throw positions.error(refusal, at(context, context), TokenNames.RULE);
     }
     return name;
   }
@@ -193,7 +179,8 @@ final class Conversion {
       throw unsupported(context, "A label or type that is computed, and not a parameter,");
     }
     nameParameters.add(parameter);
-    List<String> names = givenNames.getOrDefault(parameter, List.of(parameter));
+    List<String> names =
+        givenNames.getOrDefault(parameter, List.of(TokenNames.placeholder(parameter)));
     names.forEach(_ -> step(context));
     return names;
   }
@@ -206,11 +193,8 @@ final class Conversion {
   }
 
   /** The text as it was written, with its spaces and comments. */
-  static String source(ParserRuleContext context) {
-    return context
-        .start
-        .getInputStream()
-        .getText(Interval.of(context.start.getStartIndex(), context.stop.getStopIndex()));
+  String source(ParserRuleContext context) {
+    return text.written(context.start.getStartIndex(), context.stop.getStopIndex() + 1);
   }
 
   private static int offset(ParseTree where) {

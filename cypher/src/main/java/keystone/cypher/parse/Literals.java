@@ -1,8 +1,6 @@
 package keystone.cypher.parse;
 
-import java.util.HexFormat;
 import java.util.regex.Pattern;
-import keystone.model.Strings;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.NumberLiteralContext;
 
@@ -46,8 +44,8 @@ final class Literals {
     }
   }
 
-  static String string(Conversion conversion, ParseTree context) {
-    String text = withoutUnicodeEscapes(conversion, context);
+  static String string(ParseTree context) {
+    String text = context.getText();
     StringBuilder value = new StringBuilder(text.length());
     int end = text.length() - 1;
     int i = 1;
@@ -56,9 +54,6 @@ final class Literals {
       if (c != '\\') {
         value.append(c);
         continue;
-      }
-      if (i == end) {
-        throw conversion.invalid(context, "Invalid input: a string ends in a single backslash");
       }
       char escaped = text.charAt(i++);
       switch (escaped) {
@@ -71,38 +66,6 @@ final class Literals {
         default -> value.append(c).append(escaped);
       }
     }
-    if (!Strings.isWellFormed(value.toString())) {
-      throw conversion.invalid(context, "Invalid input: half of a surrogate pair in a string");
-    }
     return value.toString();
-  }
-
-  /**
-   * As in Neo4j these go first, so a backslash that one spells starts an escape of another kind.
-   */
-  private static String withoutUnicodeEscapes(Conversion conversion, ParseTree context) {
-    String text = context.getText();
-    StringBuilder replaced = new StringBuilder(text.length());
-    int i = 0;
-    while (i < text.length()) {
-      char c = text.charAt(i++);
-      if (c != '\\') {
-        replaced.append(c);
-        continue;
-      }
-      char escaped = text.charAt(i++);
-      if (escaped != 'u') {
-        replaced.append(c).append(escaped);
-        continue;
-      }
-      if (i + 4 > text.length()
-          || !text.substring(i, i + 4).chars().allMatch(HexFormat::isHexDigit)) {
-        throw conversion.invalid(
-            context, "Invalid input: expected four hexadecimal digits in a unicode escape");
-      }
-      replaced.append((char) HexFormat.fromHexDigits(text, i, i + 4));
-      i += 4;
-    }
-    return replaced.toString();
   }
 }

@@ -150,12 +150,12 @@ final class OperatorConverter {
     if (!costly) {
       return use.apply(value);
     }
-    Expression once =
-        conversion.naming(
-            value,
-            name ->
-                new ListComprehension(
-                    name, new ListLiteral(List.of(value)), null, use.apply(new Variable(name))));
+    return conversion.naming(value, name -> let(name, value, use.apply(new Variable(name))));
+  }
+
+  /** The body's value, with a variable of its own for this value. */
+  static Expression let(String name, Expression value, Expression body) {
+    Expression once = new ListComprehension(name, new ListLiteral(List.of(value)), null, body);
     return new FunctionCall(ScalarFunction.HEAD, List.of(once));
   }
 

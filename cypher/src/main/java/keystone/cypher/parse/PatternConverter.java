@@ -79,7 +79,7 @@ final class PatternConverter {
     }
     PathModeContext mode = prefix.getRuleContext(PathModeContext.class, 0);
     if (mode != null && mode.TRAIL() == null) {
-      throw conversion.unsupported(mode, "The path mode " + Conversion.source(mode));
+      throw conversion.unsupported(mode, "The path mode " + conversion.source(mode));
     }
     if (prefix instanceof AllPathContext) {
       return unprefixed(context);

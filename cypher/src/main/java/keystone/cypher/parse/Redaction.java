@@ -1,5 +1,6 @@
 package keystone.cypher.parse;
 
+import keystone.cypher.ast.StatementText;
 import keystone.model.Strings;
 import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.Token;
@@ -16,7 +17,8 @@ public final class Redaction {
    *     words into names
    */
   public static String withoutLiterals(String text, int maxChars) {
-    Cypher25Lexer lexer = new Cypher25Lexer(CharStreams.fromString(text));
+    Cypher25Lexer lexer =
+        new Cypher25Lexer(CharStreams.fromString(new StatementText(text).unescaped()));
     lexer.removeErrorListeners();
     StringBuilder shown = new StringBuilder();
     for (Token token = lexer.nextToken();

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import keystone.cypher.ast.SchemaCommand;
+import keystone.model.ErrorCode;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +74,7 @@ final class SchemaConverter {
     return new SchemaCommand.CreateConstraint(
         optionalName(context.commandNameExpression()),
         context.IF() != null,
-        conversion.tokenName(node.labelType().symbolicNameString()),
+        tokenName(node.labelType().symbolicNameString()),
         properties,
         type instanceof ConstraintKeyContext);
   }
@@ -91,7 +92,7 @@ final class SchemaConverter {
         optionalName(index.commandNameExpression()),
         index.IF() != null,
         node == null,
-        conversion.tokenName(
+        tokenName(
             node != null
                 ? node.labelType().symbolicNameString()
                 : edge.relType().symbolicNameString()),
@@ -108,7 +109,7 @@ final class SchemaConverter {
     }
     List<String> properties =
         holder.getRuleContexts(PropertyContext.class).stream()
-            .map(property -> conversion.tokenName(property.propertyKeyName()))
+            .map(property -> tokenName(property.propertyKeyName()))
             .toList();
     if (Set.copyOf(properties).size() < properties.size()) {
       throw conversion.invalid(list, "A property is listed more than once");
@@ -124,6 +125,14 @@ final class SchemaConverter {
     if (context.parameter() != null) {
       throw conversion.unsupported(context, "A parameter as the name of an index or a constraint");
     }
-    return conversion.tokenName(context);
+    String name = conversion.name(context);
+    if (name.isEmpty()) {
+      throw conversion.invalid(context, "The name of an index or a constraint cannot be empty");
+    }
+    return name;
+  }
+
+  private String tokenName(ParseTree context) {
+    return conversion.tokenName(context, ErrorCode.TOKEN_NAME);
   }
 }

@@ -1,7 +1,9 @@
 package keystone.cypher.parse;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expression.Literal;
@@ -92,20 +94,23 @@ final class ShowConverter {
     ReturnClauseContext result = options == null ? null : options.returnClause();
     List<Clause> steps = show(Procedure.CURRENT_USER, List.of(), options, result == null);
     if (result != null) {
-      steps.add(returnAfter(steps.getLast(), result));
+      steps.add(returnAfter(steps, result));
     }
     return new Query.Single(List.copyOf(steps));
   }
 
-  /** The RETURN that follows a command's last step. Its star keeps the order of the YIELD. */
-  Clause returnAfter(Clause step, ReturnClauseContext context) {
+  /** The RETURN that follows the steps of commands. Its star keeps the order of their YIELDs. */
+  Clause returnAfter(List<Clause> steps, ReturnClauseContext context) {
     Clause result = conversion.clauses().clause(context);
-    if (!(result instanceof Clause.Return(Projection body)
-        && body.star()
-        && step instanceof Clause.With yielded)) {
+    if (!(result instanceof Clause.Return(Projection body) && body.star())) {
       return result;
     }
-    List<String> starred = new ArrayList<>(yielded.projection().names());
+    List<String> starred = new ArrayList<>();
+    for (Clause step : steps) {
+      if (step instanceof Clause.With yielded) {
+        starred.addAll(yielded.projection().names());
+      }
+    }
     starred.removeAll(body.names());
     List<Projection.Item> items = new ArrayList<>(Projection.of(starred).items());
     items.addAll(body.items());
@@ -133,7 +138,7 @@ final class ShowConverter {
     return List.of(
         new Expression.ListLiteral(
             ids.stringList().stringLiteral().stream()
-                .<Expression>map(id -> new Literal(Literals.string(conversion, id)))
+                .<Expression>map(id -> new Literal(Literals.string(id)))
                 .toList()));
   }
 
@@ -150,41 +155,56 @@ final class ShowConverter {
             : yield.yieldItem().stream()
                 .map(item -> new CallConverter(conversion).yielded(item.variable()))
                 .toList();
-    Projection all = Projection.of(yields.stream().map(Clause.Yield::variable).toList());
     ClauseConverter clauses = conversion.clauses();
     List<Clause> steps = new ArrayList<>();
     steps.add(
         new Clause.CallProcedure(
             procedure,
             arguments,
-            yields.stream()
-                .map(Clause.Yield::column)
-                .distinct()
-                .map(column -> new Clause.Yield(column, column))
-                .toList(),
+            yields,
             options == null
                 ? null
                 : clauses.where(options.getRuleContext(WhereClauseContext.class, 0))));
     if (yield != null) {
-      // Its ORDER BY and WHERE see a renamed column under both names.
       Projection projection =
           new Projection(
               false,
-              false,
-              yields.stream()
-                  .map(item ->
-                      new Projection.Item(
-                          new Expression.Variable(item.column()), item.variable(), true))
+              true,
+              variables(yields).items(),
+              clauses.orderBy(yield.orderBy()).stream()
+                  .map(key ->
+                      new Projection.SortKey(
+                          withColumnNames(key.expression(), yields), key.descending()))
                   .toList(),
-              clauses.orderBy(yield.orderBy()),
               count(yield.yieldSkip()),
               count(yield.yieldLimit()));
-      steps.add(new Clause.With(projection, clauses.where(yield.whereClause())));
+      Expression where = clauses.where(yield.whereClause());
+      steps.add(new Clause.With(projection, where == null ? null : withColumnNames(where, yields)));
     }
     if (last) {
-      steps.add(new Clause.Return(all));
+      steps.add(new Clause.Return(variables(yields)));
     }
     return steps;
+  }
+
+  private static Projection variables(List<Clause.Yield> yields) {
+    return Projection.of(yields.stream().map(Clause.Yield::variable).toList());
+  }
+
+  /**
+   * A YIELD's ORDER BY and WHERE see a renamed column under its own name too. There, and only
+   * there, that name hides a variable of an earlier clause.
+   */
+  private static Expression withColumnNames(Expression expression, List<Clause.Yield> yields) {
+    Set<String> visible = new HashSet<>(variables(yields).names());
+    Expression result = expression;
+    for (Clause.Yield item : yields) {
+      if (visible.add(item.column())) {
+        result =
+            OperatorConverter.let(item.column(), new Expression.Variable(item.variable()), result);
+      }
+    }
+    return result;
   }
 
   private @Nullable Expression count(@Nullable ParseTree skipOrLimit) {

@@ -10,6 +10,7 @@ import keystone.cypher.Mode;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Positions;
 import keystone.cypher.ast.Statement;
+import keystone.cypher.ast.StatementText;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.Strings;
@@ -41,15 +42,16 @@ public final class StatementParser {
       throw new KeystoneException(
           ErrorCode.SYNTAX, "Invalid input: half of a surrogate pair in the statement");
     }
-    Positions positions = new Positions(text);
-    Cypher25Lexer lexer = new Cypher25Lexer(CharStreams.fromString(text));
+    StatementText source = new StatementText(text);
+    Positions positions = new Positions(source);
+    Cypher25Lexer lexer = new Cypher25Lexer(CharStreams.fromString(source.unescaped()));
     lexer.removeErrorListeners();
     MeteredTokens tokens = new MeteredTokens(lexer, positions);
     Set<Optimisation> disabled = EnumSet.noneOf(Optimisation.class);
     Mode mode = readOptions(tokens, disabled, positions);
     StatementsContext tree = parseTree(tokens, positions);
 
-    Conversion conversion = new Conversion(positions, names);
+    Conversion conversion = new Conversion(source, positions, names);
     if (tree.statement().size() > 1) {
       throw conversion.invalid(
           tree.statement(1),

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import keystone.cypher.TokenNames;
 import keystone.cypher.ast.Assignment;
 import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.ast.Clause;
@@ -185,7 +186,7 @@ final class WriteConverter {
       case Property(var subject, var key) -> new Assignment.SetProperty(subject, key, value);
       case Binary(var operator, var subject, var key) when operator == BinaryOperator.SUBSCRIPT ->
           // A name that is written out is a plain one, if a plain one could be spelt so.
-          key instanceof Literal(String name) && !name.isEmpty() && name.indexOf('\0') < 0
+          key instanceof Literal(String name) && TokenNames.isValid(name)
               ? new Assignment.SetProperty(subject, name, value)
               : new Assignment.SetComputed(subject, key, value);
       default -> throw conversion.invalid(target, "Invalid input: expected a property");

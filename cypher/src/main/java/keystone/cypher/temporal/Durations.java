@@ -2,6 +2,7 @@ package keystone.cypher.temporal;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.Temporal;
@@ -20,9 +21,12 @@ public final class Durations {
 
   private Durations() {}
 
-  /** {@code duration({days: 1.5, minutes: 3})}. */
+  /** {@code duration({days: 1.5, minutes: 3})}. A null is left out, and some field must remain. */
   public static CypherDuration fromMap(Map<?, ?> map) {
-    Fields fields = new Fields(map);
+    Fields fields = Fields.withoutNulls(map);
+    if (fields.size() == 0) {
+      throw new DateTimeException("A duration needs at least one field that is not null");
+    }
     BigDecimal months =
         take(fields, "years", "12")
             .add(take(fields, "quarters", "3"))
@@ -45,6 +49,17 @@ public final class Durations {
 
   public static CypherDuration divide(CypherDuration duration, Number divisor) {
     return scale(duration, BigDecimal.ONE, decimal(divisor));
+  }
+
+  /** The average of so many durations. As in Neo4j, its hours are carried unless negative. */
+  public static CypherDuration average(CypherDuration sum, long count) {
+    CypherDuration mean = divide(sum, count);
+    long days = Math.max(0, mean.seconds() / CypherDuration.SECONDS_PER_DAY);
+    return CypherDuration.of(
+        mean.months(),
+        Math.addExact(mean.days(), days),
+        mean.seconds() - days * CypherDuration.SECONDS_PER_DAY,
+        mean.nanos());
   }
 
   /** A date takes whole days from the seconds. A time ignores months and days, and wraps around. */
@@ -94,7 +109,6 @@ public final class Durations {
   }
 
   private static BigDecimal take(Fields fields, String name, String unit) {
-    fields.replaceNull(name, 0);
     return switch (fields.take(name)) {
       case null -> BigDecimal.ZERO;
       case Number amount -> decimal(amount).multiply(new BigDecimal(unit));

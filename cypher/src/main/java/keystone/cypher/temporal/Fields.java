@@ -1,7 +1,9 @@
 package keystone.cypher.temporal;
 
 import java.time.DateTimeException;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import keystone.model.GqlStatus;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,12 @@ final class Fields {
 
   Fields(Map<?, ?> map) {
     map.forEach((name, value) -> left.put((String) name, value));
+  }
+
+  static Fields withoutNulls(Map<?, ?> map) {
+    Map<?, ?> present = new LinkedHashMap<>(map);
+    present.values().removeIf(Objects::isNull);
+    return new Fields(present);
   }
 
   int size() {

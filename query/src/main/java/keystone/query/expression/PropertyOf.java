@@ -15,8 +15,13 @@ import keystone.query.execution.Evaluator;
 import keystone.query.execution.Execution;
 import keystone.query.execution.PropertyName;
 
-/** {@code subject.name}, where the plan does not know what the subject is or where it was read. */
-public record PropertyOf(Evaluator subject, PropertyName property) implements Evaluator {
+/**
+ * {@code subject.name}, where the plan does not know what the subject is or where it was read.
+ *
+ * @param nullIfDeleted for a test for null, which in Neo4j a deleted element does not fail
+ */
+public record PropertyOf(Evaluator subject, PropertyName property, boolean nullIfDeleted)
+    implements Evaluator {
   @Override
   public Column evaluate(Batch batch, Execution execution) {
     Column subjects = subject.evaluate(batch, execution);
@@ -38,6 +43,8 @@ public record PropertyOf(Evaluator subject, PropertyName property) implements Ev
           switch (value) {
             // No element has had the name, so even a deleted one can tell.
             case VertexId _, EdgeValue _ when token == Catalog.UNKNOWN -> null;
+            case VertexId vertex when nullIfDeleted && entities.isDeleted(vertex) -> null;
+            case EdgeValue edge when nullIfDeleted && entities.isDeleted(edge) -> null;
             case VertexId vertex -> entities.property(vertex, token);
             case EdgeValue edge -> entities.row(edge).get(token);
             case null, default -> Operators.property(value, property.name());

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
+import keystone.cypher.TokenNames;
 import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.PathPattern;
@@ -119,9 +120,13 @@ final class CreatePlanner {
     return slot;
   }
 
-  /** Compiles a map that is to be stored. The names of a literal one get their tokens up front. */
+  /**
+   * Compiles a map that is to be stored. Valid names of a literal one get their tokens up front.
+   */
   static Properties properties(Builder builder, @Nullable Expression map) {
-    if (map != null && !(map instanceof Expression.MapLiteral)) {
+    if (map != null
+        && !(map instanceof Expression.MapLiteral(var entries)
+            && entries.keySet().stream().allMatch(TokenNames::isValid))) {
       return new Properties.FromMap(builder.compile(map));
     }
     Map<Integer, Evaluator> byToken = new TreeMap<>();

@@ -31,6 +31,7 @@ import keystone.cypher.ast.Expression.SubqueryKind;
 import keystone.cypher.ast.Expression.Unary;
 import keystone.cypher.ast.Expression.Variable;
 import keystone.cypher.ast.LabelExpression;
+import keystone.cypher.ast.UnaryOperator;
 import keystone.cypher.function.Functions;
 import keystone.cypher.function.Operators;
 import keystone.cypher.function.ScalarFunction;
@@ -79,13 +80,18 @@ final class ExpressionCompiler {
       case Parameter(String name) ->
           new Constant.Given(Collections.binarySearch(context.parameters, name));
       case Variable(String name) -> scope.get(name).value();
-      case Property(var subject, String key) -> property(subject, key);
+      case Property(var subject, String key) -> property(subject, key, false);
       case ListLiteral(var elements) ->
           pure(elements, (values, _) -> Arrays.asList(values.clone()));
       case MapLiteral(var entries) ->
           pure(
               List.copyOf(entries.values()),
               (values, _) -> putAll(new LinkedHashMap<>(), entries.keySet(), values, 0));
+      case Unary(var operator, Property(var subject, String key))
+          when operator == UnaryOperator.IS_NULL || operator == UnaryOperator.IS_NOT_NULL -> {
+        List<Evaluator> value = List.of(property(subject, key, true));
+        yield folded(Call.pure(value, (values, _) -> Operators.apply(operator, values[0])), value);
+      }
       case Unary(var operator, var operand) ->
           pure(List.of(operand), (values, _) -> Operators.apply(operator, values[0]));
       case Binary binary -> binary(binary);
@@ -139,14 +145,14 @@ final class ExpressionCompiler {
     return expression instanceof Variable(String name) ? scope.get(name) : null;
   }
 
-  private Evaluator property(Expression subject, String key) {
+  private Evaluator property(Expression subject, String key, boolean nullIfDeleted) {
     PropertyName property = context.property(key);
     Binding binding = bindingOf(subject);
     if (binding instanceof Binding.Vertex || binding instanceof Binding.Edge) {
       context.noteRead(UnknownName.Kind.PROPERTY_KEY, List.of(key));
     }
     if (binding instanceof Binding.Vertex(int slot, int label, _)) {
-      if (context.isKey(label, key)) {
+      if (context.isKey(label, key) && (context.isFresh(slot) || !nullIfDeleted)) {
         return new KeyOf(slot);
       }
       if (context.isFresh(slot)) {
@@ -157,7 +163,7 @@ final class ExpressionCompiler {
       return new Slot(edge.properties().slotOf(property));
     }
     Evaluator whole = wholeSubject(subject);
-    return folded(new PropertyOf(whole, property), List.of(whole));
+    return folded(new PropertyOf(whole, property, nullIfDeleted), List.of(whole));
   }
 
   /** Reads rows only if the vertices may have marks. */

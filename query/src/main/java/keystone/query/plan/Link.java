@@ -70,6 +70,12 @@ record Link(
             new Expression.FunctionCall(function, List.of(new Expression.Variable(path))));
   }
 
+  /** Whether this node is one of its ends, and a match of it may have no edge. */
+  boolean mayEndWithoutEdge(String node) {
+    PathPattern.Repeat repeat = repeat();
+    return (left.equals(node) || right.equals(node)) && repeat != null && repeat.min() == 0;
+  }
+
   /** Whether any match of it shows that this node exists. */
   boolean proves(String node) {
     PathPattern.Repeat repeat = repeat();

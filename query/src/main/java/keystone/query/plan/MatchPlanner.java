@@ -124,15 +124,6 @@ final class MatchPlanner {
       Evaluator present = Call.pure(List.of(vertex.value()), (v, _) -> isVertex(v[0]));
       builder.add(new FilterStep(present, Text.name(node) + " IS NOT NULL"));
     }
-    if (predicates.mayBeDeleted(node) && predicates.testsProperty(node)) {
-      // A test of its key reads nothing, and so would not notice.
-      Evaluator exists =
-          Call.pure(
-              List.of(vertex.value()),
-              (v, execution) ->
-                  !(v[0] instanceof VertexId id && execution.entities().isDeleted(id)));
-      builder.add(new FilterStep(exists, Text.name(node) + " is not deleted"));
-    }
   }
 
   private static boolean isVertex(@Nullable Object value) {

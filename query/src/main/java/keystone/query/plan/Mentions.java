@@ -35,6 +35,7 @@ final class Mentions {
   /** Whether it changes anything, in the graph or by an administrative call. */
   boolean writes;
 
+  boolean deletes;
   boolean matches;
 
   final Set<Procedure> procedures = EnumSet.noneOf(Procedure.class);
@@ -121,8 +122,12 @@ final class Mentions {
         call.arguments().forEach(add(call.where())::add);
       }
       // Expressions cannot hold these, so nothing asks what they mention.
-      case Clause.Create _, Clause.Merge _, Clause.Update _, Clause.Delete _, Clause.Foreach _ ->
-          writes = true;
+      case Clause.Create _, Clause.Merge _, Clause.Update _ -> writes = true;
+      case Clause.Delete _ -> {
+        writes = true;
+        deletes = true;
+      }
+      case Clause.Foreach each -> each.body().forEach(this::add);
     }
   }
 

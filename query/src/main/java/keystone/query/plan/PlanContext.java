@@ -58,7 +58,7 @@ final class PlanContext {
   /** Whether the statement has one write, a DELETE, and reads nothing after it. */
   final boolean deleteIsOnlyWrite;
 
-  /** Whether a vertex may be deleted, by it or between its batches, once a clause has bound it. */
+  /** Whether a MATCH may meet a vertex that was deleted, by the statement or between batches. */
   final boolean mayMeetDeleted;
 
   final boolean writes;
@@ -69,6 +69,7 @@ final class PlanContext {
   private final Set<Optimisation> disabled;
   private final Source source;
   private final Set<UnknownName> namesRead = new LinkedHashSet<>();
+  private final BitSet slotsOfDeleted = new BitSet();
   private @Nullable DataVariables dataVariables;
   private int constantCount;
   private int hiddenNames;
@@ -82,13 +83,14 @@ final class PlanContext {
     this.labels = new LabelPlanner(catalog);
     this.disabled = statement.disabled();
     this.positions = statement.positions();
-    this.mayMeetDeleted = statement.writes() || statement.batches();
     this.parameters = statement.parameters().stream().sorted().toList();
     this.constantCount = parameters.size();
     this.writes = statement.writes();
     this.onlyReads = !statement.writes() && Mentions.of(source.query).procedures.isEmpty();
     this.deleteIsOnlyWrite =
         source.query instanceof Query.Single(var clauses) && deleteIsOnlyWrite(clauses);
+    this.mayMeetDeleted =
+        statement.batches() || (Mentions.of(source.query).deletes && !deleteIsOnlyWrite);
   }
 
   /** Makes contexts for a stage, which inherits the constants and the hidden names so far. */
@@ -160,9 +162,16 @@ final class PlanContext {
     firstFreshSlot = pipeline.slotCount();
   }
 
+  /** Notes that a slot may hold deleted vertices, of which a read would tell nothing. */
+  void markMayBeDeleted(int slot) {
+    slotsOfDeleted.set(slot);
+  }
+
   /** Whether no write has come since the slot was filled, so that what was read with it holds. */
   boolean isFresh(int slot) {
-    return slot >= firstFreshSlot && uses(Optimisation.TRACED_PROPERTIES);
+    return slot >= firstFreshSlot
+        && !slotsOfDeleted.get(slot)
+        && uses(Optimisation.TRACED_PROPERTIES);
   }
 
   /** Notes names by which the statement reads vertices or edges. */

@@ -215,14 +215,22 @@ final class Predicates {
     return tests;
   }
 
-  /** Whether an earlier clause bound the node, and it may have been deleted since. */
-  boolean mayBeDeleted(String node) {
-    return builder.context.mayMeetDeleted && !fresh.contains(node);
+  /**
+   * Whether the variable may stand for a deleted vertex: one that an earlier clause bound, or the
+   * end of a link that may have no edge, which is then the vertex at its other end.
+   */
+  private boolean mayBeDeleted(String variable) {
+    return builder.context.mayMeetDeleted
+        && (!fresh.contains(variable)
+            || pattern.links.stream().anyMatch(link -> link.mayEndWithoutEdge(variable)));
   }
 
-  /** Whether some term tests one of the variable's properties. */
-  boolean testsProperty(String variable) {
-    return mentioning(variable).stream().anyMatch(term -> asTest(term, variable) != null);
+  /** Has the properties of such a vertex taken from the statement, which knows of its deletes. */
+  private void guardAgainstDeleted(String variable) {
+    if (mayBeDeleted(variable) && builder.scope.find(variable) instanceof Binding.Vertex vertex) {
+      builder.confirm(variable);
+      builder.context.markMayBeDeleted(vertex.slot());
+    }
   }
 
   /** The tests that storage nodes may be given. */
@@ -263,6 +271,7 @@ final class Predicates {
             .filter(
                 term -> !term.mentions.unrepeatable && areBound(term.mentions.variables, Set.of()))
             .toList();
+    ready.forEach(term -> term.mentions.variables.forEach(this::guardAgainstDeleted));
     ready.stream().filter(term -> !mayRead(term)).forEach(this::apply);
     for (Term term : ready) {
       term.mentions.variables.forEach(this::pushIntoFetch);
@@ -281,8 +290,9 @@ final class Predicates {
   }
 
   private void pushIntoFetch(String variable) {
-    if (!(builder.scope.find(variable)
-        instanceof Binding.Vertex(int slot, int label, boolean mayBeNull))) {
+    if (mayBeDeleted(variable)
+        || !(builder.scope.find(variable)
+            instanceof Binding.Vertex(int slot, int label, boolean mayBeNull))) {
       return;
     }
     VertexRead earlier = builder.findRead(slot);

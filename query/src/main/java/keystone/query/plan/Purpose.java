@@ -5,15 +5,32 @@ import keystone.cypher.ast.Procedure;
 import keystone.cypher.ast.Query;
 import keystone.query.PreparedStatement.Kind;
 
-/** What a query may do if it runs, as far as its text tells. */
-public record Purpose(Kind kind, boolean readsGraph) {
+/**
+ * What a query may do if it runs, as far as its text tells.
+ *
+ * @param reportedKind the kind that clients are told, which is Neo4j's for the same statement
+ */
+public record Purpose(Kind kind, Kind reportedKind, boolean readsGraph) {
   public static Purpose of(CheckedStatement statement, Query query) {
     if (statement.writes()) {
-      return new Purpose(query.columns().isEmpty() ? Kind.WRITE : Kind.READ_WRITE, true);
+      Kind kind = query.columns().isEmpty() ? Kind.WRITE : Kind.READ_WRITE;
+      return new Purpose(kind, kind, true);
     }
     Mentions mentions = Mentions.of(query);
     return new Purpose(
         mentions.writes ? Kind.ADMINISTRATIVE : Kind.READ,
+        mentions.procedures.stream().anyMatch(Purpose::isSystemCall)
+            ? Kind.ADMINISTRATIVE
+            : Kind.READ,
         mentions.matches || mentions.procedures.stream().anyMatch(Procedure::readsGraph));
+  }
+
+  /** Neo4j types a call by what it concerns, the system or a database, not by what it changes. */
+  private static boolean isSystemCall(Procedure procedure) {
+    return switch (procedure) {
+      case CURRENT_USER, SHOW_CURRENT_USER, DATABASES, COMPONENTS -> true;
+      case TERMINATE_TRANSACTIONS -> false;
+      default -> procedure.administers();
+    };
   }
 }

@@ -1,6 +1,8 @@
 package keystone.query.procedure;
 
 import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import keystone.model.value.CypherDuration;
 import keystone.query.batch.Columns;
@@ -13,7 +15,7 @@ final class TransactionProcedures {
   private TransactionProcedures() {}
 
   static List<List<?>> show(Graph graph, List<@Nullable Object> arguments) {
-    List<String> wanted = arguments.isEmpty() ? null : ids(arguments.getFirst());
+    List<?> wanted = arguments.isEmpty() ? null : ids(arguments.getFirst());
     return graph.management().transactions().stream()
         .filter(open -> wanted == null || wanted.contains(open.id()))
         .<List<?>>map(TransactionProcedures::row)
@@ -23,9 +25,9 @@ final class TransactionProcedures {
   static List<List<?>> terminate(Graph graph, @Nullable Object ids) {
     return ids(ids).stream()
         .<List<?>>map(id ->
-            List.of(
+            Arrays.<@Nullable Object>asList(
                 id,
-                graph.management().terminateTransaction(id)
+                id instanceof String text && graph.management().terminateTransaction(text)
                     ? "Transaction terminated."
                     : "Transaction not found."))
         .toList();
@@ -42,12 +44,11 @@ final class TransactionProcedures {
         open.metadata());
   }
 
-  private static List<String> ids(@Nullable Object value) {
-    if (value instanceof String id) {
-      return List.of(id);
-    }
-    if (value instanceof List<?> list && list.stream().allMatch(String.class::isInstance)) {
-      return list.stream().map(String.class::cast).toList();
+  /** A null is the id of no transaction. */
+  private static List<?> ids(@Nullable Object value) {
+    List<?> ids = value instanceof List<?> list ? list : Collections.singletonList(value);
+    if (ids.stream().allMatch(id -> id == null || id instanceof String)) {
+      return ids;
     }
     throw Columns.mismatch("a transaction's id, or a list of them", value);
   }

@@ -136,7 +136,7 @@ final class Creation {
       execution.checkpointAt(row);
       if (starts.isNull(row) || ends.isNull(row)) {
         throw new KeystoneException(
-            ErrorCode.SEMANTIC,
+            ErrorCode.ARGUMENT,
             GqlStatus.INVALID_TYPE,
             "Cannot create a relationship with a node that is null");
       }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import keystone.cypher.TokenNames;
 import keystone.model.PropertyMap;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
@@ -70,9 +71,11 @@ public sealed interface Properties {
       List<String> missing = new ArrayList<>();
       entries.forEach((name, value) -> {
         LabelMarks.requireOrdinary((String) name);
-        if (value != null
-            && execution.catalog().properties().token((String) name) == Catalog.UNKNOWN) {
-          missing.add((String) name);
+        if (value != null) {
+          TokenNames.requireValid((String) name);
+          if (execution.catalog().properties().token((String) name) == Catalog.UNKNOWN) {
+            missing.add((String) name);
+          }
         }
       });
       if (!missing.isEmpty()) {
