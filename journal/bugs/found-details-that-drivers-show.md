@@ -13,9 +13,9 @@
 **Cost.** A client that took those columns by position gets another order. In a string, `\u005C` now starts an escape, so a backslash is written
 `\\`, and a string that ends in a single `\u005C` is refused, as in Neo4j.
 
-## Open
+## Left open then
 
-Each has a known-issue case in `DriverDetailsTest`. No fix was tried.
+No fix was tried at the time. All have been [fixed since](escapes-show-and-explain.md).
 
 - **Unicode escapes are read only within quotes.** `RETURN 1 \u002B 1` is a syntax error, and 2 in Neo4j. An escaped quote ends a string there,
   but not here. Replacing them before lexing would move the positions in errors, and the redaction of logs would have to do the same.

@@ -31,9 +31,9 @@ then put to Keystone and to both of Neo4j's runtimes, which showed the other cas
 
 After an aggregation, which groups lie past a `LIMIT` depends on their order, which is not defined, so either may fail where the other runs.
 
-**Open,** and no fix has been tried. A `MATCH` drops a bound vertex that has been deleted. Neo4j tests it like any other, so
-`MATCH (a) WHERE a.id IS NULL` gives a row after a batch, and `MATCH (a {id: 1})` fails within the transaction. `SmallDifferencesTest`, which is
-expected to fail, has the first.
+**Left open then, and [fixed since](match-drops-a-deleted-vertex.md).** A `MATCH` dropped a bound vertex that had been deleted. Neo4j tests it like
+any other, so `MATCH (a) WHERE a.id IS NULL` gives a row after a batch, and `MATCH (a {id: 1})` fails within the transaction. That fix also made
+`a.g IS NULL` true in the table above.
 
 **Cost.** `DELETE a RETURN a.id` used to run and now fails, so copy the key first: `WITH a, a.id AS id`. A statement that writes pays for the
 properties in its unread items, and a `LIMIT` after a write no longer cuts short a read whose rows can fail. Not measured.
