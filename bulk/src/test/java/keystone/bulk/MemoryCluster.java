@@ -22,6 +22,9 @@ import keystone.model.PropertyMap;
 import keystone.model.TransactionId;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Cutoffs;
+import keystone.model.catalog.Retention;
+import keystone.model.catalog.TimeProperty;
 import keystone.model.catalog.Tokens;
 import keystone.model.catalog.Unique;
 import keystone.model.change.Change;
@@ -68,6 +71,7 @@ public final class MemoryCluster implements ImportTarget {
           .mapToObj(id -> store.newPartition(id, PARTITIONS))
           .toArray(Partition[]::new);
   private final List<Unique> uniques = new ArrayList<>();
+  private final List<TimeProperty> times = new ArrayList<>();
   private Catalog catalog = Catalog.EMPTY;
   private @Nullable Thread fencer;
   private long nextId = 1;
@@ -232,10 +236,18 @@ public final class MemoryCluster implements ImportTarget {
         .sum();
   }
 
+  synchronized void setRetention(String type, String property, Retention retention) {
+    Catalog named = defineNames(List.of(), List.of(type), List.of(property));
+    times.add(
+        new TimeProperty(named.types().token(type), named.properties().token(property))
+            .with(retention, Cutoffs.NONE));
+    catalog = catalogOf(named.labels(), named.types(), named.properties(), named.keys());
+  }
+
   private Catalog catalogOf(
       Tokens labels, Tokens types, Tokens properties, List<Catalog.Key> keys) {
     return Catalog.ofSchema(
-        0, labels, types, properties, keys, List.of(), List.of(), List.copyOf(uniques));
+        0, labels, types, properties, keys, List.copyOf(times), List.of(), List.copyOf(uniques));
   }
 
   private Map<Long, String> halves(VertexColumn vertices, Direction direction) {

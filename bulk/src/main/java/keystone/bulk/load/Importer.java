@@ -101,7 +101,7 @@ public final class Importer {
       noteInferredTypes();
       noteLateEdges(crew.numbers(times.lateEdges()).sum());
       try {
-        return load(names, buckets, edges.dangling());
+        return load(names, buckets, times, edges.dangling());
       } finally {
         target.unfence();
         uploads.discardUnlessAttached();
@@ -109,7 +109,7 @@ public final class Importer {
     }
   }
 
-  private ImportSummary load(Names names, Buckets buckets, Problems dangling) {
+  private ImportSummary load(Names names, Buckets buckets, EdgeTimes times, Problems dangling) {
     int[] usedLabels = labels.names().stream().mapToInt(names::label).toArray();
     if (crew.leads()) {
       target.fence(
@@ -123,6 +123,7 @@ public final class Importer {
     Catalog catalog = target.catalog();
     labels.recheck(catalog);
     names.requireStampsCurrent(catalog);
+    times.requireCurrent(names.usedTypes(), catalog);
     entries.requireCurrent(usedLabels, catalog);
     mapping.requireStoredTypes(target, crew);
     EdgeIds edgeIds = new EdgeIds(target, buckets);

@@ -92,7 +92,7 @@ public record TimeProperty(
   }
 
   /** This one as it would be whatever the time, and however far its edges had expired. */
-  TimeProperty withoutCutoffs() {
+  public TimeProperty withoutCutoffs() {
     return with(
         retention == null || retention.isStopped() ? null : retention.movedAt(0), Cutoffs.NONE);
   }

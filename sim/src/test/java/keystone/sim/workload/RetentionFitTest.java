@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A retention or a cutoff expires every time that has a meaning, or else it is refused. */
 final class RetentionFitTest {
@@ -65,13 +66,20 @@ final class RetentionFitTest {
     assertThat(cluster.run(1, LEFT)).isEqualTo(before);
   }
 
-  @Test
-  void oneEdgeInACoarserUnitIsFoundAmongMoreThanASample() {
-    cluster.run(
+  /** A scan meets the two vertices in one order or the other. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void oneEdgeInACoarserUnitIsFoundBeyondTheSample(int stray) {
+    CalmCluster single = new CalmCluster(1);
+    single.run(0, "CREATE CONSTRAINT FOR (a:A) REQUIRE a.id IS UNIQUE");
+    single.run(0, "CREATE (a:A {id: %d})-[:T {ts: timestamp() / 1000}]->(a)".formatted(stray));
+    single.run(
         0,
-        "CREATE (a) WITH a UNWIND range(0, 15000) AS n"
-            + " CREATE (a)-[:T {ts: timestamp() / CASE n WHEN 15000 THEN 1000 ELSE 1 END}]->(a)");
-    assertThatThrownBy(() -> retain("'milliseconds'")).hasMessageContaining("looks like seconds");
+        "CREATE (a:A {id: %d}) WITH a UNWIND range(1, 15000) AS n CREATE (a)-[:T {ts: timestamp()}]->(a)"
+            .formatted(3 - stray));
+    assertThatThrownBy(() ->
+            single.run(0, "CALL keystone.setRetention('T', 'ts', duration('P1D'), 'milliseconds')"))
+        .hasMessageContaining("looks like seconds");
   }
 
   @Test
