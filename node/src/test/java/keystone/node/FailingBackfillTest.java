@@ -23,6 +23,9 @@ import org.junit.jupiter.api.Test;
 
 /** An index build that keeps failing is tried less and less often, and merges must not be. */
 final class FailingBackfillTest {
+  /** It makes the first segment too large for a flush to absorb. */
+  private static final String PADDING = "x".repeat(400);
+
   private final SimCluster cluster = new SimCluster(1, 3, 1);
   private final TestClient client = cluster.newClient();
   private long nextKey;
@@ -34,7 +37,7 @@ final class FailingBackfillTest {
       machine.restart();
     }
     cluster.settle();
-    client.submit(new SessionCommand.MakeTokens(List.of("A", "B"), List.of(), List.of("p")));
+    client.submit(new SessionCommand.MakeTokens(List.of("A", "B"), List.of(), List.of("p", "q")));
     write(4_000);
     client.submit(new SessionCommand.CreateIndex("i", false, 1, List.of(0)));
     cluster.runFor(70_000);
@@ -56,8 +59,9 @@ final class FailingBackfillTest {
     for (int done = 0; done < count; done += 200) {
       List<Change> changes =
           LongStream.range(nextKey, nextKey + 200)
-              .<Change>mapToObj(
-                  key -> new Change.PutVertex(VertexId.of(1, key), PropertyMap.EMPTY.with(0, key)))
+              .<Change>mapToObj(key ->
+                  new Change.PutVertex(
+                      VertexId.of(1, key), PropertyMap.EMPTY.with(0, key).with(1, PADDING)))
               .toList();
       nextKey += 200;
       assertThat(client.await(client.write(Map.of(0, changes)))).isPositive();

@@ -1,9 +1,12 @@
 package keystone.store;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
@@ -11,7 +14,6 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import keystone.blob.BlobStore;
-import keystone.blob.Priority;
 import keystone.model.TransactionId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Expiry;
@@ -27,16 +29,20 @@ import keystone.store.job.HeapReserve;
 import keystone.store.job.IndexJob;
 import keystone.store.job.IndexRoom;
 import keystone.store.job.JobContext;
+import keystone.store.job.JobKind;
 import keystone.store.job.JobMemory;
+import keystone.store.job.JobOwner;
+import keystone.store.job.JobPlan;
+import keystone.store.job.JobPlanner;
 import keystone.store.job.MergeJob;
 import keystone.store.job.MergePlan;
 import keystone.store.job.PurgeSchedule;
 import keystone.store.job.RowSizes;
+import keystone.store.job.SurveyJob;
 import keystone.store.manifest.Manifest;
 import keystone.store.manifest.ManifestEdit;
 import keystone.store.memory.Conflicts;
 import keystone.store.memory.EntryEncoder;
-import keystone.store.partition.DeadRows;
 import keystone.store.partition.Layer;
 import keystone.store.partition.Partition;
 import keystone.store.partition.PartitionView;
@@ -63,8 +69,8 @@ public final class Store {
   private final Partition.Tools tools;
   private final LongAdder readCount = new LongAdder();
   private final BackfillPace backfillPace;
-  private final JobMemory flushMemory;
-  private final JobMemory mergeMemory;
+  private final JobMemory memory;
+  private final JobPlanner planner;
   private final HeapReserve reserve;
   private final IndexRoom indexRoom;
   private final PurgeSchedule purges;
@@ -83,13 +89,13 @@ public final class Store {
             settings.workingBytes(),
             worker);
     backfillPace = new BackfillPace(worker, readCount::sum);
-    flushMemory = new JobMemory(settings.memoryBytes(), settings.workingBytes());
-    mergeMemory = new JobMemory(settings.memoryBytes(), settings.workingBytes());
+    memory = new JobMemory(settings.memoryBytes(), settings.workingBytes());
     reserve =
         new HeapReserve(settings.workingBytes() == StoreSettings.UNCHECKED ? 0 : RESERVE_BYTES);
     indexRoom =
         new IndexRoom(settings.memoryBytes() / 2 + settings.workingBytes() / 4, tiers::tenantBytes);
     purges = new PurgeSchedule(settings.eraseWithin());
+    planner = new JobPlanner(settings.mergePolicy(), purges, memory);
     tools = new Partition.Tools(tiers, new EntryEncoder(shapes), new Conflicts(shapes));
   }
 
@@ -152,7 +158,7 @@ public final class Store {
       Partition partition, long version, SortedSet<Long> pins, String namePrefix, Catalog catalog) {
     PartitionView view = partition.view();
     List<Long> passed = List.copyOf(pins.subSet(view.snapshotVersion(), version));
-    JobContext context = newJob(partition, namePrefix, catalog, Priority.DURABILITY);
+    JobContext context = newJob(partition, namePrefix, JobKind.FLUSH, () -> catalog);
     Layer absorbable = partition.claimNewestForFlush();
     long absorbedBytes =
         absorbable == null
@@ -161,7 +167,7 @@ public final class Store {
     return run(
         context,
         () ->
-            flushMemory.flush(
+            memory.flush(
                 context,
                 view,
                 absorbedBytes,
@@ -179,48 +185,67 @@ public final class Store {
   }
 
   /**
-   * Whether segments should be merged, or lack index files or have spare ones. Only a new manifest
+   * The job of a kind that is due, beside those that the partition is running. Only a new manifest
    * or catalog, {@link Partition#hasCostlyDeadRows}, or the time for a purge changes the answer.
    */
-  public boolean wantsMerge(Partition partition, Catalog catalog) {
-    return wantsRewrite(partition, catalog) || IndexJob.isDue(partition.view().layers(), catalog);
+  public @Nullable JobPlan plan(
+      JobKind kind, Partition partition, Catalog catalog, Collection<JobPlan> running) {
+    return planner.next(kind, partition, catalog, running, worker.epochMillis());
   }
 
-  /** Whether {@link #merge} would rewrite segments, and not only see to their index files. */
-  public boolean wantsRewrite(Partition partition, Catalog catalog) {
-    return planFor(partition, catalog) != null;
+  /** The first job of any kind that is due, for a caller that runs one at a time. */
+  public Optional<JobPlan> plan(Partition partition, Catalog catalog) {
+    return JobKind.BACKGROUND.stream()
+        .map(kind -> plan(kind, partition, catalog, List.of()))
+        .filter(Objects::nonNull)
+        .findFirst();
+  }
+
+  /** Whether any job but a flush is due. */
+  public boolean wantsMerge(Partition partition, Catalog catalog) {
+    return plan(partition, catalog).isPresent();
+  }
+
+  /** Runs the job that {@link #wantsMerge} found. A flush may run beside it. */
+  public CompletableFuture<ManifestEdit> merge(
+      Partition partition, String namePrefix, Catalog catalog) {
+    return start(plan(partition, catalog).orElseThrow(), partition, namePrefix, () -> catalog);
   }
 
   /**
-   * Whether a merge would be due for expired edges, were the partition flushed past the catalog.
+   * Whether a purge would be due for expired edges, were the partition flushed past the catalog.
    */
   public boolean wantsFlushForExpiry(Partition partition, Catalog catalog) {
-    return MergePlan.forExpiry(partition.view().layers(), new ExpiredRows(catalog, Long.MAX_VALUE))
-        != null;
+    ExpiredRows expired = new ExpiredRows(catalog, Long.MAX_VALUE);
+    return MergePlan.forExpiry(partition.view().layers(), expired, _ -> false) != null;
   }
 
-  /** Does the work that {@link #wantsMerge} found. A flush may run beside it. */
-  public CompletableFuture<ManifestEdit> merge(
-      Partition partition, String namePrefix, Catalog catalog) {
-    MergePlan plan = planFor(partition, catalog);
-    List<Layer> layers = plan != null ? plan.inputs() : partition.view().layers();
+  /** Runs a job that has just been planned. */
+  public CompletableFuture<ManifestEdit> start(
+      JobPlan plan, Partition partition, String namePrefix, JobOwner owner) {
+    JobContext context = newJob(partition, namePrefix, plan.kind(), owner);
+    List<Layer> layers = plan.inputs();
+    MergePlan merge = plan.merge();
+    if (merge == null) {
+      Supplier<ManifestEdit> job =
+          plan.kind() == JobKind.INDEX
+              ? () -> IndexJob.run(context, layers, backfillPace)
+              : () -> SurveyJob.run(context, layers, worker.epochMillis());
+      return run(context, () -> memory.read(context, layers, job));
+    }
     partition.claimForMerge(layers);
-    ExpiredRows expired = purges.expiredIn(partition, catalog);
-    if (plan != null && plan.includesOldest()) {
+    ExpiredRows expired = purges.expiredIn(partition, owner.catalog());
+    if (merge.includesOldest()) {
       partition.forgetHiddenRows();
     }
-    JobContext context = newJob(partition, namePrefix, catalog, Priority.BACKGROUND);
     return run(
         context,
         () ->
-            plan == null
-                ? mergeMemory.index(
-                    context, layers, () -> IndexJob.run(context, layers, backfillPace))
-                : mergeMemory.merge(
-                    context,
-                    layers,
-                    plan.keptSlices(),
-                    () -> new MergeJob(context, plan, expired).run()));
+            memory.merge(
+                context,
+                layers,
+                merge.keptSlices(),
+                () -> new MergeJob(context, merge, expired).run()));
   }
 
   /** The time within which what is deleted must have left the bucket and the node's disk. */
@@ -256,7 +281,7 @@ public final class Store {
   public void maintain() {
     worker.execute(backfillPace::observe);
     worker.execute(tiers::rebalance);
-    worker.execute(() -> reserve.renew(flushMemory.isInUse() || mergeMemory.isInUse()));
+    worker.execute(() -> reserve.renew(memory.isInUse()));
   }
 
   /** Adds to the budget until the next call. The next {@link #maintain} gives back any excess. */
@@ -300,37 +325,25 @@ public final class Store {
     return tiers.status();
   }
 
-  private @Nullable MergePlan planFor(Partition partition, Catalog catalog) {
-    List<Layer> layers = partition.mergeableLayers();
-    boolean purge =
-        DeadRows.of(layers).isWorthMerging(0, partition.hiddenRowsRead())
-            || purges.isDue(partition, catalog, worker.epochMillis());
-    MergePlan plan =
-        MergePlan.choose(
-            layers, catalog, settings.mergePolicy(), purges.expiredIn(partition, catalog), purge);
-    return plan == null || mergeMemory.affords(plan) ? plan : plan.joiningSlices();
-  }
-
-  private JobContext newJob(
-      Partition partition, String namePrefix, Catalog catalog, Priority priority) {
+  private JobContext newJob(Partition partition, String namePrefix, JobKind kind, JobOwner owner) {
     return new JobContext(
+        worker,
         tiers,
         shapes,
         settings.segmentLimits(),
         settings.mergePolicy(),
-        catalog,
-        partition.id(),
+        partition,
         namePrefix,
-        priority,
+        kind,
+        owner,
         reserve,
         indexRoom);
   }
 
   private CompletableFuture<RowSizes.Measure> measure(
       Partition partition, PartitionView view, Function<JobContext, RowSizes.Measure> job) {
-    JobContext context = newJob(partition, "", Catalog.EMPTY, Priority.DURABILITY);
-    return Fiber.submit(
-        worker, () -> flushMemory.flush(context, view, 0, () -> job.apply(context)));
+    JobContext context = newJob(partition, "", JobKind.FLUSH, () -> Catalog.EMPTY);
+    return Fiber.submit(worker, () -> memory.flush(context, view, 0, () -> job.apply(context)));
   }
 
   private CompletableFuture<ManifestEdit> run(JobContext context, Supplier<ManifestEdit> job) {

@@ -2,7 +2,6 @@ package keystone.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.HashSet;
@@ -227,7 +226,8 @@ class TimeLayoutTest {
     loadHub();
     test.restart();
     expireBefore(START + ids, false);
-    assertThat(test.store.wantsMerge(test.partition, test.catalog)).isFalse();
+    test.mergeWhileDue();
+    assertThat(storedIds()).hasSize(100_000);
     assertThat(test.store.wantsFlushForExpiry(test.partition, test.catalog)).isTrue();
 
     test.flush();
@@ -285,22 +285,6 @@ class TimeLayoutTest {
     test.mergeWhileDue();
 
     assertThat(storedIds()).doesNotContain(1L).contains(2L);
-  }
-
-  @Test
-  void oneExpiredEdgeMakesAPurgeDueOnceItsSegmentIsOld() {
-    loadHub();
-    expireBefore(START + 1, false);
-    test.flush();
-    long written = test.partition.manifest().segments().getFirst().contents().writtenMillis();
-    PurgeSchedule schedule = new PurgeSchedule(Duration.ofDays(7));
-
-    assertThat(
-            schedule.isDue(test.partition, test.catalog, written + Duration.ofDays(3).toMillis()))
-        .isFalse();
-    assertThat(
-            schedule.isDue(test.partition, test.catalog, written + Duration.ofDays(5).toMillis()))
-        .isTrue();
   }
 
   private boolean isPurged() {

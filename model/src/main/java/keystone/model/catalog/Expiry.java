@@ -54,10 +54,6 @@ public record Expiry(int type, int property, Map<TimeKind, TimePoint> cutoffs) {
     return cutoffs;
   }
 
-  public static boolean isWhole(double time) {
-    return TimeKind.of(time) == TimeKind.WHOLE_FLOAT;
-  }
-
   public TimePoint cutoff(TimeKind kind) {
     return cutoffs.getOrDefault(kind, TimePoint.NEVER);
   }
@@ -70,12 +66,6 @@ public record Expiry(int type, int property, Map<TimeKind, TimePoint> cutoffs) {
   /** The first second, since 1970, that has datetimes which have not expired, or {@link #NEVER}. */
   public long secondsBefore() {
     return cutoff(TimeKind.DATETIME).whole();
-  }
-
-  /** Whether whole floats have expired as far as integers have. */
-  public boolean floats() {
-    return cutoffs.containsKey(TimeKind.WHOLE_FLOAT)
-        && cutoff(TimeKind.WHOLE_FLOAT).ceiling() >= integersBefore();
   }
 
   public boolean hasExpired(@Nullable Object time) {

@@ -55,11 +55,11 @@ public record TimePoint(long whole, int nanos) implements Comparable<TimePoint> 
         : Integer.compare(nanos, other.nanos);
   }
 
-  static TimePoint read(ByteReader in) {
+  public static TimePoint read(ByteReader in) {
     return in.readBoolean() ? new TimePoint(in.readSignedVarLong(), in.readVarInt()) : NEVER;
   }
 
-  void write(ByteWriter out) {
+  public void write(ByteWriter out) {
     out.writeBoolean(!equals(NEVER));
     if (!equals(NEVER)) {
       out.writeSignedVarLong(whole);

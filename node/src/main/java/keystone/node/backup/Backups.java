@@ -107,7 +107,7 @@ public final class Backups {
       return reply(replica, entry, Status.MISSING, replica.heldCopy().replicatedIndex());
     }
     long matched = merge(replica, entry);
-    replica.heldCopy().noteReplicated(Math.min(matched, entry.replicatedIndex()));
+    replica.noteReplicated(Math.min(matched, entry.replicatedIndex()));
     joiners.installIfJoining(replica);
     boolean cold = joiners.isWarming(entry.partition());
     return reply(replica, entry, cold ? Status.MATCHED_COLD : Status.MATCHED, matched);

@@ -46,7 +46,8 @@ public final class Primary {
   private boolean unflushable;
   private boolean queued;
   private boolean urgent;
-  private boolean inOffice = true;
+  // Jobs read it on the worker.
+  private volatile boolean inOffice = true;
 
   /** Something that waits for the log to be replicated. */
   public interface Answer {
@@ -409,7 +410,7 @@ public final class Primary {
     if (!mayAct() || index < termIndex) {
       return;
     }
-    copy.noteReplicated(index);
+    replica.noteReplicated(index);
     while (!waiters.isEmpty() && waiters.peek().index <= index) {
       waiters.remove().answer.give(true);
     }

@@ -147,8 +147,12 @@ public final class Copy {
     return replicatedIndex;
   }
 
-  public void noteReplicated(long index) {
-    replicatedIndex = Math.max(replicatedIndex, index);
+  /** Returns whether that has made a manifest {@link #installable}. */
+  public boolean noteReplicated(long index) {
+    long before = replicatedIndex;
+    replicatedIndex = Math.max(before, index);
+    LoggedManifest newest = installable();
+    return newest != null && newest.index > before;
   }
 
   /** The size of the log besides its manifest, which is nearly the same on every replica. */

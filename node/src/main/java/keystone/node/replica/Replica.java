@@ -77,6 +77,13 @@ public final class Replica {
     return copy;
   }
 
+  /** Says that the copy's records through an index are on every in-sync replica. */
+  public void noteReplicated(long index) {
+    if (heldCopy().noteReplicated(index)) {
+      node.installable(this);
+    }
+  }
+
   /** The oldest file of the write-ahead log that the copy needs. */
   public long imageFile() {
     return imageFile;

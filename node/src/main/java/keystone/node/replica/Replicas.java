@@ -2,6 +2,7 @@ package keystone.node.replica;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import keystone.node.log.LogEntries;
 import keystone.store.Store;
 import keystone.store.partition.Partition;
@@ -19,6 +20,7 @@ public final class Replicas {
   private @Nullable List<Replica> holding;
   private long memoryBytes;
   private long manifestChanges;
+  private Consumer<Replica> installer = _ -> {};
 
   /** Replays what the write-ahead log held. */
   public Replicas(LogEntries entries, Store store, LogEntries.Replay recovered) {
@@ -90,6 +92,15 @@ public final class Replicas {
   /** It rises whenever any copy has another latest manifest. */
   public long manifestChanges() {
     return manifestChanges;
+  }
+
+  /** Sets who is told as soon as a replica's new manifest is replicated. */
+  public void onInstallable(Consumer<Replica> listener) {
+    installer = listener;
+  }
+
+  void installable(Replica replica) {
+    installer.accept(replica);
   }
 
   void manifestChanged() {

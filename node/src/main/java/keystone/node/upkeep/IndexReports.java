@@ -6,26 +6,23 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Index;
 import keystone.node.primary.Primaries;
 import keystone.node.primary.Primary;
-import keystone.store.Store;
-import keystone.store.manifest.SegmentRef;
 import keystone.store.partition.Partition;
 import keystone.wire.directory.PartitionRequest;
 
 /**
  * Tells the directory, about once a second, which partitions have built an index that is not yet
- * ready. A backfill is only merges, which each new primary finds from the manifest and the catalog,
- * so nothing about it has to survive a restart or a move. Call it on the node's loop only.
+ * ready. Each new primary finds what is left of a backfill from the manifest and the catalog, so
+ * nothing about it has to survive a restart or a move. Call it on the node's loop only.
  */
 public final class IndexReports {
   private static final int PERIOD_TICKS = 10;
 
-  private final Store store;
   private final Primaries primaries;
   private final NodeAgent agent;
   private int slice;
 
-  public IndexReports(Store store, Primaries primaries, NodeAgent agent) {
-    this.store = store;
+  public IndexReports(Primaries primaries, NodeAgent agent) {
+
     this.primaries = primaries;
     this.agent = agent;
   }
@@ -39,7 +36,7 @@ public final class IndexReports {
       Primary primary = primaries.get(partition);
       if (primary != null && primary.isEstablished()) {
         for (Index index : building) {
-          if (isBuilt(primary.copy().data(), index, catalog)) {
+          if (isBuilt(primary.copy().data(), index)) {
             agent.send(new PartitionRequest.IndexBuilt(partition, primary.epoch(), index.id()));
           }
         }
@@ -47,12 +44,7 @@ public final class IndexReports {
     }
   }
 
-  private boolean isBuilt(Partition data, Index index, Catalog catalog) {
-    return data.manifest().segments().stream().allMatch(segment -> hasFile(segment, index))
-        || !store.wantsMerge(data, catalog);
-  }
-
-  private static boolean hasFile(SegmentRef segment, Index index) {
-    return segment.indexFiles().stream().anyMatch(file -> file.indexId() == index.id());
+  private static boolean isBuilt(Partition data, Index index) {
+    return data.manifest().segments().stream().allMatch(segment -> segment.isIndexedBy(index));
   }
 }

@@ -46,6 +46,8 @@ public final class Installer {
     this.primaries = primaries;
     this.garbage = garbage;
     this.maxWarmingNanos = node.settings().deletionGrace().toNanos() / 4;
+    // Writers may be waiting for the room that a flush frees.
+    node.replicas().onInstallable(this::warmIfDue);
   }
 
   public void tick() {
@@ -56,15 +58,16 @@ public final class Installer {
         long flushed = primary.copy().data().manifest().version();
         primary.floor().raise(Math.min(flushed, horizon.reach(false)));
       }
-      Copy copy = replica.copy();
-      Copy.LoggedManifest manifest = copy == null ? null : copy.installable();
-      if (copy != null && manifest != null) {
-        if (warming.containsKey(replica.partition())) {
-          installIfReady(replica);
-        } else {
-          warm(replica, new Warming(copy, manifest, node.loop().nowNanos()));
-        }
-      }
+      installIfReady(replica);
+      warmIfDue(replica);
+    }
+  }
+
+  private void warmIfDue(Replica replica) {
+    Copy copy = replica.copy();
+    Copy.LoggedManifest manifest = copy == null ? null : copy.installable();
+    if (copy != null && manifest != null && !warming.containsKey(replica.partition())) {
+      warm(replica, new Warming(copy, manifest, node.loop().nowNanos()));
     }
   }
 

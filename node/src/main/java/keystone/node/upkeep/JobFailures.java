@@ -3,6 +3,7 @@ package keystone.node.upkeep;
 import java.util.concurrent.TimeUnit;
 import keystone.blob.BlobException;
 import keystone.model.io.FormatException;
+import keystone.store.job.JobKind;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,13 +15,15 @@ final class JobFailures {
   private static final long FIRST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long LONGEST_WAIT_NANOS = TimeUnit.MINUTES.toNanos(10);
 
-  private final String subject;
+  private final JobKind kind;
+  private final int partition;
   private long notBeforeNanos;
   private long waitNanos = FIRST_WAIT_NANOS;
   private @Nullable String setAside;
 
-  JobFailures(String subject, long nowNanos) {
-    this.subject = subject;
+  JobFailures(JobKind kind, int partition, long nowNanos) {
+    this.kind = kind;
+    this.partition = partition;
     notBeforeNanos = nowNanos;
   }
 
@@ -50,7 +53,8 @@ final class JobFailures {
         cause instanceof BlobException
             || cause instanceof FormatException
             || cause instanceof IllegalStateException;
-    setAside = subject + ": " + (isPlain ? cause.getMessage() : cause.getClass().getName());
+    setAside =
+        kind.of(partition) + ": " + (isPlain ? cause.getMessage() : cause.getClass().getName());
     notBeforeNanos = nowNanos + waitNanos;
     waitNanos = Math.min(LONGEST_WAIT_NANOS, 2 * waitNanos);
   }

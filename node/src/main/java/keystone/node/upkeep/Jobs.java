@@ -3,9 +3,7 @@ package keystone.node.upkeep;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import keystone.directory.client.NodeAgent;
 import keystone.model.catalog.Catalog;
@@ -14,21 +12,15 @@ import keystone.node.primary.Primaries;
 import keystone.node.primary.Primary;
 import keystone.node.replica.Copy;
 import keystone.node.replica.NodeParts;
-import keystone.store.manifest.Manifest;
-import keystone.store.manifest.ManifestEdit;
+import keystone.store.job.JobKind;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Starts flushes and merges for this node's primaries, and logs the manifests that they give (F1,
- * F2). The store does the work, and also builds index files in its merges.
- *
- * <p>Flushes go by memory and log pressure, longest log first. A job that outlives its term is
- * thrown away (P4). Call it on the node's loop only.
+ * Starts the flushes of this node's primaries (F1), and offers them to the queues of background
+ * jobs. Flushes go by memory and log pressure, longest log first. Call it on the node's loop only.
  */
 public final class Jobs {
-  private static final Logger LOG = LoggerFactory.getLogger(Jobs.class);
+
   private static final int MAX_FLUSHES = 256;
 
   /**
@@ -42,21 +34,16 @@ public final class Jobs {
   private static final int TICKS_A_REHEARSAL = 3;
   private static final double REHEARSE_ABOVE_SHARE = 1.0 / 128;
 
-  /** Small merges mostly wait for the blob store, so more of them may run at once. */
-  private static final int MAX_MERGES = 12;
-
-  private static final int MAX_LARGE_MERGES = 4;
-  private static final long WARNING_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   /** A queue that is always being emptied is not flushed for its deletes more often than this. */
   private static final long DELETES_GAP_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final NodeParts node;
   private final NodeAgent agent;
   private final Primaries primaries;
-  private final Garbage garbage;
+
   private final BucketWatch bucket;
-  private final List<Term> mergeQueue = new ArrayList<>();
+  private final JobRunner runner;
+  private final List<BackgroundQueue> queues;
   private @Nullable Term[] terms = new Term[0];
   private final FlushHorizon horizon;
   private final Pins pins;
@@ -64,43 +51,7 @@ public final class Jobs {
   private final Sweeps sweeps;
   private long ticks;
   private long flushThrough;
-  private int merges;
-  private long mergingBytes;
   private long flushCount;
-  private long mergeCount;
-  private long lastWarningNanos;
-
-  /** The jobs of one primary. */
-  private static final class Term {
-    final Primary primary;
-    boolean hasRunJobs;
-    boolean flushing;
-    // Its flush has uploaded, and only waits for its proof, so it leaves room for another.
-    boolean proving;
-    boolean merging;
-    // The log's size when its flush began, until that flush is installed.
-    int flushingBytes;
-    long flushedAtNanos;
-    // The cutoffs of this version are wanted for a merge.
-    long expiryVersion;
-    final JobFailures flushFailures;
-    final JobFailures mergeFailures;
-    // Apart from those of merges, which an index that cannot be built must not hold up.
-    final JobFailures indexFailures;
-    boolean owesIndexFiles;
-    // What was last found to need no merge.
-    @Nullable Manifest settledManifest;
-    long settledCatalog;
-
-    Term(Primary primary, long nowNanos) {
-      this.primary = primary;
-      this.flushedAtNanos = nowNanos;
-      flushFailures = new JobFailures("the flush of partition " + primary.partition(), nowNanos);
-      mergeFailures = new JobFailures("a merge of partition " + primary.partition(), nowNanos);
-      indexFailures =
-          new JobFailures("an index build of partition " + primary.partition(), nowNanos);
-    }
-  }
 
   public Jobs(
       NodeParts node,
@@ -115,10 +66,12 @@ public final class Jobs {
     this.node = node;
     this.agent = agent;
     this.primaries = primaries;
-    this.garbage = garbage;
+
     this.bucket = bucket;
     this.sweeps = new Sweeps(node, agent, garbage, running);
-    this.lastWarningNanos = node.loop().nowNanos() - WARNING_GAP_NANOS;
+    runner = new JobRunner(node, garbage, bucket, running, sweeps);
+    queues =
+        JobKind.BACKGROUND.stream().map(kind -> new BackgroundQueue(kind, node, runner)).toList();
   }
 
   public long flushCount() {
@@ -126,13 +79,13 @@ public final class Jobs {
   }
 
   public long mergeCount() {
-    return mergeCount;
+    return queues.stream().mapToLong(BackgroundQueue::endedCount).sum();
   }
 
   /** Has every partition flushed through a version, and looks again for merges that are due. */
   void flushThrough(long version) {
     flushThrough = Math.max(flushThrough, version);
-    Stream.of(terms).flatMap(Stream::ofNullable).forEach(term -> term.settledManifest = null);
+    Stream.of(terms).flatMap(Stream::ofNullable).forEach(term -> term.settled.clear());
   }
 
   RunningJobs running() {
@@ -148,7 +101,7 @@ public final class Jobs {
     return Stream.of(terms)
         .flatMap(Stream::ofNullable)
         .filter(term -> term.primary.isInOffice())
-        .flatMap(term -> Stream.of(term.flushFailures, term.mergeFailures, term.indexFailures))
+        .flatMap(term -> Stream.of(JobKind.values()).map(term::failures))
         .flatMap(failures -> Stream.ofNullable(failures.setAside()))
         .toList();
   }
@@ -170,20 +123,21 @@ public final class Jobs {
     int led = 0;
     int flushes = 0;
     long flushingBytes = 0;
-    mergeQueue.clear();
+    List<Term> ready = new ArrayList<>();
     for (int partition = 0; partition < terms.length; partition++) {
       Term term = termOf(partition, now);
       if (term == null) {
         continue;
       }
       led++;
+      term.review(catalog());
       pins.releaseEnded(term.primary);
       boolean installed = term.primary.copy().uninstalled().isEmpty();
       term.flushingBytes = term.flushing || !installed ? term.flushingBytes : 0;
       flushes += term.flushing && !term.proving ? 1 : 0;
       flushingBytes += term.proving ? 0 : term.flushingBytes;
-      if (bucketProven && mayStart(term)) {
-        boolean mayFlush = !term.flushing && term.flushFailures.mayStart(now);
+      if (bucketProven && term.mayStartJobs()) {
+        boolean mayFlush = !term.flushing && term.failures(JobKind.FLUSH).mayStart(now);
         if (mayFlush && needsFlush(term, now)) {
           toFlush.add(term);
         } else if (mayFlush && isAwaited(term)) {
@@ -195,9 +149,7 @@ public final class Jobs {
             && (longest == null || logBytes(term) > logBytes(longest))) {
           longest = term;
         }
-        if (!term.merging && term.mergeFailures.mayStart(now) && !isSettled(term, now)) {
-          mergeQueue.add(term);
-        }
+        ready.add(term);
       }
     }
     toFlush.addAll(
@@ -207,10 +159,7 @@ public final class Jobs {
     }
     startFlushes(toFlush, flushes, flushingBytes);
     sweeps.tick();
-    // Those with the most segments are taken first, from the end.
-    mergeQueue.sort(
-        Comparator.comparingInt(term -> term.primary.copy().data().manifest().segments().size()));
-    startMerges();
+    queues.forEach(queue -> queue.offer(ready));
   }
 
   private @Nullable Term termOf(int partition, long now) {
@@ -223,10 +172,6 @@ public final class Jobs {
       }
     }
     return terms[partition];
-  }
-
-  private static boolean mayStart(Term term) {
-    return term.primary.copy().uninstalled().isEmpty() && term.primary.isEstablished();
   }
 
   private static int logBytes(Term term) {
@@ -293,9 +238,9 @@ public final class Jobs {
     primary.floor().raise(Math.min(version, horizon.reach(false)));
     term.flushing = true;
     term.flushingBytes = copy.flushableBytes();
-    run(
+    runner.run(
         term,
-        term.flushFailures,
+        JobKind.FLUSH,
         prefix ->
             node.store()
                 .flush(copy.data(), version, pins.versions(), prefix, catalog())
@@ -304,111 +249,10 @@ public final class Jobs {
           term.flushing = false;
           term.proving = false;
           term.flushedAtNanos = node.loop().nowNanos();
-          primary.setUnflushable(term.flushFailures.setAside() != null);
+          primary.setUnflushable(term.failures(JobKind.FLUSH).setAside() != null);
           flushCount++;
         });
     return true;
-  }
-
-  private boolean isSettled(Term term, long now) {
-    Manifest manifest = term.primary.copy().data().manifest();
-    return manifest.segments().isEmpty()
-        || (manifest.equals(term.settledManifest)
-            && catalog().version() == term.settledCatalog
-            && !(term.owesIndexFiles && term.indexFailures.mayStart(now))
-            && !term.primary.copy().data().hasCostlyDeadRows());
-  }
-
-  private void startMerges() {
-    while (!mergeQueue.isEmpty()
-        && merges
-            < (mergingBytes < node.settings().unflushedBytes() / 4
-                ? MAX_MERGES
-                : MAX_LARGE_MERGES)) {
-      Term term = mergeQueue.removeLast();
-      Copy copy = term.primary.copy();
-      if (!term.primary.isInOffice() || !copy.uninstalled().isEmpty()) {
-        continue;
-      }
-      boolean merge = node.store().wantsRewrite(copy.data(), catalog());
-      term.owesIndexFiles = !merge && node.store().wantsMerge(copy.data(), catalog());
-      if (!merge && !term.owesIndexFiles) {
-        term.indexFailures.clear();
-      }
-      if (!merge && !(term.owesIndexFiles && term.indexFailures.mayStart(node.loop().nowNanos()))) {
-        term.settledManifest = copy.data().manifest();
-        term.settledCatalog = catalog().version();
-        term.mergeFailures.clear();
-        if (term.expiryVersion <= copy.data().manifest().version()
-            && node.store().wantsFlushForExpiry(copy.data(), catalog())) {
-          term.expiryVersion = catalog().version();
-        }
-        continue;
-      }
-      long bytes = copy.data().manifest().sizeBytes();
-      mergingBytes += bytes;
-      merges++;
-      term.merging = true;
-      run(
-          term,
-          merge ? term.mergeFailures : term.indexFailures,
-          prefix -> node.store().merge(copy.data(), prefix, catalog()),
-          () -> {
-            term.merging = false;
-            mergingBytes -= bytes;
-            merges--;
-            mergeCount++;
-            startMerges();
-          });
-    }
-  }
-
-  private void run(
-      Term term,
-      JobFailures failures,
-      Function<String, CompletableFuture<ManifestEdit>> job,
-      Runnable ended) {
-    Primary primary = term.primary;
-    if (!term.hasRunJobs && primary.term() > 1) {
-      sweeps.later(primary);
-    }
-    term.hasRunJobs = true;
-    long number = running.start();
-    long nonce = node.loop().random().nextLong();
-    String prefix = sweeps.layout().jobPrefix(primary.partition(), primary.term(), number, nonce);
-    bucket
-        .confirmJob(primary.partition(), job.apply(prefix))
-        .whenComplete((edit, failure) ->
-            node.loop()
-                .execute(() -> {
-                  if (failure == null) {
-                    failures.clear();
-                    log(primary, edit);
-                  } else {
-                    failures.failed(failure, node.loop().nowNanos());
-                    failed(term, prefix, failure);
-                  }
-                  running.end(number);
-                  ended.run();
-                }));
-  }
-
-  private void log(Primary primary, ManifestEdit edit) {
-    Manifest next = primary.isInOffice() ? edit.applyTo(primary.copy().latestManifest()) : null;
-    if (next == null) {
-      garbage.add(edit.objectNames());
-    } else {
-      primary.logManifest(next);
-    }
-  }
-
-  private void failed(Term term, String prefix, Throwable failure) {
-    long now = node.loop().nowNanos();
-    garbage.addAllUnder(prefix);
-    if (term.primary.isInOffice() && now - lastWarningNanos >= WARNING_GAP_NANOS) {
-      lastWarningNanos = now;
-      LOG.warn("The job {} failed, and will be tried again", prefix, failure);
-    }
   }
 
   private Catalog catalog() {

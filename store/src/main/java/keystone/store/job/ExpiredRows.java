@@ -4,14 +4,16 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Expiry;
+import keystone.model.catalog.TimePoint;
 import keystone.model.catalog.TimeProperty;
 import keystone.store.column.RowBuffer;
 import keystone.store.manifest.SegmentRef;
+import keystone.store.manifest.TimeNotes;
 import keystone.store.manifest.TimeSpread;
 import keystone.store.segment.ListTag;
-import keystone.store.segment.SegmentWriter;
 
 /** The edges that no reader at or after some version can see, and that a merge may so drop (E3). */
 public final class ExpiredRows {
@@ -21,10 +23,7 @@ public final class ExpiredRows {
   private static final double SHARE_OF_LIFE = 0.25;
 
   private final Int2ObjectMap<Expiry> byType = new Int2ObjectOpenHashMap<>(0);
-  private final int layout;
-
-  /** Whether segments count floats among times that, at this version, do not yet expire. */
-  private boolean countsLiveFloats;
+  private final Catalog catalog;
 
   public ExpiredRows(Catalog catalog, long version) {
     this(catalog, version, List.of());
@@ -33,38 +32,43 @@ public final class ExpiredRows {
   /** The catalog keeps only a sample of past cutoffs, so a caller may know of later ones. */
   public ExpiredRows(Catalog catalog, long version, List<Expiry> known) {
     known.forEach(expiry -> byType.put(expiry.type(), expiry));
-    layout = SegmentWriter.layoutOf(catalog);
+    this.catalog = catalog;
     for (TimeProperty time : catalog.timeProperties()) {
       Expiry expiry = catalog.expiry(time.type(), version);
       if (expiry != null) {
         byType.merge(time.type(), expiry, Expiry::orLater);
       }
-      Expiry held = byType.get(time.type());
-      countsLiveFloats |= held != null && !held.floats() && time.countsFloats();
     }
   }
 
   /** False only if the segment certainly has none. */
   public boolean mayBeIn(SegmentRef segment) {
-    boolean mayLackTimes =
-        segment.contents().writtenMillis() == SegmentRef.Contents.EARLIER_RELEASE;
-    return areUnknownIn(segment) || notedIn(segment) > 0 || (mayLackTimes && !byType.isEmpty());
+    return areUnknownIn(segment) || countIn(segment) > 0;
   }
 
-  /** Whether the segment's times were noted under other declarations, and so say nothing. */
+  /** Whether the segment's notes lack a type that expires, so that it needs a {@link SurveyJob}. */
   boolean areUnknownIn(SegmentRef segment) {
-    return !byType.isEmpty() && segment.layout() != layout;
+    return !byType
+        .keySet()
+        .intStream()
+        .mapToObj(catalog::time)
+        .allMatch(time -> time != null && segment.notes(time));
   }
 
-  /** An estimate, which is all of the segment's rows only if that is exactly so. */
+  /** An estimate, which is none or all of the segment's rows only if its notes show just that. */
   long countIn(SegmentRef segment) {
-    return areUnknownIn(segment) || countsLiveFloats ? 0 : notedIn(segment);
+    return spreadsOf(segment)
+        .filter(times -> byType.containsKey(times.type()))
+        .mapToLong(times -> times.expiredRows(byType.get(times.type())))
+        .sum();
   }
 
-  private long notedIn(SegmentRef segment) {
-    return segment.contents().times().stream()
-        .mapToLong(times -> times.rowsBefore(cutoff(times)))
-        .sum();
+  /** Those of another property than a type's time property would say nothing. */
+  private Stream<TimeSpread> spreadsOf(SegmentRef segment) {
+    TimeNotes notes = segment.contents().times();
+    return notes == null || byType.isEmpty() || areUnknownIn(segment)
+        ? Stream.of()
+        : notes.spreads().stream();
   }
 
   /** Whether the segment has nothing else, so that it can be dropped unread. */
@@ -75,16 +79,7 @@ public final class ExpiredRows {
 
   boolean include(int tag, RowBuffer rows, int row) {
     Expiry expiry = byType.isEmpty() ? null : byType.get(ListTag.type(tag));
-    if (expiry == null) {
-      return false;
-    }
-    long time = rows.time(row, expiry.property());
-    if (time == RowBuffer.NO_TIME) {
-      return expiry.hasExpired(rows.value(row, expiry.property()));
-    }
-    return rows.isInteger(row, expiry.property())
-        ? time < expiry.integersBefore()
-        : time < expiry.secondsBefore();
+    return expiry != null && expiry.hasExpired(rows.value(row, expiry.property()));
   }
 
   /**
@@ -93,26 +88,18 @@ public final class ExpiredRows {
    */
   boolean partsWays(SegmentRef older, SegmentRef newer) {
     TimeSpread early =
-        older.contents().times().stream()
-            .max(Comparator.comparingLong(TimeSpread::rows))
-            .orElse(null);
-    if (early == null
-        || 2 * early.rows() < older.contents().rows()
-        || cutoff(early) == Expiry.NEVER) {
+        spreadsOf(older).max(Comparator.comparingLong(TimeSpread::rows)).orElse(null);
+    Expiry expiry = early == null ? null : byType.get(early.type());
+    if (early == null || expiry == null || 2 * early.rows() < older.contents().rows()) {
       return false;
     }
-    return newer.contents().times().stream()
-        .filter(late -> late.type() == early.type() && late.datetimes() == early.datetimes())
-        .mapToDouble(late -> (double) late.median())
-        .anyMatch(late ->
-            late - (double) early.median()
-                > SHARE_OF_LIFE * Math.abs(late - (double) cutoff(early)));
-  }
-
-  private long cutoff(TimeSpread times) {
-    Expiry expiry = byType.get(times.type());
-    return expiry == null
-        ? Expiry.NEVER
-        : times.datetimes() ? expiry.secondsBefore() : expiry.integersBefore();
+    TimePoint cutoff = expiry.cutoff(early.kind());
+    return !cutoff.equals(TimePoint.NEVER)
+        && spreadsOf(newer)
+            .filter(late -> late.type() == early.type() && late.kind() == early.kind())
+            .mapToDouble(late -> (double) late.median())
+            .anyMatch(late ->
+                late - (double) early.median()
+                    > SHARE_OF_LIFE * Math.abs(late - (double) cutoff.whole()));
   }
 }

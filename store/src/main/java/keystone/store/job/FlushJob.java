@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import keystone.model.Direction;
 import keystone.model.PropertyMap;
@@ -73,8 +74,8 @@ public final class FlushJob {
   /**
    * The caller ensures that no pending transaction can still commit at or before the version.
    *
-   * @param pins rising versions, from the view's snapshot to below the new one. The output is cut
-   *     at each, so that the segments up to the cut are the partition at that version
+   * @param pins rising versions, from the view's snapshot to below the new one. The changes between
+   *     each and the one before are also written apart, so pins add no segment to what others read
    * @param absorbable the newest segment, if the flush may fold it into its own
    */
   public static ManifestEdit run(
@@ -84,23 +85,34 @@ public final class FlushJob {
       long epochMillis,
       List<Long> pins,
       @Nullable Layer absorbable) {
-    long reached = view.snapshotVersion();
-    if (pins.isEmpty()) {
-      return new FlushJob(context, view, reached, version, epochMillis, absorbable).run();
+    long from = view.snapshotVersion();
+    List<Supplier<ManifestEdit.Append>> parts = new ArrayList<>();
+    FlushJob whole = new FlushJob(context, view, from, version, epochMillis, absorbable);
+    parts.add(() -> whole.run(true));
+    for (int i = 0; i < pins.size(); i++) {
+      long after = i == 0 ? from : pins.get(i - 1);
+      long pin = pins.get(i);
+      parts.add(() -> new FlushJob(context, view, after, pin, epochMillis, null).run(false));
     }
-    List<SegmentRef> added = new ArrayList<>();
-    List<ManifestEdit.Cut> cuts = new ArrayList<>();
-    for (long pin : pins) {
-      added.addAll(new FlushJob(context, view, reached, pin, epochMillis, null).run().added());
-      cuts.add(new ManifestEdit.Cut(pin, added.size()));
-      reached = pin;
-    }
-    added.addAll(new FlushJob(context, view, reached, version, epochMillis, null).run().added());
+    // A small flush spends its time waiting for the blob store. A large one has memory for one
+    // part.
+    List<ManifestEdit.Append> done =
+        !pins.isEmpty() && whole.writesLittle()
+            ? context.together(parts)
+            : parts.stream().map(Supplier::get).toList();
     return new ManifestEdit.Append(
-        view.snapshotVersion(), version, List.of(), added, cuts, context.writtenNames());
+        from,
+        version,
+        done.getFirst().absorbed(),
+        done.getFirst().added(),
+        done.stream()
+            .skip(1)
+            .map(part -> new ManifestEdit.Cut(part.toVersion(), part.added()))
+            .toList(),
+        context.writtenNames());
   }
 
-  private ManifestEdit.Append run() {
+  private ManifestEdit.Append run(boolean warms) {
     List<VertexId> vertices = changedVertices();
     long version = visibility.version();
     List<Layer> layers = view.layers();
@@ -117,7 +129,7 @@ public final class FlushJob {
       MergePlan plan =
           new MergePlan(
               List.of(absorbable, changes), layersBefore == 1, false, 0, SegmentRef.Age.FRESH);
-      List<SegmentRef> added = new MergeJob(context, plan, ExpiredRows.NONE).run().added();
+      List<SegmentRef> added = new MergeJob(context, plan, expired).run().added();
       return new ManifestEdit.Append(
           afterVersion,
           version,
@@ -130,7 +142,7 @@ public final class FlushJob {
     writeAll(output.writer(), vertices);
     List<SegmentRef> added = new ArrayList<>();
     layers.subList(layersBefore, layers.size()).forEach(imported -> added.add(imported.ref()));
-    added.addAll(context.finish(output, version, hiding()));
+    added.addAll(context.finish(output, version, hiding(), warms));
     return new ManifestEdit.Append(
         afterVersion, version, List.of(), added, List.of(), context.writtenNames());
   }

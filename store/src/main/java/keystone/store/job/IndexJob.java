@@ -2,14 +2,12 @@ package keystone.store.job;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.ArrayList;
 import java.util.List;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Index;
 import keystone.store.manifest.ManifestEdit;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.partition.Layer;
-import keystone.store.tier.Segment;
 
 /**
  * Brings segments' index files into line with the catalog: the backfill of a new index, and the
@@ -25,10 +23,6 @@ public final class IndexJob {
 
   private IndexJob() {}
 
-  public static boolean isDue(List<Layer> layers, Catalog catalog) {
-    return layers.stream().anyMatch(layer -> !isCurrent(layer.ref(), catalog));
-  }
-
   public static ManifestEdit run(JobContext context, List<Layer> layers, BackfillPace pace) {
     long unindexedBytes =
         layers.stream()
@@ -37,36 +31,37 @@ public final class IndexJob {
             .mapToLong(SegmentRef::sizeBytes)
             .sum();
     context.paceBy(pace, unindexedBytes / BYTES_PER_ROW);
-    List<SegmentRef> indexed = new ArrayList<>();
-    for (Layer layer : layers) {
-      indexed.add(withFiles(context, layer.ref(), layer.segment()));
-    }
+    boolean[] advanced = {false};
+    ManifestEdit.Amend edit =
+        context.amendEach(
+            layers,
+            layer -> {
+              SegmentRef indexed =
+                  new SegmentIndexer(context, context.catalog, layer.ref(), layer.segment()).run();
+              advanced[0] |= !indexed.equals(layer.ref());
+              return current ->
+                  current.withIndexFiles(indexed.indexFiles()).with(indexed.subjects());
+            });
     context.worked(ROWS_PER_FILE * context.writtenNames().size(), 0);
     context.pause();
-    List<SegmentRef> before = layers.stream().map(Layer::ref).toList();
-    if (indexed.equals(before) && isDue(layers, context.catalog)) {
+    if (!advanced[0] && !edit.byName().isEmpty()) {
       throw context.indexRoom.exhausted();
     }
-    return new ManifestEdit.Replace(before, indexed, context.writtenNames());
-  }
-
-  /** The segment with a file for each index that concerns it, writing those that it lacks. */
-  static SegmentRef withFiles(JobContext context, SegmentRef before, Segment segment) {
-    return new SegmentIndexer(context, before, segment).run();
+    return edit;
   }
 
   /** A node asks this of all its segments when the catalog changes, so it takes one pass. */
-  private static boolean isCurrent(SegmentRef ref, Catalog catalog) {
+  static boolean isDue(SegmentRef ref, Catalog catalog) {
     if (catalog.indexes().isEmpty()) {
-      return ref.indexFiles().isEmpty();
+      return !ref.indexFiles().isEmpty();
     }
     IntSet spare = new IntOpenHashSet(ref.indexFiles().size());
     ref.indexFiles().forEach(file -> spare.add(file.indexId()));
     for (Index index : catalog.indexes()) {
       if (!spare.remove(index.id()) && !ref.hasNothingFor(index)) {
-        return false;
+        return true;
       }
     }
-    return spare.isEmpty();
+    return !spare.isEmpty();
   }
 }

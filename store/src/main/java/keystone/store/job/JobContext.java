@@ -1,20 +1,33 @@
 package keystone.store.job;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import keystone.blob.BlobException;
 import keystone.blob.Priority;
 import keystone.model.catalog.Catalog;
 import keystone.runtime.Fiber;
+import keystone.runtime.Loop;
 import keystone.store.column.Shapes;
 import keystone.store.index.IndexObject;
 import keystone.store.manifest.Hiding;
+import keystone.store.manifest.ManifestEdit;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.page.BlobSink;
+import keystone.store.partition.Layer;
+import keystone.store.partition.Partition;
 import keystone.store.segment.SegmentLimits;
 import keystone.store.segment.SegmentWriter;
 import keystone.store.tier.Segment;
 import keystone.store.tier.Tiers;
+import org.jspecify.annotations.Nullable;
 
 /** One job's surroundings, and the objects that it writes. */
 public final class JobContext {
@@ -29,8 +42,12 @@ public final class JobContext {
   final MergePolicy policy;
   final Catalog catalog;
   final int partition;
+  final JobKind kind;
+  private final Loop worker;
+  private final Partition data;
   private final String namePrefix;
   private final Priority priority;
+  private final JobOwner owner;
   private final List<BlobSink> sinks = new ArrayList<>();
   private final List<String> written = new ArrayList<>();
   private final HeapReserve reserve;
@@ -40,6 +57,7 @@ public final class JobContext {
   private int namesUsed;
   private long workSincePause;
   private LongConsumer pace = _ -> {};
+  private @Nullable Layer amended;
 
   /** A segment being written. */
   record Output(BlobSink sink, SegmentWriter writer) {}
@@ -50,26 +68,31 @@ public final class JobContext {
    * @param namePrefix starts the name of each new object, and is never used for another job
    */
   public JobContext(
+      Loop worker,
       Tiers tiers,
       Shapes shapes,
       SegmentLimits limits,
       MergePolicy policy,
-      Catalog catalog,
-      int partition,
+      Partition partition,
       String namePrefix,
-      Priority priority,
+      JobKind kind,
+      JobOwner owner,
       HeapReserve reserve,
       IndexRoom indexRoom) {
     this.indexRoom = indexRoom;
     this.reserve = reserve;
+    this.worker = worker;
     this.tiers = tiers;
     this.shapes = shapes;
     this.limits = limits;
+    catalog = owner.catalog();
     this.policy = policy.under(catalog);
-    this.catalog = catalog;
-    this.partition = partition;
+    this.partition = partition.id();
+    data = partition;
     this.namePrefix = namePrefix;
-    this.priority = priority;
+    this.kind = kind;
+    this.owner = owner;
+    priority = kind == JobKind.FLUSH ? Priority.DURABILITY : Priority.BACKGROUND;
   }
 
   /** Discards unfinished uploads, after a failure. */
@@ -103,17 +126,26 @@ public final class JobContext {
     return new Output(sink, new SegmentWriter(sink, catalog, limits, age));
   }
 
-  /** Uploads, warms and indexes a segment. Returns it, or nothing if it would be empty. */
-  List<SegmentRef> finish(Output output, long version, Hiding hiding) {
+  /**
+   * Uploads and indexes a segment. Returns it, or nothing if it would be empty.
+   *
+   * @param warms whether reads are about to need it
+   */
+  List<SegmentRef> finish(Output output, long version, Hiding hiding, boolean warms) {
     if (output.writer.isEmpty()) {
       return List.of();
     }
     SegmentRef ref = output.writer.finish().at(version, hiding);
     written.add(ref.name());
-    Segment segment = tiers.segment(partition, ref);
-    Fiber.await(tiers.warm(segment, output.sink.keptSlabs(), !segment.isYoung()));
+    List<byte[]> slabs = output.sink.keptSlabs();
+    Segment segment =
+        warms || slabs.isEmpty() ? tiers.segment(partition, ref) : tiers.scratchSegment(ref, slabs);
+    if (warms) {
+      Fiber.await(tiers.warm(segment, slabs, !segment.isYoung()));
+    }
     sinks.remove(output.sink);
-    return List.of(IndexJob.withFiles(this, ref, segment));
+    // An index that was made meanwhile may be ready by now, and lookups would scan this segment.
+    return List.of(new SegmentIndexer(this, owner.catalog(), ref, segment).run());
   }
 
   /** Notes an index file that has been uploaded, and warms it. */
@@ -132,6 +164,45 @@ public final class JobContext {
   /** Lets go of a sink that nothing was written to. */
   void abandon(BlobSink sink) {
     sinks.remove(sink);
+  }
+
+  /**
+   * Finds a change to the reference of each layer, but for those that a merge replaces meanwhile.
+   */
+  ManifestEdit.Amend amendEach(
+      List<Layer> layers, Function<Layer, UnaryOperator<SegmentRef>> change) {
+    Map<String, UnaryOperator<SegmentRef>> byName = new LinkedHashMap<>();
+    for (Layer layer : layers) {
+      amended = layer;
+      try {
+        stopIfUnwanted();
+        byName.put(layer.ref().name(), change.apply(layer));
+      } catch (RuntimeException e) {
+        // Its object may have been deleted too. An upload that got no answer may yet arrive.
+        if (data.has(layer)
+            || (BlobException.unwrap(e) instanceof BlobException blob && blob.retryable())) {
+          throw e;
+        }
+        abort();
+        sinks.clear();
+      }
+    }
+    amended = null;
+    return new ManifestEdit.Amend(byName, writtenNames());
+  }
+
+  /** Runs parts of the job on fibers of their own. It waits for all of them, even if one fails. */
+  <T> List<T> together(List<Supplier<T>> parts) {
+    List<CompletableFuture<T>> results =
+        parts.stream().map(part -> Fiber.submit(worker, part)).toList();
+    Fiber.await(CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new)));
+    return results.stream().map(CompletableFuture::join).toList();
+  }
+
+  void stopIfUnwanted() {
+    if (!owner.wantsResult() || (amended != null && !data.has(amended))) {
+      throw new CancellationException();
+    }
   }
 
   List<String> writtenNames() {
@@ -162,5 +233,6 @@ public final class JobContext {
     pace.accept(Math.max(0, workSincePause));
     workSincePause = 0;
     Fiber.giveWay();
+    stopIfUnwanted();
   }
 }

@@ -1,8 +1,12 @@
 package keystone.store.job;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.function.Supplier;
 import keystone.blob.Urgency;
 import keystone.model.value.RowLimit;
@@ -13,9 +17,9 @@ import keystone.store.partition.PartitionView;
 import keystone.store.segment.SegmentFooter;
 
 /**
- * Bounds what one kind of job holds at a time. Each claims the most that it can need before it
- * starts, and waits its turn for that. Small jobs have room of their own, so they never wait behind
- * a large one. Call it on a fiber of the store's worker.
+ * Bounds what jobs hold at a time. Each claims the most that it can need before it starts, and
+ * waits its turn for that. Each kind of job has room of its own, and so have its small jobs, which
+ * never wait behind a large one. Call it on a fiber of the store's worker.
  */
 public final class JobMemory {
   private static final long SMALL_JOB_BYTES = 4 << 20;
@@ -33,8 +37,13 @@ public final class JobMemory {
   /** How many times a row is held on its way from an input to an output. */
   private static final int COPIES_OF_A_ROW = 8;
 
-  private final Room small = new Room(SMALL_ROOM_BYTES);
-  private final Room large;
+  private final Map<JobKind, Room> small = new EnumMap<>(JobKind.class);
+  private final Map<JobKind, Room> large = new EnumMap<>(JobKind.class);
+
+  /** For all large jobs but flushes, since a small heap cannot hold one of each kind. */
+  private final Room background;
+
+  private int running;
   private final long mostBytes;
 
   /**
@@ -44,12 +53,17 @@ public final class JobMemory {
    * @param mostBytes a job that needs more fails without starting
    */
   public JobMemory(long budgetBytes, long mostBytes) {
-    this.large = new Room(LEAST_LARGE_ROOM_BYTES + budgetBytes / 8);
+    for (JobKind kind : JobKind.values()) {
+      small.put(kind, new Room(SMALL_ROOM_BYTES));
+      large.put(
+          kind, new Room(LEAST_LARGE_ROOM_BYTES + budgetBytes / (kind == JobKind.FLUSH ? 8 : 16)));
+    }
+    background = new Room(mostBytes / 3 * 2);
     this.mostBytes = mostBytes;
   }
 
   public boolean isInUse() {
-    return small.usedBytes > 0 || large.usedBytes > 0;
+    return running > 0;
   }
 
   /** Whether a merge can have an output for each slice that it would keep. */
@@ -70,6 +84,7 @@ public final class JobMemory {
         inputs.stream().mapToLong(layer -> largestPage(context, layer)).summaryStatistics();
     long inputBytes = inputs.stream().mapToLong(layer -> layer.ref().sizeBytes()).sum();
     return run(
+        context,
         inputBytes,
         pages.getSum()
             + COPIES_OF_A_ROW * Math.max(0, pages.getMax())
@@ -78,11 +93,11 @@ public final class JobMemory {
   }
 
   /** Runs a job that reads some segments from end to end, one after another. */
-  public <T> T index(JobContext context, List<Layer> inputs, Supplier<T> job) {
+  public <T> T read(JobContext context, List<Layer> inputs, Supplier<T> job) {
     long inputBytes = inputs.stream().mapToLong(layer -> layer.ref().sizeBytes()).max().orElse(0);
     long pageBytes =
         inputs.stream().mapToLong(layer -> largestPage(context, layer)).max().orElse(0);
-    return run(inputBytes, (1 + COPIES_OF_A_ROW) * pageBytes, job);
+    return run(context, inputBytes, (1 + COPIES_OF_A_ROW) * pageBytes, job);
   }
 
   /**
@@ -104,6 +119,7 @@ public final class JobMemory {
     long fetchedBytes =
         Math.min(RowStream.BYTES_PER_ROUND, (long) rows * context.limits.blockBytes());
     return run(
+        context,
         (tableBytes + absorbedBytes + rows * storedRowBytes) / 2,
         fetchedBytes + COPIES_OF_A_ROW * rowBytes,
         job);
@@ -118,7 +134,7 @@ public final class JobMemory {
             .largestBlockBytes();
   }
 
-  private <T> T run(long inputBytes, long otherBytes, Supplier<T> job) {
+  private <T> T run(JobContext context, long inputBytes, long otherBytes, Supplier<T> job) {
     long bytes =
         Math.clamp(inputBytes * UNPACKING, LEAST_BUFFER_BYTES, MOST_BUFFER_BYTES) + otherBytes;
     if (bytes > mostBytes) {
@@ -127,12 +143,18 @@ public final class JobMemory {
               .formatted(bytes >> 20, mostBytes >> 20));
     }
 
-    Room room = bytes <= SMALL_JOB_BYTES ? small : large;
-    room.take(bytes);
+    boolean isLarge = bytes > SMALL_JOB_BYTES;
+    Room own = requireNonNull((isLarge ? large : small).get(context.kind));
+    List<Room> rooms =
+        isLarge && context.kind != JobKind.FLUSH ? List.of(own, background) : List.of(own);
+    rooms.forEach(room -> room.take(bytes));
+    running++;
     try {
+      context.stopIfUnwanted();
       return job.get();
     } finally {
-      room.giveBack(bytes);
+      running--;
+      rooms.forEach(room -> room.giveBack(bytes));
     }
   }
 

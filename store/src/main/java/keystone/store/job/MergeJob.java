@@ -51,7 +51,11 @@ public final class MergeJob implements ListMerge.Ends {
   }
 
   public MergeJob(JobContext context, MergePlan plan, ExpiredRows expired) {
-    this.expired = expired;
+    // Judging each row would decode its time.
+    this.expired =
+        plan.inputs().stream().map(Layer::ref).anyMatch(expired::mayBeIn)
+            ? expired
+            : ExpiredRows.NONE;
     this.context = context;
     this.plan = plan;
     list = new ListMerge(context);
@@ -93,7 +97,7 @@ public final class MergeJob implements ListMerge.Ends {
                 .reduce(Hiding.NOTHING, Hiding::and);
     List<SegmentRef> added = new ArrayList<>();
     for (JobContext.Output output : outputs) {
-      added.addAll(context.finish(output, removed.getLast().version(), hiding));
+      added.addAll(context.finish(output, removed.getLast().version(), hiding, true));
     }
     return new ManifestEdit.Replace(removed, added, context.writtenNames());
   }

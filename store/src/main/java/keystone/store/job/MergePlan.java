@@ -2,14 +2,16 @@ package keystone.store.job;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.TimeProperty;
 import keystone.model.value.RowLimit;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.manifest.SegmentRef.Age;
+import keystone.store.manifest.TimeNotes;
 import keystone.store.partition.Layer;
-import keystone.store.segment.SegmentWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,41 +39,36 @@ public record MergePlan(
   /** A merge holds a page of each input, so inputs with very large ones go two at a time. */
   private static final long MAX_PAGE_BYTES = 3L * RowLimit.BYTES;
 
+  /** Merges all of a partition's oldest layers, to be rid of what they hide. */
+  static MergePlan whole(List<Layer> layers, Catalog catalog) {
+    boolean hasWindow = RecentWindow.isDeclared(catalog);
+    return of(layers, 0, layers.size(), hasWindow, hasWindow ? Age.RECENT : Age.ANY)
+        .keepingSlices();
+  }
+
   /**
-   * The next merge for these layers, oldest first, or null if none is due.
+   * The next merge that would spare reads some of these layers, oldest first, or null if none is
+   * due.
    *
-   * @param purge whether all of them must be merged, to be rid of what they hide
+   * @param first the lowest layer that it may take
    */
-  public static @Nullable MergePlan choose(
-      List<Layer> layers,
-      Catalog catalog,
-      MergePolicy forWindows,
-      ExpiredRows expired,
-      boolean purge) {
+  static @Nullable MergePlan forReads(
+      List<Layer> layers, int first, Catalog catalog, MergePolicy forWindows, ExpiredRows expired) {
     boolean hasWindow = RecentWindow.isDeclared(catalog);
     MergePolicy policy = forWindows.under(catalog);
     int count = layers.size();
-    if (purge
-        || layers.stream()
-            .anyMatch(
-                layer -> isStale(layer.ref(), catalog) || expired.areUnknownIn(layer.ref()))) {
-      return of(layers, 0, count, hasWindow, hasWindow ? Age.RECENT : Age.ANY).keepingSlices();
-    }
-    MergePlan expiring = forExpiry(layers, expired);
-    if (expiring != null) {
-      return expiring;
-    }
     int young = count;
     while (young > 0 && (!hasWindow || layers.get(young - 1).ref().age() != Age.OLD)) {
       young--;
     }
     if (hasWindow
+        && young >= first
         && count - young >= 2
         && bytesOf(layers.subList(young + 1, count))
             >= policy.refillBytes(layers.get(young).ref())) {
       return of(layers, young, count, true, Age.RECENT);
     }
-    int fresh = hasWindow ? Math.min(count, young + 1) : 0;
+    int fresh = Math.max(first, hasWindow ? Math.min(count, young + 1) : 0);
     int start = fresh + policy.fresh().startOfRun(layers.subList(fresh, count), expired);
     if (start < count) {
       int end = Math.min(count, start + MAX_RUN);
@@ -82,7 +79,7 @@ public record MergePlan(
                       .allMatch(layer -> layer.ref().age() == Age.FRESH));
       return of(layers, start, end, false, flushes ? Age.FRESH : Age.ANY);
     }
-    start = policy.old().startOfRun(layers.subList(0, young), expired);
+    start = first + policy.old().startOfRun(layers.subList(first, Math.max(first, young)), expired);
     return start < young
         ? of(layers, start, Math.min(young, start + MAX_RUN), false, Age.OLD)
         : null;
@@ -91,8 +88,11 @@ public record MergePlan(
   /**
    * Rewrites a segment of which little has not expired, or the worst one if the partition has too
    * many expired rows. What is left of earlier such segments is gathered on the way.
+   *
+   * @param isOverdue says which segments must be rewritten, however little of them has expired
    */
-  public static @Nullable MergePlan forExpiry(List<Layer> layers, ExpiredRows expired) {
+  public static @Nullable MergePlan forExpiry(
+      List<Layer> layers, ExpiredRows expired, Predicate<SegmentRef> isOverdue) {
     long[] counts = layers.stream().mapToLong(layer -> expired.countIn(layer.ref())).toArray();
     boolean tooMany =
         (double) LongStream.of(counts).sum()
@@ -102,6 +102,7 @@ public record MergePlan(
             .filter(at ->
                 counts[at] > 0
                     && (tooMany
+                        || isOverdue.test(layers.get(at).ref())
                         || (double) counts[at]
                             >= (1 - EXPIRED_SHARE) * (double) rowsOf(layers.get(at))))
             .boxed()
@@ -139,11 +140,23 @@ public record MergePlan(
   }
 
   /** Whether a segment is in an earlier format, or is not laid out as the catalog says. */
-  private static boolean isStale(SegmentRef ref, Catalog catalog) {
+  static boolean isStale(SegmentRef ref, Catalog catalog) {
     return !ref.contents().isKnown()
         || (ref.age() == Age.ANY && RecentWindow.isDeclared(catalog))
-        || (ref.layout() != SegmentWriter.layoutOf(catalog)
-            && ref.sizeBytes() > MergePolicy.Tiering.SMALL_BYTES);
+        || (!isLaidOut(ref, catalog) && ref.sizeBytes() > MergePolicy.Tiering.SMALL_BYTES);
+  }
+
+  /**
+   * Expiry gives a type a time property, but is no reason to rewrite its edges. An earlier
+   * release's one digest cannot tell such a type from the others.
+   */
+  static boolean isLaidOut(SegmentRef ref, Catalog catalog) {
+    List<TimeProperty> times = catalog.timeProperties();
+    return ref.contents().times() == null
+        ? ref.earlierLayout() == TimeNotes.earlierLayoutOf(catalog)
+            || times.stream().anyMatch(TimeProperty::expires)
+        : times.stream()
+            .allMatch(time -> ref.notes(time) || (time.expires() && time.recentWindow() == 0));
   }
 
   private static long bytesOf(List<Layer> layers) {

@@ -9,12 +9,14 @@ import keystone.model.catalog.Expiry;
 import keystone.store.manifest.Hiding;
 import keystone.store.manifest.Manifest;
 import keystone.store.manifest.SegmentRef;
+import keystone.store.manifest.TimeNotes;
 import keystone.store.partition.Layer;
 import keystone.store.partition.Partition;
 
 /**
  * When a partition must be <em>purged</em>: merged whole, so that what its segments hide leaves the
- * bucket. For the node's loop.
+ * bucket. Expired edges hide nothing, so only the segments that have them are rewritten. For the
+ * node's loop.
  */
 public final class PurgeSchedule {
   /**
@@ -52,19 +54,40 @@ public final class PurgeSchedule {
         catalog, flushed, flushed >= hurriedVersion ? hurriedCutoffs : List.of());
   }
 
-  /** Whether a merge of all the segments that may be merged now is due, and would be enough. */
-  public boolean isDue(Partition partition, Catalog catalog, long epochMillis) {
+  /** Whether a merge of so many of the oldest segments is due, and would be enough. */
+  boolean isDue(Partition partition, int layers, long epochMillis) {
     List<Layer> all = partition.view().layers();
-    List<Layer> claimed = all.subList(partition.mergeableLayers().size(), all.size());
-    boolean hurried = hurriedVersion > 0 && partition.manifest().version() >= hurriedVersion;
-    ExpiredRows expired =
-        hurried ? new ExpiredRows(catalog, hurriedVersion, hurriedCutoffs) : ExpiredRows.NONE;
-    ExpiredRows droppable = expiredIn(partition, catalog);
     Predicate<Layer> due =
-        layer ->
-            isScheduled(partition.id(), layer.ref(), droppable, epochMillis)
-                || (hurried && !isPurged(layer.ref(), hurriedVersion, expired));
-    return all.stream().anyMatch(due) && claimed.stream().noneMatch(due);
+        layer -> {
+          Hiding hiding = layer.ref().contents().hiding();
+          return hiding.isAnything()
+              && ((isHurried(partition) && hiding.version() <= hurriedVersion)
+                  || hasWaited(partition.id(), hiding.epochMillis(), epochMillis));
+        };
+    return all.stream().anyMatch(due) && all.stream().skip(layers).noneMatch(due);
+  }
+
+  /**
+   * Tests for the segments whose expired edges are due for erasure. A delete does not see its
+   * vertex's expired edges, whose far halves hold the vertex's key.
+   */
+  public Predicate<SegmentRef> mustLoseExpiredEdges(
+      Partition partition, Catalog catalog, long epochMillis) {
+    ExpiredRows hurried =
+        isHurried(partition)
+            ? new ExpiredRows(catalog, hurriedVersion, hurriedCutoffs)
+            : ExpiredRows.NONE;
+    return segment -> {
+      TimeNotes notes = segment.contents().times();
+      return !lacksExpired(segment, hurriedVersion, hurried)
+          || (notes != null
+              && notes.isExpiring()
+              && hasWaited(partition.id(), notes.expiringSinceMillis(), epochMillis));
+    };
+  }
+
+  private boolean isHurried(Partition partition) {
+    return hurriedVersion > 0 && partition.manifest().version() >= hurriedVersion;
   }
 
   /**
@@ -76,18 +99,13 @@ public final class PurgeSchedule {
   }
 
   private static boolean isPurged(SegmentRef segment, long version, ExpiredRows expired) {
-    boolean importedLater = segment.isImported() && segment.version() > version;
     return segment.contents().hiding().version() > version
-        && (importedLater || !expired.mayBeIn(segment));
+        && lacksExpired(segment, version, expired);
   }
 
-  /** A delete does not see its vertex's expired edges, whose far halves hold the vertex's key. */
-  private boolean isScheduled(
-      int partition, SegmentRef segment, ExpiredRows expired, long epochMillis) {
-    Hiding hiding = segment.contents().hiding();
-    return (hiding.isAnything() && hasWaited(partition, hiding.epochMillis(), epochMillis))
-        || (hasWaited(partition, segment.contents().writtenMillis(), epochMillis)
-            && expired.mayBeIn(segment));
+  private static boolean lacksExpired(SegmentRef segment, long version, ExpiredRows expired) {
+    boolean importedLater = segment.isImported() && segment.version() > version;
+    return importedLater || !expired.mayBeIn(segment);
   }
 
   private boolean hasWaited(int partition, long sinceMillis, long epochMillis) {

@@ -16,7 +16,6 @@ import keystone.store.column.Shape;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.partition.Layer;
 import keystone.store.segment.ListTag;
-import keystone.store.segment.SegmentWriter;
 import keystone.store.segment.VertexRecord;
 
 /**
@@ -49,7 +48,7 @@ final class RecentWindow {
     }
     for (Layer input : inputs) {
       if (input.ref().age() != SegmentRef.Age.OLD
-          || input.ref().layout() != SegmentWriter.layoutOf(context.catalog)) {
+          || !MergePlan.isLaidOut(input.ref(), context.catalog)) {
         window.addTimes(context, new SegmentCursor(input.segment(), context.tiers), latest);
       }
     }

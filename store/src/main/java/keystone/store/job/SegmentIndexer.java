@@ -41,12 +41,14 @@ final class SegmentIndexer {
   }
 
   private final JobContext context;
+  private final Catalog catalog;
   private final Segment segment;
   private final Set<Subject> surveyed = new HashSet<>();
   private SegmentRef ref;
   private long inlineRoomBytes;
 
-  SegmentIndexer(JobContext context, SegmentRef ref, Segment segment) {
+  SegmentIndexer(JobContext context, Catalog catalog, SegmentRef ref, Segment segment) {
+    this.catalog = catalog;
     this.context = context;
     this.segment = segment;
     this.ref = ref;
@@ -60,11 +62,11 @@ final class SegmentIndexer {
   }
 
   SegmentRef run() {
-    if (ref.subjects() == null && !hasAllFiles(ref, context.catalog)) {
+    if (ref.subjects() == null && !hasAllFiles(ref, catalog)) {
       ref = ref.with(subjectsOf(new SegmentCursor(segment, context.tiers).footer()));
     }
     List<IndexFile> files = new ArrayList<>();
-    for (Index index : context.catalog.indexes()) {
+    for (Index index : catalog.indexes()) {
       if (!ref.hasNothingFor(index)) {
         IndexFile kept = ref.indexFile(index.id());
         IndexFile file = kept != null || !context.claimIndexFile() ? kept : build(index);
@@ -119,8 +121,7 @@ final class SegmentIndexer {
           }
         });
     properties.removeIf(token -> token < 0 || Shape.isDerived(token));
-    long indexes =
-        context.catalog.indexes().stream().map(Subject::of).filter(subject::equals).count();
+    long indexes = catalog.indexes().stream().map(Subject::of).filter(subject::equals).count();
     if (properties.size() <= MAX_PROPERTIES_PER_INDEX * indexes) {
       ref =
           ref.with(

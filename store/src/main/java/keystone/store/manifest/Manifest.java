@@ -1,8 +1,13 @@
 package keystone.store.manifest;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -17,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param segments oldest first. A later one's rows and tombstones hide an earlier one's rows
  * @param pinned earlier snapshots that some reader has pinned (F5), oldest first. They have no
- *     pinned ones of their own
+ *     pinned ones of their own. From version 3 of the encoding, a reference that several snapshots
+ *     share is written once, and they give its number
  * @param retired imported objects that merges have replaced, and that may not be deleted yet. No
  *     listing could tell them from those of an import under way. Absent from version 1
  */
@@ -25,7 +31,7 @@ public record Manifest(
     long version, List<SegmentRef> segments, List<Manifest> pinned, List<String> retired) {
   public static final Manifest EMPTY = new Manifest(0, List.of());
 
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   public Manifest(long version, List<SegmentRef> segments) {
     this(version, segments, List.of(), List.of());
@@ -33,19 +39,57 @@ public record Manifest(
 
   public static Manifest read(ByteReader in) {
     int format = in.readFormat("a manifest", FORMAT_VERSION);
+    long version = in.readVarLong();
+    List<SegmentRef> segments = in.readList(SegmentRef::read);
     return new Manifest(
-        in.readVarLong(),
-        in.readList(SegmentRef::read),
-        in.readList(Manifest::read),
+        version,
+        segments,
+        format < 3 ? in.readList(Manifest::read) : readPinned(in, segments),
         format == 1 ? List.of() : in.readList(ByteReader::readString));
+  }
+
+  private static List<Manifest> readPinned(ByteReader in, List<SegmentRef> segments) {
+    List<SegmentRef> numbered = new ArrayList<>(segments);
+    numbered.addAll(in.readList(SegmentRef::read));
+    return in.readList(from ->
+        new Manifest(
+            from.readVarLong(), from.readList(number -> numbered.get(number.readVarInt()))));
   }
 
   public void write(ByteWriter out) {
     out.writeByte(FORMAT_VERSION);
     out.writeVarLong(version);
     out.writeList(segments, SegmentRef::write);
-    out.writeList(pinned, Manifest::write);
+    writePinned(out);
     out.writeList(retired, (name, to) -> to.writeString(name));
+  }
+
+  private void writePinned(ByteWriter out) {
+    List<SegmentRef> others = pinnedOnly();
+    out.writeList(others, SegmentRef::write);
+    List<SegmentRef> numbered = Stream.concat(segments.stream(), others.stream()).toList();
+    Map<SegmentRef, Integer> numbers = new HashMap<>();
+    for (int i = 0; !pinned.isEmpty() && i < numbered.size(); i++) {
+      numbers.put(numbered.get(i), i);
+    }
+    out.writeList(
+        pinned,
+        (snapshot, to) -> {
+          to.writeVarLong(snapshot.version);
+          to.writeList(
+              snapshot.segments, (ref, into) -> into.writeVarInt(requireNonNull(numbers.get(ref))));
+        });
+  }
+
+  /** The references that pinned snapshots have and this one does not, each once. */
+  public List<SegmentRef> pinnedOnly() {
+    if (pinned.isEmpty()) {
+      return List.of();
+    }
+    Set<SegmentRef> others = new LinkedHashSet<>();
+    pinned.forEach(snapshot -> others.addAll(snapshot.segments));
+    segments.forEach(others::remove);
+    return List.copyOf(others);
   }
 
   /** The pinned snapshot of exactly this version, if there is one. */

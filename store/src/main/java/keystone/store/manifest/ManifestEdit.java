@@ -3,21 +3,28 @@ package keystone.store.manifest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a finished job does to a manifest. It is an edit, not a whole manifest, so that a flush and
- * a merge of one partition can run side by side and finish in either order.
+ * What a finished job does to a manifest. It is an edit, not a whole manifest, so that a
+ * partition's jobs can run side by side and finish in any order. It knows segments by their names,
+ * since another job may have amended their references.
  */
 public sealed interface ManifestEdit {
   /** The edited manifest, or null if this one has changed in a way that voids the job. */
   @Nullable Manifest applyTo(Manifest current);
 
-  /** The objects that the job uploaded, which are garbage if the edit is never applied. */
+  /** The objects that the job uploaded, which are garbage unless the edited manifest names them. */
   List<String> objectNames();
 
   /** The same edit, with the time in the segments that its job wrote. */
   ManifestEdit writtenAt(long epochMillis);
+
+  private static List<String> namesOf(List<SegmentRef> segments) {
+    return segments.stream().map(SegmentRef::name).toList();
+  }
 
   private static List<SegmentRef> stamp(List<SegmentRef> added, List<String> own, long millis) {
     return added.stream()
@@ -29,7 +36,7 @@ public sealed interface ManifestEdit {
    * Moves the snapshot to a later version by adding segments on top.
    *
    * @param absorbed the segments on top, if any, whose contents the added ones include
-   * @param cuts the pinned versions on the way
+   * @param cuts the pinned versions on the way, in order
    */
   record Append(
       long fromVersion,
@@ -39,15 +46,19 @@ public sealed interface ManifestEdit {
       List<Cut> cuts,
       List<String> objectNames)
       implements ManifestEdit {
-    /** A flush drops no expired edge, so what it absorbs keeps its age. */
     @Override
     public ManifestEdit writtenAt(long epochMillis) {
-      long oldest =
-          absorbed.stream()
-              .mapToLong(ref -> ref.contents().writtenMillis())
-              .reduce(epochMillis, Math::min);
+      List<Cut> stamped =
+          cuts.stream()
+              .map(cut -> new Cut(cut.version, stamp(cut.added, objectNames, epochMillis)))
+              .toList();
       return new Append(
-          fromVersion, toVersion, absorbed, stamp(added, objectNames, oldest), cuts, objectNames);
+          fromVersion,
+          toVersion,
+          absorbed,
+          stamp(added, objectNames, epochMillis),
+          stamped,
+          objectNames);
     }
 
     @Override
@@ -55,21 +66,47 @@ public sealed interface ManifestEdit {
       int kept = current.segments().size() - absorbed.size();
       if (current.version() != fromVersion
           || kept < 0
-          || !current.segments().subList(kept, current.segments().size()).equals(absorbed)) {
+          || !namesOf(current.segments().subList(kept, current.segments().size()))
+              .equals(namesOf(absorbed))) {
         return null;
       }
       List<SegmentRef> segments = new ArrayList<>(current.segments().subList(0, kept));
       segments.addAll(added);
       List<Manifest> pinned = new ArrayList<>(current.pinned());
+      List<SegmentRef> reached = new ArrayList<>(current.segments());
       for (Cut cut : cuts) {
-        pinned.add(new Manifest(cut.version, List.copyOf(segments.subList(0, kept + cut.added))));
+        reached.addAll(cut.added);
+        pinned.add(new Manifest(cut.version, List.copyOf(reached)));
       }
       return current.followedBy(toVersion, segments, pinned);
     }
   }
 
-  /** Says that the first so many added segments bring the partition exactly to a version. */
-  record Cut(long version, int added) {}
+  /**
+   * The segments that bring the partition from the cut before, or from where the flush began,
+   * exactly to a pinned version. Only pinned snapshots have those that the flush wrote for it.
+   */
+  record Cut(long version, List<SegmentRef> added) {}
+
+  /** Changes the references of those of some segments that are still there. */
+  record Amend(Map<String, UnaryOperator<SegmentRef>> byName, List<String> objectNames)
+      implements ManifestEdit {
+    @Override
+    public ManifestEdit writtenAt(long epochMillis) {
+      return this;
+    }
+
+    @Override
+    public @Nullable Manifest applyTo(Manifest current) {
+      List<SegmentRef> segments =
+          current.segments().stream()
+              .map(ref -> byName.getOrDefault(ref.name(), UnaryOperator.identity()).apply(ref))
+              .toList();
+      return segments.equals(current.segments())
+          ? null
+          : current.followedBy(current.version(), segments, current.pinned());
+    }
+  }
 
   /** Replaces a run of adjacent segments with others that mean the same. */
   record Replace(List<SegmentRef> removed, List<SegmentRef> added, List<String> objectNames)
@@ -81,7 +118,7 @@ public sealed interface ManifestEdit {
 
     @Override
     public @Nullable Manifest applyTo(Manifest current) {
-      int first = Collections.indexOfSubList(current.segments(), removed);
+      int first = Collections.indexOfSubList(namesOf(current.segments()), namesOf(removed));
       if (first < 0) {
         return null;
       }

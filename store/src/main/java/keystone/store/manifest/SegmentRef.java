@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import keystone.model.VertexId;
 import keystone.model.catalog.Index;
+import keystone.model.catalog.TimeProperty;
 import keystone.model.change.Change;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param footerBytes the size of the footer, with which the object ends
  * @param version nothing in the segment is newer; for an import, its commit version
- * @param layout a digest of the time properties that its lists were ordered by
+ * @param earlierLayout a digest of all the time properties that it was written under. It counts
+ *     only while the segment has no {@link TimeNotes}
  * @param contents absent from version 1 of the encoding
  * @param indexFiles the files that index this segment, one for each index that has reached it and
  *     that it may have something for
@@ -29,14 +31,17 @@ public record SegmentRef(
     int footerBytes,
     long version,
     Age age,
-    int layout,
+    int earlierLayout,
     Contents contents,
     List<IndexFile> indexFiles,
     @Nullable Subjects subjects) {
   /** About what a replica holds for each index file, beside its contents. */
   public static final int INDEX_FILE_BYTES = 800;
 
-  private static final int FORMAT_VERSION = 3;
+  /** About what a replica holds for a reference, or an index file's, that has no handle. */
+  private static final int UNOPENED_BYTES = 300;
+
+  private static final int FORMAT_VERSION = 4;
   private static final Age[] AGES = Age.values();
 
   /** An inline file is in the manifest and in the log, and its footer is decoded. */
@@ -60,7 +65,7 @@ public record SegmentRef(
    * @param rows vertices' rows and halves of edges
    * @param tombstones each hides a row of an older segment
    * @param largestRowBytes of any vertex
-   * @param times of each edge type that has a time property
+   * @param times null if an earlier release wrote it, until it has been surveyed
    * @param writtenMillis when a flush or merge wrote its oldest rows. It is 0 for an import, and
    *     {@link #EARLIER_RELEASE} before version 3 of the encoding. It decides no answer
    */
@@ -69,23 +74,38 @@ public record SegmentRef(
       long tombstones,
       int largestPageBytes,
       int largestRowBytes,
-      List<TimeSpread> times,
+      @Nullable TimeNotes times,
       Hiding hiding,
       long writtenMillis) {
-    /** Such a segment's times leave out the least integer. */
+
     public static final long EARLIER_RELEASE = -1;
 
     /** Those of a segment that release 0.1.0 wrote. */
     public static final Contents UNKNOWN =
-        new Contents(0, 0, 0, 0, List.of(), Hiding.EVER, EARLIER_RELEASE);
+        new Contents(0, 0, 0, 0, null, Hiding.EVER, EARLIER_RELEASE);
 
     public boolean isKnown() {
       return largestPageBytes > 0;
     }
 
+    Contents with(TimeNotes notes) {
+      return new Contents(
+          rows, tombstones, largestPageBytes, largestRowBytes, notes, hiding, writtenMillis);
+    }
+
     Contents with(Hiding other, long millis) {
       return new Contents(
           rows, tombstones, largestPageBytes, largestRowBytes, times, other, millis);
+    }
+
+    private static @Nullable TimeNotes readTimes(ByteReader in, int format) {
+      if (format >= 4) {
+        return in.readOptional(TimeNotes::read);
+      }
+      for (int left = in.readCount(); left > 0; left--) {
+        TimeSpread.skipEarlier(in);
+      }
+      return null;
     }
 
     static Contents read(ByteReader in, int format) {
@@ -94,7 +114,7 @@ public record SegmentRef(
           in.readVarLong(),
           in.readVarInt(),
           in.readVarInt(),
-          in.readList(TimeSpread::read),
+          readTimes(in, format),
           Hiding.read(in),
           format < 3 ? EARLIER_RELEASE : in.readSignedVarLong());
     }
@@ -104,7 +124,7 @@ public record SegmentRef(
       out.writeVarLong(tombstones);
       out.writeVarInt(largestPageBytes);
       out.writeVarInt(largestRowBytes);
-      out.writeList(times, TimeSpread::write);
+      out.writeOptional(times, TimeNotes::write);
       hiding.write(out);
       out.writeSignedVarLong(writtenMillis);
     }
@@ -212,10 +232,10 @@ public record SegmentRef(
       int footerBytes,
       long version,
       Age age,
-      int layout,
+      int earlierLayout,
       Contents contents,
       List<IndexFile> indexFiles) {
-    this(name, sizeBytes, footerBytes, version, age, layout, contents, indexFiles, null);
+    this(name, sizeBytes, footerBytes, version, age, earlierLayout, contents, indexFiles, null);
   }
 
   public static SegmentRef read(ByteReader in) {
@@ -243,7 +263,7 @@ public record SegmentRef(
     out.writeVarInt(footerBytes);
     out.writeVarLong(version);
     out.writeEnum(age);
-    out.writeInt(layout);
+    out.writeInt(earlierLayout);
     contents.write(out);
     out.writeList(indexFiles, IndexFile::write);
     out.writeOptional(subjects, Subjects::write);
@@ -271,39 +291,43 @@ public record SegmentRef(
   }
 
   public SegmentRef at(long newVersion, Hiding hiding) {
-    return new SegmentRef(
-        name,
-        sizeBytes,
-        footerBytes,
-        newVersion,
-        age,
-        layout,
-        contents.with(hiding.atTheLatest(newVersion), contents.writtenMillis),
-        indexFiles,
-        subjects);
+    return with(newVersion, contents.with(hiding.atTheLatest(newVersion), contents.writtenMillis));
   }
 
   SegmentRef writtenAt(long epochMillis) {
+    return with(version, contents.with(contents.hiding, epochMillis));
+  }
+
+  /** Whether its notes have the times of a time property. */
+  public boolean notes(TimeProperty time) {
+    return contents.times != null && contents.times.cover(time);
+  }
+
+  public SegmentRef with(TimeNotes notes) {
+    return with(version, contents.with(notes));
+  }
+
+  private SegmentRef with(long newVersion, Contents other) {
+    return new SegmentRef(
+        name, sizeBytes, footerBytes, newVersion, age, earlierLayout, other, indexFiles, subjects);
+  }
+
+  public SegmentRef with(@Nullable Subjects found) {
+    return new SegmentRef(
+        name, sizeBytes, footerBytes, version, age, earlierLayout, contents, indexFiles, found);
+  }
+
+  public SegmentRef withIndexFiles(List<IndexFile> files) {
     return new SegmentRef(
         name,
         sizeBytes,
         footerBytes,
         version,
         age,
-        layout,
-        contents.with(contents.hiding, epochMillis),
-        indexFiles,
+        earlierLayout,
+        contents,
+        List.copyOf(files),
         subjects);
-  }
-
-  public SegmentRef withIndexFiles(List<IndexFile> files) {
-    return new SegmentRef(
-        name, sizeBytes, footerBytes, version, age, layout, contents, List.copyOf(files), subjects);
-  }
-
-  public SegmentRef with(Subjects found) {
-    return new SegmentRef(
-        name, sizeBytes, footerBytes, version, age, layout, contents, indexFiles, found);
   }
 
   /** Whether it is known to have nothing of a label, or no outgoing edge of a type. */
@@ -331,6 +355,14 @@ public record SegmentRef(
     return bytes;
   }
 
+  /** About what it takes in a replica's manifest and log, until it is opened. */
+  public long unopenedBytes() {
+    return UNOPENED_BYTES
+        + indexFiles.stream()
+            .mapToLong(file -> UNOPENED_BYTES + 2L * file.inline.remaining())
+            .sum();
+  }
+
   /** Whether an index needs nothing more of it. */
   public boolean isIndexedBy(Index index) {
     return hasNothingFor(index) || indexFile(index.id()) != null;
@@ -348,7 +380,7 @@ public record SegmentRef(
         footerBytes,
         version,
         age,
-        layout,
+        earlierLayout,
         contents,
         files,
         subjects);

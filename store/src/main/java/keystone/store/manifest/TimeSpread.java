@@ -1,46 +1,77 @@
 package keystone.store.manifest;
 
 import java.util.List;
+import keystone.model.catalog.Expiry;
+import keystone.model.catalog.TimeKind;
+import keystone.model.catalog.TimePoint;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 
 /**
- * The times of one edge type in a segment, so that merges can be planned without opening it.
+ * One edge type's times of one kind in a segment, so that merges can be planned without opening it.
  *
- * @param datetimes whether these are its datetimes, in seconds, or its integers
- * @param rows the halves of edges that have a time
- * @param quantiles rising, with an equal share of the rows between each two. The first and the last
- *     are exact
+ * @param rows the halves of edges that have such a time
+ * @param earliest exact, as is the latest
+ * @param quantiles rounded down, from the earliest to the latest, with an equal share of the rows
+ *     between each two
  */
-public record TimeSpread(int type, boolean datetimes, long rows, List<Long> quantiles) {
+public record TimeSpread(
+    int type,
+    TimeKind kind,
+    long rows,
+    TimePoint earliest,
+    TimePoint latest,
+    List<Long> quantiles) {
+  private static final TimeKind[] KINDS = TimeKind.values();
+
   public long median() {
     return quantiles.get(quantiles.size() / 2);
   }
 
-  /** About how many rows are earlier than a time. It is 0 or all only if that is exactly so. */
-  public long rowsBefore(long time) {
-    if (time <= quantiles.getFirst() || time > quantiles.getLast()) {
-      return time <= quantiles.getFirst() ? 0 : rows;
+  /** About how many rows have expired. It is 0 or all only if that is exactly so. */
+  public long expiredRows(Expiry expiry) {
+    TimePoint cutoff = expiry.cutoff(kind);
+    if (earliest.compareTo(cutoff) >= 0) {
+      return 0;
+    }
+    if (latest.compareTo(cutoff) < 0) {
+      return rows;
     }
     int above = 1;
-    while (quantiles.get(above) < time) {
+    while (quantiles.get(above) < cutoff.whole()) {
       above++;
     }
     double low = (double) quantiles.get(above - 1);
-    double within = ((double) time - low) / Math.max(1, (double) quantiles.get(above) - low);
+    double within =
+        ((double) cutoff.whole() - low) / Math.max(1, (double) quantiles.get(above) - low);
     double share = (above - 1 + within) / (quantiles.size() - 1);
     return Math.clamp((long) (share * (double) rows), 1, rows - 1);
   }
 
   static TimeSpread read(ByteReader in) {
     return new TimeSpread(
-        in.readVarInt(), in.readBoolean(), in.readVarLong(), in.readList(ByteReader::readVarLong));
+        in.readVarInt(),
+        in.readEnum(KINDS),
+        in.readVarLong(),
+        TimePoint.read(in),
+        TimePoint.read(in),
+        in.readList(ByteReader::readVarLong));
+  }
+
+  /** Passes over one from before version 4 of a reference, which left some kinds out. */
+  static void skipEarlier(ByteReader in) {
+    in.readVarInt();
+    in.readBoolean();
+    in.readVarLong();
+    in.readList(ByteReader::readVarLong);
   }
 
   void write(ByteWriter out) {
     out.writeVarInt(type);
-    out.writeBoolean(datetimes);
+    out.writeEnum(kind);
     out.writeVarLong(rows);
+    earliest.write(out);
+    latest.write(out);
     out.writeList(quantiles, (time, to) -> to.writeVarLong(time));
   }
 }

@@ -3,7 +3,6 @@ package keystone.store.partition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import keystone.model.TransactionId;
 import keystone.model.VertexHash;
@@ -16,6 +15,7 @@ import keystone.store.memory.EntryEncoder;
 import keystone.store.memory.FlushedChanges;
 import keystone.store.memory.MemoryTable;
 import keystone.store.tier.Heat;
+import keystone.store.tier.Segment;
 import keystone.store.tier.StoredObject;
 import keystone.store.tier.Tiers;
 import org.jspecify.annotations.Nullable;
@@ -32,12 +32,12 @@ public final class Partition implements AutoCloseable {
   private final Tools tools;
   private final Heat heat;
   private volatile PartitionView view;
-  private volatile List<PartitionView> pinnedViews = List.of();
+  private final PinnedViews pinned;
   private Manifest manifest = Manifest.EMPTY;
   private @Nullable Prepared oldestPending;
   private @Nullable Prepared newestPending;
-  private @Nullable SegmentRef claimedByFlush;
-  private @Nullable SegmentRef newestAtLastMerge;
+  private @Nullable Segment claimedByFlush;
+  private @Nullable Segment claimedByMerge;
   private DeadRows deadRows = DeadRows.of(List.of());
   // Readers race on this, and may lose counts.
   private volatile long hiddenRowsRead;
@@ -54,6 +54,7 @@ public final class Partition implements AutoCloseable {
     this.partitionCount = partitionCount;
     this.tools = tools;
     heat = tools.tiers.heats().of(id);
+    pinned = new PinnedViews(tools.tiers, id);
     view = new PartitionView(new MemoryTable(), 0, List.of(), List.of());
     heat.addEvictionListener(forgetFilters);
     tools.tiers.addTenant(bookkeeping);
@@ -75,7 +76,7 @@ public final class Partition implements AutoCloseable {
   /** What to read a version from, or null if it has been flushed past and was not pinned. */
   public @Nullable PartitionView viewAt(long version) {
     PartitionView current = view;
-    return version >= current.snapshotVersion() ? current : pinnedView(version);
+    return version >= current.snapshotVersion() ? current : pinned.at(version);
   }
 
   public Heat heat() {
@@ -92,21 +93,27 @@ public final class Partition implements AutoCloseable {
    */
   public @Nullable Layer claimNewestForFlush() {
     List<Layer> layers = view.layers();
-    boolean free = !layers.isEmpty() && !layers.getLast().ref().equals(newestAtLastMerge);
-    claimedByFlush = free ? layers.getLast().ref() : null;
+    boolean free = !layers.isEmpty() && !layers.getLast().segment().equals(claimedByMerge);
+    claimedByFlush = free ? layers.getLast().segment() : null;
     return free ? layers.getLast() : null;
   }
 
   /** The segments that a merge may replace: all but one that a running flush has claimed. */
   public List<Layer> mergeableLayers() {
     List<Layer> layers = view.layers();
-    boolean claimed = !layers.isEmpty() && layers.getLast().ref().equals(claimedByFlush);
+    boolean claimed = !layers.isEmpty() && layers.getLast().segment().equals(claimedByFlush);
     return claimed ? layers.subList(0, layers.size() - 1) : layers;
   }
 
   /** Notes that a merge has begun on these segments, so that no flush claims one of them. */
   public void claimForMerge(List<Layer> layers) {
-    newestAtLastMerge = layers.isEmpty() ? null : layers.getLast().ref();
+    Segment newest = layers.getLast().segment();
+    claimedByMerge = newest.equals(view.layers().getLast().segment()) ? newest : claimedByMerge;
+  }
+
+  /** Whether no merge has replaced a segment yet. Any thread. */
+  public boolean has(Layer layer) {
+    return view.layers().stream().anyMatch(each -> each.ref().name().equals(layer.ref().name()));
   }
 
   /** Counts deleted rows that a read has passed over. Any thread. */
@@ -252,7 +259,7 @@ public final class Partition implements AutoCloseable {
     claimedByFlush = next.version() == manifest.version() ? claimedByFlush : null;
     manifest = next;
     // First, so that a reader who finds the view too new finds these.
-    publishPinned(next.pinned());
+    pinned.install(next);
     publish(
         memory,
         next.segments().stream().map(ref -> layerOf(ref, null)).toList(),
@@ -266,35 +273,13 @@ public final class Partition implements AutoCloseable {
       closed = true;
       heat.removeEvictionListener(forgetFilters);
       tools.tiers.removeTenant(bookkeeping);
-      forEachObject(view, tools.tiers::release);
-      pinnedViews.forEach(pinned -> forEachObject(pinned, tools.tiers::releasePinned));
+      view.forEachObject(tools.tiers::release);
+      pinned.close();
     }
-  }
-
-  private @Nullable PartitionView pinnedView(long version) {
-    return pinnedViews.stream()
-        .filter(pinned -> pinned.snapshotVersion() == version)
-        .findAny()
-        .orElse(null);
-  }
-
-  private void publishPinned(List<Manifest> snapshots) {
-    List<PartitionView> old = pinnedViews;
-    pinnedViews = snapshots.stream().map(this::viewOf).toList();
-    if (!closed) {
-      pinnedViews.forEach(pinned -> forEachObject(pinned, tools.tiers::retainPinned));
-      old.forEach(pinned -> forEachObject(pinned, tools.tiers::releasePinned));
-    }
-  }
-
-  private PartitionView viewOf(Manifest snapshot) {
-    List<Layer> layers = snapshot.segments().stream().map(ref -> layerOf(ref, null)).toList();
-    return new PartitionView(new MemoryTable(), snapshot.version(), layers, List.of());
   }
 
   private long bookkeepingBytes() {
-    return view.bookkeepingBytes()
-        + pinnedViews.stream().mapToLong(PartitionView::bookkeepingBytes).sum();
+    return view.bookkeepingBytes() + pinned.memoryBytes();
   }
 
   private void forgetIndexFilters() {
@@ -332,8 +317,8 @@ public final class Partition implements AutoCloseable {
     view = new PartitionView(memory, manifest.version(), layers, imports);
     deadRows = DeadRows.of(layers);
     if (!closed) {
-      forEachObject(view, tools.tiers::retain);
-      forEachObject(old, tools.tiers::release);
+      view.forEachObject(tools.tiers::retain);
+      old.forEachObject(tools.tiers::release);
     }
   }
 
@@ -367,10 +352,5 @@ public final class Partition implements AutoCloseable {
 
   private static boolean isCommittedBy(long version, Layer layer) {
     return layer.pendingIn() == null && layer.ref().version() <= version;
-  }
-
-  private static void forEachObject(PartitionView view, Consumer<StoredObject> action) {
-    view.layers().forEach(layer -> layer.objects().forEach(action));
-    view.imports().forEach(layer -> layer.objects().forEach(action));
   }
 }

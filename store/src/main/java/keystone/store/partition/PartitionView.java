@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import keystone.store.index.IndexFilters;
 import keystone.store.index.IndexObject;
@@ -14,6 +15,7 @@ import keystone.store.memory.MemoryTable;
 import keystone.store.memory.Visibility;
 import keystone.store.segment.SegmentFooter;
 import keystone.store.tier.Segment;
+import keystone.store.tier.StoredObject;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -198,6 +200,11 @@ public final class PartitionView {
       }
     }
     return most;
+  }
+
+  void forEachObject(Consumer<StoredObject> action) {
+    layers.forEach(layer -> layer.objects().forEach(action));
+    imports.forEach(layer -> layer.objects().forEach(action));
   }
 
   List<Layer> imports() {

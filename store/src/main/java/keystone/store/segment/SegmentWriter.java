@@ -1,17 +1,10 @@
 package keystone.store.segment;
 
-import static java.util.Objects.requireNonNull;
-
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import keystone.model.Direction;
 import keystone.model.PropertyMap;
-import keystone.model.VertexHash;
 import keystone.model.catalog.Catalog;
-import keystone.model.catalog.Expiry;
-import keystone.model.catalog.TimeProperty;
 import keystone.model.io.ByteWriter;
 import keystone.model.value.RowLimit;
 import keystone.store.column.ChunkCuts;
@@ -50,7 +43,7 @@ public final class SegmentWriter {
   private final ByteWriter directory = new ByteWriter();
   private final ByteWriter payloads = new ByteWriter();
   private final IntArrayList tagsOfVertex = new IntArrayList();
-  private final Int2ObjectMap<TimeSample> times = new Int2ObjectLinkedOpenHashMap<>();
+  private final TimeSamples times = new TimeSamples();
   private VertexKey vertex = new VertexKey();
   private VertexKey previous = new VertexKey();
   private boolean started;
@@ -77,18 +70,6 @@ public final class SegmentWriter {
     pages = new PageWriter(sink, SegmentFooter.MAGIC, SegmentFooter.FORMAT_VERSION);
     blocks = new BlockWriter(pages, limits, age);
     longList = new LongListWriter(pages, limits);
-  }
-
-  /** A digest of the catalog's time properties, by which a merge sees that a segment is stale. */
-  public static int layoutOf(Catalog catalog) {
-    int digest = 0;
-    for (TimeProperty time : catalog.timeProperties()) {
-      long declaration = VertexHash.of(time.type(), time.property()) + time.recentWindow();
-      // Only then do its segments note the times that are floats.
-      declaration = time.countsFloats() ? ~declaration : declaration;
-      digest += (int) VertexHash.mix(declaration);
-    }
-    return digest;
   }
 
   /** Starts the next vertex. If it is given no row and no edge, nothing is stored for it. */
@@ -188,13 +169,13 @@ public final class SegmentWriter {
         pages.footerBytes(),
         0,
         age,
-        layoutOf(catalog),
+        0,
         new SegmentRef.Contents(
             rowCount,
             tombstoneCount,
             pages.largestPageBytes(),
             largestRowBytes,
-            times.values().stream().map(TimeSample::spread).toList(),
+            times.notes(catalog),
             Hiding.NOTHING,
             0),
         List.of());
@@ -222,28 +203,8 @@ public final class SegmentWriter {
   private void endRow() {
     if (timeToken >= 0 && rows.rows() > 0) {
       rows.deriveSeconds(timeToken);
-      noteTime(rows.rows() - 1);
+      times.add(ListTag.type(tag), timeToken, rows, rows.rows() - 1);
     }
-  }
-
-  private void noteTime(int row) {
-    long time = rows.time(row, timeToken);
-    int type = ListTag.type(tag);
-    if (time != RowBuffer.NO_TIME || rows.isInteger(row, timeToken)) {
-      noteTime(type, !rows.isInteger(row, timeToken), time);
-    } else if (rows.value(row, timeToken) instanceof Double number
-        && Expiry.isWhole(number)
-        && requireNonNull(catalog.time(type)).countsFloats()) {
-      noteTime(type, false, number.longValue());
-    }
-  }
-
-  private void noteTime(int type, boolean datetime, long time) {
-    int key = type << 1 | (datetime ? 1 : 0);
-    if (!times.containsKey(key)) {
-      times.put(key, new TimeSample(type, datetime));
-    }
-    times.get(key).add(time);
   }
 
   private void endVertex() {

@@ -4,6 +4,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import keystone.model.VertexHash;
+import keystone.model.catalog.TimeKind;
+import keystone.model.catalog.TimePoint;
 import keystone.store.manifest.TimeSpread;
 
 /** Keeps every so many of one type's times, to give their {@link TimeSpread} in constant space. */
@@ -12,21 +14,32 @@ final class TimeSample {
   private static final int STEPS = 8;
 
   private final int type;
-  private final boolean datetimes;
+  private final TimeKind kind;
   private final LongArrayList kept = new LongArrayList();
   private long stride = 1;
   private long count;
-  private long earliest = Long.MAX_VALUE;
-  private long latest = Long.MIN_VALUE;
+  private TimePoint earliest = new TimePoint(Long.MAX_VALUE, 0);
+  private TimePoint latest = TimePoint.NEVER;
 
-  TimeSample(int type, boolean datetimes) {
+  TimeSample(int type, TimeKind kind) {
     this.type = type;
-    this.datetimes = datetimes;
+    this.kind = kind;
   }
 
-  void add(long time) {
-    earliest = Math.min(earliest, time);
-    latest = Math.max(latest, time);
+  /**
+   * Takes a time that is rounded down. If it returns true, {@link #widenTo} needs the exact one.
+   */
+  boolean add(long time) {
+    sample(time);
+    return time <= earliest.whole() || time >= latest.whole();
+  }
+
+  void widenTo(TimePoint time) {
+    earliest = time.compareTo(earliest) < 0 ? time : earliest;
+    latest = latest.orLater(time);
+  }
+
+  private void sample(long time) {
     // A vertex's rows rise in time, so a fixed stride could keep meeting the same place in a list.
     if ((VertexHash.mix(++count) & (stride - 1)) != 0) {
       return;
@@ -43,11 +56,11 @@ final class TimeSample {
 
   TimeSpread spread() {
     kept.unstableSort(null);
-    List<Long> quantiles = new ArrayList<>(List.of(earliest));
+    List<Long> quantiles = new ArrayList<>(List.of(earliest.whole()));
     for (int step = 1; step < STEPS; step++) {
       quantiles.add(kept.getLong(step * kept.size() / STEPS));
     }
-    quantiles.add(latest);
-    return new TimeSpread(type, datetimes, count, List.copyOf(quantiles));
+    quantiles.add(latest.whole());
+    return new TimeSpread(type, kind, count, earliest, latest, List.copyOf(quantiles));
   }
 }

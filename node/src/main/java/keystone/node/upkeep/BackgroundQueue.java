@@ -1,0 +1,113 @@
+package keystone.node.upkeep;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import keystone.model.catalog.Catalog;
+import keystone.node.replica.NodeParts;
+import keystone.store.job.JobKind;
+import keystone.store.job.JobPlan;
+
+/**
+ * The node's slots for one kind of background job, and the primaries that may need one. Call it on
+ * the node's loop only.
+ */
+final class BackgroundQueue {
+  /** Small jobs mostly wait for the blob store, so more of them may run at once. */
+  private static final int MAX_JOBS = 12;
+
+  private static final int MAX_LARGE_JOBS = 4;
+
+  private final JobKind kind;
+  private final NodeParts node;
+
+  private final JobRunner runner;
+
+  /** The last goes first. */
+  private final List<Term> waiting = new ArrayList<>();
+
+  private int running;
+  private long runningBytes;
+  private long endedCount;
+
+  BackgroundQueue(JobKind kind, NodeParts node, JobRunner runner) {
+    this.kind = kind;
+    this.node = node;
+
+    this.runner = runner;
+  }
+
+  long endedCount() {
+    return endedCount;
+  }
+
+  /** Starts what it can for these primaries, and keeps the rest for when a slot comes free. */
+  void offer(List<Term> terms) {
+    long now = node.loop().nowNanos();
+    waiting.clear();
+    for (Term term : terms) {
+      if (!isSettled(term)
+          && !term.running.containsKey(kind)
+          && term.failures(kind).mayStart(now)) {
+        waiting.add(term);
+      }
+    }
+    waiting.sort(
+        kind == JobKind.MERGE
+            ? Comparator.comparingInt(term -> term.data().manifest().segments().size())
+            : Comparator.comparingLong(term -> -term.backgroundJobAtNanos));
+    startNext();
+  }
+
+  private boolean isSettled(Term term) {
+    return term.settled.contains(kind)
+        && !(kind == JobKind.PURGE && term.data().hasCostlyDeadRows());
+  }
+
+  private void startNext() {
+    while (!waiting.isEmpty()
+        && running
+            < (runningBytes < node.settings().unflushedBytes() / 4 ? MAX_JOBS : MAX_LARGE_JOBS)) {
+      Term term = waiting.removeLast();
+      if (term.primary.isInOffice() && term.mayStartJobs()) {
+        Catalog catalog = term.catalog();
+        JobPlan plan = node.store().plan(kind, term.data(), catalog, term.running.values());
+        if (plan == null) {
+          settle(term, catalog);
+        } else {
+          start(term, plan);
+        }
+      }
+    }
+  }
+
+  private void settle(Term term, Catalog catalog) {
+    term.settled.add(kind);
+    term.failures(kind).clear();
+    if (kind == JobKind.PURGE
+        && term.expiryVersion <= term.data().manifest().version()
+        && node.store().wantsFlushForExpiry(term.data(), catalog)) {
+      term.expiryVersion = catalog.version();
+    }
+  }
+
+  private void start(Term term, JobPlan plan) {
+    running++;
+    runningBytes += plan.inputBytes();
+    term.running.put(kind, plan);
+    term.backgroundJobAtNanos = node.loop().nowNanos();
+    runner.run(
+        term,
+        kind,
+        prefix -> node.store().start(plan, term.data(), prefix, term),
+        () -> {
+          running--;
+          runningBytes -= plan.inputBytes();
+          endedCount++;
+          term.running.remove(kind);
+          // Another kind may have been waiting for its segments.
+          term.settled.clear();
+          startNext();
+        });
+  }
+}

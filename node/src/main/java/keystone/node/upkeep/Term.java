@@ -1,0 +1,84 @@
+package keystone.node.upkeep;
+
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import keystone.model.catalog.Catalog;
+import keystone.node.primary.Primary;
+import keystone.store.job.JobKind;
+import keystone.store.job.JobOwner;
+import keystone.store.job.JobPlan;
+import keystone.store.manifest.Manifest;
+import keystone.store.partition.Partition;
+import org.jspecify.annotations.Nullable;
+
+/** The jobs of one primary. For the node's loop, but for what a running job asks. */
+final class Term implements JobOwner {
+  final Primary primary;
+  boolean hasRunJobs;
+  boolean flushing;
+  // Its flush has uploaded, and only waits for its proof, so it leaves room for another.
+  boolean proving;
+  // The log's size when its flush began, until that flush is installed.
+  int flushingBytes;
+  long flushedAtNanos;
+  // The cutoffs of this version are wanted for a purge.
+  long expiryVersion;
+  long backgroundJobAtNanos;
+
+  final Map<JobKind, JobPlan> running = new EnumMap<>(JobKind.class);
+
+  /** The kinds that were found not to be due, under this manifest and catalog. */
+  final Set<JobKind> settled = EnumSet.noneOf(JobKind.class);
+
+  private @Nullable Manifest settledManifest;
+  private volatile Catalog catalog = Catalog.EMPTY;
+
+  private final JobFailures[] failures;
+
+  Term(Primary primary, long nowNanos) {
+    this.primary = primary;
+    flushedAtNanos = nowNanos;
+    backgroundJobAtNanos = nowNanos;
+    failures =
+        Stream.of(JobKind.values())
+            .map(kind -> new JobFailures(kind, primary.partition(), nowNanos))
+            .toArray(JobFailures[]::new);
+  }
+
+  /** Takes the latest catalog. With that or a new manifest, any job may have become due. */
+  void review(Catalog latest) {
+    if (!data().manifest().equals(settledManifest) || latest.version() != catalog.version()) {
+      settled.clear();
+      settledManifest = data().manifest();
+      catalog = latest;
+    }
+  }
+
+  @Override
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  @Override
+  public boolean wantsResult() {
+    return primary.isInOffice();
+  }
+
+  Partition data() {
+    return primary.copy().data();
+  }
+
+  /** A job is planned on the installed manifest, so none starts while a later one is logged. */
+  boolean mayStartJobs() {
+    return primary.copy().uninstalled().isEmpty() && primary.isEstablished();
+  }
+
+  /** Each kind has its own, so that an index that cannot be built holds up no merge. */
+  @SuppressWarnings("EnumOrdinal")
+  JobFailures failures(JobKind kind) {
+    return failures[kind.ordinal()];
+  }
+}

@@ -1,0 +1,32 @@
+package keystone.store.job;
+
+import java.util.List;
+
+/**
+ * A partition may run one job of each kind at a time. Each kind has slots and memory of its own on
+ * a node, so that none can hold up another.
+ */
+public enum JobKind {
+  FLUSH("the flush"),
+  /** Rewrites segments to be rid of dead or expired rows, or to lay them out anew. */
+  PURGE("a purge"),
+  /** Joins segments so that reads meet fewer. */
+  MERGE("a merge"),
+  /** Notes the times in segments, and rewrites nothing. */
+  SURVEY("a survey of the times"),
+  INDEX("an index build");
+
+  /** Those that work on segments alone. One that comes earlier has the first choice of them. */
+  public static final List<JobKind> BACKGROUND = List.of(PURGE, MERGE, SURVEY, INDEX);
+
+  private final String phrase;
+
+  JobKind(String phrase) {
+    this.phrase = phrase;
+  }
+
+  /** What an operator is told that such a job is. */
+  public String of(int partition) {
+    return phrase + " of partition " + partition;
+  }
+}
