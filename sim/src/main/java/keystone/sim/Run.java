@@ -22,6 +22,7 @@ import keystone.sim.fault.Nemesis;
 import keystone.sim.fault.Slowness;
 import keystone.sim.workload.Client;
 import keystone.sim.workload.History;
+import keystone.sim.workload.Migrations;
 import keystone.sim.workload.Seating;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
@@ -210,6 +211,14 @@ public final class Run {
     proxy.process.execute(() -> Fiber.start(proxy.process, () -> changeIndexes(proxy.client)));
     proxy.process.execute(() -> Fiber.start(proxy.process, () -> keepAsking(proxy.client)));
     proxy.process.execute(() -> Fiber.start(proxy.process, () -> changeSeating(proxy.client)));
+    proxy.process.execute(() -> Fiber.start(proxy.process, () -> migrate(proxy.client)));
+  }
+
+  private void migrate(Client client) {
+    while (storming) {
+      var _ = new Migrations(client).migrate();
+      Fiber.sleep(client.random().nextLong(20 * MAX_THINK_NANOS));
+    }
   }
 
   private void keepAsking(Client client) {

@@ -72,6 +72,15 @@ class GqlStatusTest {
       MATCH (a:K {id: 1}), (b:K {id: 1}) MATCH p = shortestPath((a)-[*]-(b)) RETURN p
       UNWIND [1] AS z CALL (z) { CREATE () } IN TRANSACTIONS OF $negative ROWS
       CREATE CONSTRAINT repeated FOR (n:K) REQUIRE n.d IS UNIQUE
+      CREATE CONSTRAINT single FOR (n:K) REQUIRE n.u IS UNIQUE
+      CREATE CONSTRAINT other FOR (n:K) REQUIRE n.u IS UNIQUE
+      CREATE CONSTRAINT other FOR (n:K) REQUIRE n.id IS UNIQUE
+      CREATE CONSTRAINT single FOR (n:K) REQUIRE n.other IS UNIQUE
+      CREATE CONSTRAINT lookup FOR (n:K) REQUIRE n.other IS UNIQUE
+      CREATE INDEX lookup FOR (n:K) ON (n.x)
+      CREATE INDEX other FOR (n:K) ON (n.x)
+      CREATE INDEX lookup FOR (n:K) ON (n.other)
+      CREATE INDEX single FOR (n:K) ON (n.other)
       DROP CONSTRAINT nothing
       DROP INDEX nothing
       CALL db.awaitIndex('nothing')

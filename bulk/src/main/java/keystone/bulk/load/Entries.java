@@ -26,7 +26,7 @@ final class Entries {
 
   /** The constraints on any of a row's labels. */
   List<Unique> constraintsOn(List<String> labels) {
-    return catalog.declaredUniques().stream()
+    return catalog.enforcedUniques().stream()
         .filter(unique -> labels.contains(catalog.labels().name(unique.label())))
         .toList();
   }
@@ -40,7 +40,7 @@ final class Entries {
   void requireCurrent(int[] carriers, Catalog fenced) {
     Set<Integer> now = covering(carriers, fenced).map(Unique::id).collect(Collectors.toSet());
     Set<Integer> before =
-        catalog.declaredUniques().stream()
+        catalog.enforcedUniques().stream()
             .filter(unique ->
                 Arrays.stream(carriers)
                     .anyMatch(carrier -> UniqueCover.of(unique, carrier, fenced) != null))

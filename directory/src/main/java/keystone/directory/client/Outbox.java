@@ -91,7 +91,7 @@ final class Outbox {
     commits.remove(commit);
     commits.add(new Commit(tick, id, commit.fenceVersion, commit.done, true));
     for (Submitted submitted : commands) {
-      if ((submitted.command instanceof SessionCommand.ChangeAccounts tied
+      if ((submitted.command instanceof SessionCommand.ChangeCatalog tied
               && id.equals(tied.writes()))
           || (submitted.command instanceof SessionCommand.PassFences pass
               && id.equals(pass.id()))) {
@@ -182,7 +182,7 @@ final class Outbox {
     for (Submitted submitted : commands) {
       boolean cannotRepeat =
           submitted.command instanceof SessionCommand.Setting
-              || submitted.command instanceof SessionCommand.ChangeAccounts
+              || submitted.command instanceof SessionCommand.ChangeCatalog
               || submitted.command instanceof SessionCommand.DeclareKey
               || submitted.command instanceof SessionCommand.DeclareUnique
               || submitted.command instanceof SessionCommand.DropKey;

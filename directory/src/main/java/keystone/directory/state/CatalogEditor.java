@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import keystone.model.ErrorCode;
+import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CommonValue;
@@ -156,6 +157,10 @@ final class CatalogEditor {
 
   void declareKey(long fenceSession, Catalog.Key key) {
     requireFenceWithCarriers(fenceSession, key.label());
+    addKey(key);
+  }
+
+  void addKey(Catalog.Key key) {
     for (Catalog.Key other : keys) {
       if (other.label() == key.label()) {
         throw new KeystoneException(
@@ -173,6 +178,10 @@ final class CatalogEditor {
 
   void dropKey(long fenceSession, int label) {
     requireFence(fenceSession, label);
+    removeKey(label);
+  }
+
+  void removeKey(int label) {
     keys.removeIf(key -> key.label() == label);
   }
 
@@ -189,21 +198,29 @@ final class CatalogEditor {
   }
 
   void declareUnique(int id, SessionCommand.DeclareUnique unique, long session) {
-    requireFreeName(unique.name());
+    // A tentative one may take the name of one that its transaction drops.
+    if (!unique.tentative()) {
+      requireFreeName(unique.name());
+    }
     uniques.declare(id, unique, session);
   }
 
+  void publishUnique(int id) {
+    requireFreeName(uniques.publish(id).name());
+  }
+
   void createIndex(int id, SessionCommand.CreateIndex index) {
-    requireFreeName(index.name());
     for (Index other : indexes) {
       if (other.onEdges() == index.onEdges()
           && other.labelOrType() == index.labelOrType()
           && other.properties().equals(index.properties())) {
         throw new KeystoneException(
             ErrorCode.SCHEMA_RULE_EXISTS,
+            GqlStatus.EQUIVALENT_INDEX,
             "An equivalent index, '" + other.name() + "', already exists");
       }
     }
+    requireFreeName(index.name());
     if (indexes.size() >= MAX_INDEXES) {
       throw new KeystoneException(
           ErrorCode.LIMIT_EXCEEDED, "A database may have at most " + MAX_INDEXES + " indexes");
@@ -294,12 +311,13 @@ final class CatalogEditor {
     addedRule = common != null && !indexes.equals(old.indexes());
   }
 
-  private void requireFreeName(String name) {
-    if (old.unique(name) != null
-        || keys.stream().anyMatch(key -> key.name().equals(name))
-        || indexes.stream().anyMatch(index -> index.name().equals(name))) {
+  void requireFreeName(String name) {
+    boolean ofConstraint =
+        old.unique(name) != null || keys.stream().anyMatch(key -> key.name().equals(name));
+    if (ofConstraint || indexes.stream().anyMatch(index -> index.name().equals(name))) {
       throw new KeystoneException(
           ErrorCode.SCHEMA_RULE_EXISTS,
+          ofConstraint ? GqlStatus.CONSTRAINT_NAME_TAKEN : GqlStatus.INDEX_NAME_TAKEN,
           "An index or constraint named '" + name + "' already exists");
     }
   }

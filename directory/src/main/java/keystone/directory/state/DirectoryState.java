@@ -319,9 +319,7 @@ public final class DirectoryState {
         case SessionCommand.AbortIfUndecided(TransactionId id) -> sessions.abort(id);
         case SessionCommand.Setting(long seenVersion, SessionCommand setting) -> {
           if (earlierSettingVersion > seenVersion) {
-            throw new KeystoneException(
-                ErrorCode.CONFLICT,
-                "Someone else has changed a setting meanwhile. Nothing was applied; retry");
+            throw new KeystoneException(ErrorCode.CONFLICT, SessionCommand.Setting.OUTDATED);
           }
           lastSettingVersion = version;
           return run(sender, setting);
@@ -357,13 +355,12 @@ public final class DirectoryState {
         case SessionCommand.ListOutliers(Outliers listed) -> outliers.add(version, listed);
         case SessionCommand.AccountChange one ->
             edit(editor -> editor.accounts().applyOrRepeat(one));
-        case SessionCommand.ChangeAccounts all ->
-            TiedCommits.decide(
-                all,
-                sender,
-                catalog.fenceVersion(),
-                version,
-                () -> edit(editor -> all.changes().forEach(editor.accounts()::apply)));
+        case SessionCommand.ChangeCatalog all -> {
+          TiedCommits.decide(
+              all, sender, catalog.fenceVersion(), version, () -> runAllOrNone(sender, all));
+          value = lastIndexId;
+        }
+        case SessionCommand.PublishUnique(int id) -> edit(editor -> editor.publishUnique(id));
         case SessionCommand.AdoptCatalog adopt -> {
           adopt(session, adopt);
           value = session;
@@ -395,6 +392,29 @@ public final class DirectoryState {
       return new CommandResult(version, value, null, "");
     } catch (KeystoneException refused) {
       return CommandResult.failure(version, refused.code(), refused.getMessage());
+    }
+  }
+
+  private void runAllOrNone(Session sender, SessionCommand.ChangeCatalog all) {
+    Catalog catalogBefore = catalog;
+    int indexIdBefore = lastIndexId;
+    long settingVersionBefore = lastSettingVersion;
+    try {
+      edit(editor -> all.accountChanges().forEach(editor.accounts()::apply));
+      for (SessionCommand change : all.changes()) {
+        if (!(change instanceof SessionCommand.AccountChange)
+            && run(sender, change).orThrow().value() == 0
+            && (change instanceof SessionCommand.DropIndex
+                || change instanceof SessionCommand.DropUnique)) {
+          throw new KeystoneException(
+              ErrorCode.CONFLICT, "Someone else has just dropped that index or constraint");
+        }
+      }
+    } catch (KeystoneException refused) {
+      catalog = catalogBefore;
+      lastIndexId = indexIdBefore;
+      lastSettingVersion = settingVersionBefore;
+      throw refused;
     }
   }
 

@@ -17,7 +17,7 @@ import keystone.wire.directory.Slowness;
  * A log entry: a format byte, a count, and for each command a kind byte and its fields in order.
  */
 public final class EntryFormat {
-  private static final int FORMAT = 3;
+  private static final int FORMAT = 4;
 
   private EntryFormat() {}
 

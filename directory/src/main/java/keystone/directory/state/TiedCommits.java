@@ -13,8 +13,8 @@ import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.SessionWork;
 
 /**
- * Transactions that a command decides: those that change users or teams and also write data, and
- * those that are sent again past a fence.
+ * Transactions that a command decides: those that change the catalog and also write data, and those
+ * that are sent again past a fence.
  *
  * <p>The proxy sends the command, and then asks to commit as usual. So work that carries the commit
  * either carries the command too, or comes after it has been run, when the commit changes nothing.
@@ -29,7 +29,7 @@ final class TiedCommits {
     }
     LongStream.Builder tied = LongStream.builder();
     for (SessionCommand command : work.commands()) {
-      if (command instanceof SessionCommand.ChangeAccounts(_, TransactionId writes, _)
+      if (command instanceof SessionCommand.ChangeCatalog(_, TransactionId writes, _)
           && writes != null
           && writes.session() == session.id()) {
         tied.add(writes.sequence());
@@ -40,7 +40,7 @@ final class TiedCommits {
 
   /** Runs the edit and commits the command's writes, or throws and does neither. */
   static void decide(
-      SessionCommand.ChangeAccounts command,
+      SessionCommand.ChangeCatalog command,
       Session session,
       long fenceVersion,
       long version,

@@ -43,22 +43,11 @@ final class Uniques {
   }
 
   void declare(int id, SessionCommand.DeclareUnique declared, long session) {
-    for (Unique other : old.declaredUniques()) {
-      if (other.label() == declared.label() && other.properties().equals(declared.properties())) {
-        throw new KeystoneException(
-            ErrorCode.SCHEMA_RULE_EXISTS,
-            "An equivalent constraint, '" + other.name() + "', already exists");
-      }
-    }
     Unique unique =
-        new Unique(
+        make(
             id,
-            declared.name(),
-            declared.label(),
-            declared.properties(),
-            freeEntryLabel(),
-            Unique.State.BUILDING,
-            0,
+            declared,
+            declared.tentative() ? Unique.State.TENTATIVE : Unique.State.BUILDING,
             session);
     // An import's segments would come without entries.
     if (UniqueCover.ofConstraint(unique, old).stream()
@@ -68,6 +57,23 @@ final class Uniques {
           "The label is closed by an import or a schema change. Nothing was applied; retry");
     }
     all.add(unique);
+  }
+
+  /** Adds one as it will be once its build has ended, for a preview. */
+  void assume(int id, SessionCommand.DeclareUnique declared) {
+    all.add(make(id, declared, Unique.State.READY, Unique.NO_WORKER));
+  }
+
+  /** Returns the constraint, which is now ready. */
+  Unique publish(int id) {
+    Unique unique = old.unique(id);
+    if (unique == null || !unique.isTentative() || unique.percent() < 100) {
+      throw new KeystoneException(
+          ErrorCode.CONFLICT, "The constraint's build was lost with the proxy's session");
+    }
+    requireNoneLike(unique.label(), unique.properties());
+    change(id, _ -> unique.entering(Unique.State.READY));
+    return unique;
   }
 
   void drop(SessionCommand.DropUnique drop) {
@@ -84,17 +90,19 @@ final class Uniques {
         turn.id(),
         unique ->
             !unique.isReady() && unique.worker() == (turn.take() ? Unique.NO_WORKER : session)
-                ? unique.withWorker(turn.take() ? session : Unique.NO_WORKER)
+                ? (turn.take() ? unique.withWorker(session) : released(unique))
                 : unique);
   }
 
   void advance(SessionCommand.AdvanceUnique step) {
     Unique unique = old.unique(step.id());
-    Unique.State meant = step.building() ? Unique.State.BUILDING : Unique.State.DROPPING;
-    if (unique == null || unique.state() != meant || unique.percent() >= step.percent()) {
+    if (unique == null
+        || unique.isReady()
+        || unique.isDropped() == step.building()
+        || unique.percent() >= step.percent()) {
       return;
     }
-    if (step.percent() < 100) {
+    if (step.percent() < 100 || unique.isTentative()) {
       change(step.id(), _ -> unique.withPercent(step.percent()));
     } else if (step.building()) {
       change(step.id(), _ -> unique.entering(Unique.State.READY));
@@ -105,12 +113,44 @@ final class Uniques {
 
   /** For a session that has ended. */
   void releaseAll(long session) {
-    all.replaceAll(
-        unique -> unique.worker() == session ? unique.withWorker(Unique.NO_WORKER) : unique);
+    all.replaceAll(unique -> unique.worker() == session ? released(unique) : unique);
   }
 
   void adopt(Catalog backup) {
-    backup.uniques().forEach(unique -> all.add(unique.withWorker(Unique.NO_WORKER)));
+    backup.uniques().forEach(unique -> all.add(released(unique)));
+  }
+
+  /** Another proxy may take the work up, but none can commit for a transaction that has gone. */
+  private static Unique released(Unique unique) {
+    return unique.isTentative()
+        ? unique.entering(Unique.State.DROPPING)
+        : unique.withWorker(Unique.NO_WORKER);
+  }
+
+  private Unique make(
+      int id, SessionCommand.DeclareUnique declared, Unique.State state, long worker) {
+    if (!declared.tentative()) {
+      requireNoneLike(declared.label(), declared.properties());
+    }
+    return new Unique(
+        id,
+        declared.name(),
+        declared.label(),
+        declared.properties(),
+        freeEntryLabel(),
+        state,
+        0,
+        worker);
+  }
+
+  private void requireNoneLike(int label, List<Integer> properties) {
+    for (Unique other : old.declaredUniques()) {
+      if (other.label() == label && other.properties().equals(properties)) {
+        throw new KeystoneException(
+            ErrorCode.SCHEMA_RULE_EXISTS,
+            "An equivalent constraint, '" + other.name() + "', already exists");
+      }
+    }
   }
 
   private void change(int id, UnaryOperator<Unique> change) {

@@ -172,6 +172,11 @@ public record Catalog(
 
   /** The unique constraints that users see: those that are ready, or being built. */
   public List<Unique> declaredUniques() {
+    return enforcedUniques().stream().filter(unique -> !unique.isTentative()).toList();
+  }
+
+  /** The unique constraints whose entries every write must add. */
+  public List<Unique> enforcedUniques() {
     return uniques.stream().filter(unique -> !unique.isDropped()).toList();
   }
 

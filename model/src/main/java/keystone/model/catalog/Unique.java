@@ -28,7 +28,7 @@ public record Unique(
   public static final int FIRST_ENTRY_LABEL = Catalog.FIRST_INTERNAL_LABEL + 1_024;
   public static final long NO_WORKER = 0;
 
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
   private static final State[] STATES = State.values();
 
   /** In each, an entry names a vertex that has its values. */
@@ -37,7 +37,9 @@ public record Unique(
     BUILDING,
     READY,
     /** No entry is added, and users no longer see the constraint. */
-    DROPPING
+    DROPPING,
+    /** As BUILDING, for a transaction that has yet to commit. Users do not see it (U8). */
+    TENTATIVE
   }
 
   public boolean isReady() {
@@ -46,6 +48,10 @@ public record Unique(
 
   public boolean isDropped() {
     return state == State.DROPPING;
+  }
+
+  public boolean isTentative() {
+    return state == State.TENTATIVE;
   }
 
   /** The work on it that is unfinished, in words for operators. */

@@ -1,7 +1,6 @@
 package keystone.proxy.access;
 
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -23,17 +22,10 @@ public final class Audit {
 
   /** Makes a change, and records its deeds if it was made, or may have been. */
   public static <T> T recording(Identity actor, List<String> deeds, Supplier<T> change) {
-    return recording(actor, deeds, change, _ -> true);
-  }
 
-  /** The same for one whose result tells whether there was anything to do. */
-  public static <T> T recording(
-      Identity actor, List<String> deeds, Supplier<T> change, Predicate<T> wasMade) {
     try {
       T result = change.get();
-      if (wasMade.test(result)) {
-        deeds.forEach(deed -> record(actor, deed));
-      }
+      deeds.forEach(deed -> record(actor, deed));
       return result;
     } catch (KeystoneException e) {
       if (e.code() == ErrorCode.OUTCOME_UNKNOWN) {

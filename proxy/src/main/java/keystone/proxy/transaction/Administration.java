@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import keystone.directory.client.FailedJobs;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -38,13 +39,11 @@ import org.jspecify.annotations.Nullable;
  * of. Its methods block the calling fiber, and only one fiber may be in them at a time.
  */
 public final class Administration implements Transactor, AutoCloseable {
-  private static final long RESEND_SETTING_NANOS = MILLISECONDS.toNanos(1_000);
 
   private final Lane lane;
   private final Lifeline lifeline;
 
-  /** The newest version that the process had heard of when this work began. */
-  private final long firstVersion;
+  private final SettingGuard guard;
 
   /** Opens reads, all at one version. */
   public interface Reader {
@@ -80,7 +79,7 @@ public final class Administration implements Transactor, AutoCloseable {
 
   Administration(Lane lane) {
     this.lane = lane;
-    this.firstVersion = lane.directory.latestVersion();
+    this.guard = new SettingGuard(lane.loop, lane.directory);
     this.lifeline = lane.watchdog.watch(TransactionOptions.NO_TIMEOUT, () -> {});
   }
 
@@ -162,6 +161,31 @@ public final class Administration implements Transactor, AutoCloseable {
     lane.directory.submit(command, _ -> {});
   }
 
+  /** Submits a command, and returns the wait for its result. */
+  Supplier<CommandResult> start(SessionCommand command) {
+    List<CommandResult> result = new ArrayList<>(1);
+    lane.directory.submit(
+        command,
+        answer -> {
+          result.add(answer);
+          lifeline.wake();
+        });
+    return () -> {
+      lifeline.awaitCluster(() -> !result.isEmpty(), "the directory to answer");
+      return result.getFirst();
+    };
+  }
+
+  /** The newest version that the process has heard of. */
+  long knownVersion() {
+    return lane.directory.latestVersion();
+  }
+
+  /** Takes the lifeline of the transaction that waits for the builds. */
+  UniqueChanges uniques(Lifeline waiter) {
+    return new UniqueChanges(this, lane.loop, waiter);
+  }
+
   /** Runs a task, on this loop, once every earlier command has been applied or dropped. */
   void afterCommands(Runnable task) {
     lane.directory.submit(new SessionCommand.Skip(), _ -> task.run());
@@ -200,7 +224,7 @@ public final class Administration implements Transactor, AutoCloseable {
 
   /** Returns once the constraint is ready. It is never a key, even on an empty label. */
   public void createUnique(SessionCommand.DeclareUnique declaration) {
-    new UniqueChanges(this, lane.loop, lifeline).create(declaration);
+    uniques(lifeline).create(declaration, this::change);
   }
 
   /**
@@ -212,15 +236,11 @@ public final class Administration implements Transactor, AutoCloseable {
   }
 
   public void setTimeProperty(String type, String property, long recentWindow) {
-    setTimeProperty(type, property, recentWindow, lifeline);
-  }
 
-  void setTimeProperty(String type, String property, long recentWindow, Lifeline caller) {
     Catalog catalog = createTokens(List.of(), List.of(type), List.of(property));
     set(
         new SessionCommand.SetTimeProperty(
-            catalog.types().token(type), catalog.properties().token(property), recentWindow),
-        caller);
+            catalog.types().token(type), catalog.properties().token(property), recentWindow));
   }
 
   /** Declares an index's common value unless it has one, or with null withdraws it (R11). */
@@ -299,6 +319,11 @@ public final class Administration implements Transactor, AutoCloseable {
 
   /** Applies a command that users can see the effect of, so that silence is an unknown outcome. */
   public CommandResult change(SessionCommand command) {
+    return tryChange(command).orThrow();
+  }
+
+  /** The same, but it returns a refusal. */
+  CommandResult tryChange(SessionCommand command) {
     CatalogLimits.check(command, lane.latestCatalog());
     CommandResult result;
     try {
@@ -310,31 +335,16 @@ public final class Administration implements Transactor, AutoCloseable {
           "The directory did not answer. The change may or may not have been made",
           e);
     }
-    return result.orThrow();
+    return result.error() == ErrorCode.OUTCOME_UNKNOWN ? result.orThrow() : result;
   }
 
-  /**
-   * As {@link #change}, for a setting that must never land after a later one. Any of the steps
-   * before it may have stood still for so long that the client has given up, and set something
-   * else.
-   *
-   * @param caller nothing is sent, or sent again, once this has ended
-   */
-  void set(SessionCommand setting, Lifeline caller) {
-    long seenVersion = firstVersion;
-    while (true) {
-      caller.check();
-      try {
-        change(new SessionCommand.Setting(seenVersion, setting));
-        return;
-      } catch (KeystoneException e) {
-        seenVersion = lane.directory.latestVersion();
-        if (e.code() != ErrorCode.CONFLICT
-            || lane.loop.nowNanos() - lifeline.startNanos() > RESEND_SETTING_NANOS) {
-          throw e;
-        }
-      }
-    }
+  /** As {@link #change}, for a retention, a cutoff or a time property (C4). */
+  public void set(SessionCommand setting) {
+    CommandResult result;
+    do {
+      result = tryChange(guard.around(setting));
+    } while (guard.renewAfter(result));
+    result.orThrow();
   }
 
   static void requireFormed(Snapshot snapshot) {

@@ -2,20 +2,12 @@ package keystone.proxy.transaction;
 
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import keystone.model.ErrorCode;
-import keystone.model.KeystoneException;
-import keystone.model.catalog.Catalog;
-import keystone.proxy.access.AccountEdit;
-import keystone.wire.directory.Accounts;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A transaction's administrative calls, through all of its attempts. Changes of users and teams are
- * <em>held</em> until the commit. The others are <em>made</em> at once, and never again.
+ * A transaction's administrative calls, through all of its attempts. Changes of users, teams and
+ * expiry are <em>held</em> until the commit. The others are <em>made</em> at once, and never again.
  */
 final class AdministrativeCalls {
-  private static final int MAX_HELD = 20_000;
 
   /** How many calls of each kind came before some point of the transaction. */
   record Position(int made, int held) {
@@ -24,15 +16,10 @@ final class AdministrativeCalls {
   }
 
   private final CallLog<Boolean> made = new CallLog<>();
-  private final CallLog<AccountEdit> held = new CallLog<>();
+  private final CallLog<CatalogEdit> held = new CallLog<>();
   private final boolean readOnly;
   private boolean holds = true;
   private Position settled = Position.START;
-
-  // One catalog's users and teams, with the first so many of the held edits.
-  private @Nullable Accounts accounts;
-  private long accountsVersion;
-  private int editsApplied;
 
   AdministrativeCalls(boolean readOnly) {
     this.readOnly = readOnly;
@@ -51,7 +38,6 @@ final class AdministrativeCalls {
   void seek(Position from, Position to) {
     made.seek(from.made, to.made);
     held.seek(from.held, to.held);
-    accounts = null;
   }
 
   /** Comes before a run of the latest statement. What earlier runs of it held is decided anew. */
@@ -85,39 +71,11 @@ final class AdministrativeCalls {
     return made.once(call, action);
   }
 
-  void hold(List<?> call, Supplier<AccountEdit> edit, Catalog catalog) {
+  /** The edit that a call asks for, as it was planned when the client first made the call. */
+  CatalogEdit hold(List<?> call, Supplier<CatalogEdit> plan) {
     if (readOnly) {
       throw ProxyTransaction.writeInReadMode();
     }
-    if (held.position() == MAX_HELD) {
-      throw new KeystoneException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "A transaction may make at most " + MAX_HELD + " changes of users and teams");
-    }
-    held.once(call, edit);
-    accounts(catalog);
-  }
-
-  boolean holdsEdits() {
-    return held.position() > 0;
-  }
-
-  /** Throws as {@link #accounts} does. */
-  List<AccountEdit> edits(Catalog catalog) {
-    accounts(catalog);
-    return IntStream.range(0, held.position()).mapToObj(held::resultAt).toList();
-  }
-
-  /** Throws if an edit does not suit this catalog, as when a rival has changed the same user. */
-  Accounts accounts(Catalog catalog) {
-    if (accounts == null || accountsVersion != catalog.version()) {
-      accounts = new Accounts(catalog);
-      accountsVersion = catalog.version();
-      editsApplied = 0;
-    }
-    for (; editsApplied < held.position(); editsApplied++) {
-      accounts.apply(held.resultAt(editsApplied).change());
-    }
-    return accounts;
+    return held.once(call, plan);
   }
 }

@@ -86,6 +86,9 @@ final class Attempt implements Graph {
 
   private @Nullable Batches batches;
 
+  /** Null until a statement touches it. */
+  private @Nullable CatalogDraft draft;
+
   /** Null unless it is a short write. */
   private @Nullable Premises premises;
 
@@ -217,6 +220,17 @@ final class Attempt implements Graph {
     staging = own;
   }
 
+  CatalogDraft draft() {
+    if (draft == null) {
+      draft = new CatalogDraft(snapshot().catalog(), snapshot().version(), catalog);
+    }
+    return draft;
+  }
+
+  boolean changesCatalog() {
+    return draft != null && !draft.isEmpty();
+  }
+
   /** Lets go of the snapshot and the memory. It may be called again, to free later charges. */
   void release() {
     view.close();
@@ -229,6 +243,11 @@ final class Attempt implements Graph {
   }
 
   @Override
+  public Catalog draftCatalog() {
+    return draft == null ? catalog : draft.catalog();
+  }
+
+  @Override
   public Read open(ReadSpec spec, ReadInput input) {
     return open(spec, input, Guess.NONE);
   }
@@ -236,7 +255,8 @@ final class Attempt implements Graph {
   @Override
   public Read open(ReadSpec planned, ReadInput input, Guess guess) {
     // Naming a new label brings a later catalog, but every read must have its snapshot's cutoffs.
-    ReadSpec spec = planned.withoutExpired(view.snapshot().catalog());
+    ReadSpec spec =
+        planned.withoutExpired(draft == null ? view.snapshot().catalog() : draft.catalog());
     lifeline.check();
     reviewRights();
     rights.checkRead(spec, input, catalog);
@@ -320,6 +340,9 @@ final class Attempt implements Graph {
     CatalogLimits.check(names, lane.latestCatalog());
     lane.directory.call(names, lifeline).orThrow();
     catalog = lane.directory.routing().image().catalog();
+    if (draft != null) {
+      draft.learnNames(catalog);
+    }
     if (catalog.fenceVersion() != snapshot().catalog().fenceVersion()) {
       throw new StaleSnapshot(ErrorCode.CONFLICT, "The schema changed during the transaction");
     }

@@ -223,25 +223,21 @@ final class AttemptSeries {
 
   /** Whether a commit has anything to do. */
   boolean hasChanges() {
-    return (attempt != null && !attempt.writes().isEmpty()) || caller.calls().holdsEdits();
+    return attempt != null && (!attempt.writes().isEmpty() || attempt.changesCatalog());
   }
 
-  long publish() {
+  long publish(SettingGuard guard) {
     // It may wait, and an early prepare lapse meanwhile.
     caller.rights().review();
     boolean writes = pending.areReady() || prepareWrites(current());
-    boolean edits = caller.calls().holdsEdits();
+    boolean edits = requireNonNull(attempt).changesCatalog();
     caller.calls().requireNoneLeftOut();
     if (writes) {
       // The prepare may have taken long.
       requireNonNull(attempt).checkWrites(pending.changes());
     }
     if (writes || edits) {
-      version =
-          edits
-              ? new AccountCommit(lane, caller, caller.calls().edits(current().catalog()))
-                  .publish(pending, lifeline)
-              : pending.publish();
+      version = edits ? publishCatalog(requireNonNull(attempt), guard) : pending.publish();
       caller.effects().note(LastingEffects.Extent.COMMIT);
       releaseAll();
       meter.payForWrites();
@@ -260,6 +256,22 @@ final class AttemptSeries {
     closure.leave();
     meter.close();
     lane.watchdog.forget(lifeline);
+  }
+
+  private long publishCatalog(Attempt current, SettingGuard guard) {
+    CatalogDraft draft = current.draft();
+    try (Administration administration = lane.administer()) {
+      CatalogCommit commit =
+          new CatalogCommit(administration, draft, guard, lifeline, caller.rights()::review);
+      if (pending.exist()) {
+        return caller.publish(
+            draft, () -> commit.publishWith(pending.prepared(), pending::publish));
+      }
+      // A build may take hours, and the attempt reads nothing more.
+      current.view().close();
+      meter.excuseStep();
+      return caller.publish(draft, commit::publishAlone);
+    }
   }
 
   private Attempt begin(Snapshot snapshot, boolean isShort) {

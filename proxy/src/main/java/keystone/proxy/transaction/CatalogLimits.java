@@ -1,5 +1,6 @@
 package keystone.proxy.transaction;
 
+import java.util.List;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
@@ -39,9 +40,16 @@ final class CatalogLimits {
               MAX_DEFINITION_BYTES,
               "The name and properties of an index or constraint",
               catalog);
-      case SessionCommand.ChangeAccounts all
-          when all.changes().stream().anyMatch(CatalogLimits::mayGrow) ->
-          requireRoom(command, MAX_USER_BYTES, "A transaction's changes of users", catalog);
+      case SessionCommand.ChangeCatalog all -> {
+        if (all.accountChanges().stream().anyMatch(CatalogLimits::mayGrow)) {
+          requireRoom(
+              new SessionCommand.ChangeCatalog(List.copyOf(all.accountChanges())),
+              MAX_USER_BYTES,
+              "A transaction's changes of users",
+              catalog);
+        }
+        encode(all, MAX_BYTES, "A transaction's changes of the schema");
+      }
       case SessionCommand.AccountChange one when mayGrow(one) ->
           requireRoom(command, MAX_USER_BYTES, "A change of a user", catalog);
       default -> {}
@@ -52,14 +60,19 @@ final class CatalogLimits {
     return change instanceof SessionCommand.ReplaceUser user && user.user() != null;
   }
 
-  private static void requireRoom(
-      SessionCommand command, int maxBytes, String what, Catalog catalog) {
+  private static ByteWriter encode(SessionCommand command, int maxBytes, String what) {
     ByteWriter out = new ByteWriter();
     command.write(out);
     if (out.size() > maxBytes) {
       throw new KeystoneException(
           ErrorCode.LIMIT_EXCEEDED, "%s may take at most %d KiB".formatted(what, maxBytes >> 10));
     }
+    return out;
+  }
+
+  private static void requireRoom(
+      SessionCommand command, int maxBytes, String what, Catalog catalog) {
+    ByteWriter out = encode(command, maxBytes, what);
     catalog.write(out);
     if (out.size() > MAX_BYTES) {
       throw new KeystoneException(

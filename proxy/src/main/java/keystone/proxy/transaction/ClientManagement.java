@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import keystone.cypher.ast.SchemaCommand;
+import keystone.model.catalog.Catalog;
 import keystone.model.catalog.TimeProperty;
 import keystone.model.catalog.User;
 import keystone.proxy.access.AccountEdit;
@@ -29,46 +30,25 @@ record ClientManagement(Lane lane, Attempt attempt, Caller caller)
   @Override
   public boolean changeSchema(SchemaCommand command) {
     try (Administration administration = lane.administer()) {
-      // A build may take hours, and the attempt reads nothing more.
-      attempt.view().close();
-      SchemaChanges changes =
-          new SchemaChanges(
-              administration, new UniqueChanges(administration, lane.loop, attempt.lifeline()));
-      boolean changed =
-          Audit.recording(
-              caller.identity(),
-              List.of("ran " + command),
-              () -> changes.apply(command),
-              made -> made);
-      if (changed) {
-        caller.effects().note(Extent.SCHEMA_COMMAND);
-      }
-      return changed;
+      return new SchemaChanges(administration, attempt.draft()).add(command);
     }
   }
 
   @Override
   public void setTimeProperty(String type, String property, long recentWindow) {
-    changeAtOnce(
+    changeTime(
         List.of("setTimeProperty", type, property, recentWindow),
-        "set the time property of " + type + " to " + property,
-        administration -> {
-          administration.setTimeProperty(type, property, recentWindow, attempt.lifeline());
-          return () -> {};
-        });
+        changes -> changes.setTimeProperty(type, property, recentWindow));
   }
 
   @Override
   public void changeExpiry(ExpiryChange change) {
-    changeAtOnce(
-        List.of(change),
-        "ran " + change,
-        administration -> new ExpiryChanges(administration, attempt.lifeline()).apply(change));
+    changeTime(List.of(change), changes -> changes.plan(change));
   }
 
   @Override
   public List<TimeProperty> timeProperties() {
-    return attempt.catalog().timeProperties();
+    return attempt.draftCatalog().timeProperties();
   }
 
   @Override
@@ -111,49 +91,59 @@ record ClientManagement(Lane lane, Attempt attempt, Caller caller)
 
   @Override
   public Accounts accounts() {
-    return caller.calls().holds()
-        ? caller.calls().accounts(attempt.catalog())
-        : new Accounts(lane.latestCatalog());
+    return caller.calls().holds() ? attempt.draft().accounts() : new Accounts(lane.latestCatalog());
   }
 
   @Override
-  public void hold(List<?> call, Supplier<AccountEdit> edit) {
+  public void hold(List<?> call, Supplier<AccountEdit> plan) {
+    edit(
+        call,
+        _ -> {
+          AccountEdit edit = plan.get();
+          return new CatalogEdit(edit.change(), edit.deed());
+        });
+  }
+
+  private void changeTime(List<?> call, Function<ExpiryChanges, CatalogEdit> plan) {
+    rights().require(User.Role.ADMIN, "change the schema");
+    edit(
+        call,
+        draft -> {
+          try (Administration administration = lane.administer()) {
+            return plan.apply(
+                new ExpiryChanges(administration, attempt.lifeline(), draft, attempt::open));
+          }
+        });
+  }
+
+  private void edit(List<?> call, Function<CatalogDraft, CatalogEdit> plan) {
     if (!caller.calls().holds()) {
-      once(call, () -> commitAtOnce(edit));
+      once(call, () -> commitAtOnce(plan));
       return;
     }
     attempt.checkpoint();
-    attempt.charge(Footprint.of(call));
-    caller.calls().hold(call, edit, attempt.catalog());
+    attempt.charge(Footprint.of(call.toString()));
+    attempt.draft().add(caller.calls().hold(call, () -> plan.apply(attempt.draft())));
   }
 
-  private boolean commitAtOnce(Supplier<AccountEdit> edit) {
+  private boolean commitAtOnce(Function<CatalogDraft, CatalogEdit> plan) {
+    SettingGuard guard = new SettingGuard(lane.loop, lane.directory);
     for (Retries retries = new Retries(lane.loop, attempt.lifeline()); ; ) {
-      try {
-        new AccountCommit(lane, caller, List.of(edit.get())).publishAlone();
+      try (Administration administration = lane.administer()) {
+        Catalog latest = administration.catalog();
+        CatalogDraft draft = new CatalogDraft(latest, administration.knownVersion(), latest);
+        draft.add(plan.apply(draft));
+        CatalogCommit commit =
+            new CatalogCommit(administration, draft, guard, attempt.lifeline(), () -> {});
+        caller.publish(draft, commit::publishAlone);
         caller.effects().note(Extent.ADMINISTRATIVE_CALL);
+        // The statement goes on.
+        attempt.lifeline().resume();
         return true;
       } catch (StaleSnapshot rival) {
         retries.pauseAfter(rival);
       }
     }
-  }
-
-  /** The change returns what is left to wait for once it has been made. */
-  private void changeAtOnce(List<?> call, String deed, Function<Administration, Runnable> change) {
-    rights().require(User.Role.ADMIN, "change the schema");
-    once(
-        call,
-        () -> {
-          try (Administration administration = lane.administer()) {
-            Runnable rest =
-                Audit.recording(
-                    caller.identity(), List.of(deed), () -> change.apply(administration));
-            caller.effects().note(Extent.ADMINISTRATIVE_CALL);
-            rest.run();
-            return true;
-          }
-        });
   }
 
   private boolean once(List<?> call, Supplier<Boolean> action) {

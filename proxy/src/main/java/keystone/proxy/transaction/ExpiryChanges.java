@@ -7,6 +7,7 @@ import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import keystone.model.ErrorCode;
@@ -21,41 +22,71 @@ import keystone.proxy.waiting.Lifeline;
 import keystone.query.graph.ExpiryChange;
 import keystone.wire.directory.ClusterTime;
 import keystone.wire.directory.SessionCommand;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Declares retentions and raises cutoffs. Neither can be undone, so it refuses what looks like a
- * mistake.
+ * Plans changes of time properties, retentions and cutoffs. Expiry cannot be undone once it has
+ * been committed, so it refuses what looks like a mistake.
+ *
+ * @param reader reads the graph as the transaction sees it
  */
-record ExpiryChanges(Administration administration, Lifeline lifeline) {
+record ExpiryChanges(
+    Administration administration,
+    Lifeline lifeline,
+    CatalogDraft draft,
+    Administration.Reader reader) {
   private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
   private static final int POLLS = 80;
   private static final int MAX_LAG_SECONDS = 3;
   private static final int DISAGREEMENT_SECONDS = 10;
 
-  /** Makes the change, and returns the wait for its first cutoff, which cannot fail. */
-  Runnable apply(ExpiryChange change) {
-    Catalog catalog =
-        administration.createTokens(List.of(), List.of(change.type()), List.of(change.property()));
+  CatalogEdit setTimeProperty(String type, String property, long recentWindow) {
+    Catalog catalog = catalogNaming(type, property);
+    int token = catalog.types().token(type);
+    return edit(
+        token,
+        List.of(
+            new SessionCommand.SetTimeProperty(
+                token, catalog.properties().token(property), recentWindow)),
+        "set the time property of " + type + " to " + property);
+  }
+
+  CatalogEdit plan(ExpiryChange change) {
+    Catalog catalog = catalogNaming(change.type(), change.property());
     int type = catalog.types().token(change.type());
     int property = catalog.properties().token(change.property());
     TimeProperty time = catalog.timeToExpireBy(type, property);
-    StoredTimes stored = new StoredTimes(administration, type, property);
-    switch (change) {
-      case ExpiryChange.Retain retain -> {
-        Retention declared = retain(retain, stored, time);
-        return () -> awaitFirstCutoff(type, declared);
-      }
-      case ExpiryChange.Stop _ -> set(new SessionCommand.SetRetention(type, property, null));
-      case ExpiryChange.Before before -> expire(before, stored, time);
-    }
-    return () -> {};
+    StoredTimes stored = new StoredTimes(reader, type, property);
+    List<SessionCommand> changes =
+        switch (change) {
+          case ExpiryChange.Retain retain -> retain(retain, stored, time);
+          case ExpiryChange.Stop _ ->
+              List.of(new SessionCommand.SetRetention(type, property, null));
+          case ExpiryChange.Before before -> List.of(expire(before, stored, time));
+        };
+    return edit(type, changes, "ran " + change);
   }
 
-  private void set(SessionCommand setting) {
-    administration.set(setting, lifeline);
+  private Catalog catalogNaming(String type, String property) {
+    return draft.learnNames(
+        administration.createTokens(List.of(), List.of(type), List.of(property)));
   }
 
-  private void expire(ExpiryChange.Before before, StoredTimes stored, TimeProperty time) {
+  private CatalogEdit edit(int type, List<SessionCommand> changes, String deed) {
+    return CatalogEdit.replacing(
+        catalog -> settingsOf(catalog.time(type)), draft.base(), changes, deed);
+  }
+
+  /** What a change may overwrite. Cutoffs only rise, so their order does not matter. */
+  private static List<?> settingsOf(@Nullable TimeProperty time) {
+    return List.of(
+        time == null ? 0 : time.recentWindow(),
+        Optional.ofNullable(time)
+            .map(TimeProperty::retention)
+            .map(retention -> retention.movedAt(0)));
+  }
+
+  private SessionCommand expire(ExpiryChange.Before before, StoredTimes stored, TimeProperty time) {
     TimePoint cutoff = before.time();
     boolean numbers = before.kind().isNumber();
     if (!numbers) {
@@ -67,14 +98,13 @@ record ExpiryChanges(Administration administration, Lifeline lifeline) {
     // A kind that an earlier release kept stays so, until a cutoff of that very kind is given.
     Set<TimeKind> kinds = EnumSet.of(before.kind());
     kinds.addAll(time.kinds());
-    set(
-        new SessionCommand.Expire(
-            Expiry.of(
-                time.type(),
-                time.property(),
-                kinds,
-                numbers ? cutoff : TimePoint.NEVER,
-                numbers ? TimePoint.NEVER : cutoff)));
+    return new SessionCommand.Expire(
+        Expiry.of(
+            time.type(),
+            time.property(),
+            kinds,
+            numbers ? cutoff : TimePoint.NEVER,
+            numbers ? TimePoint.NEVER : cutoff));
   }
 
   /** The cluster's time lags a little, so a cutoff of this very moment waits for it. */
@@ -93,7 +123,9 @@ record ExpiryChanges(Administration administration, Lifeline lifeline) {
     }
   }
 
-  private Retention retain(ExpiryChange.Retain retain, StoredTimes stored, TimeProperty time) {
+  /** The first cutoff comes with the retention, and the directory moves it from there. */
+  private List<SessionCommand> retain(
+      ExpiryChange.Retain retain, StoredTimes stored, TimeProperty time) {
     ClusterTime now = administration.time();
     if (now.doubtSeconds() > Retention.MAX_GAP_SECONDS) {
       // Putting them right would be a leap that the retention never makes up for.
@@ -108,8 +140,10 @@ record ExpiryChanges(Administration administration, Lifeline lifeline) {
         retention.movedAt(now.membersSeconds()).expiry(stored.type(), stored.property());
     new ExpiryFit(stored, retain, time).requireFit(retention, atMost);
     requireNoSlowClocks(now, retention, stored);
-    set(new SessionCommand.SetRetention(stored.type(), stored.property(), retention));
-    return retention;
+    return List.of(
+        new SessionCommand.SetRetention(stored.type(), stored.property(), retention),
+        new SessionCommand.Expire(
+            retention.movedAt(now.certainSeconds()).expiry(stored.type(), stored.property())));
   }
 
   /**
@@ -147,21 +181,5 @@ record ExpiryChanges(Administration administration, Lifeline lifeline) {
                 .formatted(
                     Instant.ofEpochSecond(now.membersSeconds()),
                     Instant.ofEpochSecond(now.nodesSeconds()));
-  }
-
-  /** It comes from the directory's clock, usually within a tenth of a second. */
-  private void awaitFirstCutoff(int type, Retention declared) {
-    try {
-      for (int i = 0; i < POLLS && isUnmoved(type, declared); i++) {
-        lifeline.sleep(POLL_NANOS);
-      }
-    } catch (KeystoneException _) {
-      // The retention stands, and its cutoff comes all the same.
-    }
-  }
-
-  private boolean isUnmoved(int type, Retention declared) {
-    TimeProperty time = administration.catalog().time(type);
-    return time != null && declared.equals(time.retention());
   }
 }

@@ -39,10 +39,6 @@ final class History {
   private List<@Nullable Object[]> unfinishedRows = new ArrayList<>();
   private long rowBytes;
   private boolean lost;
-  private boolean hasReadGraph;
-
-  /** Set from a schema command until the next statement that reads the graph. */
-  private boolean replayPostponed;
 
   History(AdministrativeCalls calls) {
     this.calls = calls;
@@ -96,33 +92,6 @@ final class History {
     calls.settle();
   }
 
-  /**
-   * A schema command moves the transaction to a later version. That matters only to what it has
-   * read of the graph, and only if it reads the graph again.
-   */
-  void addSchemaCommand() {
-    replayPostponed = true;
-  }
-
-  /** Returns whether the statement needs a new attempt, for the replay that was postponed. */
-  boolean beginStatement(PreparedStatement statement) {
-    if (!statement.readsGraph()) {
-      return false;
-    }
-    boolean due = replayPostponed;
-    if (due && lost && hasReadGraph) {
-      throw new KeystoneException(
-          ErrorCode.CONFLICT,
-          "A schema command moves a transaction to a later version, and what this one had read cannot be checked there");
-    }
-    if (due) {
-      steps.removeIf(step -> !step.statement().readsGraph());
-    }
-    replayPostponed = false;
-    hasReadGraph = true;
-    return due;
-  }
-
   /** Runs every statement again, and throws a retryable error if any comes out differently. */
   void replay(Attempt attempt) {
     Inputs.Draws current = attempt.inputs().draws();
@@ -134,7 +103,7 @@ final class History {
   }
 
   private void replaySteps(Attempt attempt) {
-    for (Step step : replayPostponed ? List.<Step>of() : steps) {
+    for (Step step : steps) {
       Iterator<@Nullable Object[]> seen = step.rows().iterator();
       attempt.inputs().drawFrom(step.draws());
       calls.seek(step.callsFrom(), step.callsTo());

@@ -8,7 +8,7 @@ final class LastingEffects {
   /** Each says more than those before it. */
   enum Extent {
     NONE,
-    SCHEMA_COMMAND,
+
     ADMINISTRATIVE_CALL,
     COMMIT
   }
@@ -26,11 +26,7 @@ final class LastingEffects {
     }
     return switch (extent) {
       case NONE -> failure;
-      case SCHEMA_COMMAND ->
-          after(
-              "Its schema commands have taken effect, and stay. The transaction then failed",
-              failure.code().isRetried() ? ErrorCode.PARTLY_APPLIED : failure.code(),
-              failure);
+
       case ADMINISTRATIVE_CALL ->
           after(
               "An administrative call has taken effect, and stays. The transaction then failed",

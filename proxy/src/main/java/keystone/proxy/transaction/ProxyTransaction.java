@@ -88,9 +88,7 @@ final class ProxyTransaction implements Transaction {
   private Summary runStatement(
       PreparedStatement statement, Map<String, @Nullable Object> parameters, RowSink sink) {
     allow(statement.kind());
-    if (history.beginStatement(statement)) {
-      attempts.dropAttempt();
-    }
+
     boolean alone = earlyStart.beginStatement(text, statement.kind(), false);
     long startMillis = lane.loop.epochMillis();
     Inputs.Draws draws = new Inputs.Draws();
@@ -135,13 +133,7 @@ final class ProxyTransaction implements Transaction {
         }
       }
     }
-    if (statement.kind() == Kind.SCHEMA) {
-      // It took effect at once, and a later statement must see it.
-      attempts.dropAttempt();
-      history.addSchemaCommand();
-    } else {
-      history.addStatement(statement, parameters, startMillis, draws, summary);
-    }
+    history.addStatement(statement, parameters, startMillis, draws, summary);
     return summary;
   }
 
@@ -182,10 +174,11 @@ final class ProxyTransaction implements Transaction {
               };
           return execute(current, statement, parameters, startMillis, holding);
         };
+    SettingGuard guard = new SettingGuard(lane.loop, lane.directory);
     Summary summary =
         attempts.untilItHolds(() -> {
           Summary result = earlyStart.write(body);
-          attempts.publish();
+          attempts.publish(guard);
           return result;
         });
     lane.outcomes.lateEdges += summary.lateEdges();
@@ -202,7 +195,11 @@ final class ProxyTransaction implements Transaction {
     explaining(() -> {
       lifeline.check();
       earlyStart.noteCommit();
-      return attempts.hasChanges() ? attempts.untilItHolds(attempts::publish) : version();
+      if (!attempts.hasChanges()) {
+        return version();
+      }
+      SettingGuard guard = new SettingGuard(lane.loop, lane.directory);
+      return attempts.untilItHolds(() -> attempts.publish(guard));
     });
   }
 
@@ -320,7 +317,7 @@ final class ProxyTransaction implements Transaction {
 
   /** Whether it may leave something to commit. */
   private static boolean writes(PreparedStatement statement) {
-    return statement.kind() != Kind.READ && statement.kind() != Kind.SCHEMA;
+    return statement.kind() != Kind.READ;
   }
 
   private Summary execute(

@@ -19,7 +19,7 @@ import keystone.query.graph.Read;
 import org.jspecify.annotations.Nullable;
 
 /** Questions about the times of a type's edges that have not expired. Each is a scan of its own. */
-record StoredTimes(Administration administration, int type, int property) {
+record StoredTimes(Administration.Reader reader, int type, int property) {
   /** A type may be far too large to read whole within a statement. */
   static final int SAMPLE_SIZE = 10_000;
 
@@ -70,16 +70,15 @@ record StoredTimes(Administration administration, int type, int property) {
     Limit limit = new Limit(most, Limit.ANY_ORDER, false);
     Projection time = new Projection(false, true, new int[] {property}, false, false);
     ReadSpec scan = new ReadSpec.EdgeScan(type, false, filters, limit, time, expiries);
-    return administration.read(reader -> {
-      List<@Nullable Object> found = new ArrayList<>();
-      try (Read read = reader.open(scan, ReadInput.NONE)) {
-        for (Rows rows; found.size() < most && (rows = read.next()) != null; ) {
-          for (int row = 0; row < rows.size(); row++) {
-            found.add(rows.property(0).get(row));
-          }
+
+    List<@Nullable Object> found = new ArrayList<>();
+    try (Read read = reader.open(scan, ReadInput.NONE)) {
+      for (Rows rows; found.size() < most && (rows = read.next()) != null; ) {
+        for (int row = 0; row < rows.size(); row++) {
+          found.add(rows.property(0).get(row));
         }
       }
-      return found;
-    });
+    }
+    return found;
   }
 }

@@ -3,6 +3,7 @@ package keystone.proxy.transaction;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.time.Duration;
+import java.util.function.Function;
 import keystone.directory.client.FailedJobs;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -10,12 +11,13 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Unique;
 import keystone.proxy.waiting.Lifeline;
 import keystone.runtime.Loop;
+import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.SessionCommand;
 
 /**
- * Creates and drops unique constraints. The statement that creates one does its build. If that
- * statement or its proxy ends first, {@link #resumeAny} goes on with it in some proxy, and that
- * also deletes the entries of a constraint that was dropped.
+ * Builds unique constraints. The commit that creates one does its build. If that commit or its
+ * proxy ends first, {@link #resumeAny} goes on with it in some proxy, and that also deletes the
+ * entries of a constraint that was dropped.
  */
 final class UniqueChanges {
   /** For how long a build that nobody waited for is reported to have found duplicates. */
@@ -35,29 +37,49 @@ final class UniqueChanges {
     this.statement = statement;
   }
 
-  /** Returns once the constraint is ready. */
-  void create(SessionCommand.DeclareUnique declaration) {
-    int id;
-    try {
-      id = Math.toIntExact(administration.change(declaration).value());
-    } catch (KeystoneException e) {
-      if (e.code() == ErrorCode.OUTCOME_UNKNOWN) {
-        administration.afterCommands(() -> leaveToOthers(declaration.name()));
-      }
-      throw e;
-    }
+  /** Returns once the constraint is ready. The sender throws unless it has been declared. */
+  void create(
+      SessionCommand.DeclareUnique declaration, Function<SessionCommand, CommandResult> sender) {
+    int id = declare(declaration, sender);
     try {
       join(id);
     } finally {
-      administration.submit(new SessionCommand.AssignUnique(id, false));
+      release(id);
     }
   }
 
-  /** A declaration that got through has this session as its worker, and nobody at work. */
-  private void leaveToOthers(String name) {
-    Unique unique = administration.latestCatalog().unique(name);
-    if (unique != null) {
-      administration.submit(new SessionCommand.AssignUnique(unique.id(), false));
+  /** Builds one that is hidden, and returns its id, for the caller to publish and to release. */
+  int buildTentatively(SessionCommand.DeclareUnique declaration) {
+    int id = declare(declaration.asTentative(), administration::change);
+    try {
+      build(id, Unique.State.TENTATIVE);
+      return id;
+    } catch (KeystoneException e) {
+      release(id);
+      throw e;
+    }
+  }
+
+  /** Ends this session's work on a constraint, which drops it if it is still tentative. */
+  void release(int id) {
+    administration.submit(new SessionCommand.AssignUnique(id, false));
+  }
+
+  private int declare(
+      SessionCommand.DeclareUnique declaration, Function<SessionCommand, CommandResult> sender) {
+    try {
+      return Math.toIntExact(sender.apply(declaration).value());
+    } catch (KeystoneException e) {
+      if (e.code() == ErrorCode.OUTCOME_UNKNOWN) {
+        // A declaration that got through has this session as its worker, and nobody at work.
+        administration.afterCommands(() ->
+            administration.latestCatalog().enforcedUniques().stream()
+                .filter(unique ->
+                    unique.name().equals(declaration.name())
+                        && unique.isTentative() == declaration.tentative())
+                .forEach(unique -> release(unique.id())));
+      }
+      throw e;
     }
   }
 
@@ -65,12 +87,8 @@ final class UniqueChanges {
    * Builds a constraint until it is ready. Two that do so at once only repeat each other's reads.
    */
   void join(int id) {
-    UniquePass build =
-        new UniquePass(administration, loop, id, Unique.State.BUILDING, statement::check);
     try {
-      while (!tryToFinish(id, build)) {
-        statement.sleep(PAUSE_NANOS);
-      }
+      build(id, Unique.State.BUILDING);
     } catch (KeystoneException e) {
       throw e.code() == ErrorCode.CONSTRAINT_CREATION_FAILED
           ? e
@@ -86,11 +104,6 @@ final class UniqueChanges {
           ErrorCode.CONSTRAINT_CREATION_FAILED,
           "The constraint was dropped while it was being built, or another proxy found duplicates");
     }
-  }
-
-  /** Returns false if it was gone already. */
-  boolean drop(int id) {
-    return administration.change(new SessionCommand.DropUnique(id, true)).value() != 0;
   }
 
   /** Does the builds and deletions that have no worker. */
@@ -144,6 +157,13 @@ final class UniqueChanges {
                     && now.state() == failed.state()
                     && now.percent() == failed.percent();
               }));
+    }
+  }
+
+  private void build(int id, Unique.State state) {
+    UniquePass pass = new UniquePass(administration, loop, id, state, statement::check);
+    while (!tryToFinish(id, pass)) {
+      statement.sleep(PAUSE_NANOS);
     }
   }
 

@@ -100,7 +100,7 @@ final class UniquePass {
 
   private void recordProgress() {
     administration.change(
-        new SessionCommand.AdvanceUnique(id, state == Unique.State.BUILDING, percent));
+        new SessionCommand.AdvanceUnique(id, state != Unique.State.DROPPING, percent));
   }
 
   /** Returns the percentage at which the slice ends. */

@@ -31,6 +31,7 @@ public final class Lifeline {
   private Meter meter = Meter.NONE;
   private @Nullable Fiber waiter;
   private @Nullable KeystoneException termination;
+  private @Nullable KeystoneException ignoredTermination;
   private boolean pastNoReturn;
   private boolean waitingForCluster;
   private long waitingSinceNanos;
@@ -183,7 +184,9 @@ public final class Lifeline {
 
   /** Fails the current wait and all later ones, unless the transaction has asked to commit. */
   public void terminate(KeystoneException reason) {
-    if (termination == null && !pastNoReturn) {
+    if (pastNoReturn) {
+      ignoredTermination = reason;
+    } else if (termination == null) {
       termination = reason;
       onTermination.run();
       wake();
@@ -193,6 +196,16 @@ public final class Lifeline {
   /** Says whether the decision lies with the directory, so that terminating would be a lie. */
   public void setPastNoReturn(boolean past) {
     pastNoReturn = past;
+  }
+
+  /**
+   * The directory has decided and the work goes on, so a termination that came meanwhile counts.
+   */
+  public void resume() {
+    pastNoReturn = false;
+    if (ignoredTermination != null) {
+      terminate(ignoredTermination);
+    }
   }
 
   Loop loop() {

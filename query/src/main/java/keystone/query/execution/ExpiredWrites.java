@@ -34,7 +34,7 @@ final class ExpiredWrites {
 
   /** Notes a change of an edge's row. A time that it had before is not held against it. */
   void note(EdgeValue edge, PropertyMap before, PropertyMap after) {
-    TimeProperty time = execution.catalog().time(edge.type());
+    TimeProperty time = execution.graph().draftCatalog().time(edge.type());
     if (time == null || !time.expires()) {
       return;
     }
@@ -53,7 +53,7 @@ final class ExpiredWrites {
 
   /** Throws if a retention refuses one of them, and else returns how many have expired. */
   long judge() {
-    Catalog catalog = execution.catalog();
+    Catalog catalog = execution.graph().draftCatalog();
     Entities entities = execution.entities();
     long expired = 0;
     for (EdgeValue edge : toJudge.values()) {
@@ -89,7 +89,7 @@ final class ExpiredWrites {
   }
 
   private boolean hasExpired(EdgeValue edge, PropertyMap row) {
-    TimeProperty time = execution.catalog().time(edge.type());
+    TimeProperty time = execution.graph().draftCatalog().time(edge.type());
     return time != null && time.hasExpired(row.get(time.property()));
   }
 }

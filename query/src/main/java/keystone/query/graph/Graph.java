@@ -28,6 +28,15 @@ public interface Graph {
   Catalog catalog();
 
   /**
+   * The catalog as the transaction's own changes of the schema and of expiry would leave it. It has
+   * no version of its own, and its new indexes and constraints are not built, so nothing is planned
+   * under it.
+   */
+  default Catalog draftCatalog() {
+    return catalog();
+  }
+
+  /**
    * Starts a read and returns without waiting, so that several can be in flight at once. The read
    * sees the transaction's version with {@link #writes()}, as they are now, laid over it. The input
    * of a fetch or an expand is never empty, and is not changed afterwards.

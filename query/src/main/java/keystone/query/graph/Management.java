@@ -6,11 +6,11 @@ import keystone.model.KeystoneException;
 import keystone.model.catalog.TimeProperty;
 
 /**
- * What a statement may do to the database, and not to the graph. Changes of users and teams wait
- * for the commit. No rollback undoes the rest.
+ * What a statement may do to the database, and not to the graph. Every change waits for the commit,
+ * and only a termination acts at once.
  */
 public interface Management {
-  /** Carries out a command. Returns false if IF EXISTS or IF NOT EXISTS left nothing to do. */
+  /** Returns false if IF EXISTS or IF NOT EXISTS left nothing to do. */
   boolean changeSchema(SchemaCommand command);
 
   /**

@@ -26,11 +26,18 @@ final class EntryCheck {
    * the entries that name no such vertex.
    */
   static List<Long> run(Execution execution, String name) {
-    Unique unique = execution.catalog().unique(name);
+    Unique unique = execution.graph().draftCatalog().unique(name);
     if (unique == null) {
       throw new KeystoneException(
           ErrorCode.INDEX_NOT_FOUND,
           "There is no unique constraint named " + name + ", other than a key");
+    }
+    if (execution.catalog().unique(unique.id()) == null) {
+      throw new KeystoneException(
+          ErrorCode.ARGUMENT,
+          "The constraint "
+              + name
+              + " is built when this transaction commits, and cannot be checked before");
     }
     EntryTable table = new EntryTable(execution::open, execution.graph().writes());
     long vertices = 0;

@@ -1,5 +1,7 @@
 package keystone.query.procedure;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -75,13 +77,15 @@ final class IndexProcedures {
   }
 
   /**
-   * Waits until the index of a name is ready, or all that there are now if the name is null.
+   * Waits until the index of a name is ready, or all that there are now if the name is null. One
+   * that the transaction has itself created is built only after its commit, and is not waited for.
    *
    * @param timeout the call's remaining arguments: a number of seconds, or nothing
    */
   static List<List<?>> await(Execution execution, @Nullable String name, List<?> timeout) {
+    Catalog draft = execution.graph().draftCatalog();
     Set<Integer> awaited = new HashSet<>();
-    for (Index index : parts(execution.catalog())) {
+    for (Index index : parts(draft)) {
       if (name == null || index.name().equals(name)) {
         awaited.add(index.id());
       }
@@ -89,6 +93,7 @@ final class IndexProcedures {
     if (name != null && awaited.isEmpty()) {
       throw new KeystoneException(ErrorCode.INDEX_NOT_FOUND, "There is no index named " + name);
     }
+    awaited.retainAll(parts(execution.catalog()).stream().map(Index::id).collect(toSet()));
     Object given = timeout.isEmpty() ? (Object) DEFAULT_TIMEOUT_SECONDS : timeout.getFirst();
     if (!(given instanceof Long seconds)) {
       throw Columns.mismatch("a whole number of seconds", given);
@@ -97,6 +102,7 @@ final class IndexProcedures {
     Predicate<Catalog> ready =
         catalog -> {
           if (named != null
+              && awaited.contains(named.id())
               && catalog.declaredUniques().stream()
                   .noneMatch(unique -> unique.id() == named.id())) {
             throw new KeystoneException(

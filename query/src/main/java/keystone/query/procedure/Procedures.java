@@ -30,7 +30,7 @@ final class Procedures {
   /** The rows of one call, each with a value for each of the procedure's columns. */
   static List<List<?>> call(
       Procedure procedure, List<@Nullable Object> arguments, Execution execution) {
-    Catalog catalog = execution.catalog();
+    Catalog catalog = execution.graph().draftCatalog();
     return switch (procedure) {
       case PING -> List.of(List.of(true));
       case COMPONENTS -> List.of(List.of("Neo4j Kernel", List.of(COMPATIBLE_VERSION), "keystone"));
@@ -126,7 +126,7 @@ final class Procedures {
               execution.graph().management().timeProperties().stream()
                   .filter(ExpiryProcedures::expires)
                   .toList(),
-              time -> ExpiryProcedures.describe(time, catalog));
+              time -> ExpiryProcedures.describe(time, execution.graph().draftCatalog()));
       case AWAIT_INDEXES -> IndexProcedures.await(execution, null, arguments);
       case AWAIT_INDEX ->
           IndexProcedures.await(

@@ -44,7 +44,9 @@ public record Client(Database database, History history, RandomGenerator random)
   public boolean writeAnything() {
     if (random.nextInt(WRITES_PER_EXPIRY) == 0) {
       Write expiry = history.drawExpiry(random);
-      return administer(expiry.statements().getFirst(), new HashMap<>(expiry.parameters()));
+      return random.nextInt(4) == 0
+          ? rollBack(expiry)
+          : administer(expiry.statements().getFirst(), new HashMap<>(expiry.parameters()));
     }
     return write(history.drawWrite(random));
   }
@@ -111,6 +113,19 @@ public record Client(Database database, History history, RandomGenerator random)
       }
       return false;
     }
+  }
+
+  private boolean rollBack(Write write) {
+    history.denied().put(write.number(), "that it was rolled back");
+    try (Transaction transaction = database.begin(TransactionOptions.DEFAULT)) {
+      transaction.run(
+          transaction.prepare(write.statements().getFirst()),
+          new HashMap<>(write.parameters()),
+          IGNORE);
+    } catch (KeystoneException e) {
+      requireExcusable(e, write);
+    }
+    return false;
   }
 
   private boolean write(Write write) {
@@ -216,7 +231,7 @@ public record Client(Database database, History history, RandomGenerator random)
   }
 
   /** Now and then a long one, so that snapshots outlive flushes, moves and failovers. */
-  private void pause() {
+  void pause() {
     Fiber.sleep(random.nextLong(random.nextInt(25) == 0 ? LONG_PAUSE_NANOS : USUAL_PAUSE_NANOS));
   }
 

@@ -78,7 +78,11 @@ final class AbandonedWorkTest {
   @Test
   void aCommandIsNotSentAgain() {
     cluster.run(0, "CREATE INDEX paid FOR (a:A) ON (a.paid)");
-    loseTicks(tick -> tick.work().commands().contains(new SessionCommand.DropIndex("paid")));
+    loseTicks(tick ->
+        tick.work()
+            .commands()
+            .contains(
+                new SessionCommand.ChangeCatalog(List.of(new SessionCommand.DropIndex("paid")))));
     assertUnknown("DROP INDEX paid");
     heal();
     assertThat(cluster.catalog().indexes()).hasSize(1);
@@ -113,7 +117,8 @@ final class AbandonedWorkTest {
     List<Long> held = new ArrayList<>();
     loseTicks(tick -> {
       if (held.isEmpty()
-          && tick.work().commands().stream().anyMatch(SessionCommand.Setting.class::isInstance)) {
+          && tick.work().commands().stream()
+              .anyMatch(SessionCommand.ChangeCatalog.class::isInstance)) {
         held.add(tick.session());
       }
       return held.contains(tick.session());

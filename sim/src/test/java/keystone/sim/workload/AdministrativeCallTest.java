@@ -152,31 +152,44 @@ final class AdministrativeCallTest {
   }
 
   @Test
-  void aReplayDoesNotRepeatACallThatActedAtOnce() {
+  void aReplayDoesNotPutBackARetentionThatWasCorrected() {
     OpenTransaction open = begin();
     open.run(retain("30"));
     open.run(COUNT);
     run(retain("365"));
     run(COUNT);
-    assertThat(open.commit()).isEqualTo("ok");
-    assertThat(run(DAYS) + run(COUNTED)).isEqualTo("[365][2]");
+    assertThat(open.commit()).startsWith("CONFLICT");
+    assertThat(run(DAYS) + run(COUNTED)).isEqualTo("[365][1]");
   }
 
   @Test
-  void aReplayThatWouldCallOtherwiseFailsForGood() {
+  void aReplayDoesNotBringBackAUserWhoWasDropped() {
+    run(ADD_ANA);
+    OpenTransaction open = begin();
+    open.run("CALL keystone.setUser('ana', {role: 'admin'})");
+    open.run(COUNT);
+    run("CALL keystone.dropUser('ana')");
+    run(COUNT);
+    assertThat(open.commit()).startsWith("CONFLICT");
+    assertThat(run(USERS) + run(COUNTED)).isEqualTo("[root][1]");
+  }
+
+  @Test
+  void aReplayThatWouldCallOtherwiseAppliesNothing() {
     OpenTransaction open = begin();
     open.run("MATCH (c:Counter {id: 1}) " + retain("30 + c.n"));
     open.run(COUNT);
     run(COUNT);
-    assertThat(open.commit()).startsWith("PARTLY_APPLIED").doesNotContain("Nothing", "retry");
-    assertThat(run(DAYS) + run(COUNTED)).isEqualTo("[30][1]");
+    assertThat(open.commit()).startsWith("CONFLICT");
+    assertThat(run(DAYS) + run(COUNTED)).isEqualTo("[1]");
   }
 
   @Test
   void aFailureAfterACallThatActedAtOnceSaysSo() {
-    assertThat(begin().run(retain("30") + " MATCH (c:Counter) RETURN 1 / c.n"))
-        .startsWith("PARTLY_APPLIED")
-        .contains("has taken effect", "zero");
+    assertThatThrownBy(() ->
+            run(ADD_ANA + " MATCH (c:Counter) CALL (c) { CREATE ({n: 1 / c.n}) } IN TRANSACTIONS"))
+        .hasMessageContainingAll("has taken effect", "zero");
+    assertThat(run(USERS)).isEqualTo("[ana][root]");
   }
 
   @Test
@@ -218,7 +231,8 @@ final class AdministrativeCallTest {
     run(COUNT);
     cluster.simulation.runFor(Duration.ofMillis(10));
     open.run("CREATE INDEX one FOR (c:Counter) ON (c.a)");
-    assertThat(open.run(COUNTED)).startsWith("PARTLY_APPLIED").doesNotContain("Nothing");
+    assertThat(open.run(COUNTED)).isEqualTo("[0]");
+    assertThat(open.commit()).isEqualTo("ok");
   }
 
   private static String retain(String days) {

@@ -3,23 +3,24 @@ package keystone.sim.workload;
 import static keystone.sim.workload.CalmCluster.autoCommit;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.proxy.transaction.TransactionOptions;
 import org.junit.jupiter.api.Test;
 
-/** A call that fails while it waits for its retention's first cutoff. */
+/** A statement that sets a retention, and times out at any point of its course. */
 final class AppliedRetentionTest {
   private final CalmCluster cluster = new CalmCluster(2);
 
   @Test
   void noFailureDeniesARetentionThatStands() {
-    Set<ErrorCode> codes = new HashSet<>();
-    for (int timeoutMillis = 1; timeoutMillis < 40; timeoutMillis += 4) {
+    Set<Boolean> outcomes = new HashSet<>();
+    cluster.delayMessages(Duration.ofMillis(10));
+    for (int timeoutMillis = 1; timeoutMillis < 300; timeoutMillis += 10) {
       String type = "PAID" + timeoutMillis;
       String text =
           "CALL keystone.setRetention('"
@@ -34,14 +35,14 @@ final class AppliedRetentionTest {
                   autoCommit(transaction, text, Map.of());
                   return false;
                 } catch (KeystoneException e) {
-                  codes.add(e.code());
-                  return e.code() != ErrorCode.PARTLY_APPLIED;
+                  return true;
                 }
               });
-      if (cluster.await(denied)) {
-        assertThat(cluster.run(0, "CALL keystone.retentions()")).doesNotContain(type + ",");
-      }
+      boolean failed = cluster.await(denied);
+      outcomes.add(failed);
+      assertThat(cluster.run(0, "CALL keystone.retentions()").contains(type + ","))
+          .isEqualTo(!failed);
     }
-    assertThat(codes).contains(ErrorCode.PARTLY_APPLIED);
+    assertThat(outcomes).containsExactlyInAnyOrder(true, false);
   }
 }

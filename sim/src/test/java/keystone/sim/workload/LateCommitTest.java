@@ -55,7 +55,11 @@ final class LateCommitTest {
   void soIsASchemaCommand() {
     cluster.run(0, "CREATE INDEX n FOR (a:A) ON (a.n)");
     Predicate<Tick> drops =
-        tick -> tick.work().commands().contains(new SessionCommand.DropIndex("n"));
+        tick ->
+            tick.work()
+                .commands()
+                .contains(
+                    new SessionCommand.ChangeCatalog(List.of(new SessionCommand.DropIndex("n"))));
     delayWorkFrom(drops);
     assertUnknown("DROP INDEX n");
 

@@ -232,14 +232,34 @@ public sealed interface SessionCommand {
   /**
    * Starts the build of a unique constraint, with this session as its worker. The result's value is
    * its id.
+   *
+   * @param tentative it stays hidden until {@link PublishUnique}, and goes when its worker does
    */
-  record DeclareUnique(String name, int label, List<Integer> properties) implements SessionCommand {
+  record DeclareUnique(String name, int label, List<Integer> properties, boolean tentative)
+      implements SessionCommand {
+    public DeclareUnique(String name, int label, List<Integer> properties) {
+      this(name, label, properties, false);
+    }
+
+    public DeclareUnique asTentative() {
+      return new DeclareUnique(name, label, properties, true);
+    }
+
     @Override
     public void write(ByteWriter out) {
-      out.writeByte(70);
+      out.writeByte(tentative ? 74 : 70);
       out.writeString(name);
       out.writeVarInt(label);
       out.writeList(properties, (property, to) -> to.writeVarInt(property));
+    }
+  }
+
+  /** Makes a tentative constraint ready, if its build has ended and nothing like it exists. */
+  record PublishUnique(int id) implements SessionCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(75);
+      out.writeVarInt(id);
     }
   }
 
@@ -309,33 +329,39 @@ public sealed interface SessionCommand {
   sealed interface AccountChange extends SessionCommand {}
 
   /**
-   * Makes all of the changes in order, or none.
+   * Makes all of a transaction's changes of the catalog, or none (C7). A drop of something that has
+   * gone is refused. The result's value is the last id given to an index or constraint.
    *
    * @param writes the prepared writes of the same transaction, if it has any. This command then
    *     decides them: they commit if the changes are made, and otherwise never
    * @param fenceVersion that of the catalog under which those writes were planned
    */
-  record ChangeAccounts(
-      List<AccountChange> changes, @Nullable TransactionId writes, long fenceVersion)
+  record ChangeCatalog(
+      List<SessionCommand> changes, @Nullable TransactionId writes, long fenceVersion)
       implements SessionCommand {
-    static ChangeAccounts read(ByteReader in) {
-      return new ChangeAccounts(
-          in.readList(ChangeAccounts::readChange),
+    /** For a transaction without writes. */
+    public ChangeCatalog(List<SessionCommand> changes) {
+      this(changes, null, 0);
+    }
+
+    static ChangeCatalog read(ByteReader in) {
+      return new ChangeCatalog(
+          in.readList(SessionCommand::read),
           in.readOptional(TransactionId::read),
           in.readVarLong());
     }
 
-    private static AccountChange readChange(ByteReader in) {
-      if (SessionCommand.read(in) instanceof AccountChange change) {
-        return change;
-      }
-      throw new FormatException("a change of users and teams holds another command");
+    public List<AccountChange> accountChanges() {
+      return changes.stream()
+          .filter(AccountChange.class::isInstance)
+          .map(AccountChange.class::cast)
+          .toList();
     }
 
     @Override
     public void write(ByteWriter out) {
       out.writeByte(80);
-      out.writeList(changes, AccountChange::write);
+      out.writeList(changes, SessionCommand::write);
       out.writeOptional(writes, TransactionId::write);
       out.writeVarLong(fenceVersion);
     }
@@ -385,6 +411,10 @@ public sealed interface SessionCommand {
    * that was held up on its way cannot undo its own correction.
    */
   record Setting(long seenVersion, SessionCommand command) implements SessionCommand {
+    /** The message of that refusal. */
+    public static final String OUTDATED =
+        "Someone else has changed a setting meanwhile. Nothing was applied; retry";
+
     @Override
     public void write(ByteWriter out) {
       out.writeByte(23);
@@ -459,9 +489,13 @@ public sealed interface SessionCommand {
       case 5 -> new DropKey(in.readVarLong(), in.readVarInt());
       case 6 -> new SetTimeProperty(in.readVarInt(), in.readVarInt(), in.readVarLong());
       case 7 -> CreateIndex.read(in);
-      case 70 ->
+      case 70, 74 ->
           new DeclareUnique(
-              in.readString(), in.readVarInt(), List.copyOf(in.readList(ByteReader::readVarInt)));
+              in.readString(),
+              in.readVarInt(),
+              List.copyOf(in.readList(ByteReader::readVarInt)),
+              kind == 74);
+      case 75 -> new PublishUnique(in.readVarInt());
       case 71 -> new DropUnique(in.readVarInt(), in.readBoolean());
       case 72 -> new AssignUnique(in.readVarInt(), in.readBoolean());
       case 73 -> new AdvanceUnique(in.readVarInt(), in.readBoolean(), in.readVarInt());
@@ -470,7 +504,7 @@ public sealed interface SessionCommand {
       case 9 ->
           new ReplaceUser(
               in.readString(), in.readOptional(User::read), in.readOptional(User::read));
-      case 80 -> ChangeAccounts.read(in);
+      case 80 -> ChangeCatalog.read(in);
       case 20 -> new Withdraw();
       case 24, 29 -> new CloseVertices(in.readLong(), Closure.readDigests(in), kind == 29);
       case 25 -> new OpenVertices(in.readLong(), Closure.readDigests(in));

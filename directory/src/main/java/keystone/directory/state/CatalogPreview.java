@@ -1,0 +1,33 @@
+package keystone.directory.state;
+
+import keystone.model.catalog.Catalog;
+import keystone.wire.directory.SessionCommand;
+
+/**
+ * What a transaction's changes of the schema and of expiry would make of a catalog, by the rules
+ * that the directory will apply. Fences and builds are left to the commit.
+ */
+public final class CatalogPreview {
+  private CatalogPreview() {}
+
+  /** Throws as the directory would refuse it. The ids that it gives are provisional. */
+  public static Catalog after(Catalog catalog, SessionCommand change, int newId, long version) {
+    CatalogEditor editor = new CatalogEditor(catalog, version);
+    switch (change) {
+      case SessionCommand.DeclareKey declare -> editor.addKey(declare.key());
+      case SessionCommand.DropKey drop -> editor.removeKey(drop.label());
+      case SessionCommand.DeclareUnique unique -> {
+        editor.requireFreeName(unique.name());
+        editor.uniques().assume(newId, unique);
+      }
+      case SessionCommand.DropUnique drop -> editor.uniques().drop(drop);
+      case SessionCommand.CreateIndex index -> editor.createIndex(newId, index);
+      case SessionCommand.DropIndex drop -> editor.dropIndex(drop.name());
+      case SessionCommand.SetTimeProperty time -> editor.times().set(time);
+      case SessionCommand.SetRetention set -> editor.times().setRetention(set);
+      case SessionCommand.Expire set -> editor.times().expire(set.expiry());
+      default -> throw new IllegalArgumentException("a transaction cannot make " + change);
+    }
+    return editor.result();
+  }
+}

@@ -1,0 +1,272 @@
+package keystone.sim.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import keystone.model.catalog.Unique;
+import keystone.proxy.access.Identity;
+import keystone.proxy.transaction.TransactionOptions;
+import keystone.runtime.Fiber;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Changes of the schema and of expiry wait for the commit, and are all or nothing (C7, U8). */
+final class CatalogCommitTest {
+  private static final String EXPIRE = "CALL keystone.expireBefore('PAID', 'ts', 3)";
+  private static final String PAYMENTS = "MATCH ()-[e:PAID]->() RETURN count(e)";
+  private static final String COUNT = "MATCH (p:Person {id: 1}) SET p.n = p.n + 1";
+  private static final String COUNTED = "MATCH (p:Person {id: 1}) RETURN p.n";
+  private static final String PHONES =
+      "CREATE CONSTRAINT phone FOR (p:Person) REQUIRE p.phone IS UNIQUE";
+  private static final String SHOP_KEY =
+      "CREATE CONSTRAINT shop FOR (s:Shop) REQUIRE s.id IS UNIQUE";
+  private static final String INDEX =
+      "CREATE INDEX fresh IF NOT EXISTS FOR (p:Person) ON (p.fresh)";
+  private static final List<String> VIEWS =
+      List.of(
+          "SHOW INDEXES YIELD name RETURN name ORDER BY name",
+          "SHOW CONSTRAINTS YIELD name, isKey RETURN name, isKey ORDER BY name",
+          "CALL keystone.timeProperties()",
+          "CALL keystone.retentions() YIELD retention RETURN retention",
+          PAYMENTS,
+          "MATCH (p:Person {id: 1}) RETURN COUNT { (p)-->() }");
+
+  private final CalmCluster cluster = new CalmCluster(4);
+
+  @BeforeEach
+  void load() {
+    run("CREATE CONSTRAINT person FOR (p:Person) REQUIRE p.id IS UNIQUE");
+    run("CREATE CONSTRAINT unused FOR (u:Unused) REQUIRE u.id IS UNIQUE");
+    run(
+        "UNWIND range(1, 4) AS id CREATE (p:Person {id: id, n: 0, mail: id, phone: id})-[:PAID {ts: id}]->(p)");
+    run("CREATE CONSTRAINT mail FOR (p:Person) REQUIRE p.mail IS UNIQUE");
+    run("CREATE INDEX old FOR (p:Person) ON (p.n)");
+  }
+
+  static List<String> changes() {
+    return List.of(
+        EXPIRE,
+        "CALL keystone.setRetention('SENT', 'ts', duration({days: 1}))",
+        "CALL keystone.setTimeProperty('PAID', 'ts')",
+        INDEX,
+        "DROP INDEX old",
+        PHONES,
+        "DROP CONSTRAINT mail",
+        SHOP_KEY,
+        "DROP CONSTRAINT unused");
+  }
+
+  @ParameterizedTest
+  @MethodSource("changes")
+  void onlyItsTransactionSeesAChangeUntilTheCommit(String change) {
+    String before = view(this::run);
+    OpenTransaction open = begin(change);
+    String drafted = view(open::run);
+    assertThat(drafted).isNotEqualTo(before);
+    assertThat(view(this::run)).isEqualTo(before);
+    assertThat(open.commit()).isEqualTo("ok");
+    assertThat(view(this::run)).isEqualTo(drafted);
+  }
+
+  @Test
+  void noOtherEndLeavesAnythingBehind() {
+    String before = view(this::run);
+    for (String change : changes()) {
+      cluster.await(
+          cluster.start(1, transaction -> CalmCluster.step(transaction, change, Map.of())));
+      assertThat(begin(change).run("RETURN 1 / 0")).contains("zero");
+      CompletableFuture<?> late =
+          cluster.start(
+              1,
+              new TransactionOptions(false, 200, Map.of()),
+              transaction -> {
+                CalmCluster.step(transaction, change, Map.of());
+                Fiber.sleep(Duration.ofMillis(400).toNanos());
+                transaction.commit();
+                return true;
+              });
+      assertThatThrownBy(() -> cluster.await(late)).hasMessageContaining("was rolled back");
+    }
+    assertThatThrownBy(() -> run(EXPIRE + " RETURN 1 / 0")).hasMessageContaining("zero");
+    assertThat(view(this::run)).isEqualTo(before);
+    assertThatThrownBy(() -> run("CREATE (:Person {id: 9, mail: 1})"))
+        .hasMessageContaining("already exists");
+  }
+
+  @Test
+  void aReplayedTransactionCommitsItsCutoffWithItsWrites() {
+    OpenTransaction open = begin(EXPIRE, COUNT);
+    run(COUNT);
+    var _ = open.startCommit();
+    cluster.runUntil(() -> !cluster.catalog().expiries().isEmpty());
+    cluster.killProxy(1);
+    assertThat(run(COUNTED) + run(PAYMENTS)).isEqualTo("[2][2]");
+  }
+
+  @Test
+  void aCutoffFallsWithItsWrites() {
+    OpenTransaction open = begin(EXPIRE, COUNTED, COUNT);
+    run(COUNT);
+    assertThat(open.commit()).startsWith("CONFLICT");
+    assertThat(run(COUNTED) + run(PAYMENTS)).isEqualTo("[1][4]");
+  }
+
+  @Test
+  void cutoffsOfOneTypeDoNotConflict() {
+    OpenTransaction open = begin(EXPIRE);
+    run("CALL keystone.expireBefore('PAID', 'ts', 4)");
+    assertThat(open.commit()).isEqualTo("ok");
+    assertThat(run(PAYMENTS)).isEqualTo("[1]");
+  }
+
+  @Test
+  void aRetentionIsJudgedByWhatItsTransactionSees() {
+    String retain = "CALL keystone.setRetention('%s', 'ts', duration({days: 1}))";
+    OpenTransaction open = begin("CREATE ()-[:SENT {ts: 1}]->()");
+    assertThat(open.run(retain.formatted("SENT"))).startsWith("ARGUMENT");
+    assertThat(
+            begin("CALL keystone.expireBefore('PAID', 'ts', 5)", retain.formatted("PAID")).commit())
+        .isEqualTo("ok");
+  }
+
+  @Test
+  void itsOwnRetentionBindsATransactionsWrites() {
+    OpenTransaction open = begin("CALL keystone.setRetention('SENT', 'ts', duration({days: 1}))");
+    assertThat(open.run("CREATE ()-[:SENT {ts: 1}]->()")).startsWith("CONSTRAINT_VIOLATED");
+  }
+
+  @Test
+  void aDuplicateFailsTheCommitAndAllThatCameWithIt() {
+    String before = view(this::run);
+    OpenTransaction open = begin("DROP CONSTRAINT mail", "DROP INDEX old", SHOP_KEY, PHONES);
+    run("MATCH (p:Person {id: 2}) SET p.phone = 1");
+    assertThat(open.commit()).startsWith("CONSTRAINT_CREATION_FAILED").contains("both have");
+    assertThat(view(this::run)).isEqualTo(before);
+    cluster.runUntil(() -> cluster.catalog().uniques().size() == 1);
+  }
+
+  @Test
+  void aConstraintIsReplacedUnderItsNameWithNoGap() {
+    OpenTransaction open = begin("DROP CONSTRAINT mail", PHONES.replace("phone FOR", "mail FOR"));
+    assertThat(open.run("MATCH (p:Person {phone: 2}) RETURN p.id")).isEqualTo("[2]");
+    CompletableFuture<String> commit = open.startCommit();
+    cluster.runUntil(() -> {
+      assertThat(cluster.catalog().declaredUniques()).singleElement().matches(Unique::isReady);
+      return commit.isDone();
+    });
+    assertThat(run("CALL keystone.checkConstraint('mail')")).isEqualTo("[4, 4, 0, 0]");
+    assertThatThrownBy(() -> run("CREATE (:Person {id: 9, phone: 1})"))
+        .hasMessageContaining("already exists");
+    run("CREATE (:Person {id: 9, mail: 1})");
+  }
+
+  @Test
+  void whatIsCreatedAndDroppedAgainIsNeverBuilt() {
+    String before = view(this::run);
+    String doomed = "CREATE CONSTRAINT doomed FOR (p:Person) REQUIRE p.n IS UNIQUE";
+    assertThat(
+            begin(
+                    doomed,
+                    INDEX,
+                    SHOP_KEY,
+                    "DROP CONSTRAINT doomed",
+                    "DROP INDEX fresh",
+                    "DROP CONSTRAINT shop")
+                .commit())
+        .isEqualTo("ok");
+    assertThat(view(this::run)).isEqualTo(before);
+  }
+
+  @Test
+  void aProxyThatDiesDuringTheBuildLeavesNothingBehind() {
+    String before = view(this::run);
+    OpenTransaction open = begin("DROP CONSTRAINT mail", PHONES);
+    cluster.losesPrepares = _ -> true;
+    var _ = open.startCommit();
+    cluster.runUntil(() -> cluster.catalog().uniques().size() == 2);
+    assertThat(view(this::run)).isEqualTo(before);
+    cluster.killProxy(1);
+    cluster.losesPrepares = _ -> false;
+    cluster.runUntil(() -> cluster.catalog().uniques().size() == 1);
+    assertThat(view(this::run)).isEqualTo(before);
+  }
+
+  @Test
+  void aTimeoutDuringTheBuildLeavesNothingBehind() {
+    String before = view(this::run);
+    cluster.losesPrepares = _ -> true;
+    CompletableFuture<?> commit =
+        cluster.start(
+            1,
+            new TransactionOptions(false, 500, Map.of()),
+            transaction -> {
+              CalmCluster.step(transaction, INDEX, Map.of());
+              CalmCluster.step(transaction, PHONES, Map.of());
+              transaction.commit();
+              return true;
+            });
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.catalog().uniques()).hasSize(2);
+    cluster.losesPrepares = _ -> false;
+    assertThatThrownBy(() -> cluster.await(commit)).hasMessageContaining("was rolled back");
+    cluster.runUntil(() -> cluster.catalog().uniques().size() == 1);
+    assertThat(view(this::run)).isEqualTo(before);
+  }
+
+  @Test
+  void aLabelThatComesIntoUseGetsAConstraintInPlaceOfAKey() {
+    OpenTransaction open = begin(SHOP_KEY);
+    run("CREATE (:Shop {id: 1})");
+    assertThat(open.commit()).isEqualTo("ok");
+    assertThat(run("CALL keystone.checkConstraint('shop')")).isEqualTo("[1, 1, 0, 0]");
+  }
+
+  @Test
+  void aKeyStaysIfItsLabelComesIntoUse() {
+    OpenTransaction open = begin("DROP CONSTRAINT unused");
+    run("CREATE (:Unused {id: 1})");
+    assertThat(open.commit()).startsWith("CONFLICT");
+    assertThat(view(this::run)).contains("[unused, true]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {INDEX, PHONES, SHOP_KEY, "DROP INDEX old", "DROP CONSTRAINT unused"})
+  void aRivalsCommandStopsTheWholeTransaction(String command) {
+    OpenTransaction open = begin("DROP CONSTRAINT mail", command);
+    run(command);
+    String rivals = view(this::run);
+    assertThat(open.commit()).startsWith("CONFLICT");
+    assertThat(view(this::run)).isEqualTo(rivals);
+  }
+
+  @Test
+  void aTransactionDoesNotWaitForWhatOnlyItsCommitBuilds() {
+    OpenTransaction open =
+        begin(INDEX, PHONES, "CALL db.awaitIndexes(5)", "CALL db.awaitIndex('fresh', 5)");
+    assertThat(open.commit()).isEqualTo("ok");
+  }
+
+  private OpenTransaction begin(String... statements) {
+    OpenTransaction open = new OpenTransaction(cluster, 1, Identity.ANONYMOUS);
+    for (String statement : statements) {
+      assertThat(open.run(statement)).doesNotContainPattern("^[A-Z]");
+    }
+    return open;
+  }
+
+  private static String view(UnaryOperator<String> runner) {
+    return String.join("|", VIEWS.stream().map(runner).toList());
+  }
+
+  private String run(String statement) {
+    return cluster.run(0, statement);
+  }
+}
