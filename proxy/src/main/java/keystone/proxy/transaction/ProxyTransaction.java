@@ -13,6 +13,7 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import keystone.cypher.ast.StatementText;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.proxy.access.Identity;
@@ -266,7 +267,9 @@ final class ProxyTransaction implements Transaction {
         id(),
         identity.user(),
         // A statement that could hold a password is withheld even from administrators.
-        text.toLowerCase(Locale.ROOT).contains("setuser") ? "(changes a user)" : text,
+        new StatementText(text).unescaped().toLowerCase(Locale.ROOT).contains("setuser")
+            ? "(changes a user)"
+            : text,
         lifeline.status(),
         Instant.ofEpochMilli(attempts.inputs.startMillis()),
         Duration.ofNanos(lane.loop.nowNanos() - lifeline.startNanos()),
