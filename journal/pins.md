@@ -22,6 +22,8 @@ The manifest carries those prefixes. That was the real gain: replication, joins,
 none of them changed. The read path tests `version >= F` as before, and looks for a pinned view only where it used to refuse. The store's model test
 reads at random pins between flushes, merges and imports.
 
+With many pins the prefixes [proved too dear](bugs/idle-transactions-took-the-caches.md), and their segments are now written beside the flush's own.
+
 ## Who knows of a pin
 
 The first design made pins log records. But the thing to get right is a race: the news that lets a flush pass a version must not overtake the news of

@@ -16,6 +16,6 @@ expired, which it must not do while the partition's readers may be from before t
 repeat for ever, as the new test showed, so such segments count as having nothing to drop until the next flush.
 
 **Cost.** Starting to expire a type whose time property was declared earlier makes merges rewrite the large segments once. Float times are
-tested row by row. Not measured.
+tested row by row. Not measured. That rewrite [stopped the main job's index builds](first-expiry-rewrote-everything.md), and is gone.
 
 **Tests.** `FloatExpiryTest` and `FloatTimesTest`.
