@@ -51,6 +51,8 @@ which the script now allows for.
 
 The files were in memory, and the CPU leaves out the JVM's compilers. By role, the three columns' CPU was 510, 1,520 and 1,560 µs in storage, and 280, 520 and 610 in proxies.
 
+The script is in commit 22c4b910. [`bench machines`](many-machines.md) has replaced it. The three columns' p99s were 12, 6 and 174 ms.
+
 ```sh
 ./keystone build
 bench/width load /dev/shm/c48 48

@@ -19,6 +19,7 @@ import keystone.verify.fault.Folders;
 import keystone.verify.fault.Importer;
 import keystone.verify.fault.LocalCluster;
 import keystone.verify.fault.Nemesis;
+import keystone.verify.load.Access;
 import keystone.verify.load.Proxies;
 import keystone.verify.load.Workload;
 import keystone.verify.record.Event;
@@ -120,6 +121,8 @@ public final class Main implements Callable<Integer> {
       description = "Use these running proxies, and cause no faults. The test data stays there.")
   List<String> attach = List.of();
 
+  @Mixin Access access;
+
   @Option(
       names = "--import-flag",
       paramLabel = "FLAG",
@@ -168,6 +171,8 @@ public final class Main implements Callable<Integer> {
     } else if ((copies || teams > 0) && !attach.isEmpty()) {
       throw new IllegalArgumentException(
           "--copies and --teams need a cluster of their own, not --attach");
+    } else if (access.isGiven() && attach.isEmpty()) {
+      throw new IllegalArgumentException("--user and --trust need --attach");
     } else if (importFlags.isEmpty() == (imports && !attach.isEmpty())) {
       throw new IllegalArgumentException("--import-flag goes with --attach and --imports together");
     } else {
@@ -247,7 +252,7 @@ public final class Main implements Callable<Integer> {
 
   private void drive(Recorder recorder, List<String> addresses, Phase underLoad)
       throws IOException, InterruptedException {
-    try (Proxies proxies = new Proxies(addresses, planned, teams, recorder)) {
+    try (Proxies proxies = new Proxies(addresses, planned, teams, access, recorder)) {
       Workload workload = new Workload(proxies, recorder, seed, clients);
       workload.start(rate, !noIndexes, planned);
       try {

@@ -58,6 +58,46 @@ final class MutualTlsTest {
   }
 
   @Test
+  void theBenchmarkAndTheCheckerAttachAsAUser() {
+    String attach = "--attach=127.0.0.1:" + cluster.port();
+
+    assertThat(
+            asRoot(
+                    "bench",
+                    "fraud",
+                    attach,
+                    "--certificates=" + own,
+                    "--no-check",
+                    "--size=0.002",
+                    "--rate=20",
+                    "--warmup=1",
+                    "--seconds=1",
+                    "--connections=4")
+                .succeeded()
+                .out())
+        .containsPattern("keystone fraud: [1-9]\\d* traversals/s");
+    assertThat(
+            asRoot(
+                    "verify",
+                    attach,
+                    "--trust=" + own.resolve("authority.pem"),
+                    "--seconds=2",
+                    "--rate=20",
+                    "--dir=" + own.resolveSibling("verify"))
+                .out())
+        .containsPattern("DURABLE .*: ok [1-9]");
+  }
+
+  private static Keystone.Outcome asRoot(String... words) {
+    List<Object> command =
+        new ArrayList<>(
+            List.of("KEYSTONE_PASSWORD=" + PASSWORD, Keystone.HOME.resolve("keystone")));
+    command.addAll(List.of(words));
+    command.add("--user=root");
+    return Keystone.runProgram("env", "", command.toArray());
+  }
+
+  @Test
   void certificatesAreNeverOverwritten() {
     assertThat(Keystone.run("certificates", "--out", own).err()).contains("never overwritten");
   }

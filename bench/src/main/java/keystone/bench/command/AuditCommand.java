@@ -10,6 +10,9 @@ import keystone.bench.audit.GraphAudit;
 import keystone.bench.audit.Tally;
 import keystone.bench.graph.FraudGraph;
 import keystone.bench.load.BoltClient;
+import keystone.bench.load.Login;
+import keystone.bench.system.AttachedTarget;
+import keystone.bench.system.Product;
 import keystone.bulk.Progress;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -24,6 +27,7 @@ final class AuditCommand implements Callable<Integer> {
   private static final int MAX_ATTEMPTS = 10;
 
   @Mixin CrewOptions machines;
+  @Mixin SignIn signIn;
 
   @Option(
       names = "--attach",
@@ -60,7 +64,12 @@ final class AuditCommand implements Callable<Integer> {
             tally.storedBytes()));
     List<String> problems = new ArrayList<>(tally.problems());
     if (proxy != null && member.crew().leads()) {
-      lookUp(new BoltClient(proxy), tally, progress, problems);
+      Login login = signIn.login();
+      lookUp(
+          new AttachedTarget(Product.KEYSTONE, List.of(proxy), login).client(login),
+          tally,
+          progress,
+          problems);
     }
     problems.forEach(problem -> progress.note("WRONG: " + problem));
     progress.note(problems.isEmpty() ? "Nothing is wrong" : "The audit failed");

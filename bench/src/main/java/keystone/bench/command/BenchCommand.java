@@ -5,6 +5,7 @@ import keystone.bench.alternatives.ListEncodingCommand;
 import keystone.bench.alternatives.OffHeapCommand;
 import keystone.bench.alternatives.WaitingCommand;
 import keystone.bench.control.ControlPlaneCommand;
+import keystone.bench.machines.MachinesCommand;
 import picocli.CommandLine.Command;
 
 /** Groups the benchmark's subcommands. */
@@ -38,6 +39,8 @@ import picocli.CommandLine.Command;
       ListEncodingCommand.class,
       LoadCommand.class,
       AuditCommand.class,
-      GenerateCommand.class
+      GenerateCommand.class,
+      FloorCommand.class,
+      MachinesCommand.class
     })
 public final class BenchCommand {}

@@ -2,12 +2,13 @@ package keystone.bench.command;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.stream.Stream;
-import keystone.bench.load.BoltClient;
+import java.util.ArrayList;
+import java.util.List;
 import keystone.bench.load.Login;
 import keystone.bench.report.Report;
 import keystone.bench.run.Background;
 import keystone.bench.run.Progress;
+import keystone.bench.system.BoltTarget;
 import keystone.bench.system.KeystoneCluster;
 import keystone.bench.system.Launcher;
 import keystone.bench.system.Product;
@@ -50,17 +51,26 @@ final class Churn {
     if (target instanceof KeystoneCluster cluster) {
       return new MovesAndBuilds(cluster::command, cluster.client(administrator), progress, report);
     }
-    if (attachedToKeystone(servers) && servers.generator == 0) {
+    if (target instanceof BoltTarget proxies
+        && attachedToKeystone(servers)
+        && servers.generator == 0) {
       Launcher launcher = new Launcher(servers.launcher, servers.serverCores);
       return new MovesAndBuilds(
-          words ->
-              launcher.run(
-                  Stream.concat(Stream.of(words), Stream.of("--directory=" + directory)).toList()),
-          new BoltClient(servers.attach.getFirst()).as(administrator),
+          words -> launcher.run(withCluster(words, servers)),
+          proxies.client(administrator),
           progress,
           report);
     }
     return Background.NONE;
+  }
+
+  private List<String> withCluster(String[] words, ServerOptions servers) {
+    List<String> command = new ArrayList<>(List.of(words));
+    command.add("--directory=" + directory);
+    if (servers.certificates != null) {
+      command.add("--tls=" + servers.certificates);
+    }
+    return command;
   }
 
   private static boolean attachedToKeystone(ServerOptions servers) {

@@ -39,7 +39,8 @@ abstract class OverloadCommand extends WorkloadCommand {
   @Option(
       names = "--password",
       paramLabel = "TEXT",
-      description = "With --attach and --teams, for the users that it creates, admin among them.")
+      description =
+          "With --attach and --teams, for the users that it creates. Without --user, admin is one.")
   @Nullable String password;
 
   @Command(name = "overload", description = "fraud at three times its peak, which --rate gives.")
@@ -74,7 +75,13 @@ abstract class OverloadCommand extends WorkloadCommand {
   }
 
   Tenants tenants() {
-    return password == null ? new Tenants(teams) : new Tenants(teams, password);
+    if (password == null) {
+      return new Tenants(teams);
+    }
+    Login given = servers.signIn.login();
+    return given.equals(Login.NONE)
+        ? new Tenants(teams, password)
+        : new Tenants(teams, password, given);
   }
 
   @Override
@@ -92,12 +99,12 @@ abstract class OverloadCommand extends WorkloadCommand {
 
   @Override
   Login administrator() {
-    return teams > 0 ? tenants().admin() : Login.NONE;
+    return teams > 0 ? tenants().admin() : super.administrator();
   }
 
   @Override
   void connect(BoltTarget cluster, Runner runner) throws IOException {
-    List<Login> logins = List.of(Login.NONE);
+    List<Login> logins = List.of(administrator());
     if (teams > 0) {
       if (servers.generator == 0) {
         tenants().enrol(cluster);

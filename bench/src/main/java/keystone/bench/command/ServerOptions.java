@@ -17,7 +17,9 @@ import keystone.bench.system.Neo4jServer;
 import keystone.bench.system.PostgresServer;
 import keystone.bench.system.Product;
 import keystone.bench.system.Target;
+import keystone.wire.netty.Security;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The flags that say which databases to measure, where they run, and how load reaches them. */
@@ -84,6 +86,14 @@ final class ServerOptions {
   @Option(names = "--tls", description = "Keystone uses TLS, for clients and between processes.")
   boolean tls;
 
+  @Option(
+      names = "--certificates",
+      paramLabel = "FOLDER",
+      description = "With --attach, those of a cluster that uses TLS.")
+  @Nullable Path certificates;
+
+  @Mixin SignIn signIn;
+
   @Option(names = "--port", paramLabel = "N", description = "Keystone's (default: a free one).")
   int port;
 
@@ -139,7 +149,11 @@ final class ServerOptions {
       throw new IllegalArgumentException("--generators needs --attach and --meet");
     }
     if (tls && !attach.isEmpty()) {
-      throw new IllegalArgumentException("--tls needs a local cluster");
+      throw new IllegalArgumentException(
+          "--tls needs a local cluster; with --attach, give --certificates");
+    }
+    if (attach.isEmpty() && (signIn.user != null || certificates != null)) {
+      throw new IllegalArgumentException("--user and --certificates need --attach");
     }
     if (threads < 0 || connections < 0) {
       throw new IllegalArgumentException("--load-threads and --connections must be positive");
@@ -148,7 +162,10 @@ final class ServerOptions {
 
   Target target(Product product, Path data) throws IOException {
     if (!attach.isEmpty()) {
-      return new AttachedTarget(product, attach);
+      if (certificates != null) {
+        Security.useCertificates(certificates);
+      }
+      return new AttachedTarget(product, attach, signIn.login());
     }
     return switch (product) {
       case KEYSTONE -> {

@@ -8,7 +8,6 @@ import keystone.bench.graph.Period;
 import keystone.bench.report.Report;
 import keystone.bench.system.BlobService;
 import keystone.bench.system.KeystoneCluster;
-import keystone.blob.service.Faults;
 import picocli.CommandLine.Option;
 
 /** The flags that make most of the graph cold. */
@@ -86,9 +85,7 @@ final class TierOptions {
     if (memoryPercent > 0) {
       BlobService blobs = new BlobService(cluster.blobService());
       long startNanos = System.nanoTime();
-      blobs.setFaults(Faults.NONE);
-      blobs.awaitQuiet();
-      blobs.setFaults(new Faults(25, 120, blobBytesPerSecond(), 0));
+      blobs.slowOnceQuiet(blobBytesPerSecond());
       report.line(
           String.format(Locale.ROOT, "Settled in %.0f s", (System.nanoTime() - startNanos) / 1e9));
     }

@@ -95,7 +95,7 @@ abstract class WorkloadCommand implements Callable<Integer> {
 
     @Override
     Background background(Target target) throws IOException {
-      return churn.start(target, servers, Login.NONE, report);
+      return churn.start(target, servers, administrator(), report);
     }
   }
 
@@ -221,7 +221,7 @@ abstract class WorkloadCommand implements Callable<Integer> {
 
   /** Who may change the schema, once {@link #connect} has run. */
   Login administrator() {
-    return Login.NONE;
+    return servers.signIn.login();
   }
 
   /** Makes the measured run, on servers that have been warmed up. */

@@ -11,6 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /** Runs other programs, and reports their failures with the end of what they printed. */
 public final class Programs {
@@ -68,16 +70,45 @@ public final class Programs {
   /** Starts a server with its output in a log, and returns once the probe passes. */
   public static Process serve(ProcessBuilder program, Path log, Probe probe) throws IOException {
     Process server = program.redirectErrorStream(true).redirectOutput(log.toFile()).start();
+    try {
+      await(Optional.of(server.toHandle()), log, probe);
+      return server;
+    } catch (IOException e) {
+      server.destroyForcibly();
+      throw e;
+    }
+  }
+
+  /** Returns once the probe passes, and fails with the end of the log if the server has ended. */
+  public static void await(Optional<ProcessHandle> server, Path log, Probe probe)
+      throws IOException {
+    try {
+      retry(probe, () -> server.filter(ProcessHandle::isAlive).isPresent());
+    } catch (IOException e) {
+      throw new IOException("a server did not start: " + e + "\n" + tail(log), e);
+    }
+  }
+
+  /** Returns once the probe of a server that somebody else starts passes. */
+  public static void await(Probe probe) throws IOException {
+    retry(probe, () -> true);
+  }
+
+  private static void retry(Probe probe, BooleanSupplier mayYetPass) throws IOException {
     long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
     while (true) {
       try {
         probe.run();
-        return server;
+        return;
       } catch (IOException e) {
-        if (ended(server, Duration.ofMillis(100)) || System.nanoTime() > deadlineNanos) {
-          server.destroyForcibly();
-          throw new IOException("a server did not start: " + e + "\n" + tail(log), e);
+        if (!mayYetPass.getAsBoolean() || System.nanoTime() > deadlineNanos) {
+          throw e;
         }
+      }
+      try {
+        Thread.sleep(100);
+      } catch (InterruptedException e) {
+        throw interrupted();
       }
     }
   }
@@ -103,7 +134,8 @@ public final class Programs {
     return new InterruptedIOException("interrupted while waiting for a program");
   }
 
-  private static String tail(Path file) throws IOException {
+  /** The end of what a program wrote to a file. */
+  public static String tail(Path file) throws IOException {
     String text = new String(Files.readAllBytes(file), UTF_8);
     return text.substring(Math.max(0, text.length() - TAIL_CHARS));
   }

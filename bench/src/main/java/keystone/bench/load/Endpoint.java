@@ -5,6 +5,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * Where to send load and how. Connections are spread evenly over the addresses.
@@ -20,6 +21,11 @@ public record Endpoint(
 
   public Endpoint usedInTurn() {
     return new Endpoint(addresses, codecs, true, maxWait);
+  }
+
+  /** The same, with each connection's bytes passed through a transport such as TLS. */
+  public Endpoint through(UnaryOperator<Codec> transport) {
+    return new Endpoint(addresses, () -> transport.apply(codecs.get()), inTurn, maxWait);
   }
 
   public Endpoint waitingAtMost(Duration limit) {

@@ -3,16 +3,14 @@ package keystone.bench.system;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.Map;
 import keystone.bench.graph.GraphCsv;
 import keystone.bench.load.BoltClient;
-import keystone.bench.load.BoltCodec;
 import keystone.bench.load.Endpoint;
 import keystone.bench.load.Login;
 import keystone.bench.workload.Statement;
 
 /** Servers that someone else started and loaded. Only their addresses are known. */
-public record AttachedTarget(Product product, List<InetSocketAddress> addresses)
+public record AttachedTarget(Product product, List<InetSocketAddress> addresses, Login login)
     implements BoltTarget {
   @Override
   public void prepare() {}
@@ -32,18 +30,17 @@ public record AttachedTarget(Product product, List<InetSocketAddress> addresses)
 
   @Override
   public Endpoint endpoint(List<Statement> statements) {
-    return product.endpoint(addresses, statements);
+    return endpoint(statements, List.of(login));
   }
 
   @Override
   public Endpoint endpoint(List<Statement> statements, List<Login> logins) {
-    Endpoint endpoint = new Endpoint(addresses, BoltCodec.factory(statements, Map.of(), logins));
-    return logins.size() > 1 ? endpoint.usedInTurn() : endpoint;
+    return product.endpoint(addresses, statements, logins).through(Transport.current());
   }
 
   @Override
-  public BoltClient client(Login login) {
-    return new BoltClient(addresses.getFirst()).as(login);
+  public BoltClient client(Login as) {
+    return new BoltClient(addresses.getFirst(), as, Transport.current());
   }
 
   @Override

@@ -65,6 +65,13 @@ public record BlobService(InetSocketAddress address) {
                 faults.errorRate()));
   }
 
+  /** Lets a loaded cluster settle at full speed, and then gives the service a cloud's latency. */
+  public void slowOnceQuiet(long bytesPerSecond) throws IOException, InterruptedException {
+    setFaults(Faults.NONE);
+    awaitQuiet();
+    setFaults(new Faults(25, 120, bytesPerSecond, 0));
+  }
+
   /** Waits until the merges and the filling of caches that follow a load have ended. */
   public void awaitQuiet() throws IOException, InterruptedException {
     Totals before;

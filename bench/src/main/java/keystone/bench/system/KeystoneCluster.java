@@ -10,23 +10,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import keystone.bench.graph.GraphCsv;
 import keystone.bench.host.Cores;
 import keystone.bench.host.Folders;
 import keystone.bench.host.Programs;
 import keystone.bench.load.BoltClient;
-import keystone.bench.load.BoltCodec;
-import keystone.bench.load.Codec;
 import keystone.bench.load.Endpoint;
 import keystone.bench.load.Login;
-import keystone.bench.load.TlsCodec;
 import keystone.bench.workload.Statement;
 import keystone.blob.s3.S3Settings;
-import keystone.wire.netty.PeerIdentity;
 import keystone.wire.netty.Security;
 
 /** A local Keystone cluster, driven as a user would: by the {@code keystone} command and Bolt. */
@@ -162,15 +155,12 @@ public final class KeystoneCluster implements BoltTarget {
 
   @Override
   public Endpoint endpoint(List<Statement> statements, List<Login> logins) throws IOException {
-    Supplier<Codec> codecs = BoltCodec.factory(statements, Map.of(), logins);
-    UnaryOperator<Codec> transport = transport();
-    Endpoint endpoint = new Endpoint(proxies(), () -> transport.apply(codecs.get()));
-    return logins.size() > 1 ? endpoint.usedInTurn() : endpoint;
+    return Product.KEYSTONE.endpoint(proxies(), statements, logins).through(Transport.current());
   }
 
   @Override
   public BoltClient client(Login login) throws IOException {
-    return new BoltClient(proxies().getFirst(), login, transport());
+    return new BoltClient(proxies().getFirst(), login, Transport.current());
   }
 
   /** Gives the cluster certificates, for its processes and its clients, unless it has them. */
@@ -181,14 +171,6 @@ public final class KeystoneCluster implements BoltTarget {
               "certificates", "--out", certificates().toString(), "--proxy-hosts", "127.0.0.1"));
     }
     Security.useCertificates(certificates());
-  }
-
-  private static UnaryOperator<Codec> transport() {
-    return Security.boltCertificates()
-        .flatMap(_ -> Security.membership())
-        .map(PeerIdentity::jdkContext)
-        .<UnaryOperator<Codec>>map(context -> codec -> new TlsCodec(codec, context))
-        .orElse(UnaryOperator.identity());
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Map;
 import keystone.bench.load.BoltCodec;
 import keystone.bench.load.Endpoint;
+import keystone.bench.load.Login;
 import keystone.bench.load.PostgresCodec;
 import keystone.bench.workload.Statement;
 import keystone.bench.workload.Statements;
@@ -39,12 +40,20 @@ public enum Product {
   }
 
   public Endpoint endpoint(List<InetSocketAddress> addresses, List<Statement> statements) {
-    return new Endpoint(
-        addresses,
-        switch (this) {
-          case KEYSTONE -> BoltCodec.factory(statements, Map.of());
-          case NEO4J -> BoltCodec.factory(statements, Map.of("db", "neo4j"));
-          case POSTGRES -> PostgresCodec.factory(statements);
-        });
+    return endpoint(addresses, statements, List.of(Login.NONE));
+  }
+
+  /** The same, where Bolt's connections sign in as each of these in turn. */
+  public Endpoint endpoint(
+      List<InetSocketAddress> addresses, List<Statement> statements, List<Login> logins) {
+    Endpoint endpoint =
+        new Endpoint(
+            addresses,
+            switch (this) {
+              case KEYSTONE -> BoltCodec.factory(statements, Map.of(), logins);
+              case NEO4J -> BoltCodec.factory(statements, Map.of("db", "neo4j"), logins);
+              case POSTGRES -> PostgresCodec.factory(statements);
+            });
+    return logins.size() > 1 ? endpoint.usedInTurn() : endpoint;
   }
 }

@@ -12,7 +12,7 @@ import keystone.bench.load.Login;
 import keystone.bench.system.BoltTarget;
 
 /** The benchmark's teams, each with one user of the same name. */
-public record Tenants(int count, String password) {
+public record Tenants(int count, String password, Login admin) {
   /** Only for the benchmark's own clusters, on loopback. */
   private static final String LOCAL_PASSWORD = "only a benchmark";
 
@@ -20,8 +20,9 @@ public record Tenants(int count, String password) {
     this(count, LOCAL_PASSWORD);
   }
 
-  public Login admin() {
-    return new Login("admin", password);
+  /** For a cluster that has no user yet, or that an earlier run enrolled them in. */
+  public Tenants(int count, String password) {
+    this(count, password, new Login("admin", password));
   }
 
   public Login flood() {
@@ -30,14 +31,14 @@ public record Tenants(int count, String password) {
 
   /** Creates the users, unless an earlier run did, and signs each in once. */
   public void enrol(BoltTarget cluster) throws IOException {
-    BoltClient admin = cluster.client(admin());
-    long existing = admin.run("CALL keystone.users() YIELD user RETURN count(*)").getLong(0);
+    BoltClient client = cluster.client(admin);
+    long existing = client.run("CALL keystone.users() YIELD user RETURN count(*)").getLong(0);
     boolean create = existing < count + 2;
     if (existing == 0) {
-      admin.run(creation(admin(), "admin"));
+      client.run(admin.creation("admin"));
     }
     if (create) {
-      admin.run(creation(flood(), "write"));
+      client.run(flood().creation("write"));
     }
     try {
       IntStream.range(0, count)
@@ -45,9 +46,9 @@ public record Tenants(int count, String password) {
           .forEach(team -> {
             try {
               if (create) {
-                admin.run(creation(login(team), "write"));
+                client.run(login(team).creation("write"));
               }
-              admin.as(login(team)).run("RETURN 1");
+              client.as(login(team)).run("RETURN 1");
             } catch (IOException e) {
               throw new UncheckedIOException(e);
             }
@@ -76,10 +77,5 @@ public record Tenants(int count, String password) {
 
   private Login login(int team) {
     return new Login("team-" + team, password);
-  }
-
-  private static String creation(Login login, String role) {
-    return "CALL keystone.setUser('%s', {password: '%s', role: '%s'})"
-        .formatted(login.user(), login.password().replace("\\", "\\\\").replace("'", "\\'"), role);
   }
 }

@@ -46,16 +46,18 @@ public final class Proxies implements AutoCloseable {
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
 
   /** A routed driver only begins at its proxy, and then uses all. */
-  public Proxies(List<String> addresses, boolean routed, int teamCount, Recorder recorder) {
+  public Proxies(
+      List<String> addresses, boolean routed, int teamCount, Access access, Recorder recorder) {
     Config config =
-        Config.builder()
+        access
+            .config()
             .withAutoCommitRetriesDisabled(true)
             .withConnectionTimeout(3, TimeUnit.SECONDS)
             .withMaxConnectionPoolSize(1000)
             .withEventLoopThreads(2)
             .build();
     String scheme = routed ? "neo4j://" : "bolt://";
-    this.teams = new Teams(teamCount);
+    this.teams = new Teams(teamCount, access.token());
     this.drivers = addresses.stream().map(a -> teams.drivers(scheme + a, config)).toList();
     this.recorder = recorder;
   }

@@ -5,17 +5,20 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import keystone.verify.record.Operation;
 import keystone.verify.record.Write;
+import org.neo4j.driver.AuthToken;
 import org.neo4j.driver.AuthTokens;
 import org.neo4j.driver.Config;
 import org.neo4j.driver.Driver;
 import org.neo4j.driver.GraphDatabase;
 
-/** Who sends the requests: one administrator in each team, or with no teams, nobody signed in. */
+/** Who sends the requests: one administrator in each team, or with no teams, whoever was given. */
 final class Teams {
   private final List<String> names;
+  private final AuthToken withoutTeams;
   private final String password = UUID.randomUUID().toString();
 
-  Teams(int count) {
+  Teams(int count, AuthToken withoutTeams) {
+    this.withoutTeams = withoutTeams;
     names = IntStream.range(0, count).mapToObj(i -> "team" + i).toList();
   }
 
@@ -31,7 +34,7 @@ final class Teams {
   /** Returns a new driver for each team, or one if there are no teams. */
   List<Driver> drivers(String uri, Config config) {
     if (names.isEmpty()) {
-      return List.of(GraphDatabase.driver(uri, config));
+      return List.of(GraphDatabase.driver(uri, withoutTeams, config));
     }
     return names.stream()
         .map(name -> GraphDatabase.driver(uri, AuthTokens.basic(name, password), config))

@@ -1,0 +1,106 @@
+package keystone.bench.machines;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import keystone.bench.load.Endpoint;
+import keystone.bench.system.HttpPorts;
+
+/** Writes a {@link Sample} of a Linux machine and its servers every few seconds, until killed. */
+final class Meter {
+  static final String FILE = "samples.jsonl";
+
+  private static final Duration PERIOD = Duration.ofSeconds(3);
+  private static final Pattern COUNTER =
+      Pattern.compile("^keystone_(\\w+)_total(?:\\{.*\\})? (\\S+)$", Pattern.MULTILINE);
+
+  private final Machine machine;
+
+  Meter(Machine machine) {
+    this.machine = machine;
+  }
+
+  void run() throws IOException, InterruptedException {
+    ObjectMapper json = new ObjectMapper();
+    String roles =
+        Stream.of(Role.values())
+            .filter(role -> !machine.hosts(role).isEmpty())
+            .map(Role::label)
+            .collect(joining("+"));
+    while (true) {
+      Sample sample = new Sample(System.currentTimeMillis(), roles, read());
+      Files.writeString(
+          machine.out.resolve(FILE), json.writeValueAsString(sample) + "\n", CREATE, APPEND);
+      Thread.sleep(PERIOD);
+    }
+  }
+
+  private Map<String, Double> read() throws IOException {
+    Map<String, Double> counters = new TreeMap<>();
+    // user, nice, system, idle, iowait, irq, softirq, steal
+    double[] ticks =
+        Stream.of(table("/proc/stat", "cpu ").getFirst())
+            .skip(1)
+            .limit(8)
+            .mapToDouble(Double::parseDouble)
+            .toArray();
+    double busy = ticks[0] + ticks[1] + ticks[2] + ticks[5] + ticks[6];
+    counters.put(Sample.BUSY_TICKS, busy);
+    counters.put(Sample.STOLEN_TICKS, ticks[7]);
+    counters.put(Sample.ALL_TICKS, busy + ticks[3] + ticks[4] + ticks[7]);
+    List<String[]> tcp = table("/proc/net/snmp", "Tcp:");
+    for (String name : List.of(Sample.PACKETS, Sample.RESENT_PACKETS)) {
+      counters.put(name, Double.parseDouble(tcp.getLast()[List.of(tcp.getFirst()).indexOf(name)]));
+    }
+    for (Role role : Role.SERVERS) {
+      for (String host : machine.hosts(role)) {
+        ofServer(role, host)
+            .forEach((name, value) -> counters.put(role.label() + " " + name + " " + host, value));
+      }
+    }
+    return counters;
+  }
+
+  private Map<String, Double> ofServer(Role role, String host) throws IOException {
+    Map<String, Double> counters = new TreeMap<>();
+    machine
+        .running(Machine.name(role, host))
+        .flatMap(process -> process.info().totalCpuDuration())
+        .ifPresent(used -> counters.put(Sample.CPU_SECONDS, used.toNanos() / 1e9));
+    COUNTER
+        .matcher(metrics(Endpoint.address(machine.plan.address(host, Port.monitorOf(role)))))
+        .results()
+        .filter(line -> !line.group(1).startsWith("team_"))
+        .forEach(line -> counters.merge(line.group(1), Double.valueOf(line.group(2)), Double::sum));
+    return counters;
+  }
+
+  /** Nothing, if the server is down. */
+  private static String metrics(InetSocketAddress monitor) {
+    try {
+      return new String(HttpPorts.call("GET", monitor, "/metrics"), UTF_8);
+    } catch (IOException _) {
+      return "";
+    }
+  }
+
+  private static List<String[]> table(String file, String rowStart) throws IOException {
+    return Files.readAllLines(Path.of(file)).stream()
+        .filter(line -> line.startsWith(rowStart))
+        .map(line -> line.split(" +"))
+        .toList();
+  }
+}
