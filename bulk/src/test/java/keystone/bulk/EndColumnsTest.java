@@ -68,6 +68,7 @@ final class EndColumnsTest extends ImportFixture {
         "a,b,c",
         "_c0,_c1,_c2",
         "a,b,src,dst",
+        "source,to,from",
         "from,to,payer,payee",
         "employee,department,from,to",
         "customer,flight,origin,destination",

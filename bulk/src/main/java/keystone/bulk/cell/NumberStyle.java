@@ -92,13 +92,19 @@ public record NumberStyle(boolean decimalComma, @Nullable Character thousands) {
         : null;
   }
 
-  /** Rules out words, dates and times without making a string, as most text is such. */
+  /** Rules out words, dates, times and addresses without making a string, as most text is such. */
   private static @Nullable String candidate(char[] chars, int from, int to) {
     boolean digit = false;
+    int lastPoint = -1;
     for (int at = from; at < to; at++) {
       char c = chars[at];
       if (c >= '0' && c <= '9') {
         digit = true;
+      } else if (c == '.') {
+        if (lastPoint >= 0 && at - lastPoint != ".000".length()) {
+          return null;
+        }
+        lastPoint = at;
       } else if (c == ':'
           || (Character.isLetter(c) && !(digit && (c | ' ') == 'e'))
           || (c == '-' && digit && at < to - 1 && (chars[at - 1] | ' ') != 'e')) {

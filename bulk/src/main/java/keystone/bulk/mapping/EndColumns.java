@@ -41,6 +41,10 @@ final class EndColumns {
       return start.equals(field) || end.equals(field);
     }
 
+    boolean isRangeBeside(Pair other) {
+      return kind == Kind.RANGE && !other.has(start) && !other.has(end);
+    }
+
     List<Field> fields() {
       return List.of(start, end);
     }
@@ -112,7 +116,7 @@ final class EndColumns {
     if (leading != null) {
       // After plain ends, from and to are a period, and src_port and dst_port are properties.
       boolean stands =
-          rivals.stream().allMatch(p -> leading.plain && (!p.plain || p.kind == Kind.RANGE));
+          rivals.stream().allMatch(p -> leading.plain && (!p.plain || p.isRangeBeside(leading)));
       return stands ? leading : null;
     }
     List<Pair> plain = pairs.stream().filter(Pair::plain).toList();
