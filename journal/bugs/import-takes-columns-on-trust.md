@@ -1,0 +1,56 @@
+# Import took the first line for a header, and the first columns for keys and ends
+
+**How it showed.** Each of these exited with 0.
+
+| Input | Result |
+|---|---|
+| Edges without a header, `C100,C200,9.5` | The first edge was lost, and a property was named `9.5` |
+| `,src,dst`, as pandas writes it | Edges went from the row number to `src` |
+| `receiver,sender` | Edges went backwards |
+| `limit,owner,account_id` | `limit` became the key |
+| A last row `Total,,2512500`, among text keys | A vertex |
+
+**Cause.** Position was trusted unless a short list of signs spoke against it: a first heading that is a number, or ends named like `to,from`.
+[The last fix](found-misleading-headers.md) had lengthened that list. A wrong end is noticed only if it names no vertex, and small integers
+always name one.
+
+**Fix.** The burden of proof is turned round. Something must speak for a reading, and otherwise the import stops and prints the flag.
+
+- `EndColumns` collects every pair of columns that is named like a start and its end, and takes one only if no other competes. The words are
+  in `EndNames`. A word that is missing there costs a question.
+- `KeyColumn` takes the first column only if it does not seem to number the rows, and no other has a likelier name.
+- `FirstRows` reads up to 100 rows, and only where the names do not settle it. A line is a header if it has a word above numbers, dates or
+  codes, and no heading that looks like a value.
+- A later file's first line that has a heading in its own column, as `id,2024` after `id,2023`, is no longer a row.
+
+**Options.** Only the chosen ones were built.
+
+| Option | Judgement |
+|---|---|
+| Always require the flag to name the ends | Safe, but it breaks `from,to` and both public data sets |
+| Refuse any heading that is a number | `id,2023,2024` is a header, and `ann,London` is not |
+| Turn `receiver,sender` round, as `dst,src` now is | Right for `SENT`, and wrong for `RECEIVED_FROM`, which loaded rightly before. So roles load in their usual order, and are asked about in the other |
+| Take `from` and `to` wherever they are | They are a period in `employee,department,from,to`. A later pair is taken only if one of the first two columns is in it, or is plainly the edge's own |
+| Find the ends by which columns hold keys | Row numbers and amounts are keys too where ids are small, and it cannot tell the direction |
+| A `--header` flag | A list that starts with a file of only the header does that already |
+
+**Wrong guesses.**
+
+- `a,b` and `node1,node2` seemed safe names, but they are also the first row of a toy graph. They count only if the rows under them differ.
+- A later file's first line was at first refused if it held any heading. An existing test showed `ben,user` under `user,role`, so the
+  position counts too.
+- Two pairs may share a column. `source,to,from` loaded from `source` to `to`, since `from` and `to` were dismissed as a period. Trying 25
+  further headers found it.
+- The reversed key and the row of totals were not foreseen. A script that saves sample files again as people do found them, in 229 variants
+  of two vertex and two edge files.
+
+**What that script still reports,** all of it meant: an added column is loaded, `1.2E+04` makes its column `double`, a time keeps its own
+offset, and Excel's day numbers are integers.
+
+**What is left.** A headerless file loses its first row if that row reads as a header in every way, as `name,London` does. A first column
+that counts the rows under a name that is not listed is still the key, unless another column is named like one.
+
+**Cost.** Some files that loaded rightly now need their columns named, such as `manager,employee`, or `land,stadt` above words. AMLSim's and
+FinBench's files need nothing.
+
+**Tests.** `EndColumnsTest` and `FirstLineTest`. On the old code, 83 of their 103 cases fail.
