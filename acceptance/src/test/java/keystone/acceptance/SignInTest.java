@@ -128,6 +128,17 @@ class SignInTest {
   }
 
   @Test
+  void aStatementThatSetsAPasswordIsNotShownHoweverItIsSpelt() {
+    String statement =
+        "CALL keystone.set\\u0055ser('spelt', {password: 'not to be shown'})"
+            + " SHOW TRANSACTIONS YIELD currentQuery RETURN collect(currentQuery)";
+
+    assertThat(outcome("root", statement))
+        .contains("(changes a user)")
+        .doesNotContain("not to be shown");
+  }
+
+  @Test
   void aUserChangesItsOwnPassword() {
     setUser("careful", Map.of("password", PASSWORD));
     assertThat(outcome("careful", "CALL keystone.setUser('careful', {password: 'another one'})"))
