@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import keystone.directory.raft.RaftLog;
+import keystone.directory.state.CoveredCommits;
 import keystone.model.io.ByteReader;
 import keystone.runtime.FileDisk;
 import keystone.runtime.Monitored;
@@ -63,7 +64,8 @@ public final class DirectoryServer implements Server, Monitored {
               settings.folder(),
               settings.members(),
               settings.position(),
-              settings.snapshotSeconds());
+              settings.snapshotSeconds(),
+              CoveredCommits::addTo);
       DirectoryCore core =
           new DirectoryCore(
               loop,

@@ -1,6 +1,8 @@
 package keystone.node;
 
+import java.util.List;
 import java.util.Optional;
+import keystone.node.log.FarHalves;
 import keystone.node.log.LogDigests;
 import keystone.node.log.PartitionLog;
 import keystone.node.replica.Copy;
@@ -29,8 +31,9 @@ final class InheritedLog {
                 .formatted(replica.partition()));
   }
 
-  /** What the directory's leader needs, to set a copy against its peers'. */
-  static PartitionRequest.ReportHistory historyOf(Copy copy, Placement placement, CopyId id) {
+  /** What the directory's leader needs, to set a copy against its peers' and other partitions'. */
+  static PartitionRequest.ReportHistory historyOf(
+      Copy copy, Placement placement, CopyId id, int partitionCount) {
     PartitionLog log = copy.log();
     return new PartitionRequest.ReportHistory(
         placement.partition(),
@@ -43,7 +46,9 @@ final class InheritedLog {
         log.lastTerm(),
         copy.latestManifestIndex() > 0,
         LogDigests.of(log),
-        copy.lastCommit());
+        copy.lastCommit(),
+        List.copyOf(copy.pending().keySet()),
+        FarHalves.of(log, partitionCount));
   }
 
   private static boolean isForeign(Replica replica, Replicas replicas, ClusterImage image) {

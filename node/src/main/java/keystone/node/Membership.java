@@ -141,7 +141,7 @@ final class Membership {
               (_, known) ->
                   known != null && known.epoch() == placement.epoch()
                       ? known
-                      : InheritedLog.historyOf(copy, placement, id)));
+                      : InheritedLog.historyOf(copy, placement, id, node.replicas().count())));
     }
     reports.add(
         new PartitionRequest.ReportCopy(

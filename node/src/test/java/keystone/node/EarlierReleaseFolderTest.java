@@ -5,10 +5,16 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import keystone.directory.client.ReadVersion;
+import keystone.model.PropertyMap;
+import keystone.model.TransactionId;
+import keystone.model.VertexId;
+import keystone.model.change.Change;
 import keystone.node.replica.NodeSettings;
 import keystone.wire.directory.AdminCommand;
 import keystone.wire.storage.Outcome;
+import keystone.wire.storage.Prepare;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -181,22 +187,60 @@ final class EarlierReleaseFolderTest {
     assertStaysDown();
   }
 
-  /** It is the same if the directory has made a snapshot since that commit, as it does in 10 s. */
   @Test
-  @Tag("known-issue")
   void alsoIfOtherNodesHaveTheLastCommit() throws IOException {
     use(new SimCluster(1, 8, 8, NO_FLUSHES));
     writeTwoFilesAndStop();
-    List<SimCluster.Machine> holders =
-        cluster.image().placement(0).inSync().stream().map(cluster::machineOf).toList();
-    holders.forEach(EarlierReleaseFolderTest::deleteNewestFile);
+    startWithoutNewestFilesOfPartition0();
+
+    assertThat(isDown()).isTrue();
+  }
+
+  /** Compare a cluster whose nodes died just before that file, and whose next write timed out. */
+  @Test
+  @Tag("known-issue")
+  void alsoIfNoLostWriteHadAnEdgeToTheirPartitions() throws IOException {
+    use(new SimCluster(1, 8, 8, NO_FLUSHES));
+    writeOneFileAndRestart();
+    for (long key = 1_000; key < 1_040; key++) {
+      VertexId vertex = VertexId.of(1, key);
+      List<Change> put = List.of(new Change.PutVertex(vertex, PropertyMap.EMPTY));
+      ledger.client.await(ledger.client.write(Map.of(vertex.partition(8), put)));
+    }
+    cluster.runFor(1_000);
+    EarlierRelease.leave(cluster);
+    startWithoutNewestFilesOfPartition0();
+
+    assumeTrue(isDown(), "Known issue: the partition serves without its last writes");
+  }
+
+  @Test
+  void aHalfThatIsOnlyPreparedRaisesNoAlarm() throws IOException {
+    long number = 0;
+    for (; Ledger.changes(number, 2).size() < 2; number++) {
+      ledger.write(1);
+    }
+    TestClient client = ledger.client;
+    ReadVersion at = client.await(client.version());
+    TransactionId id = client.newId(at);
+    Ledger.changes(number, 2)
+        .forEach((partition, share) ->
+            client.await(client.prepare(new Prepare(partition, id, at.version(), share))));
+    long version = client.await(ledger.track(client.commit(id)));
+    client.await(client.outcome(new Outcome(0, id, version)));
+    EarlierRelease.leave(cluster);
+    all.forEach(SimCluster.Machine::restart);
+
+    ledger.checkAll();
+  }
+
+  private void startWithoutNewestFilesOfPartition0() {
+    cluster.image().placement(0).inSync().stream()
+        .map(cluster::machineOf)
+        .forEach(EarlierReleaseFolderTest::deleteNewestFile);
     all.forEach(SimCluster.Machine::restart);
     cluster.runFor(15_000);
-
     assertThat(all).allMatch(machine -> machine.process.isAlive());
-    assumeTrue(
-        cluster.image().liveCopies(cluster.image().placement(0)) == 0,
-        "Known issue: the partition serves without its last writes");
   }
 
   private void use(SimCluster next) {
@@ -255,10 +299,14 @@ final class EarlierReleaseFolderTest {
     cluster.runFor(5_000);
   }
 
-  private void writeTwoFilesAndStop() throws IOException {
+  private void writeOneFileAndRestart() {
     ledger.write(5);
     all.forEach(SimCluster.Machine::restart);
     cluster.settle();
+  }
+
+  private void writeTwoFilesAndStop() throws IOException {
+    writeOneFileAndRestart();
     ledger.write(5);
     cluster.runFor(1_000);
     EarlierRelease.leave(cluster);

@@ -41,8 +41,12 @@ enum StoredFiles {
 
   /** Unpacks the cluster, and gives its processes ports that are free, the first proxy this one. */
   void unpack(Path folder, int boltPort) throws IOException {
+    unpack(archive(), folder, boltPort);
+  }
+
+  static void unpack(Path archive, Path folder, int boltPort) throws IOException {
     Files.createDirectories(folder);
-    Keystone.runProgram("tar", "", "-xzf", archive(), "-C", folder).succeeded();
+    Keystone.runProgram("tar", "", "-xzf", archive, "-C", folder).succeeded();
     changePorts(folder, boltPort);
   }
 

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import keystone.directory.state.Command;
@@ -106,12 +107,10 @@ final class CopyReports {
     if (byPartition.isEmpty()) {
       return;
     }
-    if (inherited.haveLostACommit()) {
-      warn(
-          state.image().placement(0),
-          "stays down, like all others, since no node's log has the write that was committed at version "
-              + state.lastFinishedVersion());
-    } else if (!inherited.mayHaveLostACommit()) {
+    Optional<String> lost = inherited.lostWrite();
+    if (lost.isPresent()) {
+      warn(state.image().placement(0), "stays down, like all others, since " + lost.get());
+    } else if (!inherited.awaitsNodes()) {
       Set<String> disputants = inherited.disputants();
       byPartition
           .entrySet()

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -12,7 +13,6 @@ import keystone.directory.state.DirectoryState;
 import keystone.runtime.Loop;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.PartitionRequest.ReportHistory;
-import keystone.wire.directory.Placement;
 
 /**
  * An earlier release noted no positions, and tied no log to its folder. At the first start after
@@ -80,26 +80,50 @@ final class InheritedCopies {
     return names;
   }
 
-  /** Whether every member of every set is back, and none has the last commit that finished. */
-  boolean haveLostACommit() {
-    return lackLastCommit() && areAllBack();
+  /**
+   * Why no partition may come back: the logs lack a committed write. Once one has come back, it no
+   * longer reports, and the write or the proof of it may be one that only it holds.
+   */
+  Optional<String> lostWrite() {
+    if (!isUnopened()) {
+      return Optional.empty();
+    }
+    Map<Integer, List<ReportHistory>> reports = new TreeMap<>();
+    byPartition.keySet().forEach(partition -> reports.put(partition, currentOf(partition)));
+    List<ReportHistory> all = reports.values().stream().flatMap(List::stream).toList();
+    if (areAllBack()
+        && all.stream().allMatch(report -> report.version() < state.lastFinishedVersion())) {
+      return Optional.of(
+          "no node's log has the write that was committed at version "
+              + state.lastFinishedVersion());
+    }
+    return all.stream()
+        .flatMap(report -> report.farHalves().stream())
+        .filter(half -> isMissing(half, reports.getOrDefault(half.partition(), List.of())))
+        .findFirst()
+        .map(half ->
+            "no log of partition %d has its half of an edge that was committed at version %d"
+                .formatted(half.partition(), half.version()));
   }
 
   /** Whether a node that is about to start may yet show that. */
-  boolean mayHaveLostACommit() {
-    return lackLastCommit() && loop.nowNanos() - firstHeardNanos < PATIENCE_NANOS;
+  boolean awaitsNodes() {
+    return isUnopened() && !areAllBack() && loop.nowNanos() - firstHeardNanos < PATIENCE_NANOS;
   }
 
-  /** Once any partition has come back, the commit may be one that only it holds. */
-  private boolean lackLastCommit() {
-    List<Placement> all = state.image().placements();
+  private boolean isUnopened() {
     return !byPartition.isEmpty()
-        && all.stream()
+        && state.image().placements().stream()
             .flatMap(placement -> placement.inSync().stream())
-            .allMatch(this::isInherited)
-        && all.stream()
-            .flatMap(placement -> currentOf(placement.partition()).stream())
-            .allMatch(report -> report.version() < state.lastFinishedVersion());
+            .allMatch(this::isInherited);
+  }
+
+  /** Every member had its prepare, and keeps that until it has the outcome. */
+  private static boolean isMissing(ReportHistory.FarHalf half, List<ReportHistory> members) {
+    return !members.isEmpty()
+        && members.stream()
+            .allMatch(log ->
+                log.version() < half.version() && !log.pending().contains(half.transaction()));
   }
 
   private boolean areAllBack() {

@@ -1,6 +1,7 @@
 package keystone.directory.raft;
 
 import com.alipay.sofa.jraft.JRaftServiceFactory;
+import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.RaftOutter;
@@ -18,6 +19,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import keystone.directory.admission.LogEnd;
 import keystone.directory.admission.StoredLog;
@@ -73,11 +76,13 @@ final class MemberFolder {
   private final Path root;
   private final List<PeerId> peers;
   private final PeerId self;
+  private final RaftLog.SnapshotUpgrade upgrade;
 
-  MemberFolder(Path root, List<PeerId> peers, PeerId self) {
+  MemberFolder(Path root, List<PeerId> peers, PeerId self, RaftLog.SnapshotUpgrade upgrade) {
     this.root = root;
     this.peers = peers;
     this.self = self;
+    this.upgrade = upgrade;
   }
 
   StoredLog read() throws IOException {
@@ -89,7 +94,8 @@ final class MemberFolder {
     StoredLog base = readSnapshot(folder);
     LogEnd end = base.end();
     List<byte[]> entries = new ArrayList<>();
-    for (byte[] bytes : LogFiles.readAll(folder)) {
+    List<byte[]> stored = LogFiles.readAll(folder);
+    for (byte[] bytes : stored) {
       LogId id = FileLogStorage.CODEC.decoder().decode(bytes).getId();
       boolean diverges = id.getIndex() == end.index() && id.getTerm() != end.term();
       if (diverges || id.getIndex() > end.index() + 1) {
@@ -101,7 +107,29 @@ final class MemberFolder {
         end = new LogEnd(id.getTerm(), id.getIndex());
       }
     }
-    return new StoredLog(Math.max(term, end.term()), base.end(), base.snapshot(), entries, end);
+    byte[] snapshot = upgrade.apply(base.snapshot(), coveredBy(base.end(), stored));
+    return new StoredLog(Math.max(term, end.term()), base.end(), snapshot, entries, end);
+  }
+
+  /**
+   * The commands of the unbroken run of entries that ends in a snapshot's last. It is committed.
+   */
+  private static SortedMap<Long, byte[]> coveredBy(LogEnd snapshotEnd, List<byte[]> stored) {
+    SortedMap<Long, byte[]> covered = new TreeMap<>();
+    long previousIndex = 0;
+    for (byte[] bytes : stored) {
+      LogEntry entry = FileLogStorage.CODEC.decoder().decode(bytes);
+      long index = entry.getId().getIndex();
+      if (index != previousIndex + 1) {
+        covered.clear();
+      }
+      previousIndex = index;
+      RaftLog.commandsOf(entry).ifPresent(commands -> covered.put(index, commands));
+      if (snapshotEnd.equals(new LogEnd(entry.getId().getTerm(), index))) {
+        return covered;
+      }
+    }
+    return new TreeMap<>();
   }
 
   Generation replace(StoredLog log) throws IOException {

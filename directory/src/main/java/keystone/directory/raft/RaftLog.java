@@ -10,6 +10,8 @@ import com.google.protobuf.Message;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -55,6 +57,11 @@ public final class RaftLog implements ReplicatedLog, Receiver {
   private boolean closed;
   private @Nullable Machine driven;
 
+  /** Completes a stored snapshot from the entries before it that are still on disk, by index. */
+  public interface SnapshotUpgrade {
+    byte[] apply(byte[] snapshot, SortedMap<Long, byte[]> covered);
+  }
+
   /**
    * Reads the member's folder, and changes nothing in it yet.
    *
@@ -66,14 +73,15 @@ public final class RaftLog implements ReplicatedLog, Receiver {
       Path path,
       List<Address> members,
       int position,
-      int snapshotSeconds)
+      int snapshotSeconds,
+      SnapshotUpgrade upgrade)
       throws IOException {
     this.loop = loop;
     this.snapshotSeconds = snapshotSeconds;
     group = "directory-" + members.get(position).port();
     peers = IntStream.range(0, members.size()).mapToObj(RpcPlugin::peer).toList();
     self = RpcPlugin.peer(position);
-    folder = new MemberFolder(path, peers, self);
+    folder = new MemberFolder(path, peers, self, upgrade);
     found = folder.read();
     caller = new RaftCaller(loop, network, members, position, this::clusterId);
   }
@@ -94,11 +102,15 @@ public final class RaftLog implements ReplicatedLog, Receiver {
   public void replay(StoredLog log, ObjLongConsumer<byte[]> entries) {
     for (byte[] bytes : log.entries()) {
       LogEntry entry = FileLogStorage.CODEC.decoder().decode(bytes);
-      if (entry.getType() == EnumOutter.EntryType.ENTRY_TYPE_DATA
-          && entry.getData().hasRemaining()) {
-        entries.accept(RaftRun.toArray(entry.getData()), entry.getId().getIndex());
-      }
+      commandsOf(entry).ifPresent(commands -> entries.accept(commands, entry.getId().getIndex()));
     }
+  }
+
+  /** Nothing for an entry that is Raft's own. */
+  static Optional<byte[]> commandsOf(LogEntry entry) {
+    return entry.getType() == EnumOutter.EntryType.ENTRY_TYPE_DATA && entry.getData().hasRemaining()
+        ? Optional.of(RaftRun.toArray(entry.getData()))
+        : Optional.empty();
   }
 
   @Override

@@ -117,11 +117,15 @@ public final class DirectoryState {
   }
 
   /**
-   * The version of a commit whose outcome is in the logs of all its replicas, or 0. An earlier
-   * release's snapshot does not hold it, so it may be far from the latest.
+   * The version of a commit whose outcome is in the logs of all its replicas, or 0. It is only a
+   * lower bound, and members may differ in it, since each finds its own {@link CoveredCommits}.
    */
   public long lastFinishedVersion() {
     return lastFinishedVersion;
+  }
+
+  void noteFinished(long commitVersion) {
+    lastFinishedVersion = Math.max(lastFinishedVersion, commitVersion);
   }
 
   public SessionTable sessions() {

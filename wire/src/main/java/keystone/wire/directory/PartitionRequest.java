@@ -73,6 +73,7 @@ public sealed interface PartitionRequest {
    * @param hasManifest whether it has any, in effect or not
    * @param digests of the log's first records, which all members have alike
    * @param lastCommit the last transaction that the log shows as committed, if any
+   * @param pending the transactions that it has with no outcome
    */
   record ReportHistory(
       int partition,
@@ -85,8 +86,23 @@ public sealed interface PartitionRequest {
       long lastTerm,
       boolean hasManifest,
       List<Integer> digests,
-      @Nullable TransactionId lastCommit)
+      @Nullable TransactionId lastCommit,
+      List<TransactionId> pending,
+      List<FarHalf> farHalves)
       implements PartitionRequest {
+    /** A commit in this log that added an edge, whose other half is in that partition. */
+    public record FarHalf(int partition, TransactionId transaction, long version) {
+      static FarHalf read(ByteReader in) {
+        return new FarHalf(in.readVarInt(), TransactionId.read(in), in.readVarLong());
+      }
+
+      void write(ByteWriter out) {
+        out.writeVarInt(partition);
+        transaction.write(out);
+        out.writeVarLong(version);
+      }
+    }
+
     @Override
     public void write(ByteWriter out) {
       writeHead(out, 31, this);
@@ -99,6 +115,8 @@ public sealed interface PartitionRequest {
       out.writeBoolean(hasManifest);
       out.writeList(digests, (digest, to) -> to.writeInt(digest));
       out.writeOptional(lastCommit, TransactionId::write);
+      out.writeList(pending, TransactionId::write);
+      out.writeList(farHalves, FarHalf::write);
     }
   }
 
@@ -207,7 +225,9 @@ public sealed interface PartitionRequest {
               in.readVarLong(),
               in.readBoolean(),
               in.readList(ByteReader::readInt),
-              in.readOptional(TransactionId::read));
+              in.readOptional(TransactionId::read),
+              in.readList(TransactionId::read),
+              in.readList(ReportHistory.FarHalf::read));
       default -> throw new FormatException("unknown partition request: " + kind);
     };
   }
