@@ -33,7 +33,7 @@ import keystone.store.manifest.BucketLayout;
 import org.jspecify.annotations.Nullable;
 
 /** A live cluster, as an import sees it. */
-public final class ClusterImportTarget implements ImportTarget {
+public class ClusterImportTarget implements ImportTarget {
   private static final Projection KEYS = new Projection(true, false, new int[0], false, false);
   private static final Limit ONE = new Limit(1, Limit.ANY_ORDER, false);
   private static final int[] NOTHING = {};
@@ -183,9 +183,16 @@ public final class ClusterImportTarget implements ImportTarget {
   @Override
   public void declareKey(int label, int property) {
     Catalog catalog = catalog();
-    String name =
-        freeName(catalog.labels().name(label) + "_" + catalog.properties().name(property), catalog);
-    session.run(cluster -> cluster.declareKey(heldFence(), new Catalog.Key(name, label, property)));
+    Catalog.Key usual = usualKey(label, property, catalog);
+    Catalog.Key key =
+        new Catalog.Key(freeName(usual.name(), catalog), label, property, usual.saysKey());
+    session.run(cluster -> cluster.declareKey(heldFence(), key));
+  }
+
+  /** The key to declare, unless its name is taken. */
+  protected Catalog.Key usualKey(int label, int property, Catalog catalog) {
+    return new Catalog.Key(
+        catalog.labels().name(label) + "_" + catalog.properties().name(property), label, property);
   }
 
   @Override
@@ -217,10 +224,10 @@ public final class ClusterImportTarget implements ImportTarget {
   }
 
   /** Keys, other constraints and indexes share their names. */
-  private static String freeName(String usual, Catalog catalog) {
+  public static String freeName(String usual, Catalog catalog) {
     Set<String> taken = new HashSet<>();
     catalog.keys().forEach(key -> taken.add(key.name()));
-    catalog.uniques().forEach(unique -> taken.add(unique.name()));
+    catalog.declaredUniques().forEach(unique -> taken.add(unique.name()));
     catalog.indexes().forEach(index -> taken.add(index.name()));
     String name = usual;
     for (int number = 2; taken.contains(name); number++) {

@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import keystone.bulk.BulkException;
 import keystone.bulk.Folders;
+import keystone.model.catalog.Catalog;
 
 /** The folder that an export fills. It only ever deletes files that it named. Any thread. */
 final class ExportFolder {
@@ -22,7 +23,6 @@ final class ExportFolder {
   private final Path folder;
   private final List<Path> created = new ArrayList<>();
   private final List<ExportManifest.Entry> entries = new ArrayList<>();
-  private final ExportedNames names = new ExportedNames();
 
   ExportFolder(Path folder) throws IOException {
     if (!Folders.isUnused(folder)) {
@@ -52,10 +52,6 @@ final class ExportFolder {
     }
   }
 
-  ExportedNames names() {
-    return names;
-  }
-
   synchronized Path newFile(boolean edges, String name) {
     created.add(
         folder.resolve(
@@ -67,10 +63,9 @@ final class ExportFolder {
     entries.add(entry);
   }
 
-  synchronized void complete() throws IOException {
-    names.requireImportable();
+  synchronized void complete(Catalog catalog) throws IOException {
     entries.sort(Comparator.comparing(ExportManifest.Entry::file));
-    ExportManifest.write(folder, entries);
+    ExportManifest.write(folder, entries, catalog);
   }
 
   synchronized void clear() throws IOException {
@@ -79,6 +74,5 @@ final class ExportFolder {
     }
     created.clear();
     entries.clear();
-    names.clear();
   }
 }

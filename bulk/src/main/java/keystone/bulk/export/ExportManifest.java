@@ -14,57 +14,81 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import keystone.bulk.BulkException;
 import keystone.bulk.mapping.EdgeFiles;
 import keystone.bulk.mapping.LabelColumn;
 import keystone.bulk.mapping.VertexFiles;
 import keystone.bulk.table.InputFile;
+import keystone.model.KeystoneException;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.NameLimits;
+import keystone.model.catalog.Team;
 import keystone.runtime.Disk;
 import keystone.runtime.FileDisk;
 
 /**
- * The list of an export's files. It is written last, and its own last row vouches for the others,
- * so a folder that was copied in part or damaged is not taken for the export.
+ * The list of an export's files, and its schema. It is written last, and its own last row vouches
+ * for the others, so a folder that was copied in part or damaged is not taken for the export.
  *
  * <pre>
- * keystone-export,2,,,
+ * keystone-export,3,,,
  * nodes,LABEL,FILE,BYTES,CRC32C
  * edges,TYPE,FILE,BYTES,CRC32C
+ * the rows of an {@link ExportedSchema}
+ * omitted,TEXT
+ * exceeds-name-limits
  * end,,,,CRC32C of the cells above, each as UTF-8 and then a zero byte
  * </pre>
  *
- * Version 1 has neither the last column nor the last row.
+ * Version 2 has only rows of files, and no {@link NameEscapes}. Version 1 also lacks the last
+ * column and the last row.
  */
-public record ExportManifest(List<VertexFiles> vertices, List<EdgeFiles> edges) {
+public final class ExportManifest {
   private static final String FILE_NAME = "manifest.csv";
   private static final List<String> FORMAT_1 = List.of("keystone-export", "1", "", "");
-  private static final List<String> FORMAT = List.of("keystone-export", "2", "", "", "");
+  private static final List<String> FORMAT_2 = List.of("keystone-export", "2", "", "", "");
+  private static final List<String> FORMAT = List.of("keystone-export", "3", "", "", "");
+  private static final List<String> EXCEEDS_NAME_LIMITS = List.of("exceeds-name-limits");
   private static final String IF_EDITED =
       " To load edited files, name them with --nodes and --edges.";
 
   /** One finished file, of vertices with a label or edges with a type. */
   record Entry(boolean edges, String name, String file, long sizeBytes, long checksum) {}
 
-  /** Reads every file through, unless the export has no checksums. */
-  public static ExportManifest read(Path folder) {
+  private final Path folder;
+  private final List<List<String>> rows;
+
+  private ExportManifest(Path folder, List<List<String>> rows) {
+    this.folder = folder;
+    this.rows = rows;
+  }
+
+  /**
+   * Reads every file through, unless the export has no checksums.
+   *
+   * @param allowUnverified whether to take one of version 1, which may have lost its last files
+   */
+  public static ExportManifest read(Path folder, boolean allowUnverified) {
     Path path = folder.resolve(FILE_NAME);
     if (!Files.isRegularFile(path)) {
       throw new BulkException(folder + " has no " + FILE_NAME + ", so it is not a finished export");
     }
     List<List<String>> rows = rowsOf(path);
     List<String> format = rows.isEmpty() ? List.of() : rows.getFirst();
-    if (!format.equals(FORMAT) && !format.equals(FORMAT_1)) {
-      throw new BulkException(path + " is not in version 1 or 2 of the export format");
+    if (!List.of(FORMAT_1, FORMAT_2, FORMAT).contains(format)) {
+      throw new BulkException(path + " is not in version 1, 2 or 3 of the export format");
     }
-    boolean ended = format.equals(FORMAT);
-    List<List<String>> listed = ended ? rows.subList(0, rows.size() - 1) : rows;
-    if (rows.stream().anyMatch(row -> row.size() != format.size())
-        || !(ended ? rows.getLast().equals(endOf(listed)) : listsAllFiles(rows, folder))) {
+    boolean ended = !format.equals(FORMAT_1);
+    if (!(ended
+        ? rows.getLast().equals(endOf(rows.subList(0, rows.size() - 1)))
+        : listsAllFiles(rows, folder))) {
       throw new BulkException(path + " is cut short or has been changed." + IF_EDITED);
     }
-    ExportManifest manifest = new ExportManifest(new ArrayList<>(), new ArrayList<>());
-    List<List<String>> files = listed.subList(1, listed.size());
+    ExportManifest manifest = new ExportManifest(folder, rows);
+    List<List<String>> files =
+        Stream.concat(manifest.rowsOfKind("nodes"), manifest.rowsOfKind("edges")).toList();
     files.parallelStream()
         .filter(row -> !isWhole(folder.resolve(row.get(2)), row))
         .findFirst()
@@ -73,11 +97,55 @@ public record ExportManifest(List<VertexFiles> vertices, List<EdgeFiles> edges) 
               "%s is missing, or is not the %s bytes that were exported.%s"
                   .formatted(folder.resolve(row.get(2)), row.get(3), IF_EDITED));
         });
-    files.forEach(row -> manifest.add(row.get(0), row.get(1), folder.resolve(row.get(2))));
+    if (!ended && !allowUnverified) {
+      throw new BulkException(
+          folder
+              + " was exported by release 0.2.0 or earlier, which left nothing to show that an export is whole."
+              + " Export again with this release. Or pass --allow-unverified, and compare the counts"
+              + " with those that the export printed.");
+    }
     return manifest;
   }
 
-  static void write(Path folder, List<Entry> entries) throws IOException {
+  public List<VertexFiles> vertices() {
+    return rowsOfKind("nodes")
+        .map(row ->
+            new VertexFiles(
+                row.get(1).isEmpty() ? null : new LabelColumn(row.get(1), null),
+                List.of(),
+                List.of(folder.resolve(row.get(2)))))
+        .toList();
+  }
+
+  public List<EdgeFiles> edges() {
+    return rowsOfKind("edges")
+        .map(row -> new EdgeFiles(row.get(1), null, null, List.of(folder.resolve(row.get(2)))))
+        .toList();
+  }
+
+  /** Only an export that has a schema escapes its names. */
+  boolean hasSchema() {
+    return rows.getFirst().equals(FORMAT);
+  }
+
+  ExportedSchema schema() {
+    return ExportedSchema.read(rows);
+  }
+
+  /** What the exported cluster had, or may have had, that the export lacks. */
+  List<String> omissions() {
+    return hasSchema()
+        ? rowsOfKind("omitted").map(row -> row.get(1)).toList()
+        : List.of(
+            "unique constraints, indexes, time properties and retentions, which an earlier release did not export");
+  }
+
+  /** Whether the graph has longer names, or more, than may be made now. Release 0.1.0 made such. */
+  boolean exceedsNameLimits() {
+    return rows.contains(EXCEEDS_NAME_LIMITS);
+  }
+
+  static void write(Path folder, List<Entry> entries, Catalog catalog) throws IOException {
     List<List<String>> rows = new ArrayList<>(List.of(FORMAT));
     for (Entry entry : entries) {
       rows.add(
@@ -87,6 +155,11 @@ public record ExportManifest(List<VertexFiles> vertices, List<EdgeFiles> edges) 
               entry.file,
               Long.toString(entry.sizeBytes),
               Long.toString(entry.checksum)));
+    }
+    rows.addAll(ExportedSchema.of(NameEscapes.escaped(catalog)).rows());
+    Omissions.of(catalog).forEach(text -> rows.add(List.of("omitted", text)));
+    if (!isWithinNameLimits(catalog)) {
+      rows.add(EXCEEDS_NAME_LIMITS);
     }
     rows.add(endOf(rows));
     StringWriter text = new StringWriter();
@@ -99,6 +172,25 @@ public record ExportManifest(List<VertexFiles> vertices, List<EdgeFiles> edges) 
       file.force();
     }
     disk.rename(FILE_NAME + ".part", FILE_NAME);
+  }
+
+  private Stream<List<String>> rowsOfKind(String kind) {
+    return rows.stream().filter(row -> row.getFirst().equals(kind));
+  }
+
+  private static boolean isWithinNameLimits(Catalog catalog) {
+    try {
+      NameLimits.admit(
+          Catalog.EMPTY,
+          Team.NOBODY,
+          catalog.labels().names(),
+          catalog.types().names(),
+          catalog.properties().names(),
+          false);
+      return true;
+    } catch (KeystoneException _) {
+      return false;
+    }
   }
 
   private static List<List<String>> rowsOf(Path path) {
@@ -122,7 +214,8 @@ public record ExportManifest(List<VertexFiles> vertices, List<EdgeFiles> edges) 
 
   private static boolean listsAllFiles(List<List<String>> rows, Path folder) {
     try {
-      return ExportFolder.areAll(rows.stream().skip(1).map(row -> row.get(2)).toList(), folder);
+      return rows.stream().allMatch(row -> row.size() == FORMAT_1.size())
+          && ExportFolder.areAll(rows.stream().skip(1).map(row -> row.get(2)).toList(), folder);
     } catch (IOException e) {
       throw InputFile.unreadable(folder, e);
     }
@@ -136,16 +229,6 @@ public record ExportManifest(List<VertexFiles> vertices, List<EdgeFiles> edges) 
               || Long.toString(InputFile.checksumOf(file)).equals(row.get(4)));
     } catch (IOException e) {
       throw InputFile.unreadable(file, e);
-    }
-  }
-
-  private void add(String kind, String name, Path file) {
-    if (kind.equals("edges")) {
-      edges.add(new EdgeFiles(name, null, null, List.of(file)));
-    } else {
-      vertices.add(
-          new VertexFiles(
-              name.isEmpty() ? null : new LabelColumn(name, null), List.of(), List.of(file)));
     }
   }
 }

@@ -5,8 +5,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import keystone.bulk.BulkException;
-import keystone.bulk.cell.BadCell;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
@@ -45,6 +43,7 @@ final class ExportWriter {
   private final Catalog catalog;
   private final Map<Kind, PartFiles> files = new HashMap<>();
 
+  /** Takes a catalog with {@link NameEscapes escaped} names. */
   ExportWriter(ExportFolder folder, Catalog catalog) {
     this.folder = folder;
     this.catalog = catalog;
@@ -63,7 +62,7 @@ final class ExportWriter {
       filesOf(
               new Kind(
                   label, Space.of(vertex), null, labels.isEmpty() ? Extra.after(id) : Extra.LABELS))
-          .write(stored, id, labels.isEmpty() ? FILLER : labelCell(labels));
+          .write(stored, id, labels.isEmpty() ? FILLER : String.join(";", labels));
     }
   }
 
@@ -106,10 +105,7 @@ final class ExportWriter {
       int key = catalog.keyProperty(kind.token);
       String role =
           "ID(%s){id-type:%s}".formatted(nameOf(kind.first), kind.first.text ? "string" : "long");
-      ids.add(
-          key == Catalog.UNKNOWN
-              ? ":" + role
-              : folder.names().heading(catalog.properties().name(key), role));
+      ids.add((key == Catalog.UNKNOWN ? "" : catalog.properties().name(key)) + ":" + role);
     } else {
       ids.add(":START_ID(" + nameOf(kind.first) + ")");
       ids.add(":END_ID(" + nameOf(kind.second) + ")");
@@ -129,17 +125,6 @@ final class ExportWriter {
     return plain
         + (plain.equals(label) && !label.isEmpty() ? "" : "-" + space.label)
         + (space.text ? "-text" : "");
-  }
-
-  private String labelCell(List<String> labels) {
-    for (String label : labels) {
-      if (label.contains(";") || !label.equals(label.strip())) {
-        throw new BulkException(
-            "the label " + BadCell.quote(label) + " cannot be listed in a CSV cell. Rename it.");
-      }
-    }
-    folder.names().labels.addAll(labels);
-    return String.join(";", labels);
   }
 
   private static boolean looksBlank(String id) {

@@ -28,8 +28,8 @@ import keystone.runtime.Fiber;
  * everything written is discarded and the export starts again at a new one.
  */
 public final class Exporter {
-  /** What an export wrote. */
-  public record Summary(long vertices, long edges) {}
+  /** What an export wrote, and in words what it left out. */
+  public record Summary(long vertices, long edges, List<String> omissions) {}
 
   private interface Step {
     void apply(ExportWriter writer) throws IOException;
@@ -44,6 +44,7 @@ public final class Exporter {
 
   private final ExecutorService threads;
   private final Progress progress;
+  private final Catalog catalog;
   private final List<ExportWriter> writers = new ArrayList<>();
 
   /** Each writer's latest step. */
@@ -57,8 +58,10 @@ public final class Exporter {
       ExportFolder folder, Catalog catalog, ExecutorService threads, int count, Progress progress) {
     this.threads = threads;
     this.progress = progress;
+    this.catalog = catalog;
+    Catalog escaped = NameEscapes.escaped(catalog);
     for (int i = 0; i < count; i++) {
-      writers.add(new ExportWriter(folder, catalog));
+      writers.add(new ExportWriter(folder, escaped));
       steps.add(CompletableFuture.completedFuture(null));
     }
   }
@@ -68,20 +71,20 @@ public final class Exporter {
       throws IOException {
     ExportFolder folder = new ExportFolder(path);
     try (ExecutorService threads = Executors.newFixedThreadPool(threadCount)) {
-      Summary summary =
+      Exporter done =
           session.call(cluster ->
               cluster.readPinned(pinned ->
                   new Exporter(folder, pinned.catalog(), threads, threadCount, progress)
-                      .attempt(pinned.reader(), folder, pinned.catalog())));
-      folder.complete();
-      return summary;
+                      .attempt(pinned.reader(), folder)));
+      folder.complete(done.catalog);
+      return new Summary(done.vertices, done.edges, Omissions.of(done.catalog));
     } catch (IOException | RuntimeException e) {
       folder.clear();
       throw e;
     }
   }
 
-  private Summary attempt(Administration.Reader reader, ExportFolder folder, Catalog catalog) {
+  private Exporter attempt(Administration.Reader reader, ExportFolder folder) {
     submit(_ -> folder.clear());
     awaitSteps();
     try {
@@ -91,7 +94,7 @@ public final class Exporter {
           .forEach(key -> submit(writer -> writer.writeEmpty(key.label())));
       writers.forEach(_ -> submit(ExportWriter::finish));
       awaitSteps();
-      return new Summary(vertices, edges);
+      return this;
     } finally {
       steps.replaceAll(step -> step.handle((_, _) -> true));
       writers.forEach(_ -> submit(ExportWriter::abandon));

@@ -54,11 +54,13 @@ final class PartFiles {
     this.name = name;
     this.idColumns = ids.size();
     this.header = new ArrayList<>(ids);
-    (edges ? folder.names().types : folder.names().labels).add(name);
   }
 
   /** Writes a row, without its hidden properties. The ids beyond the header's are ignored. */
   void write(PropertyMap properties, String... ids) throws IOException {
+    if (header.size() + properties.size() > Table.MAX_COLUMNS) {
+      startNewHeader();
+    }
     int columnsBefore = header.size();
     @Nullable String[] row = new String[columnsBefore + properties.size()];
     System.arraycopy(ids, 0, row, 0, idColumns);
@@ -148,9 +150,15 @@ final class PartFiles {
     }
   }
 
+  /** Forgets the columns of earlier rows, which together may be more than a file can have. */
+  private void startNewHeader() throws IOException {
+    finish();
+    header.subList(idColumns, header.size()).clear();
+    positions.clear();
+  }
+
   private int addColumn(Column column) {
-    header.add(
-        folder.names().heading(catalog.properties().name(column.property), column.type.toString()));
+    header.add(catalog.properties().name(column.property) + ":" + column.type);
     return header.size() - 1;
   }
 }

@@ -2,8 +2,6 @@ package keystone.bulk.export;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,7 +12,6 @@ import keystone.bulk.BulkException;
 import keystone.model.PropertyMap;
 import keystone.model.catalog.Catalog;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,9 +30,9 @@ final class ExportManifestTest {
       files.write(PropertyMap.EMPTY, "Zoë");
       files.finish();
     }
-    export.complete();
+    export.complete(Catalog.EMPTY);
     manifest = folder.resolve("manifest.csv");
-    assertThat(ExportManifest.read(folder).vertices()).hasSize(3);
+    assertThat(ExportManifest.read(folder, false).vertices()).hasSize(3);
   }
 
   @Test
@@ -54,7 +51,7 @@ final class ExportManifestTest {
     assertRefused("manifest.csv is cut short or has been changed");
 
     Files.writeString(manifest, whole.replace("\r\n", "\n"));
-    assertThat(ExportManifest.read(folder).vertices()).hasSize(3);
+    assertThat(ExportManifest.read(folder, false).vertices()).hasSize(3);
 
     Files.writeString(folder.resolve("nodes-C-1.csv"), ":ID\nZoé\n");
     assertRefused("nodes-C-1.csv is missing, or is not the 9 bytes");
@@ -67,7 +64,7 @@ final class ExportManifestTest {
         List.of("nodes,A,nodes-A-2.csv,9", "nodes,B,nodes-B-0.csv,9", "nodes,C,nodes-C-1.csv,9"));
     Files.write(manifest, lines);
     Files.writeString(folder.resolve("notes.csv"), "Not the export's.");
-    assertThat(ExportManifest.read(folder).vertices()).hasSize(3);
+    assertThat(ExportManifest.read(folder, true).vertices()).hasSize(3);
 
     for (int kept = 1; kept < lines.size(); kept++) {
       Files.write(manifest, lines.subList(0, kept));
@@ -77,23 +74,32 @@ final class ExportManifestTest {
     assertRefused("cut short");
   }
 
-  /** Expected to fail: what is left is, byte for byte, a whole export of a smaller graph. */
+  /** What is left is, byte for byte, a whole export of a smaller graph. */
   @Test
-  @Tag("known-issue")
   void anEarlierReleasesThatLostItsEndAndItsLastFileIsRefused() throws IOException {
     Files.write(
         manifest,
         List.of("keystone-export,1,,", "nodes,B,nodes-B-0.csv,9", "nodes,C,nodes-C-1.csv,9"));
     Files.delete(folder.resolve("nodes-A-2.csv"));
 
-    Throwable refusal = catchThrowable(() -> ExportManifest.read(folder));
+    assertThatThrownBy(() -> ExportManifest.read(folder, false))
+        .hasMessageContainingAll("0.2.0 or earlier", "--allow-unverified");
+  }
 
-    assumeTrue(refusal != null, "Known issue: it passes for whole");
-    assertThat(refusal).isInstanceOf(BulkException.class).hasMessageContaining("cut short");
+  @Test
+  void oneOfVersion2LoadsUnaskedAndSaysThatItHasNoSchema() throws IOException {
+    Files.write(
+        manifest,
+        List.of("keystone-export,2,,,", "nodes,A,nodes-A-2.csv,9,2047155827", "end,,,,2124800364"));
+
+    ExportManifest read = ExportManifest.read(folder, false);
+
+    assertThat(read.vertices()).hasSize(1);
+    assertThat(read.omissions()).singleElement().asString().contains("constraints, indexes");
   }
 
   private void assertRefused(String message) {
-    assertThatThrownBy(() -> ExportManifest.read(folder))
+    assertThatThrownBy(() -> ExportManifest.read(folder, true))
         .isInstanceOf(BulkException.class)
         .hasMessageContaining(message);
   }

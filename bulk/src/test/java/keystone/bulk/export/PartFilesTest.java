@@ -6,46 +6,39 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import keystone.bulk.mapping.Headings;
+import java.util.stream.IntStream;
+import keystone.bulk.table.InputFile;
+import keystone.bulk.table.ReadOptions;
+import keystone.bulk.table.Table;
 import keystone.model.PropertyMap;
 import keystone.model.catalog.Catalog;
-import keystone.model.catalog.NameLimits;
 import keystone.model.catalog.Tokens;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** An export fails, and does not write what import would refuse. */
+/** An export does not write what import would refuse. */
 final class PartFilesTest {
   @Test
-  void aNameThatWouldReadBackAsAnotherIsRefused() {
-    assertThat(Headings.of("price:usd", "long")).isEqualTo("price:usd:long");
-    for (String name : List.of("price:usd{net", "a:long{b", " a", "", "a\nb", "\uFEFFa")) {
-      assertThatThrownBy(() -> Headings.of(name, "long")).hasMessageContaining("cannot be named");
-    }
-  }
-
-  /** Release 0.1.0 stored such names. */
-  @ParameterizedTest
-  @ValueSource(strings = {"label", "type", "property"})
-  void aNameThatImportCouldNotMakeIsRefused(String kind, @TempDir Path path) throws IOException {
-    String name = kind.repeat(NameLimits.MAX_CHARS);
-    Tokens names = new Tokens(List.of(kind.equals("property") ? name : "p"));
+  void rowsMayTogetherHaveMorePropertiesThanAFileHasColumns(@TempDir Path path) throws IOException {
+    int each = Table.MAX_COLUMNS / 2;
+    Tokens names = new Tokens(IntStream.range(0, 3 * each).mapToObj(i -> "p" + i).toList());
     Catalog catalog =
         Catalog.ofSchema(1, names, names, names, List.of(), List.of(), List.of(), List.of());
     ExportFolder folder = new ExportFolder(path);
-    PartFiles files =
-        new PartFiles(
-            folder,
-            catalog,
-            kind.equals("type"),
-            kind.equals("property") ? "A" : name,
-            List.of(":ID"));
-    files.write(PropertyMap.EMPTY.with(0, 1L), "1");
+    PartFiles files = new PartFiles(folder, catalog, false, "A", List.of(":ID"));
+    for (int row = 0; row < 3; row++) {
+      PropertyMap properties = PropertyMap.EMPTY;
+      for (int i = 0; i < each; i++) {
+        properties = properties.with(row * each + i, 1L);
+      }
+      files.write(properties, "v" + row);
+    }
     files.finish();
+    folder.complete(catalog);
 
-    assertThatThrownBy(folder::complete).hasMessageContainingAll("256 characters", kind + kind);
+    assertThat(ExportManifest.read(path, false).vertices())
+        .map(list -> InputFile.of(list.files(), ReadOptions.EXPORT).getFirst().header().size())
+        .containsExactly(1 + each, 1 + each, 1 + each);
   }
 
   @Test

@@ -18,7 +18,8 @@ import picocli.CommandLine.Spec;
 /** Writes a running cluster's graph to files. */
 @Command(
     name = "export",
-    description = "Write one consistent version of the graph as CSV, for import --from.")
+    description =
+        "Write one consistent version of the graph and its schema as CSV, for import --from.")
 public final class ExportCommand implements Callable<Integer> {
   private static final int MAX_WRITERS = 4;
 
@@ -53,6 +54,7 @@ public final class ExportCommand implements Callable<Integer> {
             written.edges(),
             folder,
             progress.elapsed());
+    written.omissions().forEach(what -> progress.note("Not exported: " + what + "."));
     return 0;
   }
 }

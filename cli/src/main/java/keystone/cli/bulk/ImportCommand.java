@@ -19,7 +19,7 @@ import keystone.bulk.cluster.BucketProof;
 import keystone.bulk.cluster.ClusterImportTarget;
 import keystone.bulk.cluster.ClusterSession;
 import keystone.bulk.crew.Share;
-import keystone.bulk.export.ExportManifest;
+import keystone.bulk.export.ExportImporter;
 import keystone.bulk.load.Importer;
 import keystone.bulk.mapping.EdgeFiles;
 import keystone.bulk.mapping.VertexFiles;
@@ -71,8 +71,7 @@ public final class ImportCommand implements Callable<Integer> {
               + " columns, or the first two. What a neo4j-admin header says can be left out.")
   private List<String> edges = new ArrayList<>();
 
-  @Option(names = "--from", paramLabel = "FOLDER", description = "Load what export wrote.")
-  private @Nullable Path exported;
+  @Mixin private ExportFlags from;
 
   // Loads files that are known to be incomplete. Off because a missing end usually means a wrong
   // file or key, and skipping costs a further pass, which was not timed. Use it for a sample cut
@@ -118,7 +117,9 @@ public final class ImportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (ConsoleProgress progress = new ConsoleProgress(command.commandLine().getErr())) {
-      ImportSummary loaded = load(request(), progress);
+      checkFlags();
+      ExportImporter export = from.open();
+      ImportSummary loaded = load(request(export), export, progress);
       progress.close();
 
       command
@@ -150,11 +151,15 @@ public final class ImportCommand implements Callable<Integer> {
     }
   }
 
-  private ImportSummary load(ImportRequest request, ConsoleProgress progress) throws IOException {
+  private ImportSummary load(
+      ImportRequest request, @Nullable ExportImporter export, ConsoleProgress progress)
+      throws IOException {
     try (BlobStore blobs = S3BlobStore.open(blob.settings(cluster.blobEndpoints()));
         ClusterSession session = new ClusterSession(cluster.directory())) {
       BucketProof.require(session, blobs);
-      return Importer.run(request, new ClusterImportTarget(session), blobs, progress);
+      return export == null
+          ? Importer.run(request, new ClusterImportTarget(session), blobs, progress)
+          : export.run(request, session, blobs, progress);
     }
   }
 
@@ -170,8 +175,8 @@ public final class ImportCommand implements Callable<Integer> {
         new Share(job, Integer.parseInt(numbers.group(1)) - 1, Integer.parseInt(numbers.group(2))));
   }
 
-  private ImportRequest request() throws IOException {
-    if ((exported == null) == (nodes.isEmpty() && edges.isEmpty())) {
+  private void checkFlags() {
+    if (from.namesAnExport() != (nodes.isEmpty() && edges.isEmpty())) {
       throw new BadFlags("name the files with --nodes and --edges, or an export with --from");
     }
     if (threads < 1 || threads > MAX_THREADS) {
@@ -181,18 +186,18 @@ public final class ImportCommand implements Callable<Integer> {
       throw new CommandFailure(
           "--temp-dir: " + tempFolder + " is not a folder that can be written");
     }
-    ExportManifest files =
-        exported != null
-            ? ExportManifest.read(exported)
-            : BadFlags.checking(() ->
-                new ExportManifest(
-                    nodes.stream().map(VertexFiles::parse).toList(),
-                    edges.stream().map(EdgeFiles::parse).toList()));
+  }
+
+  private ImportRequest request(@Nullable ExportImporter export) {
     return new ImportRequest(
-        files.vertices(),
-        files.edges(),
-        format.reading(exported != null),
-        format.columns(),
+        export != null
+            ? export.manifest().vertices()
+            : BadFlags.checking(() -> nodes.stream().map(VertexFiles::parse).toList()),
+        export != null
+            ? export.manifest().edges()
+            : BadFlags.checking(() -> edges.stream().map(EdgeFiles::parse).toList()),
+        format.reading(export != null),
+        export != null ? export.spelled(format.columns()) : format.columns(),
         skipDanglingEdges,
         share(),
         tempFolder,

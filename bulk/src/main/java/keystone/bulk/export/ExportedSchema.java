@@ -1,0 +1,153 @@
+package keystone.bulk.export;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Index;
+import keystone.model.catalog.Retention;
+import keystone.model.catalog.TimeProperty;
+import keystone.model.catalog.Unique;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The schema of an exported graph, as rows of its manifest. Labels, types and properties are
+ * spelled as in its files.
+ *
+ * <pre>
+ * key,NAME,LABEL,PROPERTY,whether it says IS KEY
+ * unique,NAME,LABEL,PROPERTY...
+ * node-index,NAME,LABEL,PROPERTY...
+ * edge-index,NAME,TYPE,PROPERTY...
+ * time,TYPE,PROPERTY,RECENT_WINDOW[,RETENTION_SECONDS,UNIT,DROP_LATE_EDGES,ALLOW_OTHER_TIMES]
+ * </pre>
+ */
+record ExportedSchema(List<Key> keys, List<Rule> rules, List<Time> times) {
+  record Key(String name, String label, String property, boolean saysKey) {}
+
+  /** A unique constraint or an index. */
+  record Rule(Kind kind, String name, String labelOrType, List<String> properties) {}
+
+  /** A time property. Its retention, if it has one, is stopped. */
+  record Time(String type, String property, long recentWindow, @Nullable Retention retention) {}
+
+  enum Kind {
+    UNIQUE("unique"),
+    NODE_INDEX("node-index"),
+    EDGE_INDEX("edge-index");
+
+    private final String word;
+
+    Kind(String word) {
+      this.word = word;
+    }
+  }
+
+  /** A constraint that is still being built is left out, since the graph may break it. */
+  static ExportedSchema of(Catalog catalog) {
+    return new ExportedSchema(
+        catalog.keys().stream()
+            .map(key ->
+                new Key(
+                    key.name(),
+                    catalog.labels().name(key.label()),
+                    catalog.properties().name(key.property()),
+                    key.saysKey()))
+            .toList(),
+        Stream.concat(
+                catalog.uniques().stream()
+                    .filter(Unique::isReady)
+                    .map(each -> ruleOf(each, catalog)),
+                catalog.declaredIndexes().stream().map(each -> ruleOf(each, catalog)))
+            .toList(),
+        catalog.timeProperties().stream().map(time -> timeOf(time, catalog)).toList());
+  }
+
+  static Rule ruleOf(Unique unique, Catalog catalog) {
+    return new Rule(
+        Kind.UNIQUE,
+        unique.name(),
+        catalog.labels().name(unique.label()),
+        unique.properties().stream().map(catalog.properties()::name).toList());
+  }
+
+  static Rule ruleOf(Index index, Catalog catalog) {
+    return new Rule(
+        index.onEdges() ? Kind.EDGE_INDEX : Kind.NODE_INDEX,
+        index.name(),
+        (index.onEdges() ? catalog.types() : catalog.labels()).name(index.labelOrType()),
+        index.properties().stream().map(catalog.properties()::name).toList());
+  }
+
+  /** Passes over rows of other kinds. */
+  static ExportedSchema read(List<List<String>> rows) {
+    ExportedSchema schema =
+        new ExportedSchema(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    for (List<String> row : rows) {
+      switch (row.getFirst()) {
+        case "key" ->
+            schema.keys.add(
+                new Key(row.get(1), row.get(2), row.get(3), Boolean.parseBoolean(row.get(4))));
+        case "time" ->
+            schema.times.add(
+                new Time(
+                    row.get(1),
+                    row.get(2),
+                    Long.parseLong(row.get(3)),
+                    row.size() > 4 ? readRetention(row.subList(4, row.size())) : null));
+        default ->
+            Stream.of(Kind.values())
+                .filter(kind -> kind.word.equals(row.getFirst()))
+                .map(kind -> new Rule(kind, row.get(1), row.get(2), row.subList(3, row.size())))
+                .forEach(schema.rules::add);
+      }
+    }
+    return schema;
+  }
+
+  List<List<String>> rows() {
+    List<List<String>> rows = new ArrayList<>();
+    keys.forEach(key ->
+        rows.add(row(List.of("key", key.name, key.label, key.property, key.saysKey), List.of())));
+    rules.forEach(rule ->
+        rows.add(row(List.of(rule.kind.word, rule.name, rule.labelOrType), rule.properties)));
+    times.forEach(time ->
+        rows.add(
+            row(
+                List.of("time", time.type, time.property, time.recentWindow),
+                cellsOf(time.retention))));
+    return rows;
+  }
+
+  private static Time timeOf(TimeProperty time, Catalog catalog) {
+    Retention running = time.retention();
+    return new Time(
+        catalog.types().name(time.type()),
+        catalog.properties().name(time.property()),
+        time.recentWindow(),
+        running == null
+            ? null
+            : Retention.stopped(running.seconds(), running.unit(), running.rules()));
+  }
+
+  private static List<?> cellsOf(@Nullable Retention retention) {
+    return retention == null
+        ? List.of()
+        : List.of(
+            retention.seconds(),
+            retention.unit(),
+            retention.rules().dropsLateEdges(),
+            retention.rules().allowsOtherTimes());
+  }
+
+  private static Retention readRetention(List<String> cells) {
+    return Retention.stopped(
+        Long.parseLong(cells.get(0)),
+        Retention.Unit.valueOf(cells.get(1)),
+        Retention.Rules.of(Boolean.parseBoolean(cells.get(2)), Boolean.parseBoolean(cells.get(3))));
+  }
+
+  private static List<String> row(List<?> start, List<?> rest) {
+    return Stream.concat(start.stream(), rest.stream()).map(String::valueOf).toList();
+  }
+}
