@@ -271,6 +271,8 @@ from those files, and is not the result of one run. [A review](bugs/f-rules-judg
 | P7m | Their first records are not compared | `EarlierReleaseFolderTest` |
 | P7n | One of them may run past another's manifest without having it | `EarlierReleaseFolderTest` |
 | P7o | One of them may have a commit that the directory never made | `EarlierReleaseFolderTest` |
+| P7p | One partition's may lack the other half of an edge that another's has | `EarlierReleaseFolderTest` |
+| P7q | A half that is only prepared counts as missing | `EarlierReleaseFolderTest` |
 | P8c1 | A backup leads without having offered to | `BalancerTest` |
 | P8c2 | A node offers to lead while it is cold | `MoveTest` |
 | P10b1 | A late link between two nodes is left in their sets | `BenchingTest` |

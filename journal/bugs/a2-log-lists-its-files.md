@@ -67,6 +67,7 @@ absent log may have held it. A rule that refused the first cluster would so refu
 
 One kind of evidence is unused. A whole node may hold one half of a committed edge, whose other half was in the lost file. Using it would take a comparison of transactions
 between partitions, since the other side may rightly hold only the prepare. It would miss every write without such an edge, and was not built.
+[It was later](upgrade-misses-lost-log-files.md), along with a reading of the entries before the snapshot.
 
 A foreign log still passes if its peers' logs have no commit and no flush in any partition that they share with it, and this cluster has used the id of each of its partitions' last commit.
 That may have been for a write that aborted, or went to other partitions, or in a session older than the 256 that the directory keeps. A later leader judges afresh, so

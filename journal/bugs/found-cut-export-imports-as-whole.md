@@ -16,6 +16,8 @@ such a file that it does not list.
 export, so nothing can tell. A later audit (a model) read the earlier exporter and agreed: it writes no count or total, and no file names another. The manifest
 is sorted by name, so the lost files must also be the last by name.
 
+**Later.** Since nothing can tell, such an export now loads only with `--allow-unverified`. It is refused as before if it shows damage.
+
 **Cost.** An import reads the export once more before it starts, in each of its parts. Not measured. Earlier releases cannot read a new export.
 
 **Tests.** `ExportManifestTest`.

@@ -14,4 +14,4 @@ covers their number too, which 0.1.0 did not limit either. The message now quote
 
 **Cost.** Such a graph cannot be exported until its names are changed. It can still be backed up.
 
-**Test.** `PartFilesTest.aNameThatImportCouldNotMakeIsRefused`.
+**Later.** [Such a graph now exports and imports](export-drops-the-schema.md), and this check and its test are gone.
