@@ -119,6 +119,20 @@ final class PagingTest {
     assertThat(database.run(page).rows()).hasSize(10).isEqualTo(scanned);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (a:V)-[r:R]->(b) RETURN r.id ORDER BY r.t",
+        "MATCH (a:V)-[r:R]->(b) RETURN count(*) LIMIT 1",
+        "MATCH (a:V) WITH a ORDER BY a.g RETURN collect(a)",
+        "MATCH (:V {id: 1})-->()-[r:R]->(c) RETURN c.id AS id, sum(r.t) AS total ORDER BY total DESC, id LIMIT 10"
+      })
+  void readsWhoseOrderNoPageShowsDoNotPayForIt(String statement) {
+    assertThat(DATABASE.run(statement).graph().reads())
+        .isNotEmpty()
+        .noneMatch(read -> read.limit().stable());
+  }
+
   @Test
   void aRowsPathsComeInTheSameOrderWhicheverRowsShareItsBatch() {
     String paths =

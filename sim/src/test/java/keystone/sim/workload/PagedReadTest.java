@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import keystone.model.catalog.Index;
 import keystone.wire.storage.Read;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +45,20 @@ final class PagedReadTest {
     cluster.cluster.storage().getFirst().kill();
     cluster.simulation.runFor(Duration.ofSeconds(5));
     checkPages(wholes);
+  }
+
+  @Test
+  void aMatchStartsWhereItWillOnceItsIndexIsReady() {
+    load();
+    String page =
+        "MATCH (a:V)-[r:R]->(b:V) WHERE r.t > 0 AND b.id > 9 AND b.g > 1 RETURN r.id SKIP 9 LIMIT 50";
+    cluster.run(0, "CREATE INDEX FOR ()-[r:R]-() ON (r.t)");
+    String early = cluster.run(0, page);
+    assertThat(cluster.catalog().indexes()).noneMatch(Index::ready);
+
+    cluster.run(0, "CALL db.awaitIndexes()");
+
+    assertThat(cluster.run(0, page)).isNotEmpty().isEqualTo(early);
   }
 
   @Test
