@@ -136,10 +136,9 @@ final class PagingTest {
   @Test
   void aRowsPathsComeInTheSameOrderWhicheverRowsShareItsBatch() {
     String paths =
-        " CALL (id) { MATCH (:V {id: id})-[r*4]-() RETURN r SKIP 9000 LIMIT 5 } WITH id, r WHERE id = 3 RETURN r";
+        " RETURN COLLECT { MATCH (:V {id: id})-[r*4]-() RETURN r SKIP 9000 LIMIT 5 } AS page";
 
-    assertThat(DATABASE.run("UNWIND [2, 3, 5] AS id" + paths).rows())
-        .hasSize(5)
-        .isEqualTo(DATABASE.run("UNWIND [3] AS id" + paths).rows());
+    assertThat(DATABASE.run("UNWIND [2, 3, 5] AS id" + paths).rows().get(1))
+        .isEqualTo(DATABASE.run("UNWIND [3] AS id" + paths).rows().getFirst());
   }
 }

@@ -116,6 +116,14 @@ public final class Rows {
    */
   public void reorderOpenGroup(int[] order, int count) {
     int first = size();
+    int unmoved = 0;
+    while (unmoved < count && order[unmoved] == unmoved) {
+      unmoved++;
+    }
+    if (unmoved == count) {
+      truncateColumns(first + count);
+      return;
+    }
     int[] rows = new int[count];
     Arrays.setAll(rows, i -> first + order[i]);
     if (vertices.size() > first) {
@@ -249,7 +257,10 @@ public final class Rows {
   /** Drops all but the first groups, and any rows of a group that was not ended. */
   public void truncate(int keptGroups) {
     groupCount = keptGroups;
-    int rows = size();
+    truncateColumns(size());
+  }
+
+  private void truncateColumns(int rows) {
     vertices.truncate(Math.min(rows, vertices.size()));
     edgeIds.truncate(Math.min(rows, edgeIds.size()));
     for (ValueColumn column : properties) {

@@ -61,6 +61,7 @@ final class ExpandReader implements TargetReader, EdgeSink {
   private int open;
   // The ids of those rows, if they must be sorted.
   private final @Nullable LongArrayList openIds;
+  private final RowOrder idOrder = new RowOrder();
 
   // What the list in hand has in segments.
   private long storedRows;
@@ -339,7 +340,7 @@ final class ExpandReader implements TargetReader, EdgeSink {
 
   private void endGroup(int tag) {
     if (openIds != null && open > 1) {
-      int[] order = new RowOrder().sortedBy(openIds.elements(), open);
+      int[] order = idOrder.sortedBy(openIds.elements(), open);
       open = (int) Math.min(open, enoughRows - emitted);
       context.rows.reorderOpenGroup(order, open);
     }
