@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import keystone.query.testing.MemoryDatabase;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
@@ -135,10 +136,14 @@ final class PagingTest {
 
   @Test
   void aRowsPathsComeInTheSameOrderWhicheverRowsShareItsBatch() {
-    String paths =
-        " RETURN COLLECT { MATCH (:V {id: id})-[r*4]-() RETURN r SKIP 9000 LIMIT 5 } AS page";
+    String pages =
+        "UNWIND $ids AS id RETURN COLLECT { MATCH (:V {id: id})-[r*3]-() RETURN r LIMIT 3 } AS page";
+    List<Long> ids = LongStream.range(0, 40).boxed().toList();
 
-    assertThat(DATABASE.run("UNWIND [2, 3, 5] AS id" + paths).rows().get(1))
-        .isEqualTo(DATABASE.run("UNWIND [3] AS id" + paths).rows().getFirst());
+    assertThat(DATABASE.run(pages, Map.of("ids", ids)).rows())
+        .isEqualTo(
+            ids.stream()
+                .map(id -> DATABASE.run(pages, Map.of("ids", List.of(id))).rows().getFirst())
+                .toList());
   }
 }
