@@ -137,7 +137,7 @@ final class PagingTest {
   @Test
   void aRowsPathsComeInTheSameOrderWhicheverRowsShareItsBatch() {
     String pages =
-        "UNWIND $ids AS id RETURN COLLECT { MATCH (:V {id: id})-[r*3]-() RETURN r LIMIT 3 } AS page";
+        "UNWIND $ids AS id RETURN COLLECT { MATCH (a:V {id: id})-[r*3]-(a) RETURN r LIMIT 3 } AS page";
     List<Long> ids = LongStream.range(0, 40).boxed().toList();
 
     assertThat(DATABASE.run(pages, Map.of("ids", ids)).rows())
