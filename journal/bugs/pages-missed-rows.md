@@ -91,5 +91,5 @@ one at a time. That was not tested. Selective scans hold few rows, and stay para
 
 `PagingTest` pages 38 statements over reads that are shuffled anew each time, and 44 of its 48 cases fail without the demand for a stable order. The other four
 check that reads which need none have none. `StoreModelTest` now holds stable reads to the model's order, and `PagedReadTest` pages through simulated nodes
-across writes, index builds, both proxies and a dead node. We also removed seven parts of the fix. Three versions of a test missed the fixed groups of paths, probably
-because `InOrder` had already cut the batch down to a few rows. The test now looks for cycles, whose results are few.
+across writes, index builds, both proxies and a dead node. We also removed seven parts of the fix. Six were noticed. Four versions of a statement all missed the fixed groups of
+paths, probably because `InOrder` had already cut the batch down to a few rows, so `PendingPathsTest` checks them directly.
