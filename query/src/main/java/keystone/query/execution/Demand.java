@@ -35,6 +35,8 @@ public final class Demand {
   public record Needs(BitSet slots, boolean subquery) {}
 
   private final BitSet live = new BitSet();
+  // The live slots that are read only for their least value.
+  private final BitSet least = new BitSet();
   private Duplicates duplicates;
   private @Nullable FirstRows firstRows;
   private boolean stopsEarly;
@@ -63,11 +65,25 @@ public final class Demand {
 
   public void use(int slot) {
     live.set(slot);
+    least.clear(slot);
+  }
+
+  /** Notes that a slot is read only for its least value among rows that are otherwise equal. */
+  public void useLeast(int slot) {
+    if (!live.get(slot)) {
+      live.set(slot);
+      least.set(slot);
+    }
+  }
+
+  /** Whether a row may be dropped for one that differs only by a lesser value in this slot. */
+  public boolean needsOnlyLeast(int slot) {
+    return duplicates == Duplicates.IGNORED && live.get(slot) && least.get(slot);
   }
 
   public void useAll(int[] slots) {
     for (int slot : slots) {
-      live.set(slot);
+      use(slot);
     }
   }
 
@@ -91,12 +107,24 @@ public final class Demand {
 
   /** Adds what an expression needs, and tells what that is. */
   public Needs include(Evaluator expression) {
+    return include(expression, false);
+  }
+
+  /** The same, for one of which perhaps only the least value counts. */
+  public Needs include(Evaluator expression, boolean onlyLeast) {
     BitSet later = (BitSet) live.clone();
+    BitSet laterExact = (BitSet) live.clone();
+    laterExact.andNot(least);
     int subqueriesBefore = subqueries;
     live.clear();
-    expression.require(this);
+    if (onlyLeast) {
+      expression.requireLeast(this);
+    } else {
+      expression.require(this);
+    }
     Needs needs = new Needs((BitSet) live.clone(), subqueries > subqueriesBefore);
     live.or(later);
+    least.andNot(laterExact);
     return needs;
   }
 
@@ -106,6 +134,7 @@ public final class Demand {
     onOutput.paged |= paged;
     pipeline.require(onOutput);
     live.or(onOutput.live);
+    least.andNot(onOutput.live);
     if (onOutput.unrepeatable) {
       requireEachRow();
     }
@@ -124,11 +153,12 @@ public final class Demand {
   /** For a step whose output does not depend on how equal rows reach it. */
   public void tolerate(Duplicates tolerated) {
     duplicates = tolerated;
+    least.clear();
   }
 
   /** For a step that reads all its input before it gives any output. */
   public void consumeAll(Duplicates tolerated) {
-    duplicates = tolerated;
+    tolerate(tolerated);
     firstRows = null;
     stopsEarly = false;
   }

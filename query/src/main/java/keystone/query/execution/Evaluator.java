@@ -12,6 +12,11 @@ public interface Evaluator {
   /** Adds what it needs of the batch. */
   void require(Demand demand);
 
+  /** The same, where only its least value counts among rows that are otherwise equal. */
+  default void requireLeast(Demand demand) {
+    require(demand);
+  }
+
   /** Evaluates each of these. */
   static Column[] evaluateAll(List<Evaluator> evaluators, Batch batch, Execution execution) {
     Column[] columns = new Column[evaluators.size()];

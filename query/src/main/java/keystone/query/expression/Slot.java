@@ -17,4 +17,9 @@ public record Slot(int slot) implements Evaluator {
   public void require(Demand demand) {
     demand.use(slot);
   }
+
+  @Override
+  public void requireLeast(Demand demand) {
+    demand.useLeast(slot);
+  }
 }

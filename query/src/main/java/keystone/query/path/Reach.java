@@ -1,13 +1,13 @@
 package keystone.query.path;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import keystone.model.column.ValueColumn;
 import keystone.model.column.VertexColumn;
 import keystone.query.batch.Batch;
 import keystone.query.batch.Columns;
@@ -16,48 +16,62 @@ import keystone.query.execution.Memory;
 import keystone.query.execution.Sink;
 
 /**
- * Finds the distinct vertices that paths of up to some length reach from each of a few rows.
+ * Finds the distinct vertices that paths of up to some length reach from each of a few rows, and
+ * the length of the shortest path to each.
  *
  * <p>A shortest walk repeats no edge, so a breadth-first search finds them all. The exception is
- * the start itself, which an undirected pattern may not reach by turning back along an edge. For
- * that, each vertex remembers the first edge of its route, and a cycle shows as a meeting of two
- * routes that began differently.
+ * the start itself, which is left to {@link Cycles}.
  */
 final class Reach {
   private final Execution execution;
   private final Repetition link;
   private final Stride stride;
+  private final boolean needsEdgeIds;
+  private final boolean withLengths;
   private final Batch batch;
   private final List<Search> searches = new ArrayList<>();
-  private final Map<Integer, LongArrayList> firstEdgesByRow = new HashMap<>();
-  private final BitSet startReached = new BitSet();
+  // By row, for the searches that have yet to return to their start.
+  private final Int2ObjectMap<Cycles> cycles = new Int2ObjectOpenHashMap<>();
   // Rows with a bound far end that has been found.
   private final BitSet finished = new BitSet();
   private final Memory.Reservation memory;
   private IntArrayList foundRows = new IntArrayList();
   private VertexColumn foundEnds = new VertexColumn(0);
+  private ValueColumn foundLengths = new ValueColumn(0);
 
-  Reach(Execution execution, Repetition link, Stride stride, Batch batch, IntList rows) {
+  Reach(
+      Execution execution,
+      Repetition link,
+      Stride stride,
+      Cycles.Crossing crossing,
+      boolean withLengths,
+      Batch batch,
+      IntList rows) {
     this.execution = execution;
     this.link = link;
     this.stride = stride;
+    this.needsEdgeIds = needsEdgeIds(link, crossing);
+    this.withLengths = withLengths;
     this.batch = batch;
     this.memory = execution.reserve();
     VertexColumn starts = batch.vertices(link.fromSlot());
     for (int i = 0; i < rows.size(); i++) {
-      searches.add(new Search(rows.getInt(i), starts));
+      Search search = new Search(rows.getInt(i), starts);
+      searches.add(search);
+      if (link.min() == 0) {
+        found(search, 0, 0);
+      } else if (isWanted(search, 0)) {
+        cycles.put(search.row, crossing.watch(search));
+      }
     }
   }
 
-  static boolean needsEdgeIds(Repetition link, Stride stride) {
-    return link.min() > 0 && stride.edges().getFirst().isUndirected();
+  static boolean needsEdgeIds(Repetition link, Cycles.Crossing crossing) {
+    return link.min() > 0 && crossing != Cycles.Crossing.ONE_WAY;
   }
 
   /** Returns false if no more rows are wanted. */
   boolean run(Sink next) {
-    if (link.min() == 0) {
-      searches.forEach(this::reachStart);
-    }
     boolean more = flush(next);
     for (int depth = 0; more && depth < link.max() && !searches.isEmpty(); depth++) {
       more =
@@ -70,6 +84,10 @@ final class Reach {
                 visit(strides, owners, parents);
                 return flush(next);
               });
+      if (more) {
+        searches.forEach(this::returnToStart);
+        more = flush(next);
+      }
       searches.removeIf(search -> search.frontierSize() == 0 || finished.get(search.row));
     }
     memory.release();
@@ -79,58 +97,52 @@ final class Reach {
   private void visit(Batch strides, List<Search> owners, int[] parents) {
     VertexColumn ends = strides.vertices(stride.endSlot());
     long[] edgeIds =
-        needsEdgeIds(link, stride)
-            ? Columns.longs(strides.column(stride.edges().getFirst().id()))
-            : null;
+        needsEdgeIds ? Columns.longs(strides.column(stride.edges().getFirst().id())) : null;
+    long bytes = 0;
     for (int row = 0; row < strides.size(); row++) {
       Search search = owners.get(strides.origin(row));
       int known = search.seen.size();
       int vertex = search.seen.add(ends, row);
       if (vertex == known) {
-        found(search, vertex);
-        memory.grow(Search.sizeBytes(1));
+        found(search, vertex, search.depth());
+        bytes += Search.sizeBytes(1);
       }
-      if (edgeIds == null
-          ? vertex == 0
-          : closesCycle(search, parents[strides.origin(row)], edgeIds[row], vertex)) {
-        reachStart(search);
+      Cycles open = cycles.get(search.row);
+      if (open != null) {
+        bytes += open.add(parents[strides.origin(row)], edgeIds == null ? 0 : edgeIds[row], vertex);
+      }
+    }
+    memory.grow(bytes);
+  }
+
+  private void returnToStart(Search search) {
+    Cycles open = cycles.get(search.row);
+    int length =
+        open == null
+            ? Cycles.NONE
+            : open.shortest(search.frontierSize() == 0 || search.depth() == link.max());
+    if (length != Cycles.NONE) {
+      cycles.remove(search.row);
+      if (length <= link.max()) {
+        found(search, 0, length);
       }
     }
   }
 
-  /** Notes the first edge of a new vertex's route. For a known one, compares the two routes. */
-  private boolean closesCycle(Search search, int parent, long edgeId, int vertex) {
-    LongArrayList firstEdges =
-        firstEdgesByRow.computeIfAbsent(search.row, _ -> LongArrayList.of(0));
-    long firstEdge = parent == 0 ? edgeId : firstEdges.getLong(parent);
-    if (vertex == firstEdges.size()) {
-      firstEdges.add(firstEdge);
-      return false;
-    }
-    if (vertex == 0) {
-      return parent == 0 || edgeId != firstEdge;
-    }
-    return firstEdge != firstEdges.getLong(vertex)
-        && (long) search.depth() + search.depthOf(vertex) <= link.max();
+  private boolean isWanted(Search search, int vertex) {
+    return !link.into()
+        || search.seen.vertices().same(vertex, batch.vertices(link.toSlot()), search.row);
   }
 
-  private void reachStart(Search search) {
-    if (!startReached.get(search.row)) {
-      startReached.set(search.row);
-      found(search, 0);
-    }
-  }
-
-  private void found(Search search, int vertex) {
-    VertexColumn vertices = search.seen.vertices();
-    if (link.into()) {
-      if (!vertices.same(vertex, batch.vertices(link.toSlot()), search.row)) {
-        return;
+  private void found(Search search, int vertex, int length) {
+    if (isWanted(search, vertex)) {
+      finished.set(search.row, link.into());
+      foundRows.add(search.row);
+      foundEnds.addFrom(search.seen.vertices(), vertex);
+      if (withLengths) {
+        foundLengths.addLong(length);
       }
-      finished.set(search.row);
     }
-    foundRows.add(search.row);
-    foundEnds.addFrom(vertices, vertex);
   }
 
   private boolean flush(Sink next) {
@@ -139,6 +151,10 @@ final class Reach {
     }
     Batch out = batch.select(foundRows);
     out.set(link.toSlot(), foundEnds);
+    if (withLengths) {
+      out.set(link.lengthSlot(), foundLengths);
+      foundLengths = new ValueColumn(0);
+    }
     foundRows = new IntArrayList();
     foundEnds = new VertexColumn(0);
     return next.accept(out);

@@ -1,5 +1,7 @@
 package keystone.query.path;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -24,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * A link that repeats. It lists every path that crosses no edge twice, a batch of paths at a time,
  * going deep first so that little is held.
  *
- * <p>If only the distinct far ends matter, it does a {@link Reach} search instead, which visits
- * each vertex once however many paths lead there.
+ * <p>If only the distinct far ends matter, or the least length to each, it does a {@link Reach}
+ * search instead, which visits each vertex once however many paths lead there.
  */
 public final class RepeatStep extends StreamingStep {
   private static final int PATH_BYTES = 64;
@@ -33,7 +35,7 @@ public final class RepeatStep extends StreamingStep {
   private final Repetition link;
   private final Stride first;
   private final Stride stride;
-  private final boolean prunable;
+  private final Cycles.@Nullable Crossing crossing;
   private int[] liveLists = {};
   // The live lists, and then the items that the next repetition recalls.
   private int[] liveItems = {};
@@ -49,13 +51,14 @@ public final class RepeatStep extends StreamingStep {
    *
    * @param first the first repetition, if the others differ from it by comparing their edge with
    *     the one before
-   * @param prunable whether the stride is one edge, and treats both of its directions alike
+   * @param crossing how the stride's edge is crossed, or null if every path must be listed
    */
-  public RepeatStep(Repetition link, @Nullable Stride first, Stride stride, boolean prunable) {
+  public RepeatStep(
+      Repetition link, @Nullable Stride first, Stride stride, Cycles.@Nullable Crossing crossing) {
     this.first = first == null ? stride : first;
     this.link = link;
     this.stride = stride;
-    this.prunable = prunable;
+    this.crossing = crossing;
   }
 
   @Override
@@ -69,15 +72,16 @@ public final class RepeatStep extends StreamingStep {
                 IntStream.range(link.listSlots().length, stride.items().size()))
             .toArray();
     trailNeeded = demand.define(link.trailSlot());
+    boolean onlyLeastLength = demand.needsOnlyLeast(link.lengthSlot());
     lengthNeeded = demand.define(link.lengthSlot());
     onlyEnds =
-        prunable
+        crossing != null
             && demand.duplicates() == Demand.Duplicates.IGNORED
             && link.min() <= 1
             && liveItems.length == 0
             && strides().size() == 1
             && !trailNeeded
-            && !lengthNeeded;
+            && (onlyLeastLength || !lengthNeeded);
     demand.mayDropRows();
     if (link.into()) {
       demand.use(link.toSlot());
@@ -89,7 +93,7 @@ public final class RepeatStep extends StreamingStep {
       each.require(
           demand,
           onlyEnds ? Demand.Duplicates.IGNORED : Demand.Duplicates.KEPT,
-          !onlyEnds || Reach.needsEdgeIds(link, stride),
+          !onlyEnds || Reach.needsEdgeIds(link, requireNonNull(crossing)),
           liveItems,
           stable);
     }
@@ -115,7 +119,11 @@ public final class RepeatStep extends StreamingStep {
     }
     if (onlyEnds) {
       return Search.inGroups(
-          rows, group -> new Reach(execution, link, stride, batch, group).run(next));
+          rows,
+          group ->
+              new Reach(
+                      execution, link, stride, requireNonNull(crossing), lengthNeeded, batch, group)
+                  .run(next));
     }
     Memory.Reservation memory = execution.reserve();
     PendingPaths pending = new PendingPaths(stable);

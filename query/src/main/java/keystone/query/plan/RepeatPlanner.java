@@ -18,9 +18,11 @@ import keystone.query.execution.Evaluator;
 import keystone.query.expression.Call;
 import keystone.query.expression.Constant;
 import keystone.query.expression.Infix;
+import keystone.query.expression.PathLength;
 import keystone.query.expression.Slot;
 import keystone.query.path.BoundPath;
 import keystone.query.path.Conditions;
+import keystone.query.path.Cycles;
 import keystone.query.path.OrderedPathsStep;
 import keystone.query.path.RepeatStep;
 import keystone.query.path.Repetition;
@@ -72,37 +74,46 @@ final class RepeatPlanner {
     Stride first = strides.comparesEdges() ? strides.plan(builder, reversed, true) : null;
     Stride stride = strides.plan(builder, reversed, false);
     Repetition repetition = bind(link, reversed, strides.listNames());
-    builder.add(new RepeatStep(repetition, first, stride, isPrunable(link)));
+    builder.add(new RepeatStep(repetition, first, stride, crossingOf(link)));
     uniqueness.addTrail(repetition.trailSlot(), stride.edges());
   }
 
-  /** Whether each repetition is one edge, which can be crossed both ways alike or only one way. */
-  private static boolean isPrunable(Link link) {
-    if (!(link.syntax() instanceof PathPattern.Group group)) {
-      return true;
-    }
-    if (group.body().links().size() > 1 || new Mentions().add(group).unrepeatable) {
-      return false;
-    }
+  /**
+   * How each repetition's one edge can be crossed, or null if it has several or is left to chance.
+   */
+  private static Cycles.@Nullable Crossing crossingOf(Link link) {
+    return switch (link.syntax()) {
+      case PathPattern.Relationship edge ->
+          edge.arrow() == PathPattern.Arrow.EITHER
+              ? Cycles.Crossing.BOTH_WAYS
+              : Cycles.Crossing.ONE_WAY;
+      case PathPattern.Group group ->
+          group.body().links().size() > 1 || new Mentions().add(group).unrepeatable
+              ? null
+              : crossingOf(group);
+    };
+  }
+
+  private static Cycles.Crossing crossingOf(PathPattern.Group group) {
     PathPattern.Relationship edge = (PathPattern.Relationship) group.body().links().getFirst();
+    if (edge.arrow() != PathPattern.Arrow.EITHER) {
+      return Cycles.Crossing.ONE_WAY;
+    }
     PathPattern.Node one = group.body().nodes().getFirst();
     PathPattern.Node other = group.body().nodes().getLast();
     Set<String> tested =
         new Mentions().add(group.where()).add(edge.properties()).add(one.properties()).variables;
-    return edge.arrow() != PathPattern.Arrow.EITHER
-        || (Objects.equals(one.labels(), other.labels())
+    return Objects.equals(one.labels(), other.labels())
             && Objects.equals(one.properties(), other.properties())
             && !tested.contains(one.variable())
-            && !tested.contains(other.variable()));
+            && !tested.contains(other.variable())
+        ? Cycles.Crossing.BOTH_WAYS
+        : Cycles.Crossing.EITHER_WAY;
   }
 
   /** The number of edges in a path whose links have been planned. */
   Evaluator lengthOf(MatchPattern.NamedPath path) {
-    Evaluator length = new Constant.Fixed(0L);
-    for (String link : path.links()) {
-      length = new Infix(BinaryOperator.ADD, length, lengthOf(link));
-    }
-    return length;
+    return new PathLength(path.links().stream().map(this::lengthOf).toList());
   }
 
   /**

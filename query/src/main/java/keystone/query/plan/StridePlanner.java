@@ -15,7 +15,6 @@ import keystone.cypher.ast.Expressions;
 import keystone.cypher.ast.PathPattern;
 import keystone.cypher.ast.Quantifier;
 import keystone.cypher.ast.UnaryOperator;
-import keystone.cypher.function.ScalarFunction;
 import keystone.model.read.ReadSpec;
 import keystone.query.execution.Evaluator;
 import keystone.query.expression.Call;
@@ -32,11 +31,16 @@ import org.jspecify.annotations.Nullable;
  * {@link Succession}.
  */
 final class StridePlanner {
+  /** A condition on part of a path, written for a variable of this name. */
+  private record Partial(PathPart part, String element, Expression condition) {}
+
   private final Link link;
   private final PathPattern body;
   private final List<Expression> conditions = new ArrayList<>();
   // Conditions on each vertex that is reached, written for a variable of this name.
   private final List<Expression> onVertices = new ArrayList<>();
+  // Conditions on all of its vertices or edges but the first or the last.
+  private final List<Partial> partials = new ArrayList<>();
   private final String reached;
   private final List<Succession> successions = new ArrayList<>();
   private @Nullable Uniqueness avoided;
@@ -99,6 +103,7 @@ final class StridePlanner {
         new Binding.Vertex(startSlot, ReadSpec.ANY_LABEL, false));
     List<Expression> all = new ArrayList<>(conditions);
     onVertices.forEach(condition -> all.add(renamed(condition, reached, end)));
+    partials.forEach(partial -> all.addAll(impliedBy(partial, outer.scope, reversed)));
     Expression edge = new Expression.Variable(Patterns.edgeNames(body).getFirst());
     Map<String, Expression> recalled = new LinkedHashMap<>();
     for (Succession succession : successions) {
@@ -136,6 +141,45 @@ final class StridePlanner {
         inner.pipeline, startSlot, inner.vertex(end).slot(), edges, items, recalledSlots);
   }
 
+  /**
+   * What one stride can test of a condition on part of the path. A stride does not know its place,
+   * so whatever lies at an end that the part leaves out passes. A path may also pass through its
+   * own end, which is why the whole condition is still tested on each path.
+   */
+  private List<Expression> impliedBy(Partial partial, Scope outer, boolean reversed) {
+    PathPart part = partial.part;
+    String start = Patterns.nodeName(body, reversed ? 1 : 0);
+    String end = Patterns.nodeName(body, reversed ? 0 : 1);
+    Expression atNear = same(start, link.from(reversed));
+    Expression atFar = same(end, link.to(reversed));
+    boolean farIsUnknown = part.skipsFar(reversed) && !outer.has(link.to(reversed));
+    List<Expression> any = new ArrayList<>();
+    String tested;
+    if (part.ofVertices()) {
+      tested = farIsUnknown ? start : end;
+      if (farIsUnknown ? part.skipsNear(reversed) : part.skipsFar(reversed)) {
+        any.add(farIsUnknown ? atNear : atFar);
+      }
+    } else if (farIsUnknown) {
+      return List.of();
+    } else {
+      tested = Patterns.edgeNames(body).getFirst();
+      if (part.skipsNear(reversed)) {
+        any.add(atNear);
+      }
+      if (part.skipsFar(reversed)) {
+        any.add(atFar);
+      }
+    }
+    any.add(renamed(partial.condition, partial.element, tested));
+    return List.of(Expressions.join(BinaryOperator.OR, any));
+  }
+
+  private static Expression same(String vertex, String other) {
+    return new Expression.Binary(
+        BinaryOperator.EQUAL, new Expression.Variable(vertex), new Expression.Variable(other));
+  }
+
   private static int[] bindAll(Builder inner, Collection<Expression> variables) {
     IntArrayList slots = new IntArrayList();
     for (Expression variable : variables) {
@@ -147,7 +191,7 @@ final class StridePlanner {
   }
 
   private void takeOver(Predicates.Term term, Predicates predicates) {
-    if (!(term.expression
+    if (!(withNoneForNotAny(term.expression)
             instanceof Expression.Quantified(var quantifier, var element, var list, var test))
         || (quantifier != Quantifier.ALL && quantifier != Quantifier.NONE)) {
       return;
@@ -167,15 +211,29 @@ final class StridePlanner {
     if (!predicates.areBound(mentions.variables, Set.of(element))) {
       return;
     }
-    if (link.isItsEdges(list)) {
+    PathPart part = PathPart.of(list, link);
+    if (part == null) {
+      return;
+    }
+    if (!part.isWhole()) {
+      partials.add(new Partial(part, element, condition));
+    } else if (!part.ofVertices()) {
       conditions.add(renamed(condition, element, Patterns.edgeNames(body).getFirst()));
       predicates.remove(term);
-    } else if (link.isOfItsPath(ScalarFunction.NODES, list)) {
+    } else {
       onVertices.add(renamed(condition, element, reached));
       predicates.remove(term);
       predicates.add(renamed(condition, element, link.left()));
       predicates.add(renamed(condition, element, link.right()));
     }
+  }
+
+  private static Expression withNoneForNotAny(Expression term) {
+    return term instanceof Expression.Unary(var operator, Expression.Quantified any)
+            && operator == UnaryOperator.NOT
+            && any.quantifier() == Quantifier.ANY
+        ? new Expression.Quantified(Quantifier.NONE, any.variable(), any.list(), any.predicate())
+        : term;
   }
 
   /** For an expression that declares no variables of its own. */

@@ -55,7 +55,7 @@ public final class AggregateStep implements Step {
       refusesFloats = demand.isPaged();
     }
     keys.forEach(key -> key.require(demand));
-    aggregations.forEach(call -> call.arguments().forEach(argument -> argument.require(demand)));
+    aggregations.forEach(call -> call.require(demand));
   }
 
   @Override

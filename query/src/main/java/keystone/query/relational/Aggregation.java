@@ -18,6 +18,17 @@ public record Aggregation(
     int slot,
     boolean mayRestart) {
 
+  /** Adds what it needs of the rows. */
+  void require(Demand demand) {
+    for (Evaluator argument : arguments) {
+      if (function == AggregateFunction.MIN) {
+        argument.requireLeast(demand);
+      } else {
+        argument.require(demand);
+      }
+    }
+  }
+
   /** The most that may be done to equal rows without changing the result. */
   Demand.Duplicates tolerates() {
     if (distinct || function == AggregateFunction.MIN || function == AggregateFunction.MAX) {

@@ -49,11 +49,12 @@ public final class ProjectStep extends StreamingStep {
     BitSet readSince = new BitSet();
     for (int i = items.size() - 1; i >= 0; i--) {
       Item item = items.get(i);
+      boolean onlyLeast = demand.needsOnlyLeast(item.slot());
       if (!demand.define(item.slot())) {
         items.remove(i);
         continue;
       }
-      Demand.Needs needs = demand.include(item.value());
+      Demand.Needs needs = demand.include(item.value(), onlyLeast);
       if (!needs.subquery()) {
         groups.addFirst(List.of(item));
       } else if (subqueries.isEmpty() || readSince.get(item.slot())) {
