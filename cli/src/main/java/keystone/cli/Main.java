@@ -29,6 +29,7 @@ import keystone.cli.shell.TeamCommands;
 import keystone.cli.shell.UserCommands;
 import keystone.model.KeystoneException;
 import keystone.model.io.FormatException;
+import keystone.runtime.ActiveLevel;
 import keystone.runtime.Build;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -75,6 +76,7 @@ public final class Main {
   }
 
   public static void main(String[] args) {
+    ActiveLevel.OF_THIS_PROCESS.onRefusal(Main::endAsRefused);
     Main main = new Main();
     CommandLine commandLine = new CommandLine(main);
     commandLine
@@ -101,6 +103,12 @@ public final class Main {
       return reportFailure(e, parsed.commandSpec().commandLine());
     }
     return new CommandLine.RunLast().execute(parsed);
+  }
+
+  /** A server must not act for a moment longer, and has nothing that it could hand over. */
+  private static void endAsRefused(String reason) {
+    System.err.println("keystone: " + reason);
+    Runtime.getRuntime().halt(CommandLine.ExitCode.SOFTWARE);
   }
 
   private static int reportBadFlags(CommandLine.ParameterException failure) {

@@ -12,6 +12,7 @@ import keystone.directory.consensus.ClusterIds;
 import keystone.directory.consensus.Confirmations;
 import keystone.directory.consensus.Departure;
 import keystone.directory.consensus.ElectionTimeout;
+import keystone.directory.consensus.MemberLevels;
 import keystone.directory.consensus.QuorumClock;
 import keystone.directory.consensus.ReplicatedLog;
 import keystone.directory.consensus.RollCall;
@@ -62,6 +63,7 @@ public final class DirectoryCore implements Receiver {
   private final Succession succession;
   private final SlowMembers slowMembers;
   private final QuorumClock clock;
+  private final MemberLevels memberLevels;
   private final RetentionAges retentionAges;
   private final HeldTicks heldTicks = new HeldTicks();
   private final TickForwarder forwarder;
@@ -102,6 +104,7 @@ public final class DirectoryCore implements Receiver {
     confirmations = new Confirmations(loop, rollCall, log::leadingTerm);
     departure = new Departure(loop, rollCall, log);
     clock = new QuorumClock(loop, rollCall);
+    memberLevels = new MemberLevels(rollCall, members, loop.level().supported());
     slowMembers = new SlowMembers(loop, rollCall, log, electionTimeout);
     succession =
         new Succession(
@@ -134,7 +137,7 @@ public final class DirectoryCore implements Receiver {
     slowMembers.start();
     electionTimeout.watchElections();
     // Linking the encoder's switch takes some milliseconds, which a new leader cannot spare.
-    var _ = EntryFormat.encode(List.of(new Command.TakeOffice(1)));
+    var _ = EntryFormat.encode(loop.level().number(), List.of(new Command.TakeOffice(1)));
   }
 
   /** What this member has applied, for checks of invariants. */
@@ -258,7 +261,8 @@ public final class DirectoryCore implements Receiver {
         electionTimeout.millis(),
         log.syncNanos(),
         clock.ownSeconds(),
-        departure.intent());
+        departure.intent(),
+        loop.level().supported());
   }
 
   private void takeOffice() {
@@ -276,7 +280,12 @@ public final class DirectoryCore implements Receiver {
             state,
             members,
             position,
-            new Command.Found(clusterId, shape.partitions(), shape.expectedNodes()),
+            new Command.Found(
+                clusterId,
+                shape.partitions(),
+                shape.expectedNodes(),
+                loop.level().supported().newest()),
+            memberLevels,
             heardNodes,
             admission::stopFor);
     if (log.leadingTerm() != 0) {
@@ -293,10 +302,16 @@ public final class DirectoryCore implements Receiver {
     }
   }
 
+  /** A member that went back to its old build just as the level rose ends here (V4). */
+  private void followLevel() {
+    loop.level().hear(state.image().level());
+  }
+
   private final class Machine implements ReplicatedLog.Machine {
     @Override
     public void apply(long version, byte[] entry) {
       state.apply(version, entry);
+      followLevel();
       retentionAges.follow(state.image().catalog());
       if (leader != null) {
         leader.applied();
@@ -317,6 +332,7 @@ public final class DirectoryCore implements Receiver {
     public void restore(byte[] snapshot) {
       leaveOffice();
       state = DirectoryState.restore(snapshot);
+      followLevel();
       retentionAges.follow(state.image().catalog());
     }
 

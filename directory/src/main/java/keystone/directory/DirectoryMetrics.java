@@ -8,6 +8,7 @@ import keystone.model.catalog.TimeProperty;
 import keystone.runtime.Readings;
 import keystone.wire.Address;
 import keystone.wire.directory.ClusterStatus;
+import keystone.wire.directory.LevelSupport;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.directory.Slowness;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ record DirectoryMetrics(long version, long takeovers, @Nullable ClusterStatus st
       addNodes(out, status);
       addMembers(out, status);
       addPartitions(out, status);
+      addLevels(out, status.levels());
       addRetentions(out, status.image().catalog());
       out.gauge(
           "stalled_jobs",
@@ -83,6 +85,18 @@ record DirectoryMetrics(long version, long takeovers, @Nullable ClusterStatus st
             status.memberSlowness().get(position) == slowness ? 1 : 0);
       }
     }
+  }
+
+  private static void addLevels(Readings out, LevelSupport levels) {
+    out.gauge("format_level", "The active format level.", levels.active())
+        .gauge(
+            "format_level_offered",
+            "The newest format level that any process supports.",
+            levels.offered())
+        .gauge(
+            "format_level_lacking",
+            "Processes that keep the offered format level from being made active.",
+            levels.lacking());
   }
 
   private static void addRetentions(Readings out, Catalog catalog) {

@@ -38,7 +38,7 @@ final class Relay implements Receiver {
   public void receive(Peer from, int tag, ByteReader body) {
     RelayedPeer peer = relayed.computeIfAbsent(from, RelayedPeer::new);
     peer.backlogBytes = from.backlogBytes();
-    ByteReader copy = new ByteReader(body.readRaw(body.remaining()));
+    ByteReader copy = body.copyOfRest();
     inward.add(() -> {
       try {
         receiver.receive(peer, tag, copy);

@@ -9,6 +9,7 @@ import keystone.wire.Peer;
 import keystone.wire.directory.ForwardedReply;
 import keystone.wire.directory.Tick;
 import keystone.wire.directory.TickReply;
+import keystone.wire.directory.WrongLevel;
 
 /**
  * A follower's way to carry the ticks of proxies that are cut off from the leader (T9). Each has a
@@ -46,6 +47,8 @@ final class TickForwarder {
   private static void passBack(Peer proxy, int tag, ByteReader body) {
     if (tag == TickReply.TAG && proxy.backlogBytes() < MAX_BACKLOG_BYTES) {
       proxy.send(new ForwardedReply(TickReply.read(body)));
+    } else if (tag == WrongLevel.TAG) {
+      proxy.send(WrongLevel.read(body));
     }
   }
 }

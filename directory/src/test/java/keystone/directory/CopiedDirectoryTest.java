@@ -9,6 +9,7 @@ import keystone.directory.client.ReadVersion;
 import keystone.directory.consensus.Confirmations;
 import keystone.directory.consensus.Departure;
 import keystone.directory.consensus.RollCall;
+import keystone.model.io.Levels;
 import keystone.simkit.SimProcess;
 import keystone.wire.Address;
 import org.junit.jupiter.api.Test;
@@ -67,7 +68,18 @@ final class CopiedDirectoryTest {
         });
     RollCall.Report report =
         new RollCall.Report(
-            1, true, false, false, false, false, false, 0, 0, 0, Departure.Intent.STAYING);
+            1,
+            true,
+            false,
+            false,
+            false,
+            false,
+            false,
+            0,
+            0,
+            0,
+            Departure.Intent.STAYING,
+            Levels.OF_THIS_BUILD);
     RollCall rollCall = new RollCall(stranger, cluster.members, 2, () -> clusterId, () -> report);
     new Confirmations(stranger, rollCall, () -> 1).confirm(_ -> {});
     cluster.runMillis(100);

@@ -69,7 +69,7 @@ final class Relay {
     Route route = routes.computeIfAbsent(ends, Route::new);
     route.used = true;
     if (route.link.backlogBytes() < MAX_BACKLOG_BYTES) {
-      route.link.send(new Relayed.Encoded(tag, body.readRaw(body.remaining())));
+      route.link.send(Relayed.Encoded.of(tag, body));
     }
   }
 
@@ -95,8 +95,7 @@ final class Relay {
       if (gathered.isEmpty()) {
         loop.schedule(returnedAtNanos + GATHER_NANOS - loop.nowNanos(), Relay.this::returnAnswers);
       }
-      gathered.add(
-          new Answer(ends.proxy, new Relayed.Encoded(tag, body.readRaw(body.remaining()))));
+      gathered.add(new Answer(ends.proxy, Relayed.Encoded.of(tag, body)));
     }
 
     private void closeIfIdle() {

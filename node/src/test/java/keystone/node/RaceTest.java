@@ -11,6 +11,7 @@ import keystone.blob.Priority;
 import keystone.directory.client.ReadVersion;
 import keystone.model.TransactionId;
 import keystone.model.change.Change;
+import keystone.model.io.Levels;
 import keystone.node.SimCluster.Machine;
 import keystone.node.replica.Copy;
 import keystone.simkit.SimNetwork;
@@ -250,7 +251,12 @@ final class RaceTest {
     deliver(
         SimCluster.DIRECTORY.getFirst(),
         new Heartbeat(
-            new Witness(image.clusterId(), image.node(from.node()).name(), Mark.NONE, 0),
+            new Witness(
+                image.clusterId(),
+                image.node(from.node()).name(),
+                Mark.NONE,
+                0,
+                Levels.OF_THIS_BUILD),
             from.node(),
             from.incarnation(),
             Heartbeat.Phase.READY,

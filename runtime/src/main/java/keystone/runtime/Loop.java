@@ -5,7 +5,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * One thread of a core, with its clock, timers and randomness. A core takes these from nowhere
- * else, so that a simulator can stand in. Only {@link #execute} may be called from other threads.
+ * else, so that a simulator can stand in. Only {@link #execute} and {@link #level} may be called
+ * from other threads.
  */
 public interface Loop extends Executor {
   /** A monotonic clock with an arbitrary origin, which differs between processes. */
@@ -15,6 +16,11 @@ public interface Loop extends Executor {
   long epochMillis();
 
   RandomGenerator random();
+
+  /** The format level that this process writes. Any thread may call. */
+  default ActiveLevel level() {
+    return ActiveLevel.OF_THIS_PROCESS;
+  }
 
   /** A random number that cannot be worked out from others, except in a simulation. */
   default long newSecret() {

@@ -9,6 +9,8 @@ import java.util.Set;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.wire.Address;
+import keystone.wire.ConnectionLevel;
+import keystone.wire.Envelope;
 import keystone.wire.Message;
 import keystone.wire.Network;
 import keystone.wire.Peer;
@@ -168,12 +170,14 @@ public final class SimNetwork {
     final SimProcess process;
     final Receiver receiver;
     @Nullable End other;
+    ConnectionLevel level;
     long lastArrivalNanos;
     PacketQueues.@Nullable Stream stream;
 
     End(SimProcess process, Receiver receiver) {
       this.process = process;
       this.receiver = receiver;
+      level = new ConnectionLevel(process.level());
     }
 
     @Override
@@ -192,15 +196,15 @@ public final class SimNetwork {
         return;
       }
       ByteWriter out = new ByteWriter();
-      message.write(out);
+      Envelope.write(out, level.forSending(), message);
       if (!allows(process, to.process, message)
           || isCut(process, to.process)
           || chance(weather.loss)) {
         return;
       }
       byte[] body = out.toArray();
-      int tag = message.tag();
-      Runnable delivery = () -> to.receiver.receive(to, tag, new ByteReader(body));
+
+      Runnable delivery = () -> to.take(new ByteReader(body));
       do {
         if (stream != null) {
           stream.add(body.length, lazy, delivery);
@@ -210,8 +214,17 @@ public final class SimNetwork {
       } while (chance(weather.duplication));
     }
 
+    private void take(ByteReader frame) {
+      if (Envelope.open(frame)) {
+        level.received(frame.level());
+        receiver.receive(this, frame.readByte(), frame);
+      }
+    }
+
     void join(End far, int port) {
       other = far;
+      level = new ConnectionLevel(process.level());
+      level.greeted(far.process.level().supported());
       if (packets != null) {
         stream =
             packets

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import keystone.model.io.Levels;
+import keystone.runtime.ActiveLevel;
 import keystone.runtime.Loop;
 import keystone.wire.Address;
 import keystone.wire.Network;
@@ -27,13 +29,17 @@ public final class SimProcess implements Loop, Network {
   private final ArrayDeque<Runnable> readyInput = new ArrayDeque<>();
   private final ArrayDeque<Runnable> readyTasks = new ArrayDeque<>();
   private final long maxTurnNanos;
+  private final ActiveLevel level;
   private boolean turnPlanned;
   private long busyUntilNanos;
   private boolean alive = true;
   private boolean paused;
   private long clockErrorMillis;
 
-  SimProcess(Simulation simulation, String name, RandomGenerator random, long maxTurnNanos) {
+  SimProcess(
+      Simulation simulation, String name, RandomGenerator random, long maxTurnNanos, Levels build) {
+    level = new ActiveLevel(build);
+    level.onRefusal(_ -> kill());
     this.maxTurnNanos = maxTurnNanos;
     this.simulation = simulation;
     this.name = name;
@@ -43,6 +49,11 @@ public final class SimProcess implements Loop, Network {
 
   public String name() {
     return name;
+  }
+
+  @Override
+  public ActiveLevel level() {
+    return level;
   }
 
   public boolean isAlive() {

@@ -7,6 +7,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import keystone.model.io.Levels;
 
 /**
  * A world of processes on the calling thread, in which time, scheduling and the network all follow
@@ -50,7 +51,12 @@ public final class Simulation {
 
   /** Starts a process. A restart is a new process with the same name, disk and addresses. */
   public SimProcess newProcess(String name) {
-    return new SimProcess(this, name, random.split(), maxTurnNanos);
+    return newProcess(name, Levels.OF_THIS_BUILD);
+  }
+
+  /** The same, for a build with another range of levels. It dies if its cluster refuses it. */
+  public SimProcess newProcess(String name, Levels build) {
+    return new SimProcess(this, name, random.split(), maxTurnNanos, build);
   }
 
   public SimDisk newDisk() {

@@ -14,4 +14,9 @@ public interface Message {
   int tag();
 
   void write(ByteWriter out);
+
+  /** The level to write it at. Only bytes that were encoded earlier differ from the one offered. */
+  default int level(int offered) {
+    return offered;
+  }
 }

@@ -60,14 +60,13 @@ final class TappedNetwork implements Network {
     @Override
     public void receive(Peer from, int tag, ByteReader body) {
       meters.bytesFromLeader.add(body.remaining());
-      ByteReader passed = body;
+
       if (tag == TickReply.TAG) {
-        byte[] bytes = body.readRaw(body.remaining());
-        passed = new ByteReader(bytes);
-        answered((int) (TickReply.read(new ByteReader(bytes)).number() % 2));
+
+        answered((int) (TickReply.read(body.rest()).number() % 2));
       }
       if (!silent) {
-        receiver.receive(this, tag, passed);
+        receiver.receive(this, tag, body);
       }
     }
 

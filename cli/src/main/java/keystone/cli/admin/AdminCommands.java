@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import keystone.cli.CommandFailure;
+import keystone.model.io.Level;
 import keystone.wire.directory.AdminCommand;
 import keystone.wire.directory.ClusterStatus;
 import keystone.wire.directory.CopyId;
@@ -21,7 +22,8 @@ import picocli.CommandLine.Parameters;
  */
 @Command(
     name = "admin",
-    description = "Move or pin partitions, erase deleted data, or hand the bucket over.",
+    description =
+        "Move or pin partitions, finish an upgrade, erase deleted data, or hand the bucket over.",
     subcommands = {
       AdminCommands.Move.class,
       AdminCommands.Drain.class,
@@ -30,6 +32,7 @@ import picocli.CommandLine.Parameters;
       AdminCommands.Churn.class,
       AdminCommands.Pin.class,
       AdminCommands.Unpin.class,
+      AdminCommands.Finalize.class,
       EraseCommand.class,
       TakeBucketCommand.class
     })
@@ -187,6 +190,33 @@ public final class AdminCommands {
           new AdminCommand.Pin(partition, false),
           _ -> Optional.empty(),
           "Partition " + partition + " is no longer pinned.");
+    }
+  }
+
+  @Command(
+      name = "finalize",
+      description =
+          "Finish an upgrade, by making this build's format level the active one. No earlier release can run after it.")
+  static final class Finalize implements Callable<Integer> {
+    @Mixin private Operation operation;
+
+    @Override
+    public Integer call() throws InterruptedException {
+      return operation.run(
+          new AdminCommand.Finalize(Level.NEWEST),
+          Finalize::remaining,
+          "The cluster is at format level " + Level.NEWEST + ".");
+    }
+
+    /** An earlier build may have registered just before the rise was logged. */
+    private static Optional<String> remaining(ClusterStatus status) {
+      if (status.levels().active() < Level.NEWEST) {
+        throw new CommandFailure(
+            status.levels().lacking() > 0
+                ? status.levels().explain()
+                : "a process of an earlier build was running just then. Try again");
+      }
+      return Optional.empty();
     }
   }
 }

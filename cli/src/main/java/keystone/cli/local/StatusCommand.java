@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import keystone.cli.Units;
 import keystone.wire.directory.ClusterStatus;
+import keystone.wire.directory.LevelSupport;
 import keystone.wire.directory.Standstill;
 import keystone.wire.storage.NodeStatus;
 import picocli.CommandLine.Command;
@@ -89,6 +90,19 @@ public final class StatusCommand implements Callable<Integer> {
         : "Not serving: the directory has no leader, or none answered. A cluster with TLS answers only to --tls.";
   }
 
+  private static String describe(LevelSupport level) {
+    String active = "Format level " + level.active();
+    if (level.offered() == level.active()) {
+      return active + ".";
+    }
+    return level.lacking() > 0
+        ? active + ", in an upgrade: " + level.explain() + "."
+        : active
+            + ". Every process supports level "
+            + level.offered()
+            + ": 'keystone admin finalize' makes it active, and ends the way back.";
+  }
+
   private static void print(StatusReport report, PrintWriter out) {
     StatusReport.Cluster cluster = report.cluster();
     out.println(verdict(report));
@@ -110,6 +124,7 @@ public final class StatusCommand implements Callable<Integer> {
           .filter(node -> node.slow() != null)
           .forEach(node -> out.printf("%s is slow, and benched: %s.%n", node.name(), node.slow()));
       cluster.stalledJobs().forEach(job -> out.println(job + "."));
+      out.println(describe(cluster.formatLevel()));
       out.printf(
           "Version %d. %s stored in %d partitions: %d take writes, %d are under-replicated, %d are moving.%n",
           cluster.version(),

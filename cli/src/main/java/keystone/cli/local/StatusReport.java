@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import keystone.monitor.NodeProbes;
 import keystone.wire.directory.ClusterStatus;
+import keystone.wire.directory.LevelSupport;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.netty.NettyLoop;
 import keystone.wire.storage.NodeStatus;
@@ -52,6 +53,7 @@ record StatusReport(
       boolean balanced,
       long storedBytes,
       List<String> stalledJobs,
+      LevelSupport formatLevel,
       List<Node> nodes) {}
 
   /**
@@ -138,6 +140,7 @@ record StatusReport(
         status.balanced(),
         status.partitionBytes().stream().mapToLong(Long::longValue).sum(),
         status.stalledJobs(),
+        status.levels(),
         status.image().nodes().stream()
             .map(node -> node(node, status, details.get(node.id())))
             .sorted(Comparator.comparing(Node::name))

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import keystone.model.catalog.Catalog;
+import keystone.model.io.Level;
 import keystone.wire.Address;
 import keystone.wire.directory.BucketClaim;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.ClusterStatus;
 import keystone.wire.directory.KnownProxy;
+import keystone.wire.directory.LevelSupport;
 import keystone.wire.directory.Mark;
 import org.junit.jupiter.api.Test;
 
@@ -24,10 +26,31 @@ final class NoProxyTest {
     List<KnownProxy> proxies = List.of(new KnownProxy(Address.loopback(7687), standing, 1));
     ClusterImage image =
         new ClusterImage(
-            1, 1, List.of(), List.of(), Catalog.EMPTY, proxies, List.of(), BucketClaim.NONE);
+            1,
+            1,
+            List.of(),
+            List.of(),
+            Catalog.EMPTY,
+            proxies,
+            List.of(),
+            BucketClaim.NONE,
+            Level.NEWEST);
     ClusterStatus status =
         new ClusterStatus(
-            0, 0, List.of(), Mark.NONE, 0, image, true, true, 0, 0, 0, List.of(), List.of());
+            0,
+            0,
+            List.of(),
+            Mark.NONE,
+            0,
+            image,
+            true,
+            true,
+            0,
+            0,
+            0,
+            List.of(),
+            List.of(),
+            LevelSupport.of(Level.NEWEST, 0, List.of()));
     return StatusReport.of(status, null, null).serving();
   }
 }

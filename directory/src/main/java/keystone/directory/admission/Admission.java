@@ -206,7 +206,12 @@ public final class Admission implements Receiver {
   /** A folder with nodes is itself a witness against a cluster that was founded in its absence. */
   private @Nullable Witness objection() {
     return refutation == null && history.hasNodes()
-        ? new Witness(history.clusterId(), members.get(self).toString(), Mark.NONE, 0)
+        ? new Witness(
+            history.clusterId(),
+            members.get(self).toString(),
+            Mark.NONE,
+            0,
+            loop.level().supported())
         : refutation;
   }
 
@@ -261,9 +266,9 @@ public final class Admission implements Receiver {
 
   private void serve(Peer to, long theirNonce) {
     if (phase != Phase.RUNNING) {
-      to.send(new Copy(theirNonce, false, stored));
+      to.send(new Copy(theirNonce, false, history.level(), stored));
     } else if (host.leads()) {
-      host.commitBarrier(log -> to.send(new Copy(theirNonce, true, log)));
+      host.commitBarrier(log -> to.send(new Copy(theirNonce, true, loop.level().number(), log)));
     }
   }
 
@@ -281,7 +286,9 @@ public final class Admission implements Receiver {
     if (copy.nonce() != nonce || phase != Phase.WAITING || busy) {
       return;
     }
-    if (copy.readmits()) {
+    if (copy.level() > loop.level().supported().newest()) {
+      report(new Standstill(loop.level().refuse(copy.level()), true));
+    } else if (copy.readmits()) {
       readmit(copy.log());
     } else {
       compare(copy.log());
@@ -371,6 +378,10 @@ public final class Admission implements Receiver {
 
   /** From here on it reports the new log, so that it never claims less than its disk holds. */
   private void adopt(StoredLog log, History itsHistory, Phase next) {
+    if (itsHistory.clusterId() != 0 && !loop.level().supported().contains(itsHistory.level())) {
+      report(new Standstill(loop.level().refuse(itsHistory.level()), true));
+      return;
+    }
     busy = true;
     adopting = true;
     history = itsHistory;

@@ -105,21 +105,24 @@ final class AdmissionMessages {
 
   /**
    * A log. It readmits if it ends in an entry that was proposed after the fetch, and is committed.
+   *
+   * @param level the log's format level, for a member that may be unable to read it
    */
-  record Copy(long nonce, boolean readmits, StoredLog log) implements Message {
+  record Copy(long nonce, boolean readmits, int level, StoredLog log) implements Message {
     @Override
     public int tag() {
       return COPY;
     }
 
     static Copy read(ByteReader in) {
-      return new Copy(in.readLong(), in.readBoolean(), StoredLog.read(in));
+      return new Copy(in.readLong(), in.readBoolean(), in.readByte(), StoredLog.read(in));
     }
 
     @Override
     public void write(ByteWriter out) {
       out.writeLong(nonce);
       out.writeBoolean(readmits);
+      out.writeByte(level);
       log.write(out);
     }
   }

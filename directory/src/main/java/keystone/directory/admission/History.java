@@ -23,6 +23,10 @@ public final class History {
     return state.image().clusterId();
   }
 
+  int level() {
+    return state.image().level();
+  }
+
   /** A cluster in which no node has registered holds nothing, and may be given up for another. */
   boolean hasNodes() {
     return !state.image().nodes().isEmpty();

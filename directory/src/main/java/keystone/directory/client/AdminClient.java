@@ -19,6 +19,7 @@ import keystone.wire.directory.AdminReply;
 import keystone.wire.directory.AdminRequest;
 import keystone.wire.directory.ClusterStatus;
 import keystone.wire.directory.Standstill;
+import keystone.wire.directory.WrongLevel;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the directory for the cluster's status, or to move partitions. Any thread may call. */
@@ -81,13 +82,21 @@ public final class AdminClient {
       return;
     }
     link.doubtLeader();
-    link.send(new AdminRequest(id, office, call.command));
+    link.send(new AdminRequest(id, office, loop.level().supported(), call.command));
     loop.schedule(RESEND_NANOS, () -> send(id, deadlineNanos));
   }
 
   private void receive(Peer from, int tag, ByteReader body) {
     if (tag == Standstill.TAG) {
       standstill = Standstill.read(body);
+    }
+    if (tag == WrongLevel.TAG) {
+      KeystoneException refusal =
+          new KeystoneException(
+              ErrorCode.ARGUMENT, loop.level().refuse(WrongLevel.read(body).active()));
+      List<Call> refused = List.copyOf(calls.values());
+      calls.clear();
+      refused.forEach(call -> call.result.completeExceptionally(refusal));
     }
     if (tag != AdminReply.TAG) {
       return;
@@ -98,9 +107,10 @@ public final class AdminClient {
     if (call == null) {
       return;
     }
+    loop.level().hear(reply.status().image().level());
     if (reply.resendTo() != 0) {
       office = reply.resendTo();
-      from.send(new AdminRequest(reply.id(), office, call.command));
+      from.send(new AdminRequest(reply.id(), office, loop.level().supported(), call.command));
       return;
     }
     calls.remove(reply.id());

@@ -43,6 +43,7 @@ import keystone.wire.directory.SessionCensus;
 import keystone.wire.directory.Slowness;
 import keystone.wire.directory.Verdict;
 import keystone.wire.directory.Witness;
+import keystone.wire.directory.WrongLevel;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -310,7 +311,11 @@ public final class NodeAgent {
       link.send(
           new Heartbeat(
               new Witness(
-                  identity == null ? 0 : identity.clusterId(), profile.name(), mark, dataVersion),
+                  identity == null ? 0 : identity.clusterId(),
+                  profile.name(),
+                  mark,
+                  dataVersion,
+                  loop.level().supported()),
               node,
               incarnation,
               phase,
@@ -352,11 +357,16 @@ public final class NodeAgent {
             profile,
             identity.diskId(),
             processNonce,
-            known == null ? 0 : known.incarnation()));
+            known == null ? 0 : known.incarnation(),
+            loop.level().supported()));
   }
 
   private void take(Peer from, int tag, ByteReader body) {
     if (closed) {
+      return;
+    }
+    if (tag == WrongLevel.TAG) {
+      fail(loop.level().refuse(WrongLevel.read(body).active()));
       return;
     }
     if (tag == Refusal.TAG) {
@@ -413,6 +423,7 @@ public final class NodeAgent {
     if (image.version() == previous.version()) {
       return;
     }
+    loop.level().hear(image.level());
     retentionAges.follow(image.catalog());
     if (incarnation == 0) {
       awaitRegistration(previous);

@@ -43,7 +43,7 @@ final class Outbox {
     Submitted(SessionCommand command, Consumer<CommandResult> done) {
       this.command = command;
       this.done = done;
-      ByteWriter encoded = new ByteWriter();
+      ByteWriter encoded = ByteWriter.forMeasuring();
       command.write(encoded);
       bytes = encoded.size();
     }

@@ -245,7 +245,7 @@ public final class ProxySession {
     boolean late = lane.isLate();
     long oldest = Math.min(oldestSnapshot.getAsLong(), latest.version());
     return new Tick(
-        new Witness(image.clusterId(), "", mark, 0),
+        new Witness(image.clusterId(), "", mark, 0, loop.level().supported()),
         session,
         nonce,
         session == 0 ? boltAddress : null,
@@ -338,6 +338,7 @@ public final class ProxySession {
     if (reply.version() >= latest.version()) {
       passOn(reply.outliers());
       ClusterImage image = latest.image().with(ImageDelta.decode(reply.delta()));
+      loop.level().hear(image.level());
       fenceHistory = fenceHistory.followedBy(image.catalog().fenceHistory());
       latest =
           new ReadVersion(

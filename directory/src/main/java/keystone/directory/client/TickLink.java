@@ -21,6 +21,7 @@ import keystone.wire.directory.Seat;
 import keystone.wire.directory.TermReply;
 import keystone.wire.directory.Tick;
 import keystone.wire.directory.TickReply;
+import keystone.wire.directory.WrongLevel;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -211,6 +212,7 @@ final class TickLink implements Receiver {
       case TickReply.TAG -> take(sender, TickReply.read(body));
       case ForwardedReply.TAG -> take(null, TickReply.read(body));
       case TermReply.TAG -> take(sender, TermReply.read(body));
+      case WrongLevel.TAG -> listener.refused(loop.level().refuse(WrongLevel.read(body).active()));
       case Refusal.TAG -> listener.refused(Refusal.read(body).reason());
       default -> throw new FormatException("a session takes no message with the tag " + tag);
     }

@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
+import keystone.model.io.Levels;
 import keystone.wire.Address;
 import keystone.wire.Message;
 import keystone.wire.Network;
@@ -33,6 +34,7 @@ public final class RollCall implements Receiver {
    * @param timeoutMillis its {@link ElectionTimeout}
    * @param syncNanos as {@link ReplicatedLog#syncNanos} gives it
    * @param clockSeconds as {@link QuorumClock#ownSeconds} gives it
+   * @param levels those that its build supports
    */
   public record Report(
       long term,
@@ -45,9 +47,22 @@ public final class RollCall implements Receiver {
       int timeoutMillis,
       long syncNanos,
       long clockSeconds,
-      Departure.Intent intent) {
+      Departure.Intent intent,
+      Levels levels) {
     static final Report NONE =
-        new Report(0, false, false, false, false, false, false, 0, 0, 0, Departure.Intent.STAYING);
+        new Report(
+            0,
+            false,
+            false,
+            false,
+            false,
+            false,
+            false,
+            0,
+            0,
+            0,
+            Departure.Intent.STAYING,
+            Levels.ONLY_FIRST);
   }
 
   /** Is told what the roll call hears. */
@@ -92,7 +107,8 @@ public final class RollCall implements Receiver {
               in.readVarInt(),
               in.readVarLong(),
               in.readSignedVarLong(),
-              in.readEnum(Departure.Intent.values())));
+              in.readEnum(Departure.Intent.values()),
+              Levels.read(in)));
     }
 
     @Override
@@ -111,6 +127,7 @@ public final class RollCall implements Receiver {
       out.writeVarLong(report.syncNanos);
       out.writeSignedVarLong(report.clockSeconds);
       out.writeEnum(report.intent);
+      report.levels.write(out);
     }
   }
 

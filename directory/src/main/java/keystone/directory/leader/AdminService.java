@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import keystone.directory.balance.Balancer;
 import keystone.directory.balance.Planner;
+import keystone.directory.consensus.MemberLevels;
 import keystone.directory.consensus.SlowMembers;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
@@ -17,6 +18,7 @@ import keystone.wire.directory.AdminCommand;
 import keystone.wire.directory.AdminReply;
 import keystone.wire.directory.AdminRequest;
 import keystone.wire.directory.ClusterStatus;
+import keystone.wire.directory.LevelSupport;
 import keystone.wire.directory.Mark;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.directory.Placement;
@@ -35,6 +37,7 @@ final class AdminService {
   private final Balancer balancer;
   private final FailureDetector detector;
   private final SlowMembers slowMembers;
+  private final MemberLevels memberLevels;
   private final Supplier<List<String>> stalledJobs;
 
   /** By id, why each of the latest commands was refused, or nothing if it was applied. */
@@ -48,6 +51,7 @@ final class AdminService {
       Balancer balancer,
       FailureDetector detector,
       SlowMembers slowMembers,
+      MemberLevels memberLevels,
       Supplier<List<String>> stalledJobs) {
     this.position = position;
     this.office = office;
@@ -57,6 +61,7 @@ final class AdminService {
     this.detector = detector;
     this.slowMembers = slowMembers;
     this.stalledJobs = stalledJobs;
+    this.memberLevels = memberLevels;
   }
 
   void receive(Peer from, AdminRequest request) {
@@ -103,7 +108,8 @@ final class AdminService {
         balancer.movesCompleted(),
         balancer.oldestMoveMillis(),
         balancer.partitionBytes(),
-        stalledJobs.get());
+        stalledJobs.get(),
+        levelSupport(0));
   }
 
   /** Returns why the command is refused, or nothing. */
@@ -117,6 +123,7 @@ final class AdminService {
           return state.includes(mark) ? "" : "the cluster's history has gone another way";
         }
         case AdminCommand.Move move -> move(move);
+        case AdminCommand.Finalize(int level) -> finalizeAt(level);
         case AdminCommand.Drain(String name, boolean draining) -> drain(named(name), draining);
         case AdminCommand.Pin(int partition, boolean pinned) ->
             rounds.propose(new Command.SetResident(placement(partition).partition(), pinned));
@@ -130,6 +137,24 @@ final class AdminService {
     } catch (KeystoneException refused) {
       return refused.getMessage();
     }
+  }
+
+  private LevelSupport levelSupport(int wanted) {
+    return LevelSupport.of(
+        state.image().level(),
+        wanted,
+        Stream.concat(memberLevels.all().stream(), state.levelSupport().stream()).toList());
+  }
+
+  private void finalizeAt(int level) {
+    LevelSupport support = levelSupport(level);
+    require(
+        level == support.offered(),
+        "some processes support format level "
+            + support.offered()
+            + ", and this command's build does not. Run it from the new release");
+    require(support.lacking() == 0, support.explain());
+    rounds.propose(new Command.RaiseLevel(level));
   }
 
   private void move(AdminCommand.Move move) {

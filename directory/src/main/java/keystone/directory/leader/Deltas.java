@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import keystone.model.io.ByteWriter;
 import keystone.runtime.Loop;
 import keystone.wire.Peer;
 import keystone.wire.directory.ClusterImage;
@@ -156,11 +155,9 @@ final class Deltas {
   }
 
   private byte[] encode(long baseVersion, Collection<Placement> candidates) {
-    ByteWriter out = new ByteWriter();
-    image
+    return image
         .since(
             baseVersion, candidates, proxiesChangedAt > baseVersion, namesChangedAt > baseVersion)
-        .write(out);
-    return out.toArray();
+        .encode();
   }
 }

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import keystone.directory.admission.History;
 import keystone.directory.balance.Balancer;
 import keystone.directory.consensus.Confirmations;
+import keystone.directory.consensus.MemberLevels;
 import keystone.directory.consensus.QuorumClock;
 import keystone.directory.consensus.ReplicatedLog;
 import keystone.directory.consensus.SlowMembers;
@@ -16,6 +17,7 @@ import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
 import keystone.model.io.ByteReader;
 import keystone.model.io.FormatException;
+import keystone.model.io.Levels;
 import keystone.runtime.Loop;
 import keystone.wire.Address;
 import keystone.wire.Peer;
@@ -29,6 +31,7 @@ import keystone.wire.directory.RetentionAge;
 import keystone.wire.directory.SealRequest;
 import keystone.wire.directory.Tick;
 import keystone.wire.directory.Witness;
+import keystone.wire.directory.WrongLevel;
 
 /** One term of office. It routes clients' messages to its services, and runs their one timer. */
 public final class Leader implements Receiver {
@@ -75,6 +78,7 @@ public final class Leader implements Receiver {
       List<Address> members,
       int position,
       Command.Found founding,
+      MemberLevels memberLevels,
       HeardNodes heardNodes,
       Consumer<Witness> refuted) {
     this.refuted = refuted;
@@ -107,6 +111,7 @@ public final class Leader implements Receiver {
             balancer,
             detector,
             slowMembers,
+            memberLevels,
             this::describeStalledJobs);
     // The ticks that waited out the election come first.
     long waitNanos = isLocated() ? CHECK_NANOS : 0;
@@ -154,7 +159,9 @@ public final class Leader implements Receiver {
       }
       case Registration.TAG -> {
         Registration registration = Registration.read(body);
-        if (belongs(from, registration.clusterId()) && offersOnlyOwnNodes()) {
+        if (belongs(from, registration.clusterId())
+            && supportsLevel(from, registration.levels())
+            && offersOnlyOwnNodes()) {
           nodes.register(from, registration);
         }
       }
@@ -165,8 +172,9 @@ public final class Leader implements Receiver {
         }
       }
       case AdminRequest.TAG -> {
-        if (offersOnlyOwnNodes()) {
-          admin.receive(from, AdminRequest.read(body));
+        AdminRequest request = AdminRequest.read(body);
+        if (supportsLevel(from, request.levels()) && offersOnlyOwnNodes()) {
+          admin.receive(from, request);
         }
       }
       default -> throw new FormatException("the directory takes no message with the tag " + tag);
@@ -198,7 +206,7 @@ public final class Leader implements Receiver {
    */
   private boolean accepts(Peer from, Witness witness) {
     if (!history.isRefutedBy(witness)) {
-      return belongs(from, witness.clusterId());
+      return belongs(from, witness.clusterId()) && supportsLevel(from, witness.levels());
     }
     rounds.afterConfirmation(stillLeads -> {
       if (stillLeads && history.isRefutedBy(witness)) {
@@ -214,6 +222,19 @@ public final class Leader implements Receiver {
       from.send(Refusal.OTHER_CLUSTER);
     }
     return belongs;
+  }
+
+  /** A refusal ends its process, so it must not come from a deposed leader, whose level is old. */
+  private boolean supportsLevel(Peer from, Levels levels) {
+    boolean supports = levels.contains(state.image().level());
+    if (!supports) {
+      rounds.afterConfirmation(stillLeads -> {
+        if (stillLeads && !levels.contains(state.image().level())) {
+          from.send(new WrongLevel(state.image().level()));
+        }
+      });
+    }
+    return supports;
   }
 
   private void check(long dueNanos) {

@@ -95,7 +95,8 @@ final class TickService {
     logNotes.logNow(tick.replicated());
     boolean inTime = true;
     if (tick.session() == 0) {
-      rounds.propose(new Command.OpenSession(tick.nonce(), tick.boltAddress()));
+      rounds.propose(
+          new Command.OpenSession(tick.nonce(), tick.boltAddress(), tick.witness().levels()));
     } else if (!tick.work().isEmpty()) {
       inTime = deadlines.propose(new Command.Work(tick.session(), tick.work()), tick.deadline());
     }

@@ -2,6 +2,7 @@ package keystone.directory.state;
 
 import java.util.List;
 import java.util.Map;
+import keystone.model.io.Levels;
 import keystone.wire.Address;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.PartitionRequest;
@@ -16,8 +17,14 @@ import org.jspecify.annotations.Nullable;
  * they are applied, and may propose one twice, so each carries what it needs to be checked again.
  */
 public sealed interface Command {
-  /** Fixes the cluster's identity and shape, unless that has been done. */
-  record Found(long clusterId, int partitions, int expectedNodes) implements Command {}
+  /** Fixes the cluster's identity, shape and first format level, unless that has been done. */
+  record Found(long clusterId, int partitions, int expectedNodes, int level) implements Command {}
+
+  /** Raises the active format level, if every node and live session supports it (V4). */
+  record RaiseLevel(int level) implements Command {}
+
+  /** Puts one zone's nodes in maintenance, and takes all others out. Null names none (V7). */
+  record Maintain(@Nullable String zone) implements Command {}
 
   /** Records where the directory's members run now. */
   record Locate(List<Address> members) implements Command {}
@@ -79,7 +86,7 @@ public sealed interface Command {
 
   record ReleaseAnchors() implements Command {}
 
-  record OpenSession(long nonce, @Nullable Address boltAddress) implements Command {}
+  record OpenSession(long nonce, @Nullable Address boltAddress, Levels levels) implements Command {}
 
   record Work(long session, SessionWork work) implements Command {}
 

@@ -15,6 +15,8 @@ import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.Unique;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.io.Level;
+import keystone.model.io.Levels;
 import keystone.wire.Address;
 import keystone.wire.directory.BucketClaim;
 import keystone.wire.directory.ClusterImage;
@@ -26,6 +28,7 @@ import keystone.wire.directory.Mark;
 import keystone.wire.directory.Outliers;
 import keystone.wire.directory.PartitionRequest;
 import keystone.wire.directory.Placement;
+import keystone.wire.directory.ProcessLevels;
 import keystone.wire.directory.Registration;
 import keystone.wire.directory.Seal;
 import keystone.wire.directory.SessionCommand;
@@ -36,8 +39,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Everything that the directory's members agree on, as of one version.
  *
- * <p>A snapshot is a format byte, the scalar fields, the whole image as a delta, and then the parts
- * of each table that the image does not show.
+ * <p>A snapshot is a format byte, its level (from format 4), the scalar fields, the whole image as
+ * a delta, and then the parts of each table that the image does not show.
  */
 public final class DirectoryState {
   private static final int SNAPSHOT_FORMAT = ImageDelta.FORMAT;
@@ -58,6 +61,7 @@ public final class DirectoryState {
   private BucketClaim claim;
   private long version;
   private long clusterId;
+  private int level;
   private int partitions;
   private int expectedNodes;
   private long nextId = FIRST_ID;
@@ -78,6 +82,7 @@ public final class DirectoryState {
     catalog = image.catalog();
     claim = image.claim();
     clusterId = image.clusterId();
+    level = image.level();
     nodes = new NodeTable(image.nodes());
     placements = new PlacementTable(nodes, image.placements());
   }
@@ -98,6 +103,16 @@ public final class DirectoryState {
 
   public ClusterImage image() {
     return image;
+  }
+
+  /** Gates new behaviour. A member's own build must not, or members would diverge (V5). */
+  public boolean has(Level gate) {
+    return gate.isIn(level);
+  }
+
+  /** What the nodes and the live sessions support. */
+  public List<ProcessLevels> levelSupport() {
+    return LoggedLevels.of(nodes.all(), sessions);
   }
 
   public NodeTable nodes() {
@@ -186,6 +201,7 @@ public final class DirectoryState {
         || placements.changed()
         || catalog.version() == version
         || !claim.equals(image.claim())
+        || level != image.level()
         || clusterId != image.clusterId()) {
       image =
           new ClusterImage(
@@ -196,7 +212,8 @@ public final class DirectoryState {
               catalog,
               sessions.proxies(),
               sessions.expired(),
-              claim);
+              claim,
+              level);
     }
   }
 
@@ -206,6 +223,8 @@ public final class DirectoryState {
       case Command.Change(PartitionRequest request) -> change(request);
       case Command.TakeOffice(long office) -> offices.begin(office, version);
       case Command.Found found -> found(found);
+      case Command.RaiseLevel(int next) -> raiseLevel(next);
+      case Command.Maintain maintain -> nodes.maintain(maintain.zone(), version);
       case Command.KeyIds(long secret) -> edit(editor -> editor.keyIds(secret));
       case Command.Locate(List<Address> members) -> claim = claim.locatedAt(members);
       case Command.TakeBucket(int tenure, long token) -> {
@@ -214,13 +233,19 @@ public final class DirectoryState {
       }
       case Command.AddSeal(Seal seal) -> seals.add(seal, claim.tenure());
       case Command.Register(Registration registration) -> {
-        nodes.register(registration, version);
+        if (admits(registration.levels())) {
+          nodes.register(registration, version);
+        }
         logPositions.prune(nodes.all(), placements.all());
       }
       case Command.NoteLogPositions(Map<Integer, Long> positions) ->
           logPositions.raise(positions, nodes.all());
       case Command.NoteNewestObjects(List<NotedObject> objects) -> newestObjects = objects;
-      case Command.Revive(int node, int incarnation) -> nodes.revive(node, incarnation, version);
+      case Command.Revive(int node, int incarnation) -> {
+        if (admits(nodes.all().get(node).levels())) {
+          nodes.revive(node, incarnation, version);
+        }
+      }
       case Command.Suspect(int[] incarnations) -> {
         Arrays.stream(incarnations).forEach(incarnation -> nodes.suspect(incarnation, version));
         placements.failOverAll(version);
@@ -246,7 +271,11 @@ public final class DirectoryState {
           placements.setResident(partition, resident, version);
       case Command.SetChurn(double percent) -> churnPercent = percent;
       case Command.ReleaseAnchors() -> anchored.clear();
-      case Command.OpenSession open -> sessions.open(open.nonce(), open.boltAddress());
+      case Command.OpenSession open -> {
+        if (admits(open.levels())) {
+          sessions.open(open.nonce(), open.boltAddress(), open.levels());
+        }
+      }
       case Command.ExpireSession(long session) -> {
         sessions.expire(session);
         edit(editor -> editor.openAll(session));
@@ -267,6 +296,19 @@ public final class DirectoryState {
       clusterId = found.clusterId();
       partitions = found.partitions();
       expectedNodes = found.expectedNodes();
+      level = found.level();
+    }
+  }
+
+  /** The level may have risen since the leader looked (V4). */
+  private boolean admits(Levels levels) {
+    return clusterId == 0 || levels.contains(level);
+  }
+
+  /** A process may have registered since the leader looked. */
+  private void raiseLevel(int next) {
+    if (next > level && levelSupport().stream().allMatch(process -> process.supports(next))) {
+      level = next;
     }
   }
 
@@ -475,6 +517,7 @@ public final class DirectoryState {
   public byte[] snapshot() {
     ByteWriter out = new ByteWriter();
     out.writeByte(SNAPSHOT_FORMAT);
+    out.writeLevel(level);
     image.since(0).write(out);
     out.writeVarLong(version);
     out.writeVarInt(partitions);
@@ -500,7 +543,13 @@ public final class DirectoryState {
       return new DirectoryState();
     }
     ByteReader in = new ByteReader(snapshot);
-    int format = in.readFormat("the directory's snapshot", SNAPSHOT_FORMAT);
+    String what = "the directory's snapshot";
+    int format = in.readFormat(what, SNAPSHOT_FORMAT);
+    if (format >= 4) {
+      in.readLevel(what);
+    } else {
+      in.setLevel(Level.FIRST.number());
+    }
     DirectoryState state = new DirectoryState(ClusterImage.EMPTY.with(ImageDelta.read(in, format)));
     state.version = in.readVarLong();
     state.outliers.startAfter(state.version);
@@ -517,7 +566,7 @@ public final class DirectoryState {
       state.seals.read(in);
       state.lastFinishedVersion = in.readVarLong();
     }
-    state.sessions.read(in);
+    state.sessions.read(in, format);
     if (format > 1) {
       state.offices.read(in);
     }

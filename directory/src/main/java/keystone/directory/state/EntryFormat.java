@@ -2,9 +2,12 @@ package keystone.directory.state;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
+import keystone.model.io.Level;
+import keystone.model.io.Levels;
 import keystone.wire.Address;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.PartitionRequest;
@@ -14,33 +17,50 @@ import keystone.wire.directory.SessionWork;
 import keystone.wire.directory.Slowness;
 
 /**
- * A log entry: a format byte, a count, and for each command a kind byte and its fields in order.
+ * A log entry: a format byte, its level (from format 5), a count, and for each command a kind byte
+ * and its fields in order.
  */
 public final class EntryFormat {
-  private static final int FORMAT = 4;
+  private static final int FORMAT = 5;
 
   private EntryFormat() {}
 
-  public static byte[] encode(List<Command> commands) {
+  public static byte[] encode(int level, List<Command> commands) {
     ByteWriter out = new ByteWriter();
     out.writeByte(FORMAT);
+    out.writeLevel(level);
     out.writeList(commands, EntryFormat::write);
     return out.toArray();
   }
 
   static List<Command> decode(byte[] entry) {
     ByteReader in = new ByteReader(entry);
-    in.readFormat("an entry of the directory's log", FORMAT);
-    return in.readList(EntryFormat::read);
+    String what = "an entry of the directory's log";
+    boolean showsLevels = in.readFormat(what, FORMAT) >= 5;
+    if (showsLevels) {
+      in.readLevel(what);
+    } else {
+      in.setLevel(Level.FIRST.number());
+    }
+    return in.readList(from -> read(from, showsLevels));
   }
 
   private static void write(Command command, ByteWriter out) {
     switch (command) {
-      case Command.Found(long clusterId, int partitions, int expectedNodes) -> {
+      case Command.Found(long clusterId, int partitions, int expectedNodes, int level) -> {
         out.writeByte(0);
         out.writeLong(clusterId);
         out.writeVarInt(partitions);
         out.writeVarInt(expectedNodes);
+        out.writeByte(level);
+      }
+      case Command.RaiseLevel(int level) -> {
+        out.writeByte(60);
+        out.writeByte(level);
+      }
+      case Command.Maintain maintain -> {
+        out.writeByte(61);
+        out.writeOptional(maintain.zone(), (zone, to) -> to.writeString(zone));
       }
       case Command.KeyIds(long secret) -> {
         out.writeByte(50);
@@ -115,6 +135,7 @@ public final class EntryFormat {
         out.writeByte(11);
         out.writeLong(open.nonce());
         out.writeOptional(open.boltAddress(), Address::write);
+        open.levels().write(out);
       }
       case Command.Work(long session, SessionWork work) -> {
         out.writeByte(12);
@@ -164,11 +185,19 @@ public final class EntryFormat {
     }
   }
 
-  private static Command read(ByteReader in) {
+  private static Command read(ByteReader in, boolean showsLevels) {
+    Function<ByteReader, Levels> levels = showsLevels ? Levels::read : _ -> Levels.ONLY_FIRST;
     int kind = in.readByte();
     return switch (kind) {
-      case 0 -> new Command.Found(in.readLong(), in.readVarInt(), in.readVarInt());
-      case 1 -> new Command.Register(Registration.read(in));
+      case 0 ->
+          new Command.Found(
+              in.readLong(),
+              in.readVarInt(),
+              in.readVarInt(),
+              showsLevels ? in.readByte() : Level.FIRST.number());
+      case 60 -> new Command.RaiseLevel(in.readByte());
+      case 61 -> new Command.Maintain(in.readOptional(ByteReader::readString));
+      case 1 -> new Command.Register(Registration.read(in, levels));
       case 40 -> new Command.NoteLogPositions(LogPositions.readPositions(in));
       case 41 -> new Command.NoteNewestObjects(in.readList(NotedObject::read));
       case 45 -> new Command.AddSeal(Seal.read(in));
@@ -181,7 +210,8 @@ public final class EntryFormat {
       case 8 -> new Command.SetDraining(in.readVarInt(), in.readBoolean());
       case 9 -> new Command.SetChurn(in.readDouble());
       case 10 -> new Command.ReleaseAnchors();
-      case 11 -> new Command.OpenSession(in.readLong(), in.readOptional(Address::read));
+      case 11 ->
+          new Command.OpenSession(in.readLong(), in.readOptional(Address::read), levels.apply(in));
       case 12 -> new Command.Work(in.readVarLong(), SessionWork.read(in));
       case 13 -> new Command.ExpireSession(in.readVarLong());
       case 14 -> new Command.RetireSession(in.readVarLong());

@@ -64,7 +64,9 @@ public final class NodeTable {
             request.processNonce(),
             true,
             old != null && old.draining(),
-            Slowness.NONE);
+            Slowness.NONE,
+            request.levels(),
+            old != null && old.inMaintenance());
     Folder folder = new Folder(request.diskId(), lastIncarnation);
     if (old == null) {
       nodes.add(node);
@@ -115,7 +117,28 @@ public final class NodeTable {
               old.processNonce(),
               alive,
               draining,
-              slowness));
+              slowness,
+              old.levels(),
+              old.inMaintenance()));
+    }
+  }
+
+  void maintain(@Nullable String zone, long version) {
+    for (NodeInfo old : List.copyOf(nodes)) {
+      if (old.inMaintenance() != old.failureDomain().equals(zone)) {
+        put(
+            new NodeInfo(
+                old.id(),
+                version,
+                old.profile(),
+                old.incarnation(),
+                old.processNonce(),
+                old.alive(),
+                old.draining(),
+                old.slowness(),
+                old.levels(),
+                !old.inMaintenance()));
+      }
     }
   }
 

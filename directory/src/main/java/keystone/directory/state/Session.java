@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Function;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.io.Levels;
 import keystone.wire.Address;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.Decisions;
@@ -30,12 +31,14 @@ public final class Session {
   private final List<Decisions.Batch> decisions = new ArrayList<>();
   private final List<CommandResult> results = new ArrayList<>();
   private final @Nullable Address boltAddress;
+  private final Levels levels;
   private boolean withdrawn;
   private Phase phase = Phase.LIVE;
   private SequenceSet finished = SequenceSet.EMPTY;
   private long firstResult;
 
-  Session(long id, long nonce, @Nullable Address boltAddress) {
+  Session(long id, long nonce, @Nullable Address boltAddress, Levels levels) {
+    this.levels = levels;
     this.id = id;
     this.nonce = nonce;
     this.boltAddress = boltAddress;
@@ -43,6 +46,11 @@ public final class Session {
 
   public long id() {
     return id;
+  }
+
+  /** Those that its process supports. */
+  public Levels levels() {
+    return levels;
   }
 
   public Phase phase() {
@@ -124,8 +132,13 @@ public final class Session {
     }
   }
 
-  static Session read(ByteReader in) {
-    Session session = new Session(in.readVarLong(), in.readLong(), in.readOptional(Address::read));
+  static Session read(ByteReader in, int format) {
+    Session session =
+        new Session(
+            in.readVarLong(),
+            in.readLong(),
+            in.readOptional(Address::read),
+            format < 4 ? Levels.ONLY_FIRST : Levels.read(in));
     session.withdrawn = in.readBoolean();
     session.phase = in.readEnum(Phase.values());
     session.finished = SequenceSet.read(in);
@@ -139,6 +152,7 @@ public final class Session {
     out.writeVarLong(id);
     out.writeLong(nonce);
     out.writeOptional(boltAddress, Address::write);
+    levels.write(out);
     out.writeBoolean(withdrawn);
     out.writeEnum(phase);
     finished.write(out);

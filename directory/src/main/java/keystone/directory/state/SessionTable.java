@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import keystone.model.TransactionId;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.io.Levels;
 import keystone.wire.Address;
 import keystone.wire.directory.Decisions;
 import keystone.wire.directory.KnownProxy;
@@ -86,10 +87,10 @@ public final class SessionTable {
         : session.isFinished(id.sequence()) || session.decisions().commitVersion(id) != 0;
   }
 
-  void open(long nonce, @Nullable Address boltAddress) {
+  void open(long nonce, @Nullable Address boltAddress, Levels levels) {
     if (withNonce(nonce) == null) {
       lastId++;
-      current.put(lastId, new Session(lastId, nonce, boltAddress));
+      current.put(lastId, new Session(lastId, nonce, boltAddress, levels));
       changed = true;
     }
   }
@@ -155,10 +156,12 @@ public final class SessionTable {
     return current.values().stream().filter(session -> !session.isLive()).map(Session::id).toList();
   }
 
-  void read(ByteReader in) {
+  void read(ByteReader in, int format) {
     lastId = in.readVarLong();
-    in.readList(Session::read).forEach(session -> current.put(session.id(), session));
-    in.readList(Session::read).forEach(session -> retired.put(session.id(), session));
+    in.readList(from -> Session.read(from, format))
+        .forEach(session -> current.put(session.id(), session));
+    in.readList(from -> Session.read(from, format))
+        .forEach(session -> retired.put(session.id(), session));
   }
 
   void write(ByteWriter out) {

@@ -9,6 +9,8 @@ import java.util.List;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
 import keystone.directory.state.EntryFormat;
+import keystone.model.io.Level;
+import keystone.model.io.Levels;
 import keystone.simkit.Simulation;
 import keystone.wire.Address;
 import keystone.wire.directory.NodeProfile;
@@ -27,11 +29,13 @@ final class OvertakenPlanTest {
 
   @Test
   void leavesAlonePartitionsThatAnOperatorHasPlacedMeanwhile() {
-    apply(new Command.Found(1, 3, 3));
+    apply(new Command.Found(1, 3, 3, Level.NEWEST));
     for (int node = 0; node < 5; node++) {
       Address address = Address.loopback(100 + node);
       NodeProfile profile = new NodeProfile("n" + node, "", address, address);
-      apply(new Command.Register(new Registration(1, profile, node + 1, node + 1, 0)));
+      apply(
+          new Command.Register(
+              new Registration(1, profile, node + 1, node + 1, 0, Levels.OF_THIS_BUILD)));
     }
     apply(new Command.Form(List.of(FIRST_THREE, FIRST_THREE, FIRST_THREE)));
     apply(new Command.SetDraining(2, true));
@@ -51,6 +55,6 @@ final class OvertakenPlanTest {
   }
 
   private void apply(Command command) {
-    state.apply(state.version() + 1, EntryFormat.encode(List.of(command)));
+    state.apply(state.version() + 1, EntryFormat.encode(Level.NEWEST, List.of(command)));
   }
 }

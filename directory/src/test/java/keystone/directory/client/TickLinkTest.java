@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import keystone.model.io.Levels;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
 import keystone.wire.Address;
@@ -70,7 +71,7 @@ final class TickLinkTest implements TickLink.Listener {
   }
 
   private static Tick tick() {
-    Witness witness = new Witness(CLUSTER, "", Mark.NONE, 0);
+    Witness witness = new Witness(CLUSTER, "", Mark.NONE, 0, Levels.OF_THIS_BUILD);
     PinRequest pins = new PinRequest(1, List.of(), false);
     return new Tick(
         witness,

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import keystone.model.io.Levels;
 import keystone.simkit.SimNetwork;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
@@ -44,7 +45,8 @@ final class ConfirmationsTest {
                       0,
                       0,
                       0,
-                      Departure.Intent.STAYING));
+                      Departure.Intent.STAYING,
+                      Levels.OF_THIS_BUILD));
       process.listen(addresses.get(position), rollCall);
       processes.add(process);
       members.add(new Confirmations(process, rollCall, () -> self == 0 && terms[0] == 7 ? 7 : 0));

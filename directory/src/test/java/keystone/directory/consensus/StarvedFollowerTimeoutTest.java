@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import keystone.model.io.Levels;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
 import keystone.wire.Address;
@@ -52,6 +53,17 @@ final class StarvedFollowerTimeoutTest {
 
   private RollCall.Report report() {
     return new RollCall.Report(
-        1, leaderLeads, false, false, false, false, false, 0, 0, 0, Departure.Intent.STAYING);
+        1,
+        leaderLeads,
+        false,
+        false,
+        false,
+        false,
+        false,
+        0,
+        0,
+        0,
+        Departure.Intent.STAYING,
+        Levels.OF_THIS_BUILD);
   }
 }

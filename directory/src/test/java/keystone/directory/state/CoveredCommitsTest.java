@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.TreeMap;
 import keystone.model.TransactionId;
+import keystone.model.io.Level;
+import keystone.model.io.Levels;
 import keystone.wire.directory.PartitionRequest;
 import keystone.wire.directory.SequenceSet;
 import keystone.wire.directory.SessionCommand;
@@ -25,7 +27,7 @@ final class CoveredCommitsTest {
 
   @BeforeEach
   void commitOne() {
-    apply(new Command.OpenSession(7, null));
+    apply(new Command.OpenSession(7, null, Levels.OF_THIS_BUILD));
     lastCommit = commit(1, 0);
     finish(1);
   }
@@ -71,7 +73,7 @@ final class CoveredCommitsTest {
   void soDoesANewSessionsBeforeAFence() {
     long restart = apply(new Command.ExpireSession(SESSION));
     session = SESSION + 1;
-    apply(new Command.OpenSession(8, null));
+    apply(new Command.OpenSession(8, null, Levels.OF_THIS_BUILD));
     lastCommit = commit(1, 0);
     finish(1);
     closeFence();
@@ -117,7 +119,7 @@ final class CoveredCommitsTest {
   }
 
   private long apply(Command command) {
-    byte[] entry = EntryFormat.encode(List.of(command));
+    byte[] entry = EntryFormat.encode(Level.NEWEST, List.of(command));
     state.apply(state.version() + 1, entry);
     log.put(state.version(), entry);
     return state.version();

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import keystone.model.TransactionId;
+import keystone.model.io.Level;
+import keystone.model.io.Levels;
 import keystone.wire.directory.SequenceSet;
 import keystone.wire.directory.SessionWork;
 import org.junit.jupiter.api.Test;
@@ -16,7 +18,7 @@ final class ExpiredSessionTest {
 
   @Test
   void aCommitThatIsLoggedAfterTheExpiryIsIgnored() {
-    apply(new Command.OpenSession(7, null));
+    apply(new Command.OpenSession(7, null, Levels.OF_THIS_BUILD));
     assertThat(commit(1)).isEqualTo(state.version());
 
     apply(new Command.ExpireSession(SESSION));
@@ -33,6 +35,6 @@ final class ExpiredSessionTest {
   }
 
   private void apply(Command command) {
-    state.apply(state.version() + 1, EntryFormat.encode(List.of(command)));
+    state.apply(state.version() + 1, EntryFormat.encode(Level.NEWEST, List.of(command)));
   }
 }

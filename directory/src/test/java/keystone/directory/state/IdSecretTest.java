@@ -6,6 +6,7 @@ import java.util.List;
 import keystone.model.catalog.Catalog;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.io.Level;
 import org.junit.jupiter.api.Test;
 
 /** Ids must outlive leaders, restarts and restores. */
@@ -14,8 +15,8 @@ final class IdSecretTest {
 
   @Test
   void theFirstSecretStaysAndIsStored() {
-    state.apply(1, EntryFormat.encode(List.of(new Command.KeyIds(7))));
-    state.apply(2, EntryFormat.encode(List.of(new Command.KeyIds(9))));
+    state.apply(1, EntryFormat.encode(Level.NEWEST, List.of(new Command.KeyIds(7))));
+    state.apply(2, EntryFormat.encode(Level.NEWEST, List.of(new Command.KeyIds(9))));
     ByteWriter out = new ByteWriter();
     state.image().catalog().write(out);
     assertThat(Catalog.read(new ByteReader(out.toArray())).idSecret()).isEqualTo(7);

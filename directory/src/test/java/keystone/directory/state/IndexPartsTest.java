@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import keystone.model.catalog.LabelMarks;
+import keystone.model.io.Level;
+import keystone.model.io.Levels;
 import keystone.wire.directory.SequenceSet;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.SessionWork;
@@ -28,8 +30,9 @@ final class IndexPartsTest {
     state.apply(
         1,
         EntryFormat.encode(
+            Level.NEWEST,
             List.of(
-                new Command.OpenSession(7, null),
+                new Command.OpenSession(7, null, Levels.OF_THIS_BUILD),
                 new Command.Work(1, new SessionWork(List.of(), SequenceSet.EMPTY, 0, commands)))));
 
     byte[] snapshot = state.snapshot();

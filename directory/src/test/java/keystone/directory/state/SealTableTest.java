@@ -3,6 +3,7 @@ package keystone.directory.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import keystone.model.io.Level;
 import keystone.wire.directory.Seal;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +37,6 @@ final class SealTableTest {
   }
 
   private void apply(Command command) {
-    state.apply(state.version() + 1, EntryFormat.encode(List.of(command)));
+    state.apply(state.version() + 1, EntryFormat.encode(Level.NEWEST, List.of(command)));
   }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import keystone.model.ErrorCode;
 import keystone.model.catalog.TimeProperty;
+import keystone.model.io.Level;
+import keystone.model.io.Levels;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.SequenceSet;
 import keystone.wire.directory.SessionCommand;
@@ -16,9 +18,9 @@ final class SettingTest {
 
   @Test
   void oneThatWasHeldUpDoesNotUndoALaterOne() {
-    apply(new Command.OpenSession(7, null));
-    apply(new Command.OpenSession(8, null));
-    apply(new Command.OpenSession(9, null));
+    apply(new Command.OpenSession(7, null, Levels.OF_THIS_BUILD));
+    apply(new Command.OpenSession(8, null, Levels.OF_THIS_BUILD));
+    apply(new Command.OpenSession(9, null, Levels.OF_THIS_BUILD));
     long seen = state.version();
 
     apply(setWindow(2, seen, 365));
@@ -41,6 +43,6 @@ final class SettingTest {
   }
 
   private void apply(Command... commands) {
-    state.apply(state.version() + 1, EntryFormat.encode(List.of(commands)));
+    state.apply(state.version() + 1, EntryFormat.encode(Level.NEWEST, List.of(commands)));
   }
 }

@@ -13,6 +13,7 @@ public final class ByteReader {
   private final byte[] bytes;
   private final int end;
   private int position;
+  private int level = Level.NONE;
 
   public ByteReader(byte[] bytes) {
     this(bytes, 0, bytes.length);
@@ -22,6 +23,47 @@ public final class ByteReader {
     this.bytes = bytes;
     this.position = offset;
     this.end = offset + length;
+  }
+
+  /** Whether what is being read has the changes that a level brought. */
+  public boolean has(Level gate) {
+    return gate.isIn(level);
+  }
+
+  public int level() {
+    return Level.required(level);
+  }
+
+  /** Sets the level of what follows, for a caller that has read it in a way of its own. */
+  public void setLevel(int number) {
+    level = number;
+  }
+
+  /** Reads the level of what follows, and refuses one that is later than this build's. */
+  public int readLevel(String what) {
+    level = readByte();
+    if (level > Level.NEWEST) {
+      throw new FormatException(
+          "%s is at format level %d, and this build supports %s"
+              .formatted(what, level, Levels.OF_THIS_BUILD));
+    }
+    return level;
+  }
+
+  /** A second reader of what remains, at the same level. This one does not move. */
+  public ByteReader rest() {
+    return atSameLevel(new ByteReader(bytes, position, remaining()));
+  }
+
+  /** The same, over a copy, which outlives the array. */
+  public ByteReader copyOfRest() {
+    return atSameLevel(new ByteReader(Arrays.copyOfRange(bytes, position, end)));
+  }
+
+  /** A reader of bytes that were taken from this one. */
+  ByteReader atSameLevel(ByteReader other) {
+    other.level = level;
+    return other;
   }
 
   /** The backing array, in which {@link #position()} is an index. */

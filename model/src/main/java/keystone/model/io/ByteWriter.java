@@ -15,6 +15,7 @@ public final class ByteWriter {
 
   private byte[] bytes;
   private int size;
+  private int level = Level.NONE;
 
   public ByteWriter() {
     this(128);
@@ -22,6 +23,33 @@ public final class ByteWriter {
 
   public ByteWriter(int capacityBytes) {
     bytes = new byte[capacityBytes];
+  }
+
+  /** Whether what is being written has the changes that a level brought. */
+  public boolean has(Level gate) {
+    return gate.isIn(level);
+  }
+
+  public int level() {
+    return Level.required(level);
+  }
+
+  /** Sets the level of what follows, for a caller that stores it in a way of its own. */
+  public void setLevel(int number) {
+    level = number;
+  }
+
+  /** Writes the level of what follows, for {@link ByteReader#readLevel}. */
+  public void writeLevel(int number) {
+    writeByte(number);
+    level = number;
+  }
+
+  /** For learning how large something is, at this build's own level. */
+  public static ByteWriter forMeasuring() {
+    ByteWriter out = new ByteWriter();
+    out.level = Level.NEWEST;
+    return out;
   }
 
   public int size() {

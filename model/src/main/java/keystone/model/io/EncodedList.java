@@ -19,6 +19,7 @@ public final class EncodedList<T extends @Nullable Object> extends AbstractList<
 
   private final byte[] bytes;
   private final int size;
+  private final ByteReader whole;
   private final Function<ByteReader, T> reader;
   private final Consumer<ByteReader> skip;
   private volatile int @Nullable [] offsets;
@@ -35,6 +36,7 @@ public final class EncodedList<T extends @Nullable Object> extends AbstractList<
     }
     this.bytes = Arrays.copyOfRange(in.array(), start, in.position());
     this.size = size;
+    this.whole = in.atSameLevel(new ByteReader(bytes));
     this.reader = reader;
     this.skip = skip;
   }
@@ -63,7 +65,7 @@ public final class EncodedList<T extends @Nullable Object> extends AbstractList<
       from = index - index % STRIDE;
       at = from == 0 ? 0 : offsets()[index / STRIDE];
     }
-    ByteReader in = new ByteReader(bytes, at, bytes.length - at);
+    ByteReader in = whole.atSameLevel(new ByteReader(bytes, at, bytes.length - at));
     for (; from < index; from++) {
       skip.accept(in);
     }
@@ -74,7 +76,7 @@ public final class EncodedList<T extends @Nullable Object> extends AbstractList<
 
   @Override
   public Iterator<T> iterator() {
-    ByteReader in = new ByteReader(bytes);
+    ByteReader in = whole.rest();
     return new Iterator<T>() {
       @Override
       public boolean hasNext() {
@@ -95,7 +97,7 @@ public final class EncodedList<T extends @Nullable Object> extends AbstractList<
     int[] known = offsets;
     if (known == null) {
       known = new int[Math.ceilDiv(size, STRIDE)];
-      ByteReader in = new ByteReader(bytes);
+      ByteReader in = whole.rest();
       for (int i = 0; i < size; i++) {
         if (i % STRIDE == 0) {
           known[i / STRIDE] = in.position();

@@ -172,6 +172,7 @@ public final class Primaries {
   /** An empty buffer for a record's body, valid until the next call. */
   ByteWriter body() {
     body = emptied(body);
+    body.setLevel(parts.loop().level().number());
     return body;
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import keystone.model.TransactionId;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.io.Level;
 import org.junit.jupiter.api.Test;
 
 final class PartitionLogTest {
@@ -98,6 +99,7 @@ final class PartitionLogTest {
     new TransactionId(1, id).write(body);
     body.writeVarLong(version);
     ByteWriter record = new ByteWriter();
+    body.setLevel(Level.NEWEST);
     Records.write(record, term, kind, body);
     log.append(record.array(), 0, record.size());
   }

@@ -17,6 +17,7 @@ import keystone.model.change.Change;
 import keystone.model.change.ChangeCodec;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.io.Level;
 import keystone.node.log.LogEntries;
 import keystone.node.log.PartitionLog;
 import keystone.node.log.RecordKind;
@@ -227,7 +228,9 @@ final class LongLogTest {
   /** Leaves out the aborted transactions, which a log may or may not keep. */
   private static PartitionLog sealedAgain(PartitionLog log) {
     ByteWriter record = new ByteWriter();
-    Records.write(record, 1, RecordKind.MANIFEST, new ByteWriter());
+    ByteWriter body = new ByteWriter();
+    body.setLevel(Level.NEWEST);
+    Records.write(record, 1, RecordKind.MANIFEST, body);
     log.append(record.array(), 0, record.size());
     return log.sealedThrough(log.lastIndex(), Outcome.ABORTED, 0);
   }
@@ -277,6 +280,7 @@ final class LongLogTest {
 
   private void append(RecordKind kind, ByteWriter body) {
     ByteWriter record = new ByteWriter();
+    body.setLevel(Level.NEWEST);
     Records.write(record, 1, kind, body);
     replica.append(record.array(), 0, record.size());
   }

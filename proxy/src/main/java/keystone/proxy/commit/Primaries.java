@@ -150,7 +150,7 @@ final class Primaries {
 
   /** A large message may be the very reason why its primary is late. */
   private static boolean isSmall(Message message) {
-    ByteWriter out = new ByteWriter();
+    ByteWriter out = ByteWriter.forMeasuring();
     message.write(out);
     return out.size() < BACKLOG_BYTES;
   }

@@ -57,7 +57,7 @@ final class Rounds {
   Rounds(SortedMap<Integer, List<Change>> byPartition, long roundBytes, Runnable checkpoint) {
     this.roundBytes = roundBytes;
     this.shares = new ArrayList<>(byPartition.size());
-    ByteWriter out = new ByteWriter();
+    ByteWriter out = ByteWriter.forMeasuring();
     byPartition.forEach((partition, changes) -> {
       Share share = new Share(partition, changes);
       shares.add(share);

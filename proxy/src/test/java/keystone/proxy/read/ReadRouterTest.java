@@ -18,6 +18,8 @@ import java.util.stream.LongStream;
 import keystone.directory.client.ReadVersion;
 import keystone.model.catalog.Catalog;
 import keystone.model.column.VertexColumn;
+import keystone.model.io.Level;
+import keystone.model.io.Levels;
 import keystone.model.read.Limit;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
@@ -392,13 +394,23 @@ class ReadRouterTest {
                 0,
                 true,
                 false,
-                Slowness.NONE));
+                Slowness.NONE,
+                Levels.OF_THIS_BUILD,
+                false));
       }
       List<Placement> placements =
           IntStream.range(0, PARTITIONS).mapToObj(at -> placement(at, nodeCount)).toList();
       ClusterImage image =
           new ClusterImage(
-              1, 1, nodes, placements, Catalog.EMPTY, List.of(), List.of(), BucketClaim.NONE);
+              1,
+              1,
+              nodes,
+              placements,
+              Catalog.EMPTY,
+              List.of(),
+              List.of(),
+              BucketClaim.NONE,
+              Level.NEWEST);
       SequenceSet committed = SequenceSet.of(LongStream.range(0, 10).map(n -> 10 * n).toArray());
       Decisions decisions =
           new Decisions(List.of(new Decisions.Batch(ScriptedReplica.SESSION, 5, committed)));

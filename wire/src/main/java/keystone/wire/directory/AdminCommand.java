@@ -83,6 +83,15 @@ public sealed interface AdminCommand {
     }
   }
 
+  /** Makes a format level the active one, after which no earlier build can run (V4). */
+  record Finalize(int level) implements AdminCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(60);
+      out.writeByte(level);
+    }
+  }
+
   static AdminCommand read(ByteReader in) {
     int kind = in.readByte();
     return switch (kind) {
@@ -93,6 +102,7 @@ public sealed interface AdminCommand {
       case 4 -> new Churn(in.readDouble());
       case 5 -> new Pin(in.readVarInt(), in.readBoolean());
       case 30 -> new TakeBucket(in.readVarInt(), in.readLong());
+      case 60 -> new Finalize(in.readByte());
       case 40 -> new RequireHistory(Mark.read(in));
       default -> throw new FormatException("unknown admin command: " + kind);
     };

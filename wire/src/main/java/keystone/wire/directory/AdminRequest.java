@@ -2,6 +2,7 @@ package keystone.wire.directory;
 
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.io.Levels;
 import keystone.wire.Message;
 
 /**
@@ -10,8 +11,10 @@ import keystone.wire.Message;
  * @param office names the leader's term of office, and is 0 until it is known. A leader obeys only
  *     what names its own, and nothing that it has answered, so a late repeat cannot undo a later
  *     command
+ * @param levels those that the sender's build supports
  */
-public record AdminRequest(long id, long office, AdminCommand command) implements Message {
+public record AdminRequest(long id, long office, Levels levels, AdminCommand command)
+    implements Message {
   public static final int TAG = 7;
 
   @Override
@@ -20,13 +23,14 @@ public record AdminRequest(long id, long office, AdminCommand command) implement
   }
 
   public static AdminRequest read(ByteReader in) {
-    return new AdminRequest(in.readLong(), in.readLong(), AdminCommand.read(in));
+    return new AdminRequest(in.readLong(), in.readLong(), Levels.read(in), AdminCommand.read(in));
   }
 
   @Override
   public void write(ByteWriter out) {
     out.writeLong(id);
     out.writeLong(office);
+    levels.write(out);
     command.write(out);
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.ToIntFunction;
 import keystone.model.catalog.Catalog;
+import keystone.model.io.Level;
 import keystone.wire.Address;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param placements at their partitions, and empty until the expected nodes have registered
  * @param knownProxies the live ones, and enough of those that are gone to show that there were any
  * @param expiredSessions those whose pending transactions are still being cleaned up
+ * @param level the active format level (V2), or 0 before the cluster is founded
  */
 public record ClusterImage(
     long version,
@@ -29,11 +31,17 @@ public record ClusterImage(
     Catalog catalog,
     List<KnownProxy> knownProxies,
     List<Long> expiredSessions,
-    BucketClaim claim) {
+    BucketClaim claim,
+    int level) {
 
   public static final ClusterImage EMPTY =
       new ClusterImage(
-          0, 0, List.of(), List.of(), Catalog.EMPTY, List.of(), List.of(), BucketClaim.NONE);
+          0, 0, List.of(), List.of(), Catalog.EMPTY, List.of(), List.of(), BucketClaim.NONE, 0);
+
+  /** Whether what a level brought is in force at this version. */
+  public boolean has(Level gate) {
+    return gate.isIn(level);
+  }
 
   /** The Bolt addresses of the proxies that take clients. */
   public List<Address> proxies() {
@@ -149,7 +157,8 @@ public record ClusterImage(
         !withNames,
         withProxies ? knownProxies : null,
         expiredSessions,
-        claim);
+        claim,
+        level);
   }
 
   /** Applies a delta, or returns this same image if the delta is no newer or leaves a gap. */
@@ -167,7 +176,8 @@ public record ClusterImage(
         changed == null || changed.version() == catalog.version() ? catalog : changed,
         Objects.requireNonNullElse(delta.proxies(), knownProxies),
         delta.expiredSessions(),
-        delta.claim());
+        delta.claim(),
+        delta.level());
   }
 
   /** New items must come in the order of their indexes. */

@@ -35,7 +35,8 @@ public record ClusterStatus(
     long movesCompleted,
     long oldestMoveMillis,
     List<Long> partitionBytes,
-    List<String> stalledJobs) {
+    List<String> stalledJobs,
+    LevelSupport levels) {
 
   /** A member of the directory that is slow, and why, in words for operators. */
   public record SlowMember(String address, String reason) {}
@@ -100,7 +101,8 @@ public record ClusterStatus(
         in.readVarLong(),
         in.readVarLong(),
         in.readList(ByteReader::readVarLong),
-        in.readList(ByteReader::readString));
+        in.readList(ByteReader::readString),
+        LevelSupport.read(in));
   }
 
   public void write(ByteWriter out) {
@@ -117,5 +119,6 @@ public record ClusterStatus(
     out.writeVarLong(oldestMoveMillis);
     out.writeList(partitionBytes, (bytes, to) -> to.writeVarLong(bytes));
     out.writeList(stalledJobs, (job, to) -> to.writeString(job));
+    levels.write(out);
   }
 }

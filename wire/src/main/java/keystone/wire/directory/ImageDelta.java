@@ -4,6 +4,7 @@ import java.util.List;
 import keystone.model.catalog.Catalog;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.io.Level;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,12 +24,13 @@ public record ImageDelta(
     boolean keepsNames,
     @Nullable List<KnownProxy> proxies,
     List<Long> expiredSessions,
-    BucketClaim claim) {
+    BucketClaim claim,
+    int level) {
   /**
    * The directory's snapshots hold a delta, and share this version with it. 2 added the claim, and
-   * each node's slowness. 3 holds a catalog of format 3.
+   * each node's slowness. 3 holds a catalog of format 3. 4 added levels and maintenance.
    */
-  public static final int FORMAT = 3;
+  public static final int FORMAT = 4;
 
   private enum CatalogSent {
     NONE,
@@ -38,7 +40,20 @@ public record ImageDelta(
 
   /** Reads one that a message carries ready encoded. No bytes mean no delta. */
   public static @Nullable ImageDelta decode(byte[] bytes) {
-    return bytes.length == 0 ? null : read(new ByteReader(bytes));
+    if (bytes.length == 0) {
+      return null;
+    }
+    ByteReader in = new ByteReader(bytes);
+    in.readLevel("the cluster");
+    return read(in);
+  }
+
+  /** For {@link #decode}, at the active level, whichever message it then goes in. */
+  public byte[] encode() {
+    ByteWriter out = new ByteWriter();
+    out.writeLevel(level);
+    write(out);
+    return out.toArray();
   }
 
   public static ImageDelta read(ByteReader in) {
@@ -62,7 +77,8 @@ public record ImageDelta(
         sent == CatalogSent.WITHOUT_NAMES,
         in.readOptional(from -> from.readList(one -> KnownProxy.read(one, format))),
         in.readList(ByteReader::readVarLong),
-        format == 1 ? BucketClaim.NONE : BucketClaim.read(in));
+        format == 1 ? BucketClaim.NONE : BucketClaim.read(in),
+        format < 4 ? Level.FIRST.number() : in.readByte());
   }
 
   public void write(ByteWriter out) {
@@ -80,5 +96,6 @@ public record ImageDelta(
     out.writeOptional(proxies, (known, to) -> to.writeList(known, KnownProxy::write));
     out.writeList(expiredSessions, (session, to) -> to.writeVarLong(session));
     claim.write(out);
+    out.writeByte(level);
   }
 }

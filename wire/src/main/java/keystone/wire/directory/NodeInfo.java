@@ -2,6 +2,7 @@ package keystone.wire.directory;
 
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.io.Levels;
 import keystone.wire.Address;
 
 /**
@@ -14,6 +15,8 @@ import keystone.wire.Address;
  * @param alive false while it is suspected. A process that is heard again keeps its incarnation
  * @param draining whether the balancer keeps partitions off it
  * @param slowness why it is benched, if it is. Only a process that is alive can be
+ * @param levels those that its latest process supports
+ * @param inMaintenance whether an operator is about to restart it, with the rest of its zone (V7)
  */
 public record NodeInfo(
     int id,
@@ -23,10 +26,17 @@ public record NodeInfo(
     long processNonce,
     boolean alive,
     boolean draining,
-    Slowness slowness) {
+    Slowness slowness,
+    Levels levels,
+    boolean inMaintenance) {
 
   public String name() {
     return profile.name();
+  }
+
+  /** Its zone, or its own name if it has none. */
+  public String failureDomain() {
+    return profile.zone().isEmpty() ? name() : profile.zone();
   }
 
   public Address coreAddress() {
@@ -66,7 +76,9 @@ public record NodeInfo(
         in.readLong(),
         in.readBoolean(),
         in.readBoolean(),
-        format == 1 ? Slowness.NONE : in.readEnum(Slowness.values()));
+        format == 1 ? Slowness.NONE : in.readEnum(Slowness.values()),
+        format < 4 ? Levels.ONLY_FIRST : Levels.read(in),
+        format >= 4 && in.readBoolean());
   }
 
   public void write(ByteWriter out) {
@@ -78,5 +90,7 @@ public record NodeInfo(
     out.writeBoolean(alive);
     out.writeBoolean(draining);
     out.writeEnum(slowness);
+    levels.write(out);
+    out.writeBoolean(inMaintenance);
   }
 }

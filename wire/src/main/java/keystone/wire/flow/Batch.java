@@ -1,13 +1,14 @@
 package keystone.wire.flow;
 
 import keystone.model.io.ByteWriter;
+import keystone.wire.Envelope;
 import keystone.wire.Message;
 
 /**
  * Messages of any of the links that share a connection.
  *
  * <pre>
- * batch = number:varlong (length:int32 link:varint tag:byte body)*   (the length counts all after it)
+ * batch = number:varlong (length:int32 link:varint {@link Envelope})*   (the length counts all after it)
  * </pre>
  */
 public record Batch(long number, ByteWriter frames) implements Message {
@@ -17,13 +18,12 @@ public record Batch(long number, ByteWriter frames) implements Message {
   private static final int MAX_MESSAGE_BYTES = Message.MAX_BYTES - 2 * Line.FULL_BATCH_BYTES;
 
   /** Appends a whole frame or, if the message throws or is too large, nothing. */
-  static void append(ByteWriter frames, int link, Message message) {
+  static void append(ByteWriter frames, int link, int level, Message message) {
     frames.writeFrame(
         MAX_MESSAGE_BYTES,
         out -> {
           out.writeVarInt(link);
-          out.writeByte(message.tag());
-          message.write(out);
+          Envelope.write(out, level, message);
         });
   }
 

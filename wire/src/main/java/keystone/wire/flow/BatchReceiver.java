@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import keystone.model.io.ByteReader;
 import keystone.model.io.FormatException;
+import keystone.wire.Envelope;
 import keystone.wire.Message;
 import keystone.wire.Peer;
 import keystone.wire.Receiver;
@@ -37,7 +38,9 @@ public final class BatchReceiver implements Receiver {
       int length = body.readInt();
       ByteReader frame = new ByteReader(body.array(), body.skip(length), length);
       Peer link = links.computeIfAbsent(frame.readVarInt(), number -> new FarLink(from, number));
-      receiver.receive(link, frame.readByte(), frame);
+      if (Envelope.open(frame)) {
+        receiver.receive(link, frame.readByte(), frame);
+      }
     }
   }
 

@@ -157,7 +157,7 @@ public final class FlowControl {
         if (isLocal) {
           receiver.receive(this, tag, body);
         } else {
-          byte[] copy = body.readRaw(body.remaining());
+          ByteReader copy = body.copyOfRest();
           arrive(() -> receiveCopy(tag, copy));
         }
       }
@@ -202,10 +202,10 @@ public final class FlowControl {
         }
       }
 
-      private void receiveCopy(int tag, byte[] body) {
+      private void receiveCopy(int tag, ByteReader body) {
         try {
           if (open) {
-            receiver.receive(this, tag, new ByteReader(body));
+            receiver.receive(this, tag, body);
           }
         } catch (FormatException e) {
           LOG.warn("Ignoring a message from {}: {}", address, e.getMessage());

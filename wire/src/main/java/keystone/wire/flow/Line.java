@@ -87,7 +87,7 @@ final class Line implements Receiver {
   }
 
   synchronized void add(int link, Message message, boolean isUrgent) {
-    Batch.append(gathering, link, message);
+    Batch.append(gathering, link, loop.level().number(), message);
     urgent |= isUrgent;
     if (gathering.size() >= FULL_BATCH_BYTES) {
       full.add(gathering);

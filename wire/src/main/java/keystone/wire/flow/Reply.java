@@ -17,6 +17,11 @@ public record Reply(long takenBatch, int link, Message message) implements Messa
   }
 
   @Override
+  public int level(int offered) {
+    return message.level(offered);
+  }
+
+  @Override
   public void write(ByteWriter out) {
     out.writeVarLong(takenBatch);
     out.writeVarInt(link);

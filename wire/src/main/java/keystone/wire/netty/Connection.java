@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
+import keystone.wire.ConnectionLevel;
 import keystone.wire.Message;
 import keystone.wire.Packets;
 import keystone.wire.Peer;
@@ -38,6 +39,7 @@ abstract class Connection implements Peer {
   private final Runnable flush = this::flush;
   private ByteWriter output = new ByteWriter();
   private @Nullable Handler current;
+  private ConnectionLevel level;
   private boolean flushQueued;
   private boolean lazyFlushPlanned;
   private int sparseFlushes;
@@ -45,6 +47,7 @@ abstract class Connection implements Peer {
   Connection(NettyLoop loop, Receiver receiver) {
     this.loop = loop;
     this.receiver = receiver;
+    level = new ConnectionLevel(loop.level());
   }
 
   /** There is output, and no channel to carry it. */
@@ -75,7 +78,7 @@ abstract class Connection implements Peer {
   private boolean buffer(Message message) {
     boolean room = hasRoom();
     if (room) {
-      Frames.write(output, message);
+      Frames.write(output, level.forSending(), message);
     }
     return room;
   }
@@ -124,6 +127,7 @@ abstract class Connection implements Peer {
   final void detach() {
     Handler old = current;
     current = null;
+    level = new ConnectionLevel(loop.level());
     discardOutput();
     if (old != null) {
       old.channel.close();
@@ -175,7 +179,7 @@ abstract class Connection implements Peer {
   /** The life of one channel. It is ignored once another has replaced it. */
   private final class Handler extends ChannelInboundHandlerAdapter {
     final Channel channel;
-    final Frames frames = new Frames();
+    final Frames frames = new Frames(level);
     boolean greeted;
 
     Handler(Channel channel) {
@@ -184,7 +188,7 @@ abstract class Connection implements Peer {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-      context.writeAndFlush(Frames.greeting(), context.voidPromise());
+      context.writeAndFlush(Frames.greeting(loop.level().supported()), context.voidPromise());
       greeted = true;
       write();
     }

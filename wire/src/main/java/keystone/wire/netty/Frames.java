@@ -6,6 +6,9 @@ import java.util.Arrays;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
+import keystone.model.io.Levels;
+import keystone.wire.ConnectionLevel;
+import keystone.wire.Envelope;
 import keystone.wire.Message;
 import org.jspecify.annotations.Nullable;
 
@@ -13,32 +16,37 @@ import org.jspecify.annotations.Nullable;
  * The byte stream between Keystone's processes, and a cutter for one direction of it.
  *
  * <pre>
- * stream  = "KSTN" version:int32 frame*
- * frame   = length:int32 tag:byte body      (little-endian; the length counts tag and body)
+ * stream  = "KSTN" version:int32 oldest:byte newest:byte frame*     (the range of {@link Levels})
+ * frame   = length:int32 {@link Envelope}     (little-endian; the length counts what follows it)
  * </pre>
  */
 final class Frames {
   private static final int MAGIC = 0x4E54534B;
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
+  private static final int GREETING_BYTES = 10;
   private static final int KEPT_BUFFER_BYTES = 2 << 20;
 
+  private final ConnectionLevel level;
   private byte[] bytes = new byte[1024];
   private int start;
   private int end;
   private boolean greeted;
 
-  static ByteBuf greeting() {
-    return Unpooled.buffer(8).writeIntLE(MAGIC).writeIntLE(VERSION);
+  Frames(ConnectionLevel level) {
+    this.level = level;
+  }
+
+  static ByteBuf greeting(Levels supported) {
+    ByteWriter out = new ByteWriter(GREETING_BYTES);
+    out.writeInt(MAGIC);
+    out.writeInt(VERSION);
+    supported.write(out);
+    return Unpooled.wrappedBuffer(out.buffer());
   }
 
   /** Appends a whole frame or, if the message throws or is too large, nothing. */
-  static void write(ByteWriter out, Message message) {
-    out.writeFrame(
-        Message.MAX_BYTES,
-        frame -> {
-          frame.writeByte(message.tag());
-          message.write(frame);
-        });
+  static void write(ByteWriter out, int level, Message message) {
+    out.writeFrame(Message.MAX_BYTES, frame -> Envelope.write(frame, level, message));
   }
 
   /** Takes in more of the stream. Frames that were returned earlier become invalid. */
@@ -65,11 +73,22 @@ final class Frames {
 
   /** The next frame's tag and body, or null if it has not all arrived. */
   @Nullable ByteReader next() {
+    ByteReader frame = cut();
+    while (frame != null && !Envelope.open(frame)) {
+      frame = cut();
+    }
+    if (frame != null) {
+      level.received(frame.level());
+    }
+    return frame;
+  }
+
+  private @Nullable ByteReader cut() {
     if ((!greeted && !readGreeting()) || end - start < 4) {
       return null;
     }
     int length = new ByteReader(bytes, start, 4).readInt();
-    if (length < 1 || length > Message.MAX_BYTES) {
+    if (length < 2 || length > Message.MAX_BYTES) {
       throw new FormatException("a frame claims " + length + " bytes");
     }
     if (end - start - 4 < length) {
@@ -83,7 +102,7 @@ final class Frames {
     if (end - start < 8) {
       return false;
     }
-    ByteReader in = new ByteReader(bytes, start, 8);
+    ByteReader in = new ByteReader(bytes, start, end - start);
     if (in.readInt() != MAGIC) {
       throw new FormatException("it is not a Keystone process, or it needs --tls");
     }
@@ -92,7 +111,11 @@ final class Frames {
       throw new FormatException(
           "it speaks wire version " + version + ", and this build only " + VERSION);
     }
-    start += 8;
+    if (end - start < GREETING_BYTES) {
+      return false;
+    }
+    level.greeted(Levels.read(in));
+    start += GREETING_BYTES;
     greeted = true;
     return true;
   }

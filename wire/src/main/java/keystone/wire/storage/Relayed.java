@@ -1,5 +1,6 @@
 package keystone.wire.storage;
 
+import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.wire.Message;
 
@@ -13,7 +14,17 @@ import keystone.wire.Message;
  */
 public record Relayed(int node, Message message) implements Message {
   /** A message that is passed on without being decoded. */
-  public record Encoded(int tag, byte[] body) implements Message {
+  public record Encoded(int tag, int bodyLevel, byte[] body) implements Message {
+    /** Takes what remains of a message. */
+    public static Encoded of(int tag, ByteReader body) {
+      return new Encoded(tag, body.level(), body.readRaw(body.remaining()));
+    }
+
+    @Override
+    public int level(int offered) {
+      return bodyLevel;
+    }
+
     @Override
     public void write(ByteWriter out) {
       out.writeRaw(body, 0, body.length);

@@ -16,8 +16,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.model.io.Level;
+import keystone.runtime.ActiveLevel;
 import keystone.runtime.Fiber;
 import keystone.wire.Address;
+import keystone.wire.ConnectionLevel;
 import keystone.wire.Message;
 import keystone.wire.Network;
 import keystone.wire.Packets;
@@ -154,7 +157,7 @@ final class NettyNetworkTest {
     new NettyNetwork(server).listen(address, ECHO);
     try (Socket stranger = new Socket(address.host(), address.port())) {
       stranger.getOutputStream().write("GET / HTTP/1.1\r\n".getBytes(StandardCharsets.US_ASCII));
-      assertThat(stranger.getInputStream().readAllBytes()).hasSize(8);
+      assertThat(stranger.getInputStream().readAllBytes()).hasSize(10);
     }
     send("still here");
     assertThat(heard.take()).isEqualTo("still here");
@@ -166,14 +169,14 @@ final class NettyNetworkTest {
     ByteWriter stream = new ByteWriter();
     stream.writeRaw("KSTN".getBytes(StandardCharsets.US_ASCII), 0, 4);
     stream.writeInt(1);
-    Frames.write(stream, new Text("echo this"));
+    Frames.write(stream, Level.NEWEST, new Text("echo this"));
     try (Socket older = new Socket(address.host(), address.port())) {
       older.getOutputStream().write(stream.toArray());
-      assertThat(older.getInputStream().readAllBytes()).hasSize(8);
+      assertThat(older.getInputStream().readAllBytes()).hasSize(10);
     }
-    Frames frames = new Frames();
+    Frames frames = new Frames(new ConnectionLevel(ActiveLevel.OF_THIS_PROCESS));
     frames.append(Unpooled.wrappedBuffer(stream.toArray()));
-    assertThatThrownBy(frames::next).hasMessage("it speaks wire version 1, and this build only 3");
+    assertThatThrownBy(frames::next).hasMessage("it speaks wire version 1, and this build only 4");
   }
 
   @Test
