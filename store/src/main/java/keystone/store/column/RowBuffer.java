@@ -132,6 +132,18 @@ public final class RowBuffer {
     }
   }
 
+  /** Copies one cell of another buffer to the last row. */
+  public void putFrom(RowBuffer source, int cell) {
+    int start = heap.size();
+    if (source.kinds[cell] == Shape.VALUE) {
+      source.encode(cell, heap);
+    }
+    set(
+        source.tokens[cell],
+        source.kinds[cell],
+        source.kinds[cell] == Shape.VALUE ? heapSince(start) : source.bits[cell]);
+  }
+
   /** Copies one value of a chunk to the last row. */
   public void putFrom(Chunk chunk, int column, int row) {
     Shape shape = chunk.shape();
@@ -238,7 +250,7 @@ public final class RowBuffer {
     return bytes;
   }
 
-  int cellCount(int row) {
+  public int cellCount(int row) {
     return starts[row + 1] - starts[row];
   }
 
@@ -252,7 +264,8 @@ public final class RowBuffer {
         tokens, starts[row], starts[row + 1], tokens, starts[other], starts[other + 1]);
   }
 
-  int token(int cell) {
+  /** The first row's cells are numbered from 0. */
+  public int token(int cell) {
     return tokens[cell];
   }
 
@@ -265,9 +278,9 @@ public final class RowBuffer {
     return bits[cell];
   }
 
-  /** The size of a cell of the kind {@link Shape#VALUE}. */
-  int valueBytes(int cell) {
-    return (int) bits[cell];
+  /** The size of a cell of the kind {@link Shape#VALUE}, or 0. */
+  public int valueBytes(int cell) {
+    return kinds[cell] == Shape.VALUE ? (int) bits[cell] : 0;
   }
 
   /** Writes a cell as {@link ValueCodec} does. */

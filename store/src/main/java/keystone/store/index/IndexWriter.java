@@ -38,6 +38,12 @@ public final class IndexWriter {
   /** What a value takes while its run is sorted, beside twice its bytes. */
   private static final int BOXED_BYTES = 48;
 
+  /** What a writer takes before it has an entry. */
+  private static final int FIXED_BYTES = 10 << 10;
+
+  /** Its sink holds one part of the file while another is in flight. */
+  private static final int SINK_BYTES = 16 << 20;
+
   private final Index index;
   private final int[] properties;
   private final int pageEntries;
@@ -52,15 +58,27 @@ public final class IndexWriter {
   private final ByteWriter page = new ByteWriter();
   private final ByteWriter runs = new ByteWriter();
   private final int[] selection = new int[Chunk.MAX_ROWS];
+
+  // Where each property is, for the rows in hand. The column is -1 if they lack it.
+  private final Chunk[] sources;
   private final int[] columns;
+
+  private final VertexKey copiedVertex = new VertexKey();
+
+  /** The run, while all of its entries are of that kind. */
+  private final IntegerEntries integers;
+
+  private long rowCount;
+  private long entryCount;
   private long boxedBytes;
   private int runCount;
-  private boolean everyRowHasEntry = true;
 
   public IndexWriter(Index index, PageSink sink, SegmentLimits limits) {
     this.index = index;
     properties = index.properties().stream().mapToInt(Integer::intValue).toArray();
     columns = new int[properties.length];
+    sources = new Chunk[properties.length];
+    integers = new IntegerEntries(index);
     pageEntries = Math.max(1, limits.chunkRows() / 2);
     runEntries = limits.groupRows() * 4;
     runBytes = limits.bufferBytes() * 2;
@@ -69,30 +87,54 @@ public final class IndexWriter {
 
   /** Adds a vertex's row, or some of its outgoing edges. */
   public void add(VertexKey vertex, Chunk rows) {
-    Arrays.setAll(columns, i -> rows.shape().find(properties[i]));
-    int count = selectWithFirstProperty(rows);
-    everyRowHasEntry &= count == rows.rows();
-    for (int i = 0; i < count; i++) {
-      add(vertex, rows, selection[i]);
-      if (entries.rows() >= runEntries || entries.memoryBytes() + boxedBytes > runBytes) {
-        endRun();
-      }
-      if (bareEntries.memoryBytes() > runBytes / 8) {
-        endBareRun();
-      }
+    for (int i = 0; i < properties.length; i++) {
+      sources[i] = rows;
+      columns[i] = rows.shape().find(properties[i]);
+    }
+    for (int i = 0, count = selectWithFirstProperty(rows); i < count; i++) {
+      add(vertex, selection[i]);
     }
   }
 
-  /** Whether any row so far has had the first property. */
-  public boolean hasEntries() {
-    return runCount > 0 || entries.rows() > 0 || bareEntries.rows() > 0;
+  /**
+   * Adds vertices' rows, column by column.
+   *
+   * @param values gives a chunk with a property's value for each key, or null if none has one
+   */
+  public void add(Chunk keys, IntFunction<@Nullable Chunk> values) {
+    for (int i = 0; i < properties.length; i++) {
+      Chunk found = values.apply(properties[i]);
+      sources[i] = found == null ? keys : found;
+      columns[i] = found == null ? -1 : 0;
+    }
+    for (int i = 0, count = selectWithFirstProperty(sources[0]); i < count; i++) {
+      add(IndexObject.vertexOf(keys, selection[i], copiedVertex), selection[i]);
+    }
+  }
+
+  /**
+   * Says how many rows the segment has for the index, if those with no entry were not all added.
+   */
+  public void noteAllRows(long count) {
+    rowCount = count;
+  }
+
+  public long memoryBytes() {
+    return FIXED_BYTES
+        + integers.memoryBytes()
+        + entries.memoryBytes()
+        + bareEntries.memoryBytes()
+        + boxedBytes
+        + runs.size()
+        + Math.min(SINK_BYTES, pages.sizeBytes());
   }
 
   /**
    * Ends the file, and returns once it is durable. Nothing is stored if there are no rows at all.
    */
   public IndexFile finish() {
-    if (entries.rows() > 0) {
+    boolean everyRowHasEntry = entryCount == rowCount;
+    if (integers.size() + entries.rows() > 0) {
       endRun();
     }
     if (bareEntries.rows() > 0) {
@@ -110,44 +152,89 @@ public final class IndexWriter {
   }
 
   private int selectWithFirstProperty(Chunk rows) {
+    rowCount += rows.rows();
     int count = columns[0] < 0 ? 0 : rows.selectAll(selection);
     return count > 0 && rows.shape().kind(columns[0]) == Shape.VALUE
         ? rows.keepBetween(columns[0], 1, Long.MAX_VALUE, selection, count)
         : count;
   }
 
-  private void add(VertexKey vertex, Chunk rows, int row) {
+  private void add(VertexKey vertex, int row) {
+    entryCount++;
+    Chunk first = sources[0];
+    boolean isInteger = columns.length == 1 && first.shape().kind(columns[0]) == Shape.LONG;
+    if (isInteger && vertex.text() == null && entries.rows() == 0) {
+      long edgeId = index.onEdges() ? first.bits(Chunk.ID_COLUMN, row) : 0;
+      integers.add(vertex, edgeId, first.bits(columns[0], row));
+    } else {
+      integers.moveTo(entries);
+      addAny(vertex, row, isInteger);
+    }
+    if (integers.size() + entries.rows() >= runEntries
+        || entries.memoryBytes() + boxedBytes > runBytes) {
+      endRun();
+    }
+    if (bareEntries.memoryBytes() > runBytes / 8) {
+      endBareRun();
+    }
+  }
+
+  private void addAny(VertexKey vertex, int row, boolean isInteger) {
     long valueBytes = 0;
-    for (int column : columns) {
-      valueBytes += column < 0 ? 0 : rows.heapBytes(column, row);
+    for (int i = 0; i < columns.length; i++) {
+      valueBytes += columns[i] < 0 ? 0 : sources[i].heapBytes(columns[i], row);
     }
     RowBuffer target = valueBytes > MAX_VALUE_BYTES ? bareEntries : entries;
     target.addVertex(vertex.label(), vertex.key(), vertex.text());
     if (index.onEdges()) {
-      target.putFrom(rows, Chunk.ID_COLUMN, row);
+      target.putFrom(sources[0], Chunk.ID_COLUMN, row);
     }
     if (valueBytes > MAX_VALUE_BYTES) {
-      addHashes(i -> columns[i] < 0 ? null : rows.value(columns[i], row), bareHashes);
+      addHashes(i -> columns[i] < 0 ? null : sources[i].value(columns[i], row), bareHashes);
       return;
     }
-    for (int column : columns) {
-      if (column >= 0) {
-        entries.putFrom(rows, column, row);
+    for (int i = 0; i < columns.length; i++) {
+      if (columns[i] >= 0) {
+        entries.putFrom(sources[i], columns[i], row);
       }
     }
-    boolean isInteger = columns.length == 1 && rows.shape().kind(columns[0]) == Shape.LONG;
     boxedBytes += isInteger ? 0 : (long) BOXED_BYTES * columns.length + 2 * valueBytes;
   }
 
+  /** Only a page's entries are ever laid out as rows. */
+  private void endIntegerRun() {
+    int count = integers.size();
+    int[] order = sorter.sortedBy(integers.values(), count);
+    LongArrayList hashes = new LongArrayList();
+    ByteWriter listed = new ByteWriter();
+    int[] inOrder = new RowOrder().identity(pageEntries);
+    for (int from = 0; from < count; from += pageEntries) {
+      entries.clear();
+      for (int i = from; i < Math.min(count, from + pageEntries); i++) {
+        integers.appendTo(entries, order[i]);
+        addUnlessRepeated(ValueHash.ofLong(integers.values()[order[i]]), hashes);
+      }
+      writePage(entries, inOrder, 0, entries.rows(), listed);
+    }
+    writeFence(entries, entries.rows() - 1, listed);
+    listRun(Math.ceilDiv(count, pageEntries), listed, hashes);
+    entries.clear();
+    integers.clear();
+  }
+
   private void endRun() {
+    if (integers.size() > 0) {
+      endIntegerRun();
+      return;
+    }
     int count = entries.rows();
     LongArrayList hashes = new LongArrayList();
     int[] order;
-    long[] integers = properties.length == 1 ? entries.longs(properties[0], 0, count) : null;
-    if (integers != null) {
-      order = sorter.sortedBy(integers, count);
+    long[] numbers = properties.length == 1 ? entries.longs(properties[0], 0, count) : null;
+    if (numbers != null) {
+      order = sorter.sortedBy(numbers, count);
       for (int i = 0; i < count; i++) {
-        addUnlessRepeated(ValueHash.ofLong(integers[order[i]]), hashes);
+        addUnlessRepeated(ValueHash.ofLong(numbers[order[i]]), hashes);
       }
     } else {
       @Nullable Object[][] values = new Object[properties.length][count];
@@ -177,21 +264,29 @@ public final class IndexWriter {
     int pageCount = 0;
     for (int from = 0, to; from < count; from = to, pageCount++) {
       to = ChunkCuts.end(rows, order, from, count, pageEntries);
-      encoder.measure(0, rows, order, from, to);
-      page.truncate(0);
-      encoder.writeFramed(page);
-      listed.writeVarLong(pages.append(page));
-      listed.writeVarInt(page.size());
-      writeFence(rows, order[from], listed);
+      writePage(rows, order, from, to, listed);
     }
     writeFence(rows, order[count - 1], listed);
+    listRun(pageCount, listed, hashes);
+    rows.clear();
+  }
+
+  private void writePage(RowBuffer rows, int[] order, int from, int to, ByteWriter listed) {
+    encoder.measure(0, rows, order, from, to);
+    page.truncate(0);
+    encoder.writeFramed(page);
+    listed.writeVarLong(pages.append(page));
+    listed.writeVarInt(page.size());
+    writeFence(rows, order[from], listed);
+  }
+
+  private void listRun(int pageCount, ByteWriter listed, LongArrayList hashes) {
     runs.writeVarInt(pageCount);
     runs.writeRaw(listed.array(), 0, listed.size());
     BloomFilter filter = new BloomFilter(hashes.size(), FILTER_BITS_PER_KEY);
     hashes.forEach(filter::add);
     filter.write(runs);
     runCount++;
-    rows.clear();
   }
 
   private static int compare(@Nullable Object[][] columns, int a, int b) {

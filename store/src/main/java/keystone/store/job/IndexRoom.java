@@ -19,10 +19,14 @@ public final class IndexRoom {
     this.installedBytes = installedBytes;
   }
 
+  boolean hasRoom() {
+    return installedBytes.getAsLong() + (claimedFiles + 1) * SegmentRef.INDEX_FILE_BYTES
+        <= limitBytes;
+  }
+
   /** Claims room for one file of a running job, if there is any. */
   boolean claim() {
-    boolean fits =
-        installedBytes.getAsLong() + (claimedFiles + 1) * SegmentRef.INDEX_FILE_BYTES <= limitBytes;
+    boolean fits = hasRoom();
     claimedFiles += fits ? 1 : 0;
     return fits;
   }

@@ -52,6 +52,10 @@ public final class JobContext {
   private final List<String> written = new ArrayList<>();
   private final HeapReserve reserve;
   final IndexRoom indexRoom;
+
+  /** What is left of the memory that its index writers share. */
+  long spareIndexBytes;
+
   private long claimedFiles;
 
   private int namesUsed;
@@ -60,7 +64,7 @@ public final class JobContext {
   private @Nullable Layer amended;
 
   /** A segment being written. */
-  record Output(BlobSink sink, SegmentWriter writer) {}
+  record Output(BlobSink sink, SegmentWriter writer, IndexPass indexes) {}
 
   /**
    * Creates the context of one job.
@@ -106,6 +110,10 @@ public final class JobContext {
     claimedFiles = 0;
   }
 
+  boolean hasRoomForIndexFile() {
+    return indexRoom.hasRoom();
+  }
+
   boolean claimIndexFile() {
     boolean claimed = indexRoom.claim();
     claimedFiles += claimed ? 1 : 0;
@@ -123,7 +131,10 @@ public final class JobContext {
 
   Output newSegment(SegmentRef.Age age) {
     BlobSink sink = newSink(".seg");
-    return new Output(sink, new SegmentWriter(sink, catalog, limits, age));
+    SegmentWriter writer = new SegmentWriter(sink, catalog, limits, age);
+    IndexPass indexes = new IndexPass(this, catalog.indexes(), limits.inlineIndexBytes(), false);
+    writer.tell(indexes);
+    return new Output(sink, writer, indexes);
   }
 
   /**
@@ -140,10 +151,15 @@ public final class JobContext {
     List<byte[]> slabs = output.sink.keptSlabs();
     Segment segment =
         warms || slabs.isEmpty() ? tiers.segment(partition, ref) : tiers.scratchSegment(ref, slabs);
-    if (warms) {
-      Fiber.await(tiers.warm(segment, slabs, !segment.isYoung()));
-    }
+    CompletableFuture<Void> warm =
+        warms
+            ? tiers.warm(segment, slabs, !segment.isYoung())
+            : CompletableFuture.completedFuture(null);
     sinks.remove(output.sink);
+    if (!catalog.indexes().isEmpty()) {
+      ref = output.indexes.finish(ref.with(output.writer.subjects()));
+    }
+    Fiber.await(warm);
     // An index that was made meanwhile may be ready by now, and lookups would scan this segment.
     return List.of(new SegmentIndexer(this, owner.catalog(), ref, segment).run());
   }
@@ -161,8 +177,11 @@ public final class JobContext {
     sinks.remove(sink);
   }
 
-  /** Lets go of a sink that nothing was written to. */
-  void abandon(BlobSink sink) {
+  /** Gives up an index file that has not been finished. */
+  void abandonIndexFile(BlobSink sink) {
+    sink.abort();
+    indexRoom.release(1);
+    claimedFiles--;
     sinks.remove(sink);
   }
 
@@ -174,6 +193,7 @@ public final class JobContext {
     Map<String, UnaryOperator<SegmentRef>> byName = new LinkedHashMap<>();
     for (Layer layer : layers) {
       amended = layer;
+      long spareBytes = spareIndexBytes;
       try {
         stopIfUnwanted();
         byName.put(layer.ref().name(), change.apply(layer));
@@ -185,6 +205,7 @@ public final class JobContext {
         }
         abort();
         sinks.clear();
+        spareIndexBytes = spareBytes;
       }
     }
     amended = null;
@@ -193,6 +214,9 @@ public final class JobContext {
 
   /** Runs parts of the job on fibers of their own. It waits for all of them, even if one fails. */
   <T> List<T> together(List<Supplier<T>> parts) {
+    if (parts.size() < 2) {
+      return parts.stream().map(Supplier::get).toList();
+    }
     List<CompletableFuture<T>> results =
         parts.stream().map(part -> Fiber.submit(worker, part)).toList();
     Fiber.await(CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new)));

@@ -46,6 +46,9 @@ public final class JobMemory {
   private int running;
   private final long mostBytes;
 
+  /** What a job with a large input adds for its index writers, so that more can share a pass. */
+  private final long moreIndexBytes;
+
   /**
    * Sizes the room.
    *
@@ -60,6 +63,7 @@ public final class JobMemory {
     }
     background = new Room(mostBytes / 3 * 2);
     this.mostBytes = mostBytes;
+    moreIndexBytes = budgetBytes / 32;
   }
 
   public boolean isInUse() {
@@ -135,14 +139,26 @@ public final class JobMemory {
   }
 
   private <T> T run(JobContext context, long inputBytes, long otherBytes, Supplier<T> job) {
-    long bytes =
-        Math.clamp(inputBytes * UNPACKING, LEAST_BUFFER_BYTES, MOST_BUFFER_BYTES) + otherBytes;
+    long bufferBytes = Math.clamp(inputBytes * UNPACKING, LEAST_BUFFER_BYTES, MOST_BUFFER_BYTES);
+    long bytes = bufferBytes + otherBytes;
     if (bytes > mostBytes) {
       throw new IllegalStateException(
           "it needs %d MiB, and the heap can spare %d; raise -Xmx"
               .formatted(bytes >> 20, mostBytes >> 20));
     }
 
+    long moreBytes =
+        context.catalog.indexes().isEmpty()
+            ? 0
+            : Math.clamp(
+                inputBytes * UNPACKING - bufferBytes,
+                0,
+                Math.min(moreIndexBytes, mostBytes - bytes));
+    context.spareIndexBytes = bufferBytes / 2 + moreBytes;
+    return holding(context, bytes + moreBytes, job);
+  }
+
+  private <T> T holding(JobContext context, long bytes, Supplier<T> job) {
     boolean isLarge = bytes > SMALL_JOB_BYTES;
     Room own = requireNonNull((isLarge ? large : small).get(context.kind));
     List<Room> rooms =

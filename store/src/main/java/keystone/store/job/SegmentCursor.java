@@ -1,18 +1,23 @@
 package keystone.store.job;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import keystone.blob.Urgency;
 import keystone.blob.cache.CachingBlobStore;
 import keystone.model.io.ByteReader;
+import keystone.model.io.FormatException;
 import keystone.runtime.Fiber;
 import keystone.store.column.Chunk;
 import keystone.store.page.Page;
 import keystone.store.page.Pages;
 import keystone.store.segment.BlockIndex;
+import keystone.store.segment.ColumnCopies;
+import keystone.store.segment.ColumnCopies.Extent;
 import keystone.store.segment.GroupDirectory;
 import keystone.store.segment.LongList;
 import keystone.store.segment.SegmentFooter;
@@ -42,18 +47,41 @@ final class SegmentCursor implements Pages {
       new LinkedHashMap<>(16, 0.75f, true);
   private int block = -1;
   private long blockOffset;
+  private long passedSlabs;
+  private int lastSlab = -1;
+  private byte[] lastSlabData = {};
   private byte[] blockData = {};
   private int position;
   private int blockEnd;
 
   SegmentCursor(Segment segment, Tiers tiers) {
+    this(segment, footerOf(segment, tiers), tiers);
+  }
+
+  SegmentCursor(Segment segment, SegmentFooter footer, Tiers tiers) {
     this.segment = segment;
+    this.footer = footer;
     blobs = tiers.blobs();
-    footer = (SegmentFooter) Fiber.await(tiers.footers().fetch(segment, Urgency.BACKGROUND));
+  }
+
+  static SegmentFooter footerOf(Segment segment, Tiers tiers) {
+    return (SegmentFooter) Fiber.await(tiers.footers().fetch(segment, Urgency.BACKGROUND));
   }
 
   SegmentFooter footer() {
     return footer;
+  }
+
+  /** Moves to the first record whose hash is not below this one, if there is any. */
+  boolean seek(long hash) {
+    block = footer.blocks().count() == 0 ? -1 : footer.blocks().find(hash).number() - 1;
+    position = blockEnd;
+    blockOffset = 0;
+    boolean found = next();
+    while (found && Long.compareUnsigned(vertex.hash(), hash) < 0) {
+      found = next();
+    }
+    return found;
   }
 
   /** Moves to the next record, if there is one. */
@@ -64,7 +92,10 @@ final class SegmentCursor implements Pages {
       }
       // A block's long lists lie between it and the block before, so nothing earlier is needed.
       long passed = blockOffset / Page.SLAB_BYTES;
-      slabs.keySet().removeIf(slab -> slab < passed);
+      if (passed > passedSlabs) {
+        passedSlabs = passed;
+        slabs.keySet().removeIf(slab -> slab < passed);
+      }
       BlockIndex.Block next = footer.blocks().get(block);
       blockOffset = next.offset();
       ByteReader page = page(next.offset(), next.sizeBytes());
@@ -99,28 +130,73 @@ final class SegmentCursor implements Pages {
     if (resident != null) {
       return resident;
     }
-    CompletableFuture<byte[]> page;
     if (Page.withinOneSlab(offset, pageBytes)) {
-      int start = (int) (offset % Page.SLAB_BYTES);
       byte[] slab = coldSlab((int) (offset / Page.SLAB_BYTES));
-      page = CompletableFuture.completedFuture(Arrays.copyOfRange(slab, start, start + pageBytes));
-    } else {
-      page = blobs.get(segment.name(), offset, pageBytes, Urgency.BACKGROUND);
+      return Fiber.await(open(slab, (int) (offset % Page.SLAB_BYTES), offset, pageBytes));
     }
-    return Fiber.await(
-        segment.checked(
-            page, offset, bytes -> Page.open(bytes, 0, pageBytes), blobs, Urgency.BACKGROUND));
+    return Fiber.await(pages(List.of(new Extent(offset, pageBytes))).getFirst());
+  }
+
+  /** The stretches that have copies, in order. */
+  List<ColumnCopies> columnCopies() {
+    List<ColumnCopies> stretches = new ArrayList<>();
+    for (CompletableFuture<ByteReader> page : pages(footer.copies())) {
+      for (ByteReader in = Fiber.await(page); in.remaining() > 0; ) {
+        stretches.add(ColumnCopies.read(in));
+      }
+    }
+    return stretches;
+  }
+
+  /** Fetches neighbouring pages with one request, and nothing around them. */
+  List<CompletableFuture<ByteReader>> pages(List<Extent> run) {
+    List<CompletableFuture<ByteReader>> pages = new ArrayList<>();
+    CompletableFuture<byte[]> fetched = null;
+    for (Extent page : run) {
+      ByteReader resident = segment.residentPage(page.offset(), page.sizeBytes());
+      if (resident != null) {
+        pages.add(CompletableFuture.completedFuture(resident));
+        continue;
+      }
+      long start = run.getFirst().offset();
+      if (fetched == null) {
+        int runBytes = Math.toIntExact(run.getLast().offset() + run.getLast().sizeBytes() - start);
+        fetched = blobs.get(segment.name(), start, runBytes, Urgency.BACKGROUND);
+      }
+      pages.add(
+          fetched.thenCompose(bytes ->
+              open(bytes, (int) (page.offset() - start), page.offset(), page.sizeBytes())));
+    }
+    return pages;
+  }
+
+  /** Reads a page where it lies, unless it is corrupt there. */
+  private CompletableFuture<ByteReader> open(byte[] bytes, int start, long offset, int pageBytes) {
+    try {
+      return CompletableFuture.completedFuture(Page.open(bytes, start, pageBytes));
+    } catch (FormatException _) {
+      return segment.checked(
+          CompletableFuture.completedFuture(Arrays.copyOfRange(bytes, start, start + pageBytes)),
+          offset,
+          page -> Page.open(page, 0, pageBytes),
+          blobs,
+          Urgency.BACKGROUND);
+    }
   }
 
   private byte[] coldSlab(int slab) {
-    CompletableFuture<byte[]> wanted = fetch(slab);
-    for (int ahead = 1; ahead <= SLABS_AHEAD && slab + ahead < segment.slabCount(); ahead++) {
-      fetch(slab + ahead);
+    if (slab != lastSlab) {
+      CompletableFuture<byte[]> wanted = fetch(slab);
+      for (int ahead = 1; ahead <= SLABS_AHEAD && slab + ahead < segment.slabCount(); ahead++) {
+        fetch(slab + ahead);
+      }
+      while (slabs.size() > SLABS_KEPT) {
+        slabs.pollFirstEntry();
+      }
+      lastSlabData = Fiber.await(wanted);
+      lastSlab = slab;
     }
-    while (slabs.size() > SLABS_KEPT) {
-      slabs.pollFirstEntry();
-    }
-    return Fiber.await(wanted);
+    return lastSlabData;
   }
 
   private CompletableFuture<byte[]> fetch(int slab) {

@@ -1,149 +1,109 @@
 package keystone.store.job;
 
-import static java.util.Objects.requireNonNull;
-
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.function.BiConsumer;
-import keystone.model.Direction;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Index;
-import keystone.store.column.Chunk;
-import keystone.store.column.Shape;
-import keystone.store.index.IndexWriter;
 import keystone.store.manifest.SegmentRef;
-import keystone.store.manifest.SegmentRef.IndexFile;
-import keystone.store.manifest.Subjects;
-import keystone.store.page.BlobSink;
-import keystone.store.page.InlineSink;
-import keystone.store.segment.ListTag;
+import keystone.store.segment.ColumnCopies;
+import keystone.store.segment.ListSummaries;
 import keystone.store.segment.SegmentFooter;
-import keystone.store.segment.VertexKey;
+import keystone.store.segment.VertexRecord;
 import keystone.store.tier.Segment;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Writes the index files that one segment lacks. Once an index has found nothing, it notes which
- * properties that label or type has here, and then no index on another needs a pass or a file.
- */
+/** Gives one segment a file for each index that concerns it, and no other. */
 final class SegmentIndexer {
-  /** A longer list of properties would take more room than the empty files that it may spare. */
-  private static final int MAX_PROPERTIES_PER_INDEX = 64;
-
-  private record Subject(boolean onEdges, int labelOrType) {
-    static Subject of(Index index) {
-      return new Subject(index.onEdges(), index.labelOrType());
-    }
-  }
+  /** Passing over a record costs about this share of copying it. */
+  private static final int SKIPPED_PER_COPIED_BYTE = 16;
 
   private final JobContext context;
   private final Catalog catalog;
   private final Segment segment;
-  private final Set<Subject> surveyed = new HashSet<>();
   private SegmentRef ref;
-  private long inlineRoomBytes;
+  private @Nullable SegmentFooter footer;
 
   SegmentIndexer(JobContext context, Catalog catalog, SegmentRef ref, Segment segment) {
     this.catalog = catalog;
     this.context = context;
     this.segment = segment;
     this.ref = ref;
-    inlineRoomBytes =
-        context.limits.inlineIndexBytes()
-            - ref.indexFiles().stream().mapToLong(file -> file.inline().remaining()).sum();
   }
 
   static boolean hasAllFiles(SegmentRef ref, Catalog catalog) {
     return catalog.indexes().stream().allMatch(ref::isIndexedBy);
   }
 
+  /** Reads the segment as often as its missing files need, which is once if memory allows. */
   SegmentRef run() {
+    IntSet wanted = new IntOpenHashSet();
+    catalog.indexes().forEach(index -> wanted.add(index.id()));
+    ref =
+        ref.withIndexFiles(
+            ref.indexFiles().stream().filter(file -> wanted.contains(file.indexId())).toList());
     if (ref.subjects() == null && !hasAllFiles(ref, catalog)) {
-      ref = ref.with(subjectsOf(new SegmentCursor(segment, context.tiers).footer()));
+      ref = ref.with(ListSummaries.subjectsOf(footer().labels(), footer().summaries().tags()));
     }
-    List<IndexFile> files = new ArrayList<>();
-    for (Index index : catalog.indexes()) {
-      if (!ref.hasNothingFor(index)) {
-        IndexFile kept = ref.indexFile(index.id());
-        IndexFile file = kept != null || !context.claimIndexFile() ? kept : build(index);
-        if (file != null) {
-          files.add(file);
+    for (List<Index> missing = missing();
+        !missing.isEmpty() && context.hasRoomForIndexFile();
+        missing = missing()) {
+      long inlineBytes =
+          ref.indexFiles().stream().mapToLong(file -> file.inline().remaining()).sum();
+      IndexPass pass =
+          new IndexPass(context, missing, context.limits.inlineIndexBytes() - inlineBytes, true);
+      read(pass);
+      ref = pass.finish(ref);
+    }
+    return ref;
+  }
+
+  private List<Index> missing() {
+    return catalog.indexes().stream().filter(index -> !ref.isIndexedBy(index)).toList();
+  }
+
+  private SegmentFooter footer() {
+    footer = footer == null ? SegmentCursor.footerOf(segment, context.tiers) : footer;
+    return footer;
+  }
+
+  private void read(IndexPass pass) {
+    SegmentCursor cursor = new SegmentCursor(segment, footer(), context.tiers);
+    long fromHash = 0;
+    for (ColumnCopies stretch :
+        pass.needsEdges() ? List.<ColumnCopies>of() : cursor.columnCopies()) {
+      if (pass.canUse(stretch)) {
+        if (stretch.firstHash() != fromHash) {
+          scan(pass, cursor, fromHash, stretch.firstHash() - 1);
+        }
+        pass.add(stretch, cursor);
+        if (stretch.lastHash() == -1) {
+          return;
+        }
+        fromHash = stretch.lastHash() + 1;
+      }
+    }
+    scan(pass, cursor, fromHash, -1);
+  }
+
+  private void scan(IndexPass pass, SegmentCursor cursor, long fromHash, long toHash) {
+    VertexRecord record = cursor.record;
+    for (boolean more = cursor.seek(fromHash);
+        more && Long.compareUnsigned(cursor.vertex.hash(), toHash) <= 0;
+        more = cursor.next()) {
+      while (record.next()) {
+        int tag = record.tag();
+        if (pass.wants(cursor.vertex.label(), tag)) {
+          cursor.forEachChunk(
+              Long.MIN_VALUE,
+              Long.MAX_VALUE,
+              rows -> {
+                pass.add(cursor.vertex, tag, rows);
+                context.worked(rows.rows(), 0);
+              });
         }
       }
-    }
-    return ref.withIndexFiles(files);
-  }
-
-  private static Subjects subjectsOf(SegmentFooter footer) {
-    return Subjects.of(
-        footer.labels().intStream(),
-        footer
-            .summaries()
-            .tags()
-            .intStream()
-            .filter(
-                tag -> ListTag.isEdges(tag) && tag == ListTag.of(ListTag.type(tag), Direction.OUT))
-            .map(ListTag::type));
-  }
-
-  /** Returns null if it turns out to need no file. */
-  private @Nullable IndexFile build(Index index) {
-    BlobSink sink = context.newSink(".idx");
-    InlineSink small = new InlineSink(sink, inlineRoomBytes);
-    IndexWriter writer = new IndexWriter(index, small, context.limits);
-    forEachChunk(Subject.of(index), writer::add);
-    if (!writer.hasEntries() && surveyed.add(Subject.of(index))) {
-      survey(Subject.of(index));
-      if (ref.hasNothingFor(index)) {
-        context.abandon(sink);
-        return null;
-      }
-    }
-    IndexFile written = writer.finish();
-    byte[] inline = small.kept();
-    IndexFile file = inline == null ? written : written.inlined(inline);
-    context.finished(file, sink);
-    inlineRoomBytes -= file.inline().remaining();
-    return file;
-  }
-
-  private void survey(Subject subject) {
-    IntSet properties = new IntOpenHashSet();
-    forEachChunk(
-        subject,
-        (_, rows) -> {
-          for (int column = 0; column < rows.shape().columns(); column++) {
-            properties.add(rows.shape().token(column));
-          }
-        });
-    properties.removeIf(token -> token < 0 || Shape.isDerived(token));
-    long indexes = catalog.indexes().stream().map(Subject::of).filter(subject::equals).count();
-    if (properties.size() <= MAX_PROPERTIES_PER_INDEX * indexes) {
-      ref =
-          ref.with(
-              requireNonNull(ref.subjects())
-                  .with(subject.onEdges, subject.labelOrType, properties));
-    }
-  }
-
-  private void forEachChunk(Subject subject, BiConsumer<VertexKey, Chunk> visitor) {
-    SegmentCursor cursor = new SegmentCursor(segment, context.tiers);
-    int tag = subject.onEdges ? ListTag.of(subject.labelOrType, Direction.OUT) : ListTag.ROW;
-    while (cursor.next()) {
-      if ((subject.onEdges || cursor.vertex.label() == subject.labelOrType)
-          && cursor.record.seek(tag)) {
-        cursor.forEachChunk(
-            Long.MIN_VALUE,
-            Long.MAX_VALUE,
-            rows -> {
-              visitor.accept(cursor.vertex, rows);
-              context.worked(rows.rows(), 0);
-            });
-      }
+      context.worked(0, record.sizeBytes() / SKIPPED_PER_COPIED_BYTE);
     }
   }
 }

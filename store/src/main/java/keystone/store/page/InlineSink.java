@@ -1,18 +1,19 @@
 package keystone.store.page;
 
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps an object back if it is small, and otherwise passes it on. */
 public final class InlineSink implements PageSink {
   private final PageSink next;
-  private final long mostBytes;
+  private final LongPredicate claimRoom;
   private boolean passesOn;
   private byte @Nullable [] kept;
 
-  /** The limit is under a slab, so a first slab within it is also the last. */
-  public InlineSink(PageSink next, long mostBytes) {
+  /** The test is given the size of a whole object, and takes room for it if it says yes. */
+  public InlineSink(PageSink next, LongPredicate claimRoom) {
     this.next = next;
-    this.mostBytes = Math.min(mostBytes, Page.SLAB_BYTES - 1);
+    this.claimRoom = claimRoom;
   }
 
   /** The whole object, if it was kept back. */
@@ -27,7 +28,8 @@ public final class InlineSink implements PageSink {
 
   @Override
   public void write(byte[] slab) {
-    passesOn |= slab.length > mostBytes;
+    // Only the last slab is short.
+    passesOn = passesOn || slab.length == Page.SLAB_BYTES || !claimRoom.test(slab.length);
     if (passesOn) {
       next.write(slab);
     } else {

@@ -9,6 +9,7 @@ import keystone.model.BloomFilter;
 import keystone.model.io.ByteWriter;
 import keystone.store.column.Shape;
 import keystone.store.manifest.SegmentRef.Age;
+import keystone.store.manifest.Subjects;
 import keystone.store.page.Page;
 import keystone.store.page.PageWriter;
 
@@ -43,6 +44,10 @@ final class BlockWriter {
     blockBytes = limits.blockBytes();
     keys = new KeyPages.Writer(limits);
     isFlush = age == Age.FRESH;
+  }
+
+  Subjects subjects() {
+    return ListSummaries.subjectsOf(labels, summaries.keySet());
   }
 
   int recordCount() {
@@ -88,10 +93,11 @@ final class BlockWriter {
     nextHasRow = false;
   }
 
-  void finish(List<Shape> dictionary, PairFilters.Writer pairs) {
+  void finish(List<Shape> dictionary, PairFilters.Writer pairs, ColumnCopier copier) {
     if (block.size() > 0) {
       endBlock();
     }
+    List<ColumnCopies.Extent> copies = copier.finish();
     ByteWriter footer = pages.startFooter();
     footer.writeVarInt(hashes.size());
     writeShapes(footer, dictionary);
@@ -102,6 +108,7 @@ final class BlockWriter {
     hashes.forEach(filter::add);
     filter.write(footer);
     keys.write(pages, footer);
+    footer.writeList(copies, ColumnCopies.Extent::write);
     pairs.write(footer, index.end());
     pages.finish(footer);
   }

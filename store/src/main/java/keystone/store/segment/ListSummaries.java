@@ -3,8 +3,10 @@ package keystone.store.segment;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import keystone.model.Direction;
 import keystone.model.io.ByteReader;
 import keystone.store.column.Shape;
+import keystone.store.manifest.Subjects;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a footer that bounds all of a segment's rows with each tag. Immutable. */
@@ -27,6 +29,16 @@ public final class ListSummaries {
   /** Every tag that occurs. */
   public IntSet tags() {
     return byTag.keySet();
+  }
+
+  /** What a segment with these labels and lists has for an index to be about. */
+  public static Subjects subjectsOf(IntSet labels, IntSet tags) {
+    return Subjects.of(
+        labels.intStream(),
+        tags.intStream()
+            .filter(
+                tag -> ListTag.isEdges(tag) && tag == ListTag.of(ListTag.type(tag), Direction.OUT))
+            .map(ListTag::type));
   }
 
   long memoryBytes() {

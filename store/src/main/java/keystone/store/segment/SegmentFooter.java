@@ -2,6 +2,7 @@ package keystone.store.segment;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
 import java.util.stream.IntStream;
 import keystone.model.BloomFilter;
 import keystone.model.io.ByteReader;
@@ -9,6 +10,7 @@ import keystone.store.column.Shape;
 import keystone.store.column.Shapes;
 import keystone.store.page.Footer;
 import keystone.store.page.PageWriter;
+import keystone.store.segment.ColumnCopies.Extent;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *          index                                   {@link BlockIndex}
  *          filter                                  of the records' hashes
  *          keys                                    {@link KeyPages}; not in version 1
+ *          count (offset size)*                    any directory of {@link ColumnCopies}; since 3
  *          (tag filter)*                           {@link PairFilters}, to the end
  * </pre>
  *
@@ -30,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentFooter implements Footer {
   static final int MAGIC = 0x4745534B;
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
 
   private static final int FIXED_OVERHEAD_BYTES = 600;
 
@@ -41,6 +44,7 @@ public final class SegmentFooter implements Footer {
   private final BlockIndex blocks;
   private final BloomFilter filter;
   private final KeyPages keys;
+  private final List<Extent> copies;
   private final PairFilters pairs;
   private final boolean hasTombstones;
 
@@ -65,6 +69,7 @@ public final class SegmentFooter implements Footer {
     blocks = BlockIndex.read(in, version);
     filter = BloomFilter.read(in);
     keys = version == 1 ? KeyPages.NONE : new KeyPages(in);
+    copies = version < 3 ? List.of() : in.readList(Extent::read);
     pairs = new PairFilters(in);
   }
 
@@ -101,6 +106,11 @@ public final class SegmentFooter implements Footer {
 
   public KeyPages keys() {
     return keys;
+  }
+
+  /** The page that lists its {@link ColumnCopies}, if it has any. */
+  public List<Extent> copies() {
+    return copies;
   }
 
   public PairFilters pairs() {

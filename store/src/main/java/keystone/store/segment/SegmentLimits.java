@@ -37,6 +37,11 @@ public record SegmentLimits(
     return blockBytes / 2;
   }
 
+  /** A segment earns no {@link ColumnCopies} with its first 4 MiB, which a few requests fetch. */
+  long uncopiedBytes() {
+    return 32L * recordBytes;
+  }
+
   public int groupRows() {
     return chunkRows * groupChunks;
   }

@@ -5,8 +5,10 @@ import java.util.List;
 import keystone.model.Direction;
 import keystone.model.PropertyMap;
 import keystone.model.catalog.Catalog;
+import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.value.RowLimit;
+import keystone.store.column.Chunk;
 import keystone.store.column.ChunkCuts;
 import keystone.store.column.ChunkEncoder;
 import keystone.store.column.RowBuffer;
@@ -14,13 +16,15 @@ import keystone.store.column.RowOrder;
 import keystone.store.column.Shape;
 import keystone.store.manifest.Hiding;
 import keystone.store.manifest.SegmentRef;
+import keystone.store.manifest.Subjects;
 import keystone.store.page.PageSink;
 import keystone.store.page.PageWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Streams a segment to a sink. It holds one group of one list at a time, up to 16 bytes for each
- * vertex, and up to 16 MB for {@link PairFilters}. For one thread.
+ * Streams a segment to a sink. It holds one group of one list at a time, 4 MB of {@link
+ * ColumnCopies}, up to 16 bytes for each vertex, and up to 16 MB for {@link PairFilters}. For one
+ * thread.
  *
  * <p>Give the vertices in {@link VertexKey#ORDER}. For each, give its row first, if it has one
  * here; then its edges, with those of one direction and type together, in ascending order of id.
@@ -36,6 +40,10 @@ public final class SegmentWriter {
   private final BlockWriter blocks;
   private final LongListWriter longList;
   private final ShapeDictionary dictionary;
+  private final ColumnCopier copier;
+  private final ByteWriter told = new ByteWriter();
+  private final Chunk toldChunk = new Chunk();
+  private @Nullable Listener listener;
   private final ChunkEncoder encoder = new ChunkEncoder();
   private final PairFilters.Writer pairs = new PairFilters.Writer();
   private final RowOrder sorter = new RowOrder();
@@ -52,6 +60,13 @@ public final class SegmentWriter {
   private int largestRowBytes;
   private long rowCount;
   private long tombstoneCount;
+
+  /** Is given rows as they are written, each once, in the order of their vertices. */
+  public interface Listener {
+    boolean wants(int label, int tag);
+
+    void add(VertexKey vertex, int tag, Chunk rows);
+  }
 
   public SegmentWriter(PageSink sink, Catalog catalog) {
     this(sink, catalog, SegmentLimits.DEFAULT);
@@ -70,6 +85,12 @@ public final class SegmentWriter {
     pages = new PageWriter(sink, SegmentFooter.MAGIC, SegmentFooter.FORMAT_VERSION);
     blocks = new BlockWriter(pages, limits, age);
     longList = new LongListWriter(pages, limits);
+    copier = new ColumnCopier(pages, limits);
+  }
+
+  /** Call it before the first vertex. */
+  public void tell(Listener rowListener) {
+    listener = rowListener;
   }
 
   /** Starts the next vertex. If it is given no row and no edge, nothing is stored for it. */
@@ -78,6 +99,9 @@ public final class SegmentWriter {
     VertexKey next = previous.set(label, key, text);
     if (started && next.compareTo(vertex) <= 0) {
       throw new IllegalArgumentException(next.toId() + " cannot follow " + vertex.toId());
+    }
+    if (started && next.hash() != vertex.hash()) {
+      copier.between(vertex.hash(), next.hash());
     }
     previous = vertex;
     vertex = next;
@@ -143,7 +167,7 @@ public final class SegmentWriter {
     } else if (!ListTag.isEdges(tag)) {
       throw new IllegalArgumentException("a second row for " + vertex.toId());
     } else if (rows.rows() >= limits.groupRows() || rows.memoryBytes() > limits.bufferBytes()) {
-      notePairs();
+      noteRows();
       endGroup();
     }
     if (ListTag.isTombstones(tag)) {
@@ -162,7 +186,7 @@ public final class SegmentWriter {
   /** Ends the segment, and returns once it is durable. */
   public SegmentRef finish() {
     endVertex();
-    blocks.finish(dictionary.shapes(), pairs);
+    blocks.finish(dictionary.shapes(), pairs, copier);
     return new SegmentRef(
         pages.objectName(),
         pages.sizeBytes(),
@@ -179,6 +203,11 @@ public final class SegmentWriter {
             Hiding.NOTHING,
             0),
         List.of());
+  }
+
+  /** Call it once the segment has ended. */
+  public Subjects subjects() {
+    return blocks.subjects();
   }
 
   private void startList(int listTag) {
@@ -222,7 +251,7 @@ public final class SegmentWriter {
     if (tag == ListTag.ROW) {
       largestRowBytes = Math.max(largestRowBytes, Math.toIntExact(rows.memoryBytes()));
     }
-    notePairs();
+    noteRows();
     if (rows.rows() > 0 && (longList.isStarted() || !writeInline())) {
       endGroup();
     }
@@ -238,10 +267,31 @@ public final class SegmentWriter {
     tag = NO_LIST;
   }
 
-  /** Only old segments are sure to be cold, which is what makes the filters worth their room. */
-  private void notePairs() {
-    if (age == SegmentRef.Age.OLD && rows.rows() > 0) {
+  /** Sees each buffered row once, before it is written. */
+  private void noteRows() {
+    int count = rows.rows();
+    if (count == 0) {
+      return;
+    }
+    // Only old segments are sure to be cold, which is what makes the filters worth their room.
+    if (age == SegmentRef.Age.OLD) {
       pairs.add(vertex.hash(), tag, rows);
+    }
+    if (tag == ListTag.ROW && age != SegmentRef.Age.FRESH) {
+      copier.add(vertex, rows);
+    }
+    if (listener != null && listener.wants(vertex.label(), tag)) {
+      int[] order = sorter.identity(count);
+      for (int from = 0, to; from < count; from = to) {
+        to = ChunkCuts.end(rows, order, from, count, limits.chunkRows());
+        encoder.measure(tag, rows, order, from, to);
+        encoder.writeFramed(told);
+        // Unpacking reads a word past the end.
+        told.writeLong(0);
+        listener.add(
+            vertex, tag, toldChunk.wrapFramed(new ByteReader(told.array(), 0, told.size())));
+        told.clear();
+      }
     }
   }
 
