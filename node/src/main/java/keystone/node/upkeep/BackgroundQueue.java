@@ -53,7 +53,7 @@ final class BackgroundQueue {
       }
     }
     waiting.sort(
-        kind == JobKind.MERGE
+        kind == JobKind.MERGE || kind == JobKind.LARGE_MERGE
             ? Comparator.comparingInt(term -> term.data().manifest().segments().size())
             : Comparator.comparingLong(term -> -term.backgroundJobAtNanos));
     startNext();
@@ -74,7 +74,9 @@ final class BackgroundQueue {
         JobPlan plan = node.store().plan(kind, term.data(), catalog, term.running.values());
         if (plan == null) {
           settle(term, catalog);
-        } else {
+        } else if (plan.merge() == null
+            || !plan.isLarge()
+            || !term.isStandIn(node.loop().nowNanos())) {
           start(term, plan);
         }
       }

@@ -4,6 +4,7 @@ import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import keystone.model.catalog.Catalog;
 import keystone.node.primary.Primary;
@@ -12,11 +13,16 @@ import keystone.store.job.JobOwner;
 import keystone.store.job.JobPlan;
 import keystone.store.manifest.Manifest;
 import keystone.store.partition.Partition;
+import keystone.wire.directory.Placement;
 import org.jspecify.annotations.Nullable;
 
 /** The jobs of one primary. For the node's loop, but for what a running job asks. */
 final class Term implements JobOwner {
+  /** By now the partition's first target is not about to take the lead back. */
+  private static final long STAND_IN_NANOS = TimeUnit.MINUTES.toNanos(5);
+
   final Primary primary;
+  private final long startNanos;
   boolean hasRunJobs;
   boolean flushing;
   // Its flush has uploaded, and only waits for its proof, so it leaves room for another.
@@ -40,6 +46,7 @@ final class Term implements JobOwner {
 
   Term(Primary primary, long nowNanos) {
     this.primary = primary;
+    startNanos = nowNanos;
     flushedAtNanos = nowNanos;
     backgroundJobAtNanos = nowNanos;
     failures =
@@ -74,6 +81,13 @@ final class Term implements JobOwner {
   /** A job is planned on the installed manifest, so none starts while a later one is logged. */
   boolean mayStartJobs() {
     return primary.copy().uninstalled().isEmpty() && primary.isEstablished();
+  }
+
+  /** A stand-in has no old data on its disk, and would lose a long job with the lead. */
+  boolean isStandIn(long nowNanos) {
+    Placement placement = primary.placement();
+    return placement.targets().getFirst() != placement.primary().node()
+        && nowNanos - startNanos < STAND_IN_NANOS;
   }
 
   /** Each kind has its own, so that an index that cannot be built holds up no merge. */

@@ -12,12 +12,14 @@ public enum JobKind {
   PURGE("a purge"),
   /** Joins segments so that reads meet fewer. */
   MERGE("a merge"),
+  /** The same, for a {@linkplain JobPlan#isLarge large} input. */
+  LARGE_MERGE("a merge"),
   /** Notes the times in segments, and rewrites nothing. */
   SURVEY("a survey of the times"),
   INDEX("an index build");
 
   /** Those that work on segments alone. One that comes earlier has the first choice of them. */
-  public static final List<JobKind> BACKGROUND = List.of(PURGE, MERGE, SURVEY, INDEX);
+  public static final List<JobKind> BACKGROUND = List.of(PURGE, LARGE_MERGE, MERGE, SURVEY, INDEX);
 
   private final String phrase;
 

@@ -11,6 +11,13 @@ import org.jspecify.annotations.Nullable;
  * @param merge how it replaces them, or null if it only amends their references
  */
 public record JobPlan(JobKind kind, List<Layer> inputs, @Nullable MergePlan merge) {
+  /** Merging this much takes a second or two. */
+  static final long LARGE_BYTES = 64 << 20;
+
+  public boolean isLarge() {
+    return inputBytes() > LARGE_BYTES;
+  }
+
   public long inputBytes() {
     return inputs.stream().mapToLong(layer -> layer.ref().sizeBytes()).sum();
   }

@@ -1,5 +1,6 @@
 package keystone.store.job;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
@@ -10,8 +11,8 @@ import keystone.store.partition.Partition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a partition's next job of each kind, beside those that it is running. A purge and a merge
- * share no segment: the merge keeps above the purge. For the node's loop.
+ * Finds a partition's next job of each kind, beside those that it is running. No two that rewrite
+ * share a segment: a merge keeps above the others. For the node's loop.
  */
 public final class JobPlanner {
   private final MergePolicy policy;
@@ -42,21 +43,31 @@ public final class JobPlanner {
             ? null
             : replacing(kind, plan);
       }
+      case LARGE_MERGE -> {
+        JobPlan plan = merge(kind, partition, above(isTaken, mergeable), catalog);
+        yield plan != null && plan.isLarge() ? plan : null;
+      }
       case MERGE -> {
-        long above = mergeable.reversed().stream().takeWhile(isTaken.negate()).count();
-        yield replacing(
-            kind,
-            MergePlan.forReads(
-                mergeable,
-                mergeable.size() - (int) above,
-                catalog,
-                policy,
-                purges.expiredIn(partition, catalog)));
+        JobPlan plan = merge(kind, partition, above(isTaken, mergeable), catalog);
+        while (plan != null && plan.isLarge()) {
+          plan = merge(kind, partition, mergeable.indexOf(plan.inputs().getFirst()) + 1, catalog);
+        }
+        yield plan;
       }
       case SURVEY -> amending(kind, all, SurveyJob.isDue(catalog).and(isTaken.negate()));
       // A build does not wait for a merge, which may take minutes.
       case INDEX -> amending(kind, all, layer -> IndexJob.isDue(layer.ref(), catalog));
     };
+  }
+
+  private static int above(Predicate<Layer> isTaken, List<Layer> layers) {
+    return layers.size() - (int) layers.reversed().stream().takeWhile(isTaken.negate()).count();
+  }
+
+  private @Nullable JobPlan merge(JobKind kind, Partition partition, int first, Catalog catalog) {
+    ExpiredRows expired = purges.expiredIn(partition, catalog);
+    return replacing(
+        kind, MergePlan.forReads(partition.mergeableLayers(), first, catalog, policy, expired));
   }
 
   private @Nullable MergePlan purge(
@@ -78,8 +89,19 @@ public final class JobPlanner {
         : new JobPlan(kind, plan.inputs(), memory.affords(plan) ? plan : plan.joiningSlices());
   }
 
+  /**
+   * A job ends with its first large segment, so that a new primary does not read again what is
+   * done.
+   */
   private static @Nullable JobPlan amending(JobKind kind, List<Layer> all, Predicate<Layer> isDue) {
-    List<Layer> due = all.stream().filter(isDue).toList();
+    List<Layer> due = new ArrayList<>();
+    long bytes = 0;
+    for (Layer layer : all) {
+      if (bytes <= JobPlan.LARGE_BYTES && isDue.test(layer)) {
+        due.add(layer);
+        bytes += layer.ref().sizeBytes();
+      }
+    }
     return due.isEmpty() ? null : new JobPlan(kind, due, null);
   }
 }
