@@ -9,8 +9,13 @@ import java.util.concurrent.CompletableFuture;
 public interface WriteGuard {
   WriteGuard NONE = _ -> CompletableFuture.completedFuture(true);
 
-  /** Succeeds if a look that begins after this call finds the right bucket on the endpoint. */
-  CompletableFuture<?> confirm(int endpoint);
+  /** Follows a failure. Succeeds if a look that begins after this call finds the right bucket. */
+  CompletableFuture<?> reinspect(int endpoint);
+
+  /** Precedes any other upload or delete. Succeeds if the right bucket was there a moment ago. */
+  default CompletableFuture<?> admit(int endpoint) {
+    return CompletableFuture.allOf();
+  }
 
   /** An upload was given up without an answer, so the object may yet appear at any time. */
   default void unanswered(String name) {}

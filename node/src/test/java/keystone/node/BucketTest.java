@@ -9,7 +9,7 @@ import java.util.Optional;
 import keystone.blob.MemoryBlobStore;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
-import keystone.blob.claim.Markers;
+import keystone.blob.lease.Markers;
 import keystone.node.SimCluster.Machine;
 import keystone.node.replica.NodeSettings;
 import keystone.wire.Address;

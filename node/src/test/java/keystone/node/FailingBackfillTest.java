@@ -12,7 +12,7 @@ import java.util.stream.LongStream;
 import keystone.blob.BlobException;
 import keystone.blob.BlobStore;
 import keystone.blob.Priority;
-import keystone.blob.claim.Markers;
+import keystone.blob.lease.Markers;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.change.Change;

@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import keystone.blob.BlobException;
 import keystone.blob.Priority;
-import keystone.blob.claim.Markers;
+import keystone.blob.lease.Markers;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;

@@ -3,7 +3,7 @@ package keystone.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import keystone.blob.claim.Markers;
+import keystone.blob.lease.Markers;
 import keystone.wire.Address;
 import keystone.wire.directory.AdminCommand;
 import keystone.wire.directory.BucketClaim;

@@ -20,6 +20,7 @@ import keystone.simkit.SimProcess;
 import keystone.wire.Address;
 import keystone.wire.Message;
 import keystone.wire.directory.AdminCommand;
+import keystone.wire.directory.BucketReport;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.Heartbeat;
@@ -263,8 +264,7 @@ final class RaceTest {
             image.version(),
             0,
             List.of(),
-            Heartbeat.Bucket.USABLE,
-            null,
+            BucketReport.NONE,
             false,
             List.of(),
             List.of(),

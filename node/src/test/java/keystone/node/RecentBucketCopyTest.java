@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import keystone.blob.MemoryBlobStore;
-import keystone.blob.claim.Seals;
+import keystone.blob.lease.Barriers;
 import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.NodeUpdate;
 import org.junit.jupiter.api.Test;
@@ -158,10 +158,12 @@ final class RecentBucketCopyTest {
   }
 
   private MemoryBlobStore asMade(MemoryBlobStore copy) {
-    return Buckets.copy(cluster.blobs, copy, name -> copyHasTheSeal && Seals.isSeal(name));
+    return Buckets.copy(cluster.blobs, copy, name -> copyHasTheSeal && Barriers.isBarrier(name));
   }
 
   private static boolean namesObjects(Object sent) {
-    return sent instanceof Heartbeat beat && beat.newest() != null && !beat.newest().isEmpty();
+    return sent instanceof Heartbeat beat
+        && beat.bucket().newest() != null
+        && !beat.bucket().newest().isEmpty();
   }
 }

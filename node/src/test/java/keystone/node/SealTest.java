@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 import keystone.blob.Endpoint;
 import keystone.blob.MemoryBlobStore;
 import keystone.blob.Priority;
-import keystone.blob.claim.Seals;
+import keystone.blob.lease.Barriers;
 import keystone.simkit.SimProcess;
 import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.NodeUpdate;
@@ -256,12 +256,10 @@ final class SealTest {
   }
 
   private String latestSeal() {
-    return new Seals(
-            cluster.machines.getFirst().process, cluster.blobs, cluster.image().clusterId(), 0)
-        .nameOf(cluster.seals().getFirst());
+    return Barriers.nameOf(cluster.image().clusterId(), cluster.seals().getFirst());
   }
 
   private List<String> seals() {
-    return cluster.blobs.names().stream().filter(Seals::isSeal).toList();
+    return cluster.blobs.names().stream().filter(Barriers::isBarrier).toList();
   }
 }

@@ -13,7 +13,7 @@ import keystone.blob.Endpoint;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
 import keystone.blob.cache.DiskCache;
-import keystone.blob.claim.Markers;
+import keystone.blob.lease.Markers;
 import keystone.blob.schedule.BlobScheduler;
 import keystone.node.replica.NodeSettings;
 import keystone.simkit.SimProcess;

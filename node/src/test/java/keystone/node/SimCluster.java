@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import keystone.blob.BlobStore;
 import keystone.blob.MemoryBlobStore;
-import keystone.blob.claim.Markers;
+import keystone.blob.lease.Markers;
 import keystone.directory.ClusterShape;
 import keystone.directory.DirectoryCore;
 import keystone.directory.client.AdminClient;

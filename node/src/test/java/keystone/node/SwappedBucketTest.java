@@ -3,7 +3,7 @@ package keystone.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import keystone.blob.MemoryBlobStore;
-import keystone.blob.claim.Markers;
+import keystone.blob.lease.Markers;
 import keystone.store.manifest.Manifest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One attempt at a ranged GET, a PUT or a DELETE, and its answer as that arrives. */
 final class Exchange {
-  private static final Pattern ERROR_CODE = Pattern.compile("<Code>(\\w+)</Code>");
+  private static final Pattern ERROR_CODE = Pattern.compile("<Code>([\\w.]+)</Code>");
   private static final int MAX_ERROR_BYTES = 4096;
 
   /** A request's body. Its digest is taken once, by the thread that asks and not by the loop. */

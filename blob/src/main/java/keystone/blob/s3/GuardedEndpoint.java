@@ -9,11 +9,11 @@ import keystone.blob.BlobException;
 import keystone.blob.BlobUpload;
 import keystone.blob.Retries;
 import keystone.blob.WriteGuard;
-import keystone.blob.claim.Markers;
-import keystone.blob.claim.Seals;
+import keystone.blob.lease.Barriers;
+import keystone.blob.lease.Markers;
 import org.jspecify.annotations.Nullable;
 
-/** Holds back the changes to one server after a failure, until its guard has confirmed it. */
+/** Holds back each change to one server until its guard allows it, and longer after a failure. */
 final class GuardedEndpoint {
   private final int position;
   private final AtomicLong failures = new AtomicLong();
@@ -28,21 +28,24 @@ final class GuardedEndpoint {
     this.guard = guard;
   }
 
-  /** Makes one attempt at a delete. Any retry may outlast the proof under which it began. */
+  /** Makes one attempt at a delete. Any retry may outlast the lease under which it began. */
   <T> CompletableFuture<T> delete(Supplier<CompletableFuture<T>> attempt) {
     return change(attempt, BlobException::retryable);
   }
 
   private <T> CompletableFuture<T> change(
       Supplier<CompletableFuture<T>> attempt, Predicate<BlobException> counts) {
-    return failures.get() == confirmedFailures.get()
-        ? watch(attempt.get(), counts)
-        : confirm().thenCompose(_ -> watch(attempt.get(), counts));
+    return (hasFailed() ? confirm() : guard.admit(position))
+        .thenCompose(_ -> watch(attempt.get(), counts));
+  }
+
+  private boolean hasFailed() {
+    return failures.get() != confirmedFailures.get();
   }
 
   /**
-   * Makes one attempt at storing an object. Data and seals are proved afterwards (B7, B8), but a
-   * marker is not.
+   * Makes one attempt at storing an object. Data and barriers are confirmed afterwards (B7, B8),
+   * but a marker is not.
    */
   <T> CompletableFuture<T> put(String name, Supplier<CompletableFuture<T>> attempt) {
     return change(
@@ -54,14 +57,16 @@ final class GuardedEndpoint {
                     guard.unanswered(name);
                   }
                 }),
-        Markers.isMarkerOrVote(name) && !Seals.isSeal(name)
+        Markers.isMarkerOrVote(name) && !Barriers.isBarrier(name)
             ? BlobException::retryable
             : GuardedEndpoint::isSilence);
   }
 
   /** Makes one attempt at storing a part, which by itself never becomes an object. */
   <T> CompletableFuture<T> part(Supplier<CompletableFuture<T>> attempt) {
-    return change(attempt, GuardedEndpoint::isSilence);
+    return hasFailed()
+        ? change(attempt, GuardedEndpoint::isSilence)
+        : watch(attempt.get(), GuardedEndpoint::isSilence);
   }
 
   /** An upload is begun and ended through the SDK, whose failures are not seen here. */
@@ -87,7 +92,7 @@ final class GuardedEndpoint {
   private CompletableFuture<Void> confirm() {
     long seen = failures.get();
     return guard
-        .confirm(position)
+        .reinspect(position)
         .thenRun(() -> confirmedFailures.accumulateAndGet(seen, Math::max));
   }
 

@@ -17,6 +17,11 @@ record S3Errors(Route route, Credentials credentials) {
   static final String SKEWED = "RequestTimeTooSkewed";
 
   private static final Set<String> EXPIRED = Set.of("ExpiredToken", "TokenRefreshRequired");
+
+  /** S3 passes on a key service's throttling with the status 400. */
+  private static final Set<String> THROTTLING =
+      Set.of("ThrottlingException", "KMS.ThrottlingException");
+
   private static final Set<String> PASSING =
       Set.of(
           "RequestTimeout",
@@ -49,6 +54,10 @@ record S3Errors(Route route, Credentials credentials) {
           case 200 -> FINAL_AFTER_200.contains(code) ? Kind.REJECTED : Kind.UNAVAILABLE;
           case 307 ->
               location == null || route.redirect(name, location) ? Kind.UNAVAILABLE : Kind.REJECTED;
+          case 400 ->
+              THROTTLING.contains(code)
+                  ? Kind.THROTTLED
+                  : passing ? Kind.UNAVAILABLE : Kind.REJECTED;
           case 404 -> ofNotFound(code);
           case 408 -> Kind.TIMED_OUT;
           case 416 -> Kind.TRUNCATED;

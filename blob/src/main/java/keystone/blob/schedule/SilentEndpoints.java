@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import keystone.blob.BlobException;
 import keystone.blob.BlobException.Kind;
 import keystone.blob.Endpoint;
@@ -20,8 +21,9 @@ import org.slf4j.LoggerFactory;
  * Finds the endpoints that have stopped answering while most others do, and fails the writes that
  * wait for them, so that their jobs can start again under other names.
  *
- * <p>A write may take long only because it is large, so it prompts a probe of every endpoint and is
- * no evidence itself. For the scheduler's loop, but any thread may call {@link #isSilent}.
+ * <p>A write may take long only because it is large, so it prompts a probe of its endpoint and is
+ * no evidence itself. The others are probed only when one newly fails that. For the scheduler's
+ * loop, but any thread may call {@link #isSilent}.
  */
 final class SilentEndpoints {
   private static final Logger LOG = LoggerFactory.getLogger(SilentEndpoints.class);
@@ -33,6 +35,7 @@ final class SilentEndpoints {
   private final List<Endpoint> endpoints;
   private final Set<Write> writes = new LinkedHashSet<>();
   private volatile BitSet silent = new BitSet();
+  private BitSet unanswering = new BitSet();
   private boolean reviewing;
 
   private record Write(int endpoint, long sinceNanos, CompletableFuture<?> result) {}
@@ -64,15 +67,31 @@ final class SilentEndpoints {
 
   private void review() {
     long dueNanos = loop.nowNanos() - MILLISECONDS.toNanos(PATIENCE_MILLIS);
-    if (silent.isEmpty() && writes.stream().allMatch(write -> write.sinceNanos - dueNanos > 0)) {
-      reviewing = false;
-      planReview();
-      return;
-    }
-    List<CompletableFuture<Boolean>> probes =
-        endpoints.stream().map(SilentEndpoints::answers).toList();
-    CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new))
-        .thenRunAsync(() -> judge(probes), loop);
+    BitSet suspects = (BitSet) unanswering.clone();
+    writes.stream()
+        .filter(write -> write.sinceNanos - dueNanos <= 0)
+        .forEach(write -> suspects.set(write.endpoint));
+    probe(suspects.stream())
+        .thenCompose(found ->
+            found.stream().allMatch(unanswering::get)
+                ? CompletableFuture.completedFuture(found)
+                : probe(IntStream.range(0, endpoints.size()).filter(at -> !found.get(at)))
+                    .thenApply(others -> {
+                      others.or(found);
+                      return others;
+                    }))
+        .thenAccept(found -> judge(found, !suspects.isEmpty()));
+  }
+
+  /** Completes, on the loop, with those that do not answer. */
+  private CompletableFuture<BitSet> probe(IntStream positions) {
+    BitSet found = new BitSet();
+    return CompletableFuture.allOf(
+            positions
+                .mapToObj(at ->
+                    answers(endpoints.get(at)).thenAcceptAsync(did -> found.set(at, !did), loop))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> found);
   }
 
   /** That there is no such object is as good an answer as any. */
@@ -86,14 +105,9 @@ final class SilentEndpoints {
         });
   }
 
-  private void judge(List<CompletableFuture<Boolean>> probes) {
-    BitSet found = new BitSet();
-    for (int at = 0; at < probes.size(); at++) {
-      found.set(at, !probes.get(at).join());
-    }
-    if (2 * found.cardinality() > probes.size()) {
-      found.clear();
-    }
+  private void judge(BitSet failed, boolean hasProbed) {
+    unanswering = failed;
+    BitSet found = 2 * failed.cardinality() > endpoints.size() ? new BitSet() : failed;
     if (!found.equals(silent)) {
       LOG.warn(
           "Blob endpoints that new objects avoid: {}",
@@ -106,7 +120,12 @@ final class SilentEndpoints {
             new BlobException(Kind.UNAVAILABLE, endpoints.get(write.endpoint) + " is silent"));
       }
     }
-    reviewing = false;
-    planReview();
+    // No endpoint is probed more than once a second.
+    loop.schedule(
+        hasProbed ? MILLISECONDS.toNanos(PATIENCE_MILLIS) : 0,
+        () -> {
+          reviewing = false;
+          planReview();
+        });
   }
 }

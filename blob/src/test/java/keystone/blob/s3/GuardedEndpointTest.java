@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import keystone.blob.BlobException;
+import keystone.blob.WriteGuard;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -56,7 +57,7 @@ final class GuardedEndpointTest {
     assertThat(looks).hasSize(2);
   }
 
-  /** The proof under which the first attempt began may have run out since. */
+  /** The lease under which the first attempt began may have run out since. */
   @ParameterizedTest
   @EnumSource
   void norIsADeleteThatWasThrottledSentAgain(Change change) {
@@ -93,6 +94,31 @@ final class GuardedEndpointTest {
         .isCompletedExceptionally();
 
     assertThat(send()).isNotDone();
+  }
+
+  /** A part never becomes an object by itself. */
+  @ParameterizedTest
+  @EnumSource
+  void withoutAFailureAChangeWaitsOnlyToBeAdmitted(Change change) {
+    this.change = change;
+    CompletableFuture<Boolean> admission = new CompletableFuture<>();
+    endpoint.setGuard(
+        new WriteGuard() {
+          @Override
+          public CompletableFuture<?> reinspect(int position) {
+            return new CompletableFuture<>();
+          }
+
+          @Override
+          public CompletableFuture<?> admit(int position) {
+            return admission;
+          }
+        });
+    CompletableFuture<Integer> result = send();
+    assertThat(sent).isEqualTo(change == Change.PART ? 1 : 0);
+    admission.complete(true);
+
+    assertThat(result).isCompletedWithValue(1);
   }
 
   private CompletableFuture<Integer> send() {

@@ -37,6 +37,8 @@ class S3AnswersTest {
     "408, ''",
     "409, OperationAborted",
     "400, ExpiredToken",
+    "400, ThrottlingException",
+    "400, KMS.ThrottlingException",
     "200, InternalError",
     "200, SlowDown"
   })

@@ -12,8 +12,8 @@ import keystone.bulk.Progress;
 import keystone.bulk.Workers;
 import keystone.bulk.backup.BackupFile.Copy;
 import keystone.bulk.backup.BackupFile.Source;
-import keystone.bulk.cluster.BucketProof;
 import keystone.bulk.cluster.ClusterSession;
+import keystone.bulk.cluster.CommandLease;
 import keystone.proxy.transaction.Administration;
 import keystone.runtime.FolderLock;
 import keystone.wire.directory.Mark;
@@ -43,7 +43,7 @@ public final class Backup {
   public static BackupSummary run(
       ClusterSession session, BlobStore blobs, Path path, int keep, Instant now, Progress progress)
       throws IOException {
-    BucketProof.require(session, blobs);
+    CommandLease.require(session, blobs);
     Source source = new Source(session.call(Administration::clusterId), session.claim().tenure());
     Cluster cluster =
         new Cluster() {

@@ -17,9 +17,8 @@ import keystone.bulk.BulkException;
 import keystone.bulk.Progress;
 import keystone.bulk.Workers;
 import keystone.bulk.backup.BackupFile.Copy;
-import keystone.bulk.cluster.BucketProof;
 import keystone.bulk.cluster.ClusterSession;
-import keystone.bulk.cluster.UploadsProof;
+import keystone.bulk.cluster.CommandLease;
 import keystone.model.KeystoneException;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
@@ -81,7 +80,7 @@ public final class Restore {
     RestoreClock.requireNoLongStep(session.call(Administration::time));
     Instant vouched =
         RestoreClock.vouch(now, RestoreClock.of(session), ignoreBackupTime ? now : backup.taken());
-    BucketProof.require(session, blobs);
+    CommandLease.require(session, blobs);
     // The session's end sweeps its objects away. The fence ends with it, and so stops the attach.
     Catalog.Fence uploading =
         session.call(cluster -> cluster.closeNames(new int[] {Catalog.UNLABELLED}, NO_TYPES));
@@ -99,7 +98,7 @@ public final class Restore {
           Copy copy = needed.get(at);
           copies.upload(copy, blobs, Objects.requireNonNull(newNames.get(copy.name())));
         });
-    UploadsProof.require(
+    CommandLease.confirm(
         session, blobs, attachments.values().stream().flatMap(List::stream).toList());
     publish(session, attachments, firstId(backup.graph().nextId(), vouched));
     return backup.summary(file, needed.stream().mapToLong(Copy::sizeBytes).sum());

@@ -197,7 +197,7 @@ public class ClusterImportTarget implements ImportTarget {
 
   @Override
   public void requireStored(BlobStore blobs, List<Change> attachments) {
-    UploadsProof.require(session, blobs, attachments);
+    CommandLease.confirm(session, blobs, attachments);
   }
 
   @Override

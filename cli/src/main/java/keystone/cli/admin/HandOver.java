@@ -6,9 +6,9 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import keystone.blob.BlobStore;
-import keystone.blob.claim.Marker;
-import keystone.blob.claim.Markers;
-import keystone.blob.claim.Standing;
+import keystone.blob.lease.Marker;
+import keystone.blob.lease.Markers;
+import keystone.blob.lease.Standing;
 import keystone.cli.CommandFailure;
 import keystone.directory.client.AdminClient;
 import keystone.wire.directory.AdminCommand;
@@ -51,7 +51,7 @@ public final class HandOver {
    */
   public Optional<String> followMove() throws InterruptedException {
     BucketClaim asHolder = claim.locatedAt(claim.holder());
-    Standing standing = markers.judge(() -> asHolder, Runnable::run).join();
+    Standing standing = markers.judge(asHolder).join();
     Standing.Kind kind = standing.kind();
     if (kind == Standing.Kind.UNKNOWN || kind == Standing.Kind.MOSTLY_OURS) {
       return Optional.of(standing.reason());
@@ -91,7 +91,7 @@ public final class HandOver {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       markers.write(next).join();
       Thread.sleep(notice);
-      if (markers.judge(() -> next, Runnable::run).join().permitsWrites()) {
+      if (markers.judge(next).join().permitsWrites()) {
         return;
       }
     }

@@ -15,7 +15,7 @@ import keystone.blob.s3.S3BlobStore;
 import keystone.bulk.BulkException;
 import keystone.bulk.ImportRequest;
 import keystone.bulk.ImportSummary;
-import keystone.bulk.cluster.BucketProof;
+import keystone.bulk.cluster.CommandLease;
 import keystone.bulk.cluster.ClusterImportTarget;
 import keystone.bulk.cluster.ClusterSession;
 import keystone.bulk.crew.Share;
@@ -156,7 +156,7 @@ public final class ImportCommand implements Callable<Integer> {
       throws IOException {
     try (BlobStore blobs = S3BlobStore.open(blob.settings(cluster.blobEndpoints()));
         ClusterSession session = new ClusterSession(cluster.directory())) {
-      BucketProof.require(session, blobs);
+      CommandLease.require(session, blobs);
       return export == null
           ? Importer.run(request, new ClusterImportTarget(session), blobs, progress)
           : export.run(request, session, blobs, progress);

@@ -12,8 +12,8 @@ import keystone.blob.Endpoint;
 import keystone.blob.ForwardingBlobStore;
 import keystone.blob.MemoryBlobStore;
 import keystone.blob.Urgency;
-import keystone.blob.claim.Markers;
-import keystone.blob.claim.Standing;
+import keystone.blob.lease.Markers;
+import keystone.blob.lease.Standing;
 import keystone.wire.Address;
 import keystone.wire.directory.AdminCommand;
 import keystone.wire.directory.BucketClaim;
@@ -85,8 +85,7 @@ final class HandOverTest {
       throws InterruptedException {
     new HandOver(7, at("taker", original), _ -> {}, bucket).run(unmarked, Duration.ZERO);
 
-    assertThat(markers.judge(() -> holder, Runnable::run).join().kind())
-        .isEqualTo(Standing.Kind.HANDED_OVER);
+    assertThat(markers.judge(holder).join().kind()).isEqualTo(Standing.Kind.HANDED_OVER);
   }
 
   private static BucketClaim at(String host, BucketClaim claim) {

@@ -8,7 +8,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
@@ -20,6 +19,7 @@ import keystone.wire.Address;
 import keystone.wire.Network;
 import keystone.wire.Peer;
 import keystone.wire.Receiver;
+import keystone.wire.directory.BucketReport;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.Complaint;
 import keystone.wire.directory.Heartbeat;
@@ -27,7 +27,6 @@ import keystone.wire.directory.ImageDelta;
 import keystone.wire.directory.LogPosition;
 import keystone.wire.directory.Mark;
 import keystone.wire.directory.NewLeader;
-import keystone.wire.directory.NewObject;
 import keystone.wire.directory.NewestOfAll;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.directory.NodeProfile;
@@ -111,13 +110,8 @@ public final class NodeAgent {
       return random.nextLong();
     }
 
-    default Heartbeat.Bucket bucket() {
-      return Heartbeat.Bucket.UNSURE;
-    }
-
-    /** For {@link Heartbeat#newest}. */
-    default @Nullable List<NewObject> newestObjects() {
-      return null;
+    default BucketReport bucket() {
+      return BucketReport.NONE;
     }
 
     /** Answers {@link NodeAgent#askForCensus}. */
@@ -165,6 +159,7 @@ public final class NodeAgent {
   private Mark mark = Mark.NONE;
   private long dataVersion;
   private NewestOfAll newest = NewestOfAll.UNKNOWN;
+  private List<Integer> faultyEndpoints = List.of();
   private List<Seal> seals = List.of();
   private Heartbeat.Phase phase = Heartbeat.Phase.READY;
   private long heardAtNanos;
@@ -240,9 +235,14 @@ public final class NodeAgent {
     return newest;
   }
 
-  /** An endpoint's latest seal, as the leader's latest answer gave it. */
-  public Optional<Seal> latestSeal(int endpoint) {
-    return seals.stream().filter(seal -> seal.endpoint() == endpoint).findAny();
+  /** Where some node has found something other than the cluster's bucket (B2). */
+  public List<Integer> faultyEndpoints() {
+    return faultyEndpoints;
+  }
+
+  /** Each endpoint's latest upload barrier, as the leader's latest answer gave it. */
+  public List<Seal> latestBarriers() {
+    return seals;
   }
 
   /** Sends it at once, and once. */
@@ -323,7 +323,6 @@ public final class NodeAgent {
               MILLISECONDS.toSeconds(loop.epochMillis()),
               retentionAges.forHeartbeat(),
               listener.bucket(),
-              listener.newestObjects(),
               censusWanted,
               listener.logRuns(),
               requests.isEmpty() ? List.of() : listener.peerPositions(),
@@ -390,6 +389,7 @@ public final class NodeAgent {
       if (incarnation != 0 && !closed) {
         mark = mark.orLater(update.mark());
         newest = update.newest();
+        faultyEndpoints = update.faultyEndpoints();
         seals = update.seals();
         update.doubted().forEach(listener::doubted);
         update.verdicts().forEach(listener::verdict);

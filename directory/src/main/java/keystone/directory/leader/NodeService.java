@@ -113,8 +113,8 @@ final class NodeService {
     detector.heard(node, heartbeat.phase());
     logNotes.heard(heartbeat);
     bucketReach.heard(node, heartbeat.bucket());
-    if (heartbeat.newest() != null) {
-      newestReports.heard(node, heartbeat.newest(), heartbeat.runs());
+    if (heartbeat.bucket().newest() != null) {
+      newestReports.heard(node, heartbeat.bucket().newest(), heartbeat.runs());
     }
     heartbeat.complaints().forEach(complaint -> slowNodes.heard(node, complaint));
     Follower follower = follower(node.id());
@@ -266,6 +266,7 @@ final class NodeService {
         leader,
         ticks.pins(),
         newestReports.newest(),
+        bucketReach.faultyEndpoints(),
         state.seals().all(),
         doubted,
         delta,

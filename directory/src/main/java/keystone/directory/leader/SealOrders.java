@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * asked before the order, so the whole cluster writes one seal at a time on each endpoint.
  */
 final class SealOrders {
-  /** A writer that takes longer may be stuck, so the others race it. */
+  /** A writer that takes longer may be stuck, so one more races it. */
   private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(300);
 
   /** One that still waits repeats its request many times in this. */
@@ -121,10 +121,9 @@ final class SealOrders {
   }
 
   private boolean isAnotherAtWork(int endpoint) {
-    List<Issued> open =
-        waitingAt(endpoint).stream().map(this::openOrderOf).filter(Objects::nonNull).toList();
-    return !open.isEmpty()
-        && open.stream().allMatch(issued -> loop.nowNanos() - issued.atNanos < PATIENCE_NANOS);
+    return waitingAt(endpoint).stream()
+        .map(this::openOrderOf)
+        .anyMatch(issued -> issued != null && loop.nowNanos() - issued.atNanos < PATIENCE_NANOS);
   }
 
   /** An order is void once any seal has followed the one that it names. */

@@ -1,5 +1,6 @@
 package keystone.node.bucket;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.nio.ByteBuffer;
@@ -7,23 +8,23 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import keystone.blob.BlobException;
 import keystone.blob.BlobStore;
-import keystone.blob.Endpoint;
 import keystone.blob.Priority;
-import keystone.blob.claim.Markers;
-import keystone.blob.claim.Sealer;
-import keystone.blob.claim.Seals;
-import keystone.blob.claim.Standing;
-import keystone.blob.claim.Standing.Kind;
+import keystone.blob.WriteGuard;
+import keystone.blob.lease.BucketLease;
+import keystone.blob.lease.LeaseHolder;
+import keystone.blob.lease.LeaseTerms;
+import keystone.blob.lease.Markers;
+import keystone.blob.lease.PacedStore;
+import keystone.blob.lease.Standing;
+import keystone.blob.lease.Standing.Kind;
 import keystone.directory.client.NodeAgent;
 import keystone.node.replica.NodeParts;
 import keystone.runtime.Loop;
 import keystone.store.manifest.ManifestEdit;
 import keystone.wire.directory.BucketClaim;
-import keystone.wire.directory.Heartbeat;
-import keystone.wire.directory.NewObject;
+import keystone.wire.directory.BucketReport;
+import keystone.wire.directory.BucketReport.Usability;
 import keystone.wire.directory.Seal;
 import keystone.wire.directory.SealReply;
 import keystone.wire.directory.SealRequest;
@@ -32,37 +33,29 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads the bucket's markers again and again, and says whether this node may write and delete there
- * (B2). Call it on the node's loop only.
+ * Holds a node's {@link BucketLease}, and tells the directory and operators how that stands (B2,
+ * P16). Call it on the node's loop only.
  */
 public final class BucketWatch {
-  /** How many times the markers are read in the time that one proof lasts. */
-  private static final int CHECKS_A_LEASE = 4;
-
-  /** A node that the directory has not answered for this long may have missed a renewal. */
-  private static final long SILENCE_NANOS = 3 * NodeAgent.HEARTBEAT_NANOS;
-
-  /** By then a directory that answers has brought any renewal that the marker shows. */
-  private static final long DISPUTE_NANOS = 2 * SILENCE_NANOS;
-
-  /** Longer than a proof lasts, so that in an outage every node has lost its own by then. */
+  /** Longer than a lease lasts, so that in an outage every node has lost its own by then. */
   private static final long UNUSABLE_AFTER_NANOS = SECONDS.toNanos(15);
 
   private static final long REPORT_UPLOADS_AFTER_NANOS = SECONDS.toNanos(10);
 
-  /** Longer than a reading may wait, so that after an outage every node has a proof by then. */
+  /** Longer than a reading may wait, so that after an outage every node has a lease by then. */
   private static final long USABLE_AFTER_NANOS = SECONDS.toNanos(5);
 
   /** Several packets, since a broken path may pass only small ones. */
   private static final int TRIAL_BYTES = 16 << 10;
 
-  private static final Standing DISPUTED =
-      new Standing(Kind.UNKNOWN, "the directory has yet to confirm the bucket's marker");
-
-  private static final Standing UNWITNESSED =
-      new Standing(Kind.UNKNOWN, "it has yet to hear of the cluster's newest objects");
+  /** How fast the whole cluster follows up one node's suspicion of an endpoint. */
+  private static final int INSPECTIONS_A_SECOND = 200;
 
   private static final Logger LOG = LoggerFactory.getLogger(BucketWatch.class);
+
+  /** What can be made only once the node knows its cluster. */
+  private record Parts(
+      BucketLease lease, NewestObjects newest, LeaseRenewer renewer, BarrierSweep sweep) {}
 
   private final NodeParts node;
   private final Loop loop;
@@ -70,24 +63,13 @@ public final class BucketWatch {
   private final BlobStore blobs;
   private final ObjectAudit audit;
   private final Consumer<String> stop;
-  private final long leaseNanos;
+  private final LeaseTerms terms;
   private final UploadCheck uploads;
-  private List<EndpointCheck> endpoints = List.of();
-  private List<Sealer> sealers = List.of();
-  private @Nullable Steward steward;
-  private @Nullable List<NewObject> newestObjects;
-  private Standing standing = new Standing(Kind.UNKNOWN, "it has yet to read the bucket's marker");
-  private BucketClaim checkedClaim = BucketClaim.NONE;
-  private @Nullable BucketClaim disputedClaim;
-  private long disputedSinceNanos;
+  private @Nullable Parts parts;
+  private BucketReport report = BucketReport.NONE;
+  private List<Integer> suspected = List.of();
   private String logged = "";
-  private boolean checking;
-  private boolean everProven;
-  private long nextCheckNanos;
-  private long leaseEndNanos;
-  private long provenAtNanos;
   private long usableSinceNanos;
-  private long allAnsweredAtNanos;
 
   /**
    * Makes a watch that permits nothing yet.
@@ -102,136 +84,88 @@ public final class BucketWatch {
     this.blobs = blobs;
     this.audit = audit;
     this.stop = stop;
-    leaseNanos = node.settings().bucketLease().toNanos();
-    nextCheckNanos = loop.nowNanos();
-    leaseEndNanos = loop.nowNanos();
+    terms = LeaseTerms.ofNode(node.settings().bucketLease());
     uploads = new UploadCheck(loop, this::tryUpload);
   }
 
   public boolean permitsWrites() {
-    return leaseEndNanos - loop.nowNanos() > 0;
+    return parts != null && parts.lease.isHeld();
   }
 
   /** What the directory last heard of must stay, since others go by it if this node fails (B2). */
   public boolean permitsDeletes() {
-    return permitsWrites() && agent.silenceNanos() < leaseNanos;
+    return permitsWrites() && agent.silenceNanos() < terms.durationNanos();
   }
 
-  public void sealed(SealReply reply) {
-    sealers.forEach(sealer -> sealer.heard(reply));
+  /** For the store's changes. Any thread may use it, once there has been a lease. */
+  public WriteGuard guard() {
+    return parts().lease;
   }
 
-  /**
-   * In an outage of the store, all nodes lose their proofs and regain them within a few seconds of
-   * each other, so none is called usable while another is called unusable.
-   */
-  public Heartbeat.Bucket usability() {
-    long now = loop.nowNanos();
-    if (isUnusable(now)) {
-      return Heartbeat.Bucket.UNUSABLE;
+  public void heard(SealReply reply) {
+    if (parts != null) {
+      parts.lease.heard(reply);
     }
-    return permitsWrites() && now - usableSinceNanos >= USABLE_AFTER_NANOS
-        ? Heartbeat.Bucket.USABLE
-        : Heartbeat.Bucket.UNSURE;
   }
 
-  private boolean isUnusable(long nowNanos) {
-    return steward != null
-        && Math.max(nowNanos - provenAtNanos, uploads.failingNanos()) > UNUSABLE_AFTER_NANOS;
-  }
-
-  /** For {@link Heartbeat#newest}. */
-  public @Nullable List<NewObject> newestObjects() {
-    return newestObjects;
+  /** For the next heartbeat. */
+  public BucketReport report() {
+    return report;
   }
 
   /**
    * What operators are told: a fault, or an outage of any endpoint or of uploads that has lasted.
    */
   public Optional<String> trouble() {
-    boolean outage = steward != null && loop.nowNanos() - allAnsweredAtNanos > leaseNanos;
-    String reason =
-        standing.kind() == Kind.UNKNOWN || standing.kind() == Kind.MOSTLY_OURS
-            ? ": " + standing.reason()
-            : "";
     return fault()
         .or(() ->
-            outage ? Optional.of("the blob store does not answer" + reason) : Optional.empty())
+            Optional.ofNullable(parts)
+                .flatMap(made -> made.lease.outage())
+                .map(why -> "the blob store does not answer" + (why.isEmpty() ? "" : ": " + why)))
         .or(() ->
             uploads.failingNanos() > REPORT_UPLOADS_AFTER_NANOS
                 ? Optional.of("the blob store refuses its uploads, or does not answer them")
                 : Optional.empty());
   }
 
-  /** What an operator must put right. An outage of the store is not such a thing. */
-  private Optional<String> fault() {
-    if (standing.kind() == Kind.VACANT && steward != null) {
-      return steward.objection();
-    }
-    return permitsWrites() || standing.permitsWrites() || standing.isProvisional()
-        ? Optional.empty()
-        : Optional.of(standing.reason());
-  }
-
-  /** Why the node is not ready. Once it has had a proof, an outage of the store is no reason. */
+  /** Why the node is not ready. Once it has had a lease, an outage of the store is no reason. */
   public Optional<String> obstacle() {
-    return fault().or(() -> everProven ? Optional.empty() : Optional.of(standing.reason()));
+    if (parts == null) {
+      return Optional.of(Standing.UNREAD.reason());
+    }
+    BucketLease lease = parts.lease;
+    return fault()
+        .or(() -> lease.wasEverHeld() ? Optional.empty() : Optional.of(lease.standing().reason()));
   }
 
   /** Call it once the node is registered, and the partitions are placed. */
   public void tick() {
-    if (steward == null) {
-      provenAtNanos = loop.nowNanos();
-      allAnsweredAtNanos = provenAtNanos;
-      usableSinceNanos = provenAtNanos;
-      Markers markers = new Markers(blobs, agent.image().clusterId());
-      markers.guardWrites(at -> confirm(at, true));
-      List<Endpoint> all = blobs.endpoints();
-      endpoints =
-          IntStream.range(0, all.size()).mapToObj(at -> checkOf(markers, all.get(at), at)).toList();
-      sealers = IntStream.range(0, all.size()).mapToObj(this::sealerOn).toList();
-      steward = new Steward(loop, agent, markers, audit, leaseNanos);
+    if (parts == null) {
+      parts = makeParts();
+      usableSinceNanos = loop.nowNanos();
     }
-    if (agent.silenceNanos() > SILENCE_NANOS) {
-      disputedClaim = null;
+    BucketLease lease = parts.lease;
+    Standing standing = lease.standing();
+    // A node whose bucket goes wrong beneath it stays up: its caches may be the last copy.
+    if (standing.kind() == Kind.HANDED_OVER
+        || (standing.kind() == Kind.WRONG && !lease.wasEverHeld())) {
+      stop.accept(standing.reason());
+      return;
     }
-    BucketClaim claim = agent.image().claim();
-    // All nodes hear of a renewal at once, and must not all read one object at that moment.
-    boolean news = !claim.equals(checkedClaim) && (steward.holdsOffice() || !permitsWrites());
-    if (!checking && (news || loop.nowNanos() - nextCheckNanos >= 0)) {
-      checkedClaim = claim;
-      check(steward);
+    if (standing.isFault()) {
+      audit.hurry();
     }
-    uploads.tick(permitsWrites());
-    sealers.forEach(Sealer::ask);
-    endpoints.forEach(endpoint -> endpoint.seal().sweep(this::permitsDeletes));
-    newestObjects =
-        IntStream.range(0, endpoints.size())
-            .boxed()
-            .flatMap(at -> endpoints.get(at).newest().report(at))
-            .toList();
-  }
-
-  /** For {@link WriteGuard#confirm}. Any thread may call, once there has been a proof. */
-  public CompletableFuture<?> confirm(int endpoint) {
-    return confirm(endpoint, false);
-  }
-
-  /** A steward may also write to a bucket that the cluster has yet to choose. */
-  private CompletableFuture<?> confirm(int endpoint, boolean forMarker) {
-    return CompletableFuture.supplyAsync(() -> endpoints.get(endpoint).shared(), loop)
-        .thenCompose(reading -> reading)
-        .thenAcceptAsync(
-            found -> {
-              boolean choosing = found.kind() == Kind.VACANT || found.kind() == Kind.CHOSEN;
-              if (!found.permitsWrites() && !(forMarker && choosing)) {
-                // The reading of all endpoints decides what follows, and may renew the proof.
-                leaseEndNanos = found.isProvisional() ? leaseEndNanos : loop.nowNanos();
-                nextCheckNanos = loop.nowNanos();
-                throw new BlobException(BlobException.Kind.UNAVAILABLE, found.reason());
-              }
-            },
-            loop);
+    followSuspicions(lease);
+    lease.tick();
+    parts.renewer.tick();
+    parts.sweep.tick();
+    uploads.tick(lease.isHeld());
+    report = new BucketReport(usability(lease), lease.faultyEndpoints(), parts.newest.report());
+    String fault = fault().orElse("");
+    if (!fault.isEmpty() && !fault.equals(logged)) {
+      LOG.error("Flushes, merges and deletes are suspended: {}", fault);
+    }
+    logged = fault;
   }
 
   /**
@@ -246,122 +180,83 @@ public final class BucketWatch {
         .thenCompose(edit -> confirmUploads(partition, edit.objectNames()).thenApply(_ -> edit));
   }
 
+  private CompletableFuture<Void> confirmUploads(int partition, List<String> names) {
+    return parts()
+        .lease
+        .confirm(names)
+        .thenRun(() -> names.forEach(name -> parts().newest.uploaded(partition, name)));
+  }
+
+  private Parts parts() {
+    return requireNonNull(parts);
+  }
+
+  private Parts makeParts() {
+    BucketLease lease =
+        new BucketLease(loop, blobs, agent.image().clusterId(), new Holder(), terms);
+    return new Parts(
+        lease,
+        new NewestObjects(node, agent, lease::endpointOf),
+        new LeaseRenewer(loop, agent, lease, audit, terms),
+        new BarrierSweep(node, agent, blobs, lease.markers(), this::permitsDeletes));
+  }
+
+  /** What an operator must put right. An outage of the store is not such a thing. */
+  private Optional<String> fault() {
+    if (parts == null) {
+      return Optional.empty();
+    }
+    Standing standing = parts.lease.standing();
+    return standing.kind() == Kind.VACANT
+        ? parts.renewer.objection()
+        : Optional.of(standing).filter(Standing::isFault).map(Standing::reason);
+  }
+
+  /** Another node's word only makes this one look, since that node's flags may be at fault. */
+  private void followSuspicions(BucketLease lease) {
+    long spreadNanos = SECONDS.toNanos(agent.image().nodes().size()) / INSPECTIONS_A_SECOND;
+    for (int endpoint : agent.faultyEndpoints()) {
+      if (!suspected.contains(endpoint) && endpoint < lease.markers().endpointCount()) {
+        loop.schedule(loop.random().nextLong(spreadNanos), () -> lease.suspect(endpoint));
+      }
+    }
+    suspected = agent.faultyEndpoints();
+  }
+
+  /**
+   * In an outage of the store, all nodes lose their leases and regain them within a few seconds of
+   * each other, so none is called usable while another is called unusable.
+   */
+  private Usability usability(BucketLease lease) {
+    boolean unusable =
+        Math.max(lease.overdueNanos(), uploads.failingNanos()) > UNUSABLE_AFTER_NANOS;
+    if (unusable || lease.overdueNanos() > USABLE_AFTER_NANOS) {
+      usableSinceNanos = loop.nowNanos();
+    }
+    if (unusable) {
+      return Usability.UNUSABLE;
+    }
+    return lease.isHeld() && loop.nowNanos() - usableSinceNanos >= USABLE_AFTER_NANOS
+        ? Usability.USABLE
+        : Usability.UNSURE;
+  }
+
   /** Jobs spread their objects over the endpoints too, and get through if some take them. */
   private CompletableFuture<?> tryUpload() {
-    int number = loop.random().nextInt(endpoints.size());
+    int number = loop.random().nextInt(parts().lease.markers().endpointCount());
     String name = Markers.trialName(agent.image().clusterId(), agent.node(), number);
     return blobs.origin().put(name, ByteBuffer.allocate(TRIAL_BYTES), Priority.DURABILITY);
   }
 
-  private CompletableFuture<Void> confirmUploads(int partition, List<String> names) {
-    return CompletableFuture.allOf(
-            names.stream().map(this::confirmUpload).toArray(CompletableFuture<?>[]::new))
-        .thenRun(() ->
-            names.forEach(
-                name -> endpoints.get(endpointOf(name)).newest().uploaded(partition, name)));
-  }
-
-  private CompletableFuture<?> confirmUpload(String name) {
-    int at = endpointOf(name);
-    Seals seals = endpoints.get(at).seal().seals();
-    CompletableFuture<Seal> sealed = sealers.get(at).seal();
-    return new UploadProof(
-            loop,
-            () -> confirm(at).thenCompose(_ -> sealed),
-            audit,
-            name,
-            () -> sealed.thenCompose(seals::require),
-            leaseNanos)
-        .start();
-  }
-
-  private EndpointCheck checkOf(Markers markers, Endpoint endpoint, int position) {
-    endpoint.store().guardWrites(_ -> confirm(position));
-    Seals seals = new Seals(loop, endpoint.store(), agent.image().clusterId(), position);
-    return new EndpointCheck(
-        loop,
-        agent,
-        markers,
-        new NewestObjects(node, agent, audit, name -> endpointOf(name) == position),
-        new LatestSeal(node, agent, blobs, seals, position),
-        endpoint,
-        position);
-  }
-
-  private Sealer sealerOn(int endpoint) {
-    Seals seals = endpoints.get(endpoint).seal().seals();
-    return new Sealer(loop, seals, new SealHost(endpoint), loop.random().nextLong(), leaseNanos);
-  }
-
-  private int endpointOf(String name) {
-    return Endpoint.indexOf(name, endpoints.size());
-  }
-
-  private void check(Steward steward) {
-    long startNanos = loop.nowNanos();
-    checking = true;
-    boolean witnessed = everProven || agent.newestOfAll().complete();
-    endpoints.forEach(endpoint -> endpoint.newest().review());
-    List<CompletableFuture<Standing>> each = endpoints.stream().map(EndpointCheck::read).toList();
-    CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new))
-        .thenCompose(_ -> {
-          Standing found = Standing.worstOf(each.stream().map(CompletableFuture::join).toList());
-          if (found.kind() != Kind.UNKNOWN && found.kind() != Kind.MOSTLY_OURS) {
-            allAnsweredAtNanos = loop.nowNanos();
-          }
-          Standing weighed = found.permitsWrites() && !witnessed ? UNWITNESSED : weigh(found);
-          take(weighed, startNanos);
-          return steward.act(weighed);
-        })
-        .whenCompleteAsync((_, _) -> checking = false, loop);
-  }
-
-  /** A marker that is ahead of this node's claim may only show that the node is behind. */
-  private Standing weigh(Standing found) {
-    if (found.kind() != Kind.IN_USE) {
-      disputedClaim = null;
-      return found;
+  private final class Holder implements LeaseHolder {
+    @Override
+    public BucketClaim ownerRecord() {
+      return agent.image().claim();
     }
-    if (!agent.image().claim().equals(disputedClaim)) {
-      disputedClaim = agent.image().claim();
-      disputedSinceNanos = loop.nowNanos();
-    }
-    boolean reported = standing.kind() == Kind.IN_USE;
-    return reported || loop.nowNanos() - disputedSinceNanos >= DISPUTE_NANOS ? found : DISPUTED;
-  }
 
-  private void take(Standing found, long startNanos) {
-    standing = found;
-    long gapNanos = leaseNanos / CHECKS_A_LEASE / (found.isProvisional() ? 10 : 1);
-    nextCheckNanos = startNanos + loop.random().nextLong(gapNanos / 2, gapNanos);
-    // A hand-over rewrites every marker, so any one shows it. Only all show that the list is right.
-    if (found.permitsWrites() || (everProven && found.kind() == Kind.MOSTLY_OURS)) {
-      everProven = true;
-      usableSinceNanos = isUnusable(loop.nowNanos()) ? loop.nowNanos() : usableSinceNanos;
-      provenAtNanos = startNanos;
-      leaseEndNanos = startNanos + leaseNanos;
-    } else if (!found.equals(DISPUTED)) {
-      // A store that has not answered may come back with other contents.
-      leaseEndNanos = startNanos;
-      // A node whose bucket goes wrong beneath it stays up: its caches may be the last copy.
-      if (found.kind() == Kind.HANDED_OVER || (found.kind() == Kind.WRONG && !everProven)) {
-        // Not from within the future, which would swallow what ends the process.
-        loop.execute(() -> stop.accept(found.reason()));
-        return;
-      }
-    }
-    String fault = fault().orElse("");
-    if (!fault.isEmpty() && !fault.equals(logged)) {
-      LOG.error("Flushes, merges and deletes are suspended: {}", fault);
-    }
-    logged = fault;
-  }
-
-  private final class SealHost implements Sealer.Host {
-    private final int endpoint;
-
-    SealHost(int endpoint) {
-      this.endpoint = endpoint;
+    @Override
+    public long silenceNanos() {
+      return agent.silenceNanos();
     }
 
     @Override
@@ -370,18 +265,24 @@ public final class BucketWatch {
     }
 
     @Override
-    public boolean permitsWrites() {
-      return BucketWatch.this.permitsWrites();
+    public int readers() {
+      return (int) agent.image().nodes().stream().filter(each -> each.alive()).count();
     }
 
     @Override
-    public CompletableFuture<?> confirm() {
-      return BucketWatch.this.confirm(endpoint);
+    public Optional<Seal> latestBarrier(int endpoint) {
+      return agent.latestBarriers().stream().filter(at -> at.endpoint() == endpoint).findAny();
     }
 
     @Override
-    public CompletableFuture<?> requireNewest() {
-      return endpoints.get(endpoint).requireNewest();
+    public boolean knowsNewestObjects() {
+      return parts().lease.wasEverHeld() || agent.newestOfAll().complete();
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> firstMissingOfNewest(
+        int endpoint, PacedStore store) {
+      return parts().newest.firstMissing(endpoint, store);
     }
 
     @Override

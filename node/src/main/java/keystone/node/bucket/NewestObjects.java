@@ -3,6 +3,7 @@ package keystone.node.bucket;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -10,24 +11,23 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
+import keystone.blob.lease.PacedStore;
 import keystone.directory.client.NodeAgent;
 import keystone.node.replica.Copy;
 import keystone.node.replica.NodeParts;
 import keystone.node.replica.Replica;
 import keystone.store.manifest.BucketLayout;
 import keystone.store.manifest.SegmentRef;
-import keystone.wire.directory.BucketClaim;
 import keystone.wire.directory.NewObject;
 import keystone.wire.directory.Placement;
 
 /**
  * A copy of the bucket that was made within the last two renewals has a good marker, and nobody
  * renews it while the nodes are stopped. It shows only by lacking the newest objects, which this
- * looks for on one endpoint: those of this node, and those of the whole cluster (B2). Call it on
+ * looks for on each endpoint: those of this node, and those of the whole cluster (B2). Call it on
  * the node's loop only.
  */
 final class NewestObjects {
@@ -35,11 +35,13 @@ final class NewestObjects {
   private static final int RENEWALS = 2;
 
   private static final class Witness {
+    final int endpoint;
     final int partition;
     final long knownSinceSerial;
     boolean missing;
 
-    Witness(int partition, long knownSinceSerial) {
+    Witness(int endpoint, int partition, long knownSinceSerial) {
+      this.endpoint = endpoint;
       this.partition = partition;
       this.knownSinceSerial = knownSinceSerial;
     }
@@ -47,29 +49,33 @@ final class NewestObjects {
 
   private record Held(int partition, SegmentRef segment) {}
 
+  private static final List<Comparator<Held>> ORDERS =
+      List.of(
+          Comparator.comparingLong(at -> at.segment.version()),
+          Comparator.comparingLong(at -> at.segment.contents().writtenMillis()));
+
   private final NodeParts node;
   private final NodeAgent agent;
-  private final ObjectAudit audit;
-  private final Predicate<String> isOnEndpoint;
+  private final ToIntFunction<String> endpointOf;
   private final OthersObjects others;
   private final Map<String, Witness> byName = new TreeMap<>();
-  private String ownNewest = "";
+  private final Map<Integer, String> ownNewest = new TreeMap<>();
   private long reviewedImage = -1;
   private long reviewedManifests;
 
-  NewestObjects(
-      NodeParts node, NodeAgent agent, ObjectAudit audit, Predicate<String> isOnEndpoint) {
+  NewestObjects(NodeParts node, NodeAgent agent, ToIntFunction<String> endpointOf) {
     this.node = node;
     this.agent = agent;
-    this.audit = audit;
-    this.isOnEndpoint = isOnEndpoint;
-    others = new OthersObjects(node, agent, audit, isOnEndpoint.and(this::isOfThisTenure));
+    this.endpointOf = endpointOf;
+    others = new OthersObjects(node, agent, endpointOf, this::isOfThisTenure);
   }
 
   /** Notes an object that a manifest is about to name. */
   void uploaded(int partition, String name) {
-    byName.computeIfPresent(ownNewest, (_, old) -> old.missing ? old : null);
-    ownNewest = name;
+    String replaced = ownNewest.put(endpointOf.applyAsInt(name), name);
+    if (replaced != null) {
+      byName.computeIfPresent(replaced, (_, old) -> old.missing ? old : null);
+    }
     add(partition, name);
   }
 
@@ -77,22 +83,24 @@ final class NewestObjects {
    * Takes the newest of all that this node holds, whoever uploaded them and when. A flush that
    * absorbs a segment keeps its time, and a merge its version, so it goes by each.
    */
-  void review() {
+  private void review() {
+    if (reviewedImage == agent.image().version()
+        && reviewedManifests == node.replicas().manifestChanges()) {
+      return;
+    }
     reviewedImage = agent.image().version();
     reviewedManifests = node.replicas().manifestChanges();
-    List<Held> held = new ArrayList<>();
+    Map<Integer, List<Held>> byEndpoint = new TreeMap<>();
     for (Replica replica : node.replicas().all()) {
-      int partition = replica.partition();
-      segmentsOf(partition).stream()
-          .filter(segment -> isOnEndpoint.test(segment.name()))
-          .forEach(segment -> held.add(new Held(partition, segment)));
+      for (SegmentRef segment : segmentsOf(replica.partition())) {
+        byEndpoint
+            .computeIfAbsent(endpointOf.applyAsInt(segment.name()), _ -> new ArrayList<>())
+            .add(new Held(replica.partition(), segment));
+      }
     }
-    Set<String> kept = new HashSet<>(Set.of(ownNewest));
-    Stream.concat(
-            held.stream().max(Comparator.comparingLong(at -> at.segment.version())).stream(),
-            held.stream()
-                .max(Comparator.comparingLong(at -> at.segment.contents().writtenMillis()))
-                .stream())
+    Set<String> kept = new HashSet<>(ownNewest.values());
+    byEndpoint.values().stream()
+        .flatMap(held -> ORDERS.stream().map(order -> Collections.max(held, order)))
         .forEach(newest -> {
           kept.add(newest.segment.name());
           add(newest.partition, newest.segment.name());
@@ -100,57 +108,66 @@ final class NewestObjects {
     byName.keySet().removeIf(name -> !kept.contains(name) && !isMissing(name));
   }
 
-  /** Completes, on the loop, with one that the bucket lacks. It fails if that does not answer. */
-  CompletableFuture<Optional<String>> firstMissing() {
-    if (reviewedImage != agent.image().version()) {
-      review();
-    }
-    Set<String> own = new TreeSet<>(byName.keySet());
-    own.removeIf(name -> !isEvidence(name) || !isCurrent(name));
+  /** Completes, on the loop, with one that an endpoint lacks. It fails if that does not answer. */
+  CompletableFuture<Optional<String>> firstMissing(int endpoint, PacedStore store) {
+    review();
+    List<String> own =
+        namesAt(endpoint).filter(name -> isEvidence(name) && isCurrent(name)).toList();
     return CompletableFuture.allOf(
-            Stream.concat(own.stream().map(this::probe), others.probeAllBut(own))
+            Stream.concat(
+                    own.stream().map(name -> probe(name, store)),
+                    others.probeAllBut(own, endpoint, store))
                 .toArray(CompletableFuture<?>[]::new))
         .thenApply(_ ->
-            byName.keySet().stream().filter(this::isMissing).findFirst().or(others::firstMissing));
+            namesAt(endpoint)
+                .filter(this::isMissing)
+                .findFirst()
+                .or(() -> others.firstMissing(endpoint)));
   }
 
   /**
    * What the other nodes are to look for, if it is among the cluster's newest. A backup must name a
    * flush as soon as its primary does, since the leader goes by it once that has died.
    */
-  Stream<NewObject> report(int endpoint) {
-    if (reviewedManifests != node.replicas().manifestChanges()) {
-      review();
-    }
-    return byName.keySet().stream()
-        .filter(this::isEvidence)
-        .flatMap(name ->
-            segmentWith(name).stream()
-                .map(segment ->
-                    new NewObject(
-                        endpoint,
-                        requireNonNull(byName.get(name)).partition,
-                        name,
-                        namedProcess(name),
-                        segment.version(),
-                        segment.contents().writtenMillis(),
-                        isMissing(name))));
+  List<NewObject> report() {
+    review();
+    return byName.entrySet().stream()
+        .filter(entry -> isEvidence(entry.getKey()))
+        .map(entry -> describe(entry.getKey(), entry.getValue()))
+        .toList();
   }
 
-  private CompletableFuture<Void> probe(String name) {
+  private NewObject describe(String name, Witness witness) {
+    SegmentRef segment = segmentWith(name).orElseThrow();
+    return new NewObject(
+        witness.endpoint,
+        witness.partition,
+        name,
+        namedProcess(name),
+        segment.version(),
+        segment.contents().writtenMillis(),
+        witness.missing);
+  }
+
+  private Stream<String> namesAt(int endpoint) {
+    return byName.entrySet().stream()
+        .filter(entry -> entry.getValue().endpoint == endpoint)
+        .map(Map.Entry::getKey);
+  }
+
+  private CompletableFuture<Void> probe(String name, PacedStore store) {
     Witness witness = requireNonNull(byName.get(name));
-    return audit
+    return store
         .hasByte(name, 0)
-        .thenAcceptAsync(
-            has -> {
-              witness.missing = !has;
-              byName.compute(name, (_, known) -> has ? known : witness);
-            },
-            node.loop());
+        .thenAccept(has -> {
+          witness.missing = !has;
+          byName.compute(name, (_, known) -> has ? known : witness);
+        });
   }
 
   private void add(int partition, String name) {
-    byName.putIfAbsent(name, new Witness(partition, agent.image().claim().serial()));
+    byName.putIfAbsent(
+        name, new Witness(endpointOf.applyAsInt(name), partition, agent.image().claim().serial()));
   }
 
   private boolean isMissing(String name) {
@@ -160,9 +177,9 @@ final class NewestObjects {
 
   private boolean isEvidence(String name) {
     Witness witness = requireNonNull(byName.get(name));
-    BucketClaim claim = agent.image().claim();
-    return isOfThisTenure(name)
-        && (witness.missing || claim.serial() <= witness.knownSinceSerial + RENEWALS)
+    return (witness.missing
+            || agent.image().claim().serial() <= witness.knownSinceSerial + RENEWALS)
+        && isOfThisTenure(name)
         && segmentWith(name).isPresent();
   }
 

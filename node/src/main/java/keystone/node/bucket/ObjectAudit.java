@@ -11,10 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.blob.BlobStore;
-import keystone.blob.Priority;
-import keystone.blob.Retries;
-import keystone.blob.Urgency;
-import keystone.blob.claim.Markers;
+import keystone.blob.lease.LeaseTerms;
+import keystone.blob.lease.PacedStore;
 import keystone.directory.client.NodeAgent;
 import keystone.node.replica.Copy;
 import keystone.node.replica.NodeParts;
@@ -26,11 +24,18 @@ import org.slf4j.LoggerFactory;
 /**
  * Finds the objects that a current manifest names and the bucket lacks (B6). Caches would hide such
  * a loss until the last copy was gone, so it reads the last byte of each of its primaries' objects
- * from the bucket itself, one object a tick. Call it on the node's loop only.
+ * from the bucket itself. A round takes an hour, or a minute after a start or a suspicion, but
+ * reads at most one object a tick. Call it on the node's loop only.
  */
 public final class ObjectAudit {
   private static final Logger LOG = LoggerFactory.getLogger(ObjectAudit.class);
-  private static final Urgency PROMPT = new Urgency(Priority.BACKGROUND, 5000);
+
+  /** How many times as long as a hurried round an ordinary one takes. */
+  private static final int SLOWDOWN = 60;
+
+  /** A node with fewer objects than this ends its round sooner. */
+  private static final int MIN_READS_A_ROUND = 120;
+
   private static final int SAMPLE_OBJECTS = 32;
   private static final int MAX_SUSPECTS = 64;
 
@@ -38,22 +43,31 @@ public final class ObjectAudit {
 
   private final NodeParts node;
   private final NodeAgent agent;
-  private final BlobStore origin;
-  private final long roundNanos;
+  private final PacedStore origin;
+  private final long hurriedRoundNanos;
   private final Set<String> suspects = new HashSet<>();
+  private final ArrayDeque<Stored> urgent = new ArrayDeque<>();
   private final ArrayDeque<Stored> queue = new ArrayDeque<>();
   private final SortedMap<String, Stored> missing = new TreeMap<>();
   private int nextPartition = Integer.MAX_VALUE;
   private boolean begun;
+  private int tenure;
+  private boolean isNextHurried = true;
+  private boolean isHurried;
+  private long gapNanos;
+  private long readAtNanos;
   private long roundStartNanos;
   private boolean probing;
 
   public ObjectAudit(NodeParts node, NodeAgent agent, BlobStore blobs) {
     this.node = node;
     this.agent = agent;
-    this.origin = blobs.origin();
-    roundNanos = 2 * node.settings().deletionGrace().toNanos();
+    origin =
+        new PacedStore(
+            blobs.origin(), node.loop(), LeaseTerms.ofNode(node.settings().bucketLease()));
+    hurriedRoundNanos = 2 * node.settings().deletionGrace().toNanos();
     roundStartNanos = node.loop().nowNanos();
+    readAtNanos = roundStartNanos;
   }
 
   /** The names of the missing objects, in order. */
@@ -69,29 +83,34 @@ public final class ObjectAudit {
     }
   }
 
+  /** The bucket may have been replaced, so all objects are to be read soon. */
+  void hurry() {
+    isNextHurried = true;
+  }
+
   public void tick() {
     if (probing) {
       return;
     }
-    if (!suspects.isEmpty() && queue.size() < MAX_SUSPECTS) {
-      everything().filter(object -> suspects.contains(object.name)).forEach(queue::addFirst);
+    if (tenure != agent.image().claim().tenure()) {
+      tenure = agent.image().claim().tenure();
+      hurry();
+    }
+    if (!suspects.isEmpty() && urgent.size() < MAX_SUSPECTS) {
+      everything().filter(object -> suspects.contains(object.name)).forEach(urgent::add);
       suspects.clear();
     }
-    if (queue.isEmpty()) {
-      takeNextPartition();
-    }
-    Stored next = queue.poll();
+    Stored next = urgent.isEmpty() ? nextInRound() : urgent.poll();
     if (next != null) {
       probing = true;
+      readAtNanos = node.loop().nowNanos();
       exists(next)
-          .whenCompleteAsync(
-              (found, failure) -> {
-                probing = false;
-                if (failure == null) {
-                  record(next, found);
-                }
-              },
-              node.loop());
+          .whenComplete((found, failure) -> {
+            probing = false;
+            if (failure == null) {
+              record(next, found);
+            }
+          });
     }
   }
 
@@ -117,29 +136,52 @@ public final class ObjectAudit {
                 .findFirst());
   }
 
-  private void takeNextPartition() {
+  /** While any object is missing, rounds go at full speed, to find all and to see them return. */
+  private @Nullable Stored nextInRound() {
     long now = node.loop().nowNanos();
-    int count = agent.image().partitionCount();
+    boolean ended = queue.isEmpty() && nextPartition >= agent.image().partitionCount();
     boolean early = begun ? !missing.isEmpty() : holdsAllItsPartitions();
-    if (nextPartition >= count && (early || now - roundStartNanos >= roundNanos)) {
+    if ((ended && (early || now - roundStartNanos >= hurriedRoundNanos))
+        || (begun && isNextHurried && !isHurried)) {
       begun = true;
+      isHurried = isNextHurried;
+      isNextHurried = false;
+      queue.clear();
       nextPartition = 0;
       roundStartNanos = now;
     }
-    for (; queue.isEmpty() && nextPartition < count; nextPartition++) {
-      boolean led = agent.image().placement(nextPartition).primary().node() == agent.node();
-      if (led || !missing.isEmpty()) {
-        objectsOf(nextPartition)
-            .filter(object -> led || missing.containsKey(object.name))
-            .forEach(queue::add);
-      }
+    if (missing.isEmpty() && now - readAtNanos < gapNanos && !(isHurried && nextPartition == 0)) {
+      return null;
     }
+    for (; queue.isEmpty() && nextPartition < agent.image().partitionCount(); nextPartition++) {
+      enqueue(nextPartition);
+    }
+    return queue.poll();
+  }
+
+  private void enqueue(int partition) {
+    boolean led = leads(partition);
+    if (led || !missing.isEmpty()) {
+      objectsOf(partition)
+          .filter(object -> led || missing.containsKey(object.name))
+          .forEach(queue::add);
+      long reads =
+          queue.size()
+              * IntStream.range(0, agent.image().partitionCount()).filter(this::leads).count();
+      gapNanos =
+          hurriedRoundNanos * (isHurried ? 1 : SLOWDOWN) / Math.max(MIN_READS_A_ROUND, reads);
+    }
+  }
+
+  private boolean leads(int partition) {
+    return agent.image().placement(partition).primary().node() == agent.node();
   }
 
   private void record(Stored object, boolean found) {
     if (found || !isNeeded(object)) {
       missing.remove(object.name);
     } else if (missing.put(object.name, object) == null) {
+      hurry();
       LOG.error(
           "The bucket lacks all or part of {}, which partition {} needs",
           object.name,
@@ -148,14 +190,7 @@ public final class ObjectAudit {
   }
 
   private CompletableFuture<Boolean> exists(Stored object) {
-    return hasByte(object.name, object.sizeBytes - 1);
-  }
-
-  /** Asks the bucket itself. The future fails if that does not answer. */
-  CompletableFuture<Boolean> hasByte(String name, long offset) {
-    return Markers.found(
-            Retries.ifThrottled(node.loop(), () -> origin.get(name, offset, 1, PROMPT)))
-        .thenApply(Optional::isPresent);
+    return origin.hasByte(object.name, object.sizeBytes - 1);
   }
 
   private boolean isNeeded(Stored object) {

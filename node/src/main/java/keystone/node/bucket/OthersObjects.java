@@ -1,13 +1,15 @@
 package keystone.node.bucket;
 
+import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import keystone.blob.BlobException;
+import keystone.blob.lease.PacedStore;
 import keystone.directory.client.NodeAgent;
 import keystone.node.replica.NodeParts;
 import keystone.wire.directory.NewestOfAll;
@@ -20,40 +22,41 @@ import keystone.wire.directory.NewestOfAll;
 final class OthersObjects {
   private final NodeParts node;
   private final NodeAgent agent;
-  private final ObjectAudit audit;
+  private final ToIntFunction<String> endpointOf;
   private final Predicate<String> counts;
   private final SortedSet<String> missing = new TreeSet<>();
 
   /**
    * Makes one that has found nothing missing.
    *
-   * @param counts whether a name is of this endpoint, and of the bucket's present tenure
+   * @param counts whether a name is of the bucket's present tenure
    */
-  OthersObjects(NodeParts node, NodeAgent agent, ObjectAudit audit, Predicate<String> counts) {
+  OthersObjects(
+      NodeParts node, NodeAgent agent, ToIntFunction<String> endpointOf, Predicate<String> counts) {
     this.node = node;
     this.agent = agent;
-    this.audit = audit;
+    this.endpointOf = endpointOf;
     this.counts = counts;
   }
 
   /** Starts a look for each, but for those that the caller looks for itself. */
-  Stream<CompletableFuture<Void>> probeAllBut(Set<String> own) {
+  Stream<CompletableFuture<Void>> probeAllBut(List<String> own, int endpoint, PacedStore store) {
     forgetWithdrawn();
-    missing.removeAll(own);
+    own.forEach(missing::remove);
     return Stream.concat(missing.stream(), agent.newestOfAll().names().stream().filter(counts))
-        .filter(name -> !own.contains(name))
+        .filter(name -> endpointOf.applyAsInt(name) == endpoint && !own.contains(name))
         .distinct()
         .toList()
         .stream()
-        .map(name -> audit.hasByte(name, 0).thenAcceptAsync(has -> note(name, has), node.loop()));
+        .map(name -> store.hasByte(name, 0).thenAccept(has -> note(name, has)));
   }
 
-  Optional<String> firstMissing() {
+  Optional<String> firstMissing(int endpoint) {
     forgetWithdrawn();
-    return missing.stream().findFirst();
+    return missing.stream().filter(name -> endpointOf.applyAsInt(name) == endpoint).findFirst();
   }
 
-  /** A list that is older than a proof may name what has since been replaced and deleted. */
+  /** A list that is older than a lease may name what has since been replaced and deleted. */
   private void note(String name, boolean present) {
     if (present) {
       missing.remove(name);

@@ -25,7 +25,7 @@ public record NodeSettings(
     Duration abortAfter,
     Duration deletionGrace) {
 
-  /** How long a proof that the bucket is this cluster's lasts (B2). */
+  /** How long a lease on the bucket lasts (B2). */
   public Duration bucketLease() {
     return deletionGrace.dividedBy(3);
   }

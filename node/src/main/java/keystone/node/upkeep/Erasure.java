@@ -9,7 +9,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import keystone.blob.BlobStore;
-import keystone.blob.claim.Markers;
+import keystone.blob.lease.Markers;
 import keystone.directory.client.NodeAgent;
 import keystone.model.VertexHash;
 import keystone.model.catalog.Expiry;

@@ -4,7 +4,6 @@ import java.util.List;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.wire.Message;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A storage node's sign of life, with the requests and complaints that have gathered since its
@@ -13,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * @param incarnation 0 from a process that is not registered yet, and only wants the image
  * @param clockSeconds its time of day, since 1970, which vouches for the members' (E2)
  * @param retentionAges how long it is since it saw some or all retentions move (E2)
- * @param newest null until it has looked through its manifests
  * @param wantsCensus whether it asks for a {@link SessionCensus}
  * @param runs its own, as far as that is durable, and those before it that a set may still name
  * @param peers where its backups and joiners have reached, on which its requests may rely (P7)
@@ -26,8 +24,7 @@ public record Heartbeat(
     long imageVersion,
     long clockSeconds,
     List<RetentionAge> retentionAges,
-    Bucket bucket,
-    @Nullable List<NewObject> newest,
+    BucketReport bucket,
     boolean wantsCensus,
     List<LogPosition> runs,
     List<LogPosition> peers,
@@ -45,13 +42,6 @@ public record Heartbeat(
     LEAVING
   }
 
-  /** Whether a process can flush. Between the two lasting states, nothing is done about it. */
-  public enum Bucket {
-    USABLE,
-    UNSURE,
-    UNUSABLE
-  }
-
   @Override
   public int tag() {
     return TAG;
@@ -66,8 +56,7 @@ public record Heartbeat(
         in.readVarLong(),
         in.readSignedVarLong(),
         in.readList(RetentionAge::read),
-        in.readEnum(Bucket.values()),
-        in.readOptional(from -> from.readList(NewObject::read)),
+        BucketReport.read(in),
         in.readBoolean(),
         in.readList(LogPosition::read),
         in.readList(LogPosition::read),
@@ -84,8 +73,7 @@ public record Heartbeat(
     out.writeVarLong(imageVersion);
     out.writeSignedVarLong(clockSeconds);
     out.writeList(retentionAges, RetentionAge::write);
-    out.writeEnum(bucket);
-    out.writeOptional(newest, (list, to) -> to.writeList(list, NewObject::write));
+    bucket.write(out);
     out.writeBoolean(wantsCensus);
     out.writeList(runs, LogPosition::write);
     out.writeList(peers, LogPosition::write);

@@ -12,6 +12,7 @@ import keystone.wire.Message;
  * @param oldestSnapshot no live proxy reads below it, except at a pin. It is 0 while a new leader
  *     does not know
  * @param leader random, and new for each term of office
+ * @param faultyEndpoints where some node has found something other than the cluster's bucket
  * @param seals the latest of each endpoint that has one
  * @param doubted nodes of which only one peer has complained, so that others should probe them
  * @param delta for {@link ImageDelta#decode}
@@ -22,6 +23,7 @@ public record NodeUpdate(
     long leader,
     List<Long> pins,
     NewestOfAll newest,
+    List<Integer> faultyEndpoints,
     List<Seal> seals,
     List<Integer> doubted,
     byte[] delta,
@@ -41,6 +43,7 @@ public record NodeUpdate(
         in.readLong(),
         in.readList(ByteReader::readVarLong),
         NewestOfAll.read(in),
+        in.readList(ByteReader::readVarInt),
         in.readList(Seal::read),
         in.readList(ByteReader::readVarInt),
         in.readBytes(),
@@ -54,6 +57,7 @@ public record NodeUpdate(
     out.writeLong(leader);
     out.writeList(pins, (pin, to) -> to.writeVarLong(pin));
     newest.write(out);
+    out.writeList(faultyEndpoints, (endpoint, to) -> to.writeVarInt(endpoint));
     out.writeList(seals, Seal::write);
     out.writeList(doubted, (node, to) -> to.writeVarInt(node));
     out.writeBytes(delta);

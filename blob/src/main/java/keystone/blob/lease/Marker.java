@@ -1,4 +1,4 @@
-package keystone.blob.claim;
+package keystone.blob.lease;
 
 import java.nio.ByteBuffer;
 import keystone.model.io.ByteReader;

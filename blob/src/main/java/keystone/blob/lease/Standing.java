@@ -1,4 +1,4 @@
-package keystone.blob.claim;
+package keystone.blob.lease;
 
 import java.util.Collections;
 import java.util.Comparator;
@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record Standing(Kind kind, String reason) {
   private static final String TAKE = "'keystone admin take-bucket'";
+
+  public static final Standing UNREAD =
+      new Standing(Kind.UNKNOWN, "it has yet to read the bucket's marker");
 
   /** A late write has replaced the marker, in a bucket that has had a current one. */
   static final Standing SET_BACK = new Standing(Kind.LAGGING, "");
@@ -47,16 +50,19 @@ public record Standing(Kind kind, String reason) {
     return kind == Kind.OURS || kind == Kind.LAGGING;
   }
 
-  /** Whether the same question may soon get a better answer, with no operator's help. */
-  public boolean isProvisional() {
-    return kind == Kind.CHOSEN
-        || kind == Kind.VACANT
-        || kind == Kind.MOSTLY_OURS
-        || kind == Kind.UNKNOWN;
+  /** Whether it takes an operator, or another bucket at the endpoint, to get a better answer. */
+  public boolean isFault() {
+    return kind.compareTo(Kind.UNKNOWN) > 0;
+  }
+
+  void requireWritable() {
+    if (!permitsWrites()) {
+      throw new BlobException(BlobException.Kind.UNAVAILABLE, reason);
+    }
   }
 
   /** What all endpoints' standings come to. */
-  public static Standing worstOf(List<Standing> each) {
+  static Standing worstOf(List<Standing> each) {
     Standing worst = Collections.max(each, Comparator.comparing(Standing::kind));
     long permitting = each.stream().filter(Standing::permitsWrites).count();
     long unknown = each.stream().filter(one -> one.kind == Kind.UNKNOWN).count();
@@ -65,7 +71,7 @@ public record Standing(Kind kind, String reason) {
         : worst;
   }
 
-  public static Standing ofFailure(Throwable failure) {
+  static Standing ofFailure(Throwable failure) {
     return BlobException.unwrap(failure) instanceof FormatException unreadable
         ? new Standing(Kind.WRONG, String.valueOf(unreadable.getMessage()))
         : new Standing(
@@ -128,7 +134,7 @@ public record Standing(Kind kind, String reason) {
     return new Standing(found.serial() == after.serial() ? Kind.OURS : Kind.LAGGING, "");
   }
 
-  public static Standing outdated(String reason) {
+  static Standing outdated(String reason) {
     return new Standing(
         Kind.OUTDATED, reason + ". If the cluster is to use it even so, run " + TAKE);
   }

@@ -1,8 +1,11 @@
-package keystone.blob.claim;
+package keystone.blob.lease;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import keystone.blob.BlobException;
+import keystone.blob.Priority;
 import keystone.runtime.Loop;
 import keystone.wire.directory.Seal;
 import keystone.wire.directory.SealOrder;
@@ -11,36 +14,21 @@ import keystone.wire.directory.SealRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gets one process's uploads to one endpoint sealed, and writes a seal when the leader orders it
- * (B8). Each seal goes to one bucket, which held the one before. So of two buckets that take turns
- * at the endpoint, only one can go on. Call it on its loop only.
+ * Gets upload barriers for one process's uploads to one endpoint, and writes one when the leader
+ * orders it (B8). Each goes to one bucket, which held the one before. So of two buckets that take
+ * turns at the endpoint, only one can go on. Call it on its loop only.
  */
-public final class Sealer {
-  /** What it needs of its process. */
-  public interface Host {
-    /** Sends it to the directory's leader. It may be lost. */
-    void send(SealRequest request);
-
-    /** Whether the bucket is known to be the cluster's now (B2). */
-    boolean permitsWrites();
-
-    /** Reads the endpoint's marker, and fails unless that permits writes. */
-    CompletableFuture<?> confirm();
-
-    /** Fails if the endpoint lacks a recent object, as a copy made object by object may. */
-    CompletableFuture<?> requireNewest();
-
-    /** Is shown each upload of a seal. */
-    default void uploading(CompletableFuture<?> upload) {}
-  }
-
+final class BarrierWriter {
   private record Waiter(long ticket, long sinceNanos, CompletableFuture<Seal> result) {}
 
   private final Loop loop;
-  private final Seals seals;
-  private final Host host;
+  private final LeaseHolder holder;
+  private final long clusterId;
+  private final EndpointCheck check;
+  private final BooleanSupplier mayWrite;
   private final long patienceNanos;
   private final long asker;
+  private final Backoff backoff;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private long ticket;
   private long doubtedAtNanos;
@@ -48,25 +36,29 @@ public final class Sealer {
   private @Nullable SealOrder obeyed;
   private SealRequest.@Nullable Written written;
 
-  /**
-   * Makes one that nobody waits for.
-   *
-   * @param asker a random number, which no other uses
-   */
-  public Sealer(Loop loop, Seals seals, Host host, long asker, long patienceNanos) {
+  BarrierWriter(
+      Loop loop,
+      LeaseTerms terms,
+      LeaseHolder holder,
+      long clusterId,
+      EndpointCheck check,
+      BooleanSupplier mayWrite) {
     this.loop = loop;
-    this.seals = seals;
-    this.host = host;
-    this.asker = asker;
-    this.patienceNanos = patienceNanos;
+    this.holder = holder;
+    this.clusterId = clusterId;
+    this.check = check;
+    this.mayWrite = mayWrite;
+    asker = loop.random().nextLong();
+    patienceNanos = terms.durationNanos();
+    backoff = new Backoff(loop, terms.maxPauseNanos());
     doubtedAtNanos = loop.nowNanos();
   }
 
   /**
-   * Completes, on the loop, with a seal that was written after this call, and that the directory
+   * Completes, on the loop, with a barrier that was written after this call, and that the directory
    * has logged. It waits out an outage of the directory, which uploading again would not end.
    */
-  public CompletableFuture<Seal> seal() {
+  CompletableFuture<Seal> next() {
     Waiter waiter = new Waiter(++ticket, loop.nowNanos(), new CompletableFuture<>());
     waiters.add(waiter);
     if (!asking) {
@@ -77,43 +69,53 @@ public final class Sealer {
   }
 
   /** Call it about ten times a second, since requests and answers may be lost. */
-  public void ask() {
+  void ask() {
     asking = false;
     if (!waiters.isEmpty()) {
-      host.send(new SealRequest(seals.clusterId(), asker, seals.endpoint(), ticket, written));
+      holder.send(new SealRequest(clusterId, asker, check.position(), ticket, written));
     }
   }
 
-  public void heard(SealReply reply) {
+  void heard(SealReply reply) {
     if (reply.asker() != asker) {
       return;
     }
-    Seal seal = reply.seal();
-    while (seal != null && !waiters.isEmpty() && waiters.peek().ticket <= reply.sealedTicket()) {
-      waiters.remove().result.complete(seal);
+    Seal barrier = reply.seal();
+    while (barrier != null && !waiters.isEmpty() && waiters.peek().ticket <= reply.sealedTicket()) {
+      backoff.reset();
+      waiters.remove().result.complete(barrier);
     }
     if (isOverdue() && loop.nowNanos() - doubtedAtNanos > patienceNanos) {
       doubtedAtNanos = loop.nowNanos();
-      host.confirm().whenCompleteAsync((_, failure) -> giveUpOverdue(failure), loop);
+      check.require(Depth.MARKER).whenComplete((_, failure) -> giveUpOverdue(failure));
     }
     SealOrder order = reply.order();
-    if (order != null && !order.equals(obeyed) && !waiters.isEmpty() && host.permitsWrites()) {
+    boolean isNew = order != null && !order.equals(obeyed) && !waiters.isEmpty();
+    if (order != null && isNew && backoff.isOver() && mayWrite.getAsBoolean()) {
       obey(order);
     }
   }
 
   /**
-   * The seal before is read beside the upload, and again beside the new one, so that they are in
+   * The barrier before is read beside the upload, and again beside the new one, so that they are in
    * one bucket. An attempt that fails may lie in another, so the next takes a new name.
    */
   private void obey(SealOrder order) {
     obeyed = order;
     Seal latest = order.latest();
     Seal next = order.next(loop.random().nextLong());
-    CompletableFuture<Void> upload = seals.write(next);
-    host.uploading(upload);
-    CompletableFuture.allOf(upload, follows(latest), host.requireNewest())
-        .thenCompose(_ -> CompletableFuture.allOf(follows(latest), seals.require(next)))
+    CompletableFuture<Void> upload =
+        check
+            .store()
+            .put(Barriers.nameOf(clusterId, next), ByteBuffer.allocate(1), Priority.DURABILITY);
+    holder.uploading(upload);
+    CompletableFuture.allOf(upload, follows(latest), check.requireNewest())
+        .thenComposeAsync(
+            _ ->
+                order.equals(obeyed)
+                    ? CompletableFuture.allOf(follows(latest), check.requireBarrier(next))
+                    : CompletableFuture.allOf(),
+            loop)
         .whenCompleteAsync(
             (_, failure) -> {
               if (!order.equals(obeyed)) {
@@ -124,6 +126,7 @@ public final class Sealer {
                 ask();
               } else {
                 obeyed = null;
+                backoff.pause();
                 giveUpOverdue(failure);
               }
             },
@@ -142,6 +145,6 @@ public final class Sealer {
   }
 
   private CompletableFuture<?> follows(@Nullable Seal latest) {
-    return latest == null ? host.confirm() : seals.require(latest);
+    return latest == null ? check.require(Depth.RENEWAL) : check.requireBarrier(latest);
   }
 }

@@ -1,10 +1,9 @@
-package keystone.blob.claim;
+package keystone.blob.lease;
 
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -15,34 +14,42 @@ import keystone.blob.BlobStore;
 import keystone.blob.Endpoint;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
-import keystone.blob.WriteGuard;
 import keystone.wire.directory.BucketClaim;
 
 /** Reads and writes one cluster's markers and votes, on every endpoint. Any thread may call. */
 public final class Markers {
-  /** Under half of a node's proof, which so outlasts two readings that wait for one endpoint. */
+  /** Under half of a node's lease. */
   static final Urgency PROMPT = new Urgency(Priority.DURABILITY, 4000);
 
   private static final Pattern DEED_OR_STAMP =
       Pattern.compile(".*/claim-\\d+-(?:tenure-)?(\\d{1,9})(?:-\\d+)?");
 
   private final List<Endpoint> endpoints;
+  private final long clusterId;
   private final String folder;
   private final Urgency urgency;
 
   public Markers(BlobStore blobs, long clusterId) {
-    this(blobs.endpoints(), folderOf(clusterId), PROMPT);
+    this(blobs.endpoints(), clusterId, PROMPT);
   }
 
-  private Markers(List<Endpoint> endpoints, String folder, Urgency urgency) {
+  Markers(List<Endpoint> endpoints, long clusterId, Urgency urgency) {
     this.endpoints = endpoints;
-    this.folder = folder;
+    this.clusterId = clusterId;
+    this.folder = folderOf(clusterId);
     this.urgency = urgency;
   }
 
-  /** The same, with another limit on each read. */
-  public Markers within(long timeoutMillis) {
-    return new Markers(endpoints, folder, new Urgency(Priority.DURABILITY, timeoutMillis));
+  public int endpointCount() {
+    return endpoints.size();
+  }
+
+  public Endpoint endpoint(int position) {
+    return endpoints.get(position);
+  }
+
+  long clusterId() {
+    return clusterId;
   }
 
   /** Each endpoint's marker, unless it is missing or damaged. */
@@ -66,37 +73,39 @@ public final class Markers {
                 .orElse(0));
   }
 
-  /**
-   * Compares the markers with the directory's claim. The future does not fail.
-   *
-   * @param claim gives the latest claim. It is called now, and then by the executor
-   */
-  public CompletableFuture<Standing> judge(Supplier<BucketClaim> claim, Executor executor) {
-    return onEach(at -> judgeAt(at, claim, executor)).thenApplyAsync(Standing::worstOf, executor);
+  /** Compares every marker with an owner record. The future does not fail. */
+  public CompletableFuture<Standing> judge(BucketClaim claim) {
+    return onEach(at -> compare(at, () -> claim, true).exceptionally(Standing::ofFailure))
+        .thenApply(Standing::worstOf);
   }
 
-  /** The same for one endpoint. */
-  public CompletableFuture<Standing> judgeAt(
-      int position, Supplier<BucketClaim> claim, Executor executor) {
+  /**
+   * The same for one endpoint, but the future fails if that does not answer.
+   *
+   * @param claim gives the latest. It is called now, and again when the reads complete
+   * @param takeoverToo whether to look for the next owner epoch's takeover record
+   */
+  CompletableFuture<Standing> compare(
+      int position, Supplier<BucketClaim> claim, boolean takeoverToo) {
     BucketClaim before = claim.get();
     return read(position)
-        .thenCombine(read(position, deedName(position, before.tenure() + 1)), Markers::laterOf)
-        .thenComposeAsync(
-            marker -> {
-              Standing found =
-                  Standing.of(
-                      endpoints.get(position),
-                      endpoints.size(),
-                      marker.orElse(null),
-                      before,
-                      claim.get());
-              return found.kind() == Standing.Kind.OUTDATED
-                  ? hasStamp(position, before).thenApply(has -> has ? Standing.SET_BACK : found)
-                  : CompletableFuture.completedFuture(found);
-            },
-            executor)
-        .handleAsync(
-            (found, failure) -> failure == null ? found : Standing.ofFailure(failure), executor);
+        .thenCompose(marker ->
+            takeoverToo
+                ? read(position, deedName(position, before.tenure() + 1))
+                    .thenApply(deed -> laterOf(marker, deed))
+                : CompletableFuture.completedFuture(marker))
+        .thenCompose(marker -> {
+          Standing found =
+              Standing.of(
+                  endpoints.get(position),
+                  endpoints.size(),
+                  marker.orElse(null),
+                  before,
+                  claim.get());
+          return found.kind() == Standing.Kind.OUTDATED
+              ? hasStamp(position, before).thenApply(has -> has ? Standing.SET_BACK : found)
+              : CompletableFuture.completedFuture(found);
+        });
   }
 
   /**
@@ -118,12 +127,6 @@ public final class Markers {
           .thenCompose(_ -> store.put(markerName(position), marker.encode(), Priority.DURABILITY))
           .thenCompose(_ -> store.delete(stampName(position, claim, 2)).handle((_, _) -> true));
     });
-  }
-
-  /** Sets who is asked before one of these writes is tried again. */
-  public void guardWrites(WriteGuard guard) {
-    IntStream.range(0, endpoints.size())
-        .forEach(at -> store(at).guardWrites(_ -> guard.confirm(at)));
   }
 
   private static Optional<Marker> laterOf(Optional<Marker> marker, Optional<Marker> deed) {
@@ -206,7 +209,7 @@ public final class Markers {
   }
 
   /** What a read gives, or nothing if the store says that the bytes are not there. */
-  public static CompletableFuture<Optional<byte[]>> found(CompletableFuture<byte[]> read) {
+  static CompletableFuture<Optional<byte[]>> found(CompletableFuture<byte[]> read) {
     return read.handle((bytes, failure) -> {
       if (failure != null && !BlobException.of(failure).isLoss()) {
         throw BlobException.of(failure);
