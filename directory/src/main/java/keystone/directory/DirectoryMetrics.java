@@ -72,7 +72,7 @@ record DirectoryMetrics(long version, long takeovers, @Nullable ClusterStatus st
         "directory_absent_members",
         "Members that are down, cut off, behind or not yet admitted.",
         status.absentMembers());
-    List<Address> members = status.image().claim().members();
+    List<Address> members = status.image().ownerRecord().members();
     for (Slowness slowness : EnumSet.complementOf(EnumSet.of(Slowness.NONE))) {
       Readings.Metric slow =
           out.gauges(

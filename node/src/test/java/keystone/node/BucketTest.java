@@ -14,7 +14,7 @@ import keystone.node.SimCluster.Machine;
 import keystone.node.replica.NodeSettings;
 import keystone.wire.Address;
 import keystone.wire.directory.AdminCommand;
-import keystone.wire.directory.BucketClaim;
+import keystone.wire.directory.OwnerRecord;
 import keystone.wire.storage.NodeStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,8 +98,8 @@ final class BucketTest {
     ledger.write(200);
     cluster.machines.forEach(Machine::losePower);
     cluster.runFor(1_000);
-    BucketClaim claim = cluster.image().claim();
-    markers(cluster).write(claim.renewed(claim.serial(), 77));
+    OwnerRecord ownerRecord = cluster.image().ownerRecord();
+    markers(cluster).write(ownerRecord.renewed(ownerRecord.serial(), 77));
     // What the later copy has flushed looks like garbage of an earlier term.
     String theirs = cluster.objects().getFirst() + "-later";
     cluster.blobs.put(theirs, ByteBuffer.allocate(1), Priority.BACKGROUND);
@@ -111,7 +111,7 @@ final class BucketTest {
     assertThat(cluster.objects()).isEqualTo(before);
     assertThat(obstacle(cluster)).get(STRING).contains("later copy", "take-bucket");
 
-    markers(cluster).write(claim.takenOver(1, 78));
+    markers(cluster).write(ownerRecord.takenOver(1, 78));
     cluster.runFor(1_000);
     cluster.admin(new AdminCommand.TakeBucket(1, 78));
     cluster.runFor(15_000);
@@ -126,7 +126,7 @@ final class BucketTest {
     SimCluster cluster = new SimCluster(4, 4, 2);
     new Ledger(cluster).write(3);
     Machine node = cluster.machines.getLast();
-    long serial = cluster.image().claim().serial();
+    long serial = cluster.image().ownerRecord().serial();
     cluster.simulation.network().setTap((_, to, _) -> !to.equals(node.process.name()));
     long leaseMillis = NodeSettings.tiny().bucketLease().toMillis();
     for (long millis = 0; millis < 6 * leaseMillis; millis += 20) {
@@ -136,7 +136,7 @@ final class BucketTest {
       cluster.runFor(20);
       assertThat(cluster.bucketOf(node.node).trouble()).isEmpty();
     }
-    assertThat(cluster.image().claim().serial()).isGreaterThan(serial + 2);
+    assertThat(cluster.image().ownerRecord().serial()).isGreaterThan(serial + 2);
   }
 
   @Test
@@ -144,8 +144,8 @@ final class BucketTest {
     SimCluster cluster = new SimCluster(5, 3, 2);
     new Ledger(cluster).keepWriting(4);
     cluster.runFor(5_000);
-    BucketClaim theirs =
-        cluster.image().claim().locatedAt(List.of(new Address("copy", 1))).takenOver(1, 9);
+    OwnerRecord theirs =
+        cluster.image().ownerRecord().locatedAt(List.of(new Address("copy", 1))).takenOver(1, 9);
     for (int attempt = 0; attempt < 2; attempt++) {
       markers(cluster).write(theirs);
       cluster.runFor(NodeSettings.tiny().bucketLease().toMillis());
@@ -165,15 +165,15 @@ final class BucketTest {
   void aMarkerThatALateWriteHasSetBackIsMended() {
     SimCluster cluster = new SimCluster(6, 3, 2);
     cluster.runFor(1_000);
-    BucketClaim old = cluster.image().claim();
+    OwnerRecord old = cluster.image().ownerRecord();
     cluster.runFor(5_000);
-    assertThat(cluster.image().claim().serial()).isGreaterThan(old.serial() + 2);
+    assertThat(cluster.image().ownerRecord().serial()).isGreaterThan(old.serial() + 2);
     markers(cluster).write(old);
     cluster.runFor(2_000);
 
     assertThat(obstacle(cluster)).isEmpty();
-    assertThat(markers(cluster).read().join().getFirst().orElseThrow().claim().serial())
-        .isGreaterThanOrEqualTo(cluster.image().claim().serial() - 1);
+    assertThat(markers(cluster).read().join().getFirst().orElseThrow().ownerRecord().serial())
+        .isGreaterThanOrEqualTo(cluster.image().ownerRecord().serial() - 1);
     assertThat(cluster.objects()).isEmpty();
   }
 

@@ -8,13 +8,15 @@ import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.PartitionRequest;
 import org.junit.jupiter.api.Test;
 
-/** A steward's reading of several endpoints straddles the recording of the first marker (B3). */
+/**
+ * A lease renewer's reading of several endpoints straddles the recording of the first marker (B3).
+ */
 final class FirstMarkerTest {
   private final BitSet pausedForReader = new BitSet();
   private final BitSet pausedForOthers = new BitSet();
 
   @Test
-  void theClaimIsNotRenewedPastItsMarkers() {
+  void theOwnerRecordIsNotRenewedPastItsMarkers() {
     pausedForReader.set(SpreadBucket.ENDPOINTS - 1);
     SimCluster cluster =
         new SimCluster(
@@ -35,11 +37,12 @@ final class FirstMarkerTest {
         .setTap((_, _, sent) ->
             !(sent instanceof Heartbeat heartbeat
                 && heartbeat.requests().stream()
-                    .anyMatch(PartitionRequest.RenewClaim.class::isInstance)));
+                    .anyMatch(PartitionRequest.RenewOwnerRecord.class::isInstance)));
     // The reader's first reading times out, and its second finds the marker.
     cluster.runFor(6_000);
     cluster.simulation.network().setTap((_, _, _) -> true);
-    cluster.simulation.runUntil(() -> cluster.image().claim().serial() == 1, SimCluster.PATIENCE);
+    cluster.simulation.runUntil(
+        () -> cluster.image().ownerRecord().serial() == 1, SimCluster.PATIENCE);
     pausedForOthers.set(0, SpreadBucket.ENDPOINTS);
     cluster.runFor(200);
     // That reading ends, and no later one does.

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * The endpoint gets a copy of the bucket that has a good marker, and lacks only the latest flush of
  * one partition. The nodes that do not hold that partition must refuse it too (B2), even if it was
- * made object by object, and has caught that flush's seal.
+ * made object by object, and has caught that flush's upload barrier.
  */
 @ParameterizedClass
 @ValueSource(booleans = {false, true})
@@ -23,10 +23,10 @@ final class RecentBucketCopyTest {
   private final DistantPartitions two = new DistantPartitions();
   private final SimCluster cluster = two.cluster;
   private final List<SimCluster.Machine> holders = two.holders;
-  private final boolean copyHasTheSeal;
+  private final boolean copyHasTheBarrier;
 
-  RecentBucketCopyTest(boolean copyHasTheSeal) {
-    this.copyHasTheSeal = copyHasTheSeal;
+  RecentBucketCopyTest(boolean copyHasTheBarrier) {
+    this.copyHasTheBarrier = copyHasTheBarrier;
   }
 
   @Test
@@ -158,7 +158,7 @@ final class RecentBucketCopyTest {
   }
 
   private MemoryBlobStore asMade(MemoryBlobStore copy) {
-    return Buckets.copy(cluster.blobs, copy, name -> copyHasTheSeal && Barriers.isBarrier(name));
+    return Buckets.copy(cluster.blobs, copy, name -> copyHasTheBarrier && Barriers.isBarrier(name));
   }
 
   private static boolean namesObjects(Object sent) {

@@ -18,7 +18,7 @@ import keystone.blob.schedule.BlobScheduler;
 import keystone.node.replica.NodeSettings;
 import keystone.simkit.SimProcess;
 import keystone.wire.Address;
-import keystone.wire.directory.BucketClaim;
+import keystone.wire.directory.OwnerRecord;
 import org.junit.jupiter.api.Test;
 
 /** One of the bucket's endpoints stops answering, and holds up only its own objects. */
@@ -86,12 +86,14 @@ final class SilentEndpointTest {
     writing();
     paused.set(1);
     cluster.runFor(6_000);
-    BucketClaim claim = cluster.image().claim();
+    OwnerRecord ownerRecord = cluster.image().ownerRecord();
     List<Address> other = List.of(new Address("other", 1));
     SimProcess operator = cluster.simulation.newProcess("operator");
     new Markers(
             new SpreadBucket(cluster.blobs, operator, new BitSet()), cluster.image().clusterId())
-        .write(new BucketClaim(claim.tenure() + 1, claim.serial() + 1, 7, other, other));
+        .write(
+            new OwnerRecord(
+                ownerRecord.ownerEpoch() + 1, ownerRecord.serial() + 1, 7, other, other));
     cluster.runFor(10_000);
     assertThat(cluster.machines).allMatch(machine -> machine.failure != null);
   }

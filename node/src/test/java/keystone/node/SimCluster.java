@@ -34,7 +34,7 @@ import keystone.wire.directory.CopyId;
 import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.NodeProfile;
 import keystone.wire.directory.Placement;
-import keystone.wire.directory.Seal;
+import keystone.wire.directory.UploadBarrier;
 import keystone.wire.storage.NodeStatus;
 import org.jspecify.annotations.Nullable;
 
@@ -179,8 +179,8 @@ final class SimCluster {
     return directory.state().image();
   }
 
-  List<Seal> seals() {
-    return directory.state().seals().all();
+  List<UploadBarrier> barriers() {
+    return directory.state().barriers().all();
   }
 
   /** As in the directory of an earlier release. */
@@ -211,7 +211,7 @@ final class SimCluster {
 
   /** As {@code take-bucket} does, for the first time. */
   void takeBucket() {
-    new Markers(blobs, image().clusterId()).write(image().claim().takenOver(1, 9));
+    new Markers(blobs, image().clusterId()).write(image().ownerRecord().takenOver(1, 9));
     admin(new AdminCommand.TakeBucket(1, 9));
   }
 

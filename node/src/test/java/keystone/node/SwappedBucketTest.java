@@ -96,7 +96,7 @@ final class SwappedBucketTest {
     }
   }
 
-  /** A copy with the markers and seals, and no data. */
+  /** A copy with the markers and upload barriers, and no data. */
   private MemoryBlobStore markersOnly() {
     return Buckets.copy(bucket, Buckets.empty(), Markers::isMarkerOrVote);
   }

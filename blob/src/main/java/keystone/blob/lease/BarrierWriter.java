@@ -7,10 +7,10 @@ import java.util.function.BooleanSupplier;
 import keystone.blob.BlobException;
 import keystone.blob.Priority;
 import keystone.runtime.Loop;
-import keystone.wire.directory.Seal;
-import keystone.wire.directory.SealOrder;
-import keystone.wire.directory.SealReply;
-import keystone.wire.directory.SealRequest;
+import keystone.wire.directory.BarrierOrder;
+import keystone.wire.directory.BarrierReply;
+import keystone.wire.directory.BarrierRequest;
+import keystone.wire.directory.UploadBarrier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * turns at the endpoint, only one can go on. Call it on its loop only.
  */
 final class BarrierWriter {
-  private record Waiter(long ticket, long sinceNanos, CompletableFuture<Seal> result) {}
+  private record Waiter(long ticket, long sinceNanos, CompletableFuture<UploadBarrier> result) {}
 
   private final Loop loop;
   private final LeaseHolder holder;
@@ -33,8 +33,8 @@ final class BarrierWriter {
   private long ticket;
   private long doubtedAtNanos;
   private boolean asking;
-  private @Nullable SealOrder obeyed;
-  private SealRequest.@Nullable Written written;
+  private @Nullable BarrierOrder obeyed;
+  private BarrierRequest.@Nullable Written written;
 
   BarrierWriter(
       Loop loop,
@@ -58,7 +58,7 @@ final class BarrierWriter {
    * Completes, on the loop, with a barrier that was written after this call, and that the directory
    * has logged. It waits out an outage of the directory, which uploading again would not end.
    */
-  CompletableFuture<Seal> next() {
+  CompletableFuture<UploadBarrier> next() {
     Waiter waiter = new Waiter(++ticket, loop.nowNanos(), new CompletableFuture<>());
     waiters.add(waiter);
     if (!asking) {
@@ -72,16 +72,16 @@ final class BarrierWriter {
   void ask() {
     asking = false;
     if (!waiters.isEmpty()) {
-      holder.send(new SealRequest(clusterId, asker, check.position(), ticket, written));
+      holder.send(new BarrierRequest(clusterId, asker, check.position(), ticket, written));
     }
   }
 
-  void heard(SealReply reply) {
+  void heard(BarrierReply reply) {
     if (reply.asker() != asker) {
       return;
     }
-    Seal barrier = reply.seal();
-    while (barrier != null && !waiters.isEmpty() && waiters.peek().ticket <= reply.sealedTicket()) {
+    UploadBarrier barrier = reply.barrier();
+    while (barrier != null && !waiters.isEmpty() && waiters.peek().ticket <= reply.servedTicket()) {
       backoff.reset();
       waiters.remove().result.complete(barrier);
     }
@@ -89,7 +89,7 @@ final class BarrierWriter {
       doubtedAtNanos = loop.nowNanos();
       check.require(Depth.MARKER).whenComplete((_, failure) -> giveUpOverdue(failure));
     }
-    SealOrder order = reply.order();
+    BarrierOrder order = reply.order();
     boolean isNew = order != null && !order.equals(obeyed) && !waiters.isEmpty();
     if (order != null && isNew && backoff.isOver() && mayWrite.getAsBoolean()) {
       obey(order);
@@ -100,10 +100,10 @@ final class BarrierWriter {
    * The barrier before is read beside the upload, and again beside the new one, so that they are in
    * one bucket. An attempt that fails may lie in another, so the next takes a new name.
    */
-  private void obey(SealOrder order) {
+  private void obey(BarrierOrder order) {
     obeyed = order;
-    Seal latest = order.latest();
-    Seal next = order.next(loop.random().nextLong());
+    UploadBarrier latest = order.latest();
+    UploadBarrier next = order.next(loop.random().nextLong());
     CompletableFuture<Void> upload =
         check
             .store()
@@ -122,7 +122,7 @@ final class BarrierWriter {
                 return;
               }
               if (failure == null) {
-                written = new SealRequest.Written(order.id(), next.nonce());
+                written = new BarrierRequest.Written(order.id(), next.nonce());
                 ask();
               } else {
                 obeyed = null;
@@ -144,7 +144,7 @@ final class BarrierWriter {
     }
   }
 
-  private CompletableFuture<?> follows(@Nullable Seal latest) {
+  private CompletableFuture<?> follows(@Nullable UploadBarrier latest) {
     return latest == null ? check.require(Depth.RENEWAL) : check.requireBarrier(latest);
   }
 }

@@ -2,7 +2,7 @@ package keystone.blob.lease;
 
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import keystone.wire.directory.Seal;
+import keystone.wire.directory.UploadBarrier;
 
 /**
  * Names upload barriers (B8). Each is an object of one byte, named {@code
@@ -23,27 +23,27 @@ public final class Barriers {
     return Markers.folderOf(clusterId) + "claim-seal-";
   }
 
-  public static String nameOf(long clusterId, Seal barrier) {
+  public static String nameOf(long clusterId, UploadBarrier barrier) {
     return prefix(clusterId)
         + "%s-%s-%s-%016x"
-            .formatted(barrier.endpoint(), barrier.tenure(), barrier.number(), barrier.nonce());
+            .formatted(barrier.endpoint(), barrier.ownerEpoch(), barrier.number(), barrier.nonce());
   }
 
   /** Whether a name is that of a barrier which came before one on its endpoint, or lost to it. */
-  public static boolean isBefore(String name, Seal barrier) {
+  public static boolean isBefore(String name, UploadBarrier barrier) {
     Matcher fields = NAME.matcher(name);
     if (!fields.matches()) {
       return false;
     }
-    Seal named =
-        new Seal(
+    UploadBarrier named =
+        new UploadBarrier(
             Integer.parseInt(fields.group(1)),
             Integer.parseInt(fields.group(2)),
             Long.parseLong(fields.group(3)),
             Long.parseUnsignedLong(fields.group(4), 16));
     return named.endpoint() == barrier.endpoint()
         && !named.equals(barrier)
-        && (named.tenure() < barrier.tenure()
-            || (named.tenure() == barrier.tenure() && named.number() <= barrier.number()));
+        && (named.ownerEpoch() < barrier.ownerEpoch()
+            || (named.ownerEpoch() == barrier.ownerEpoch() && named.number() <= barrier.number()));
   }
 }

@@ -14,8 +14,8 @@ import keystone.blob.Endpoint;
 import keystone.blob.WriteGuard;
 import keystone.blob.lease.Standing.Kind;
 import keystone.runtime.Loop;
-import keystone.wire.directory.BucketClaim;
-import keystone.wire.directory.SealReply;
+import keystone.wire.directory.BarrierReply;
+import keystone.wire.directory.OwnerRecord;
 
 /**
  * A process's right to change the bucket, for storage nodes and commands alike (B2, B7, B8).
@@ -43,7 +43,7 @@ public final class BucketLease implements WriteGuard {
   private final Markers markers;
   private final List<EndpointCheck> checks = new ArrayList<>();
   private final List<BarrierWriter> writers = new ArrayList<>();
-  private BucketClaim ownerRecord = BucketClaim.NONE;
+  private OwnerRecord ownerRecord = OwnerRecord.NONE;
   private boolean knewNewestObjects;
   private boolean everHeld;
   private int turn;
@@ -144,7 +144,7 @@ public final class BucketLease implements WriteGuard {
     }
   }
 
-  public void heard(SealReply reply) {
+  public void heard(BarrierReply reply) {
     writers.forEach(writer -> writer.heard(reply));
   }
 

@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import keystone.blob.BlobException;
 import keystone.runtime.Loop;
-import keystone.wire.directory.Seal;
+import keystone.wire.directory.UploadBarrier;
 
 /**
  * Shows that some uploads to one endpoint have reached the cluster's bucket (B7). The marker is
@@ -24,7 +24,7 @@ final class Confirmation {
   private final Backoff backoff;
   private final CompletableFuture<Boolean> result = new CompletableFuture<>();
   private List<String> left;
-  private CompletableFuture<Seal> barrier;
+  private CompletableFuture<UploadBarrier> barrier;
   private long failingSinceNanos;
 
   Confirmation(

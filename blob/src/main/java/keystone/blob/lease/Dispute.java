@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import keystone.blob.lease.Standing.Kind;
 import keystone.runtime.Loop;
-import keystone.wire.directory.BucketClaim;
+import keystone.wire.directory.OwnerRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +20,7 @@ final class Dispute {
 
   private final Loop loop;
   private final LeaseHolder holder;
-  private @Nullable BucketClaim disputed;
+  private @Nullable OwnerRecord disputed;
   private long sinceNanos;
 
   Dispute(Loop loop, LeaseHolder holder) {

@@ -9,7 +9,7 @@ import keystone.blob.BlobException;
 import keystone.blob.Endpoint;
 import keystone.blob.lease.Standing.Kind;
 import keystone.runtime.Loop;
-import keystone.wire.directory.Seal;
+import keystone.wire.directory.UploadBarrier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -159,12 +159,12 @@ final class EndpointCheck {
     return holder.firstMissingOfNewest(position, store).thenAccept(this::requireNone);
   }
 
-  CompletableFuture<Void> requireBarrier(Seal barrier) {
+  CompletableFuture<Void> requireBarrier(UploadBarrier barrier) {
     return missing(barrier).thenAccept(this::requireNone);
   }
 
   /** Completes with its name if the endpoint lacks it. */
-  CompletableFuture<Optional<String>> missing(Seal barrier) {
+  CompletableFuture<Optional<String>> missing(UploadBarrier barrier) {
     String name = Barriers.nameOf(markers.clusterId(), barrier);
     return store.hasByte(name, 0).thenApply(has -> has ? Optional.empty() : Optional.of(name));
   }
@@ -223,7 +223,7 @@ final class EndpointCheck {
   }
 
   private CompletableFuture<Optional<String>> missingLatestBarrier() {
-    Optional<Seal> latest = holder.latestBarrier(position);
+    Optional<UploadBarrier> latest = holder.latestBarrier(position);
     return latest
         .map(this::missing)
         .orElse(completedFuture(Optional.empty()))

@@ -2,9 +2,9 @@ package keystone.blob.lease;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import keystone.wire.directory.BucketClaim;
-import keystone.wire.directory.Seal;
-import keystone.wire.directory.SealRequest;
+import keystone.wire.directory.BarrierRequest;
+import keystone.wire.directory.OwnerRecord;
+import keystone.wire.directory.UploadBarrier;
 
 /**
  * What a {@link BucketLease} needs of its process, on the lease's loop. The defaults are those of a
@@ -12,20 +12,20 @@ import keystone.wire.directory.SealRequest;
  */
 public interface LeaseHolder {
   /** The latest that the directory has given. */
-  BucketClaim ownerRecord();
+  OwnerRecord ownerRecord();
 
   /** For how long the directory has not answered. */
   long silenceNanos();
 
   /** Sends it to the directory's leader. It may be lost. */
-  void send(SealRequest request);
+  void send(BarrierRequest request);
 
   /** How many processes read the endpoints in turn, this one included. */
   default int readers() {
     return 1;
   }
 
-  default Optional<Seal> latestBarrier(int endpoint) {
+  default Optional<UploadBarrier> latestBarrier(int endpoint) {
     return Optional.empty();
   }
 

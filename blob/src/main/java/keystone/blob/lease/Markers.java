@@ -14,14 +14,14 @@ import keystone.blob.BlobStore;
 import keystone.blob.Endpoint;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
-import keystone.wire.directory.BucketClaim;
+import keystone.wire.directory.OwnerRecord;
 
 /** Reads and writes one cluster's markers and votes, on every endpoint. Any thread may call. */
 public final class Markers {
   /** Under half of a node's lease. */
   static final Urgency PROMPT = new Urgency(Priority.DURABILITY, 4000);
 
-  private static final Pattern DEED_OR_STAMP =
+  private static final Pattern RECORD_NAME =
       Pattern.compile(".*/claim-\\d+-(?:tenure-)?(\\d{1,9})(?:-\\d+)?");
 
   private final List<Endpoint> endpoints;
@@ -58,15 +58,15 @@ public final class Markers {
   }
 
   /**
-   * The latest tenure that has left a deed or a stamp on any endpoint. A marker that is lost, or
-   * that a late write has set back, does not show it.
+   * The latest owner epoch that has left a takeover record or a renewal record on any endpoint. A
+   * marker that is lost, or that a late write has set back, does not show it.
    */
-  public CompletableFuture<Integer> latestTenure() {
+  public CompletableFuture<Integer> latestOwnerEpoch() {
     return onEach(position -> store(position).list(markerName(position) + "-"))
         .thenApply(listings ->
             listings.stream()
                 .flatMap(List::stream)
-                .map(object -> DEED_OR_STAMP.matcher(object.name()))
+                .map(object -> RECORD_NAME.matcher(object.name()))
                 .filter(Matcher::matches)
                 .mapToInt(name -> Integer.parseInt(name.group(1)))
                 .max()
@@ -74,25 +74,25 @@ public final class Markers {
   }
 
   /** Compares every marker with an owner record. The future does not fail. */
-  public CompletableFuture<Standing> judge(BucketClaim claim) {
-    return onEach(at -> compare(at, () -> claim, true).exceptionally(Standing::ofFailure))
+  public CompletableFuture<Standing> judge(OwnerRecord ownerRecord) {
+    return onEach(at -> compare(at, () -> ownerRecord, true).exceptionally(Standing::ofFailure))
         .thenApply(Standing::worstOf);
   }
 
   /**
    * The same for one endpoint, but the future fails if that does not answer.
    *
-   * @param claim gives the latest. It is called now, and again when the reads complete
+   * @param ownerRecord gives the latest. It is called now, and again when the reads complete
    * @param takeoverToo whether to look for the next owner epoch's takeover record
    */
   CompletableFuture<Standing> compare(
-      int position, Supplier<BucketClaim> claim, boolean takeoverToo) {
-    BucketClaim before = claim.get();
+      int position, Supplier<OwnerRecord> ownerRecord, boolean takeoverToo) {
+    OwnerRecord before = ownerRecord.get();
     return read(position)
         .thenCompose(marker ->
             takeoverToo
-                ? read(position, deedName(position, before.tenure() + 1))
-                    .thenApply(deed -> laterOf(marker, deed))
+                ? read(position, takeoverName(position, before.ownerEpoch() + 1))
+                    .thenApply(takeover -> laterOf(marker, takeover))
                 : CompletableFuture.completedFuture(marker))
         .thenCompose(marker -> {
           Standing found =
@@ -101,52 +101,64 @@ public final class Markers {
                   endpoints.size(),
                   marker.orElse(null),
                   before,
-                  claim.get());
+                  ownerRecord.get());
           return found.kind() == Standing.Kind.OUTDATED
-              ? hasStamp(position, before).thenApply(has -> has ? Standing.SET_BACK : found)
+              ? hasRenewalRecord(position, before).thenApply(has -> has ? Standing.SET_BACK : found)
               : CompletableFuture.completedFuture(found);
         });
   }
 
   /**
-   * A paused steward's write may land on top of later ones, and the bucket then looks like an old
-   * copy. So a <em>stamp</em> goes first: an object named by the serial, which no late write
-   * undoes. After a hand-over, so does the <em>deed</em>: a marker named by the tenure, which the
-   * copy that had the bucket before looks for.
+   * A paused lease renewer's write may land on top of later ones, and the bucket then looks like an
+   * old copy. So a <em>renewal record</em> goes first: an object named by the serial, which no late
+   * write undoes. After a hand-over, so does the <em>takeover record</em>: a marker named by the
+   * owner epoch, which the copy that had the bucket before looks for.
    */
-  public CompletableFuture<?> write(BucketClaim claim) {
+  public CompletableFuture<?> write(OwnerRecord ownerRecord) {
     return onEach(position -> {
-      Marker marker = new Marker(endpoints.get(position).bucket(), endpoints.size(), claim);
+      Marker marker = new Marker(endpoints.get(position).bucket(), endpoints.size(), ownerRecord);
       BlobStore store = store(position);
-      CompletableFuture<?> deed =
-          claim.tenure() == 0
+      CompletableFuture<?> takeover =
+          ownerRecord.ownerEpoch() == 0
               ? CompletableFuture.completedFuture(true)
-              : store.put(deedName(position, claim.tenure()), marker.encode(), Priority.DURABILITY);
-      return deed.thenCompose(_ ->
-              store.put(stampName(position, claim, 0), ByteBuffer.allocate(1), Priority.DURABILITY))
+              : store.put(
+                  takeoverName(position, ownerRecord.ownerEpoch()),
+                  marker.encode(),
+                  Priority.DURABILITY);
+      return takeover
+          .thenCompose(_ ->
+              store.put(
+                  renewalName(position, ownerRecord, 0),
+                  ByteBuffer.allocate(1),
+                  Priority.DURABILITY))
           .thenCompose(_ -> store.put(markerName(position), marker.encode(), Priority.DURABILITY))
-          .thenCompose(_ -> store.delete(stampName(position, claim, 2)).handle((_, _) -> true));
+          .thenCompose(
+              _ -> store.delete(renewalName(position, ownerRecord, 2)).handle((_, _) -> true));
     });
   }
 
-  private static Optional<Marker> laterOf(Optional<Marker> marker, Optional<Marker> deed) {
-    int tenure = marker.map(found -> found.claim().tenure()).orElse(0);
-    return deed.filter(found -> found.claim().tenure() > tenure).or(() -> marker);
+  private static Optional<Marker> laterOf(Optional<Marker> marker, Optional<Marker> takeover) {
+    int ownerEpoch = marker.map(found -> found.ownerRecord().ownerEpoch()).orElse(0);
+    return takeover.filter(found -> found.ownerRecord().ownerEpoch() > ownerEpoch).or(() -> marker);
   }
 
-  private String deedName(int position, int tenure) {
-    return markerName(position) + "-tenure-" + tenure;
+  private String takeoverName(int position, int ownerEpoch) {
+    return markerName(position) + "-tenure-" + ownerEpoch;
   }
 
-  private CompletableFuture<Boolean> hasStamp(int position, BucketClaim claim) {
-    return get(position, stampName(position, claim, 0), 1)
+  private CompletableFuture<Boolean> hasRenewalRecord(int position, OwnerRecord ownerRecord) {
+    return get(position, renewalName(position, ownerRecord, 0), 1)
         .thenCombine(
-            get(position, stampName(position, claim, 1), 1),
+            get(position, renewalName(position, ownerRecord, 1), 1),
             (current, previous) -> current.isPresent() || previous.isPresent());
   }
 
-  private String stampName(int position, BucketClaim claim, int renewalsAgo) {
-    return markerName(position) + "-" + claim.tenure() + "-" + (claim.serial() - renewalsAgo);
+  private String renewalName(int position, OwnerRecord ownerRecord, int renewalsAgo) {
+    return markerName(position)
+        + "-"
+        + ownerRecord.ownerEpoch()
+        + "-"
+        + (ownerRecord.serial() - renewalsAgo);
   }
 
   /**
@@ -177,8 +189,8 @@ public final class Markers {
   }
 
   /**
-   * Whether a name is a marker's, a stamp's, a deed's, a seal's, a trial's or a vote's, and so not
-   * that of any data.
+   * Whether a name is a marker's, a renewal record's, a takeover record's, an upload barrier's, a
+   * trial's or a vote's, and so not that of any data.
    */
   public static boolean isMarkerOrVote(String name) {
     return name.matches("[0-9a-f]{16}/(claim|vote)-[^/]*");

@@ -6,7 +6,7 @@ import java.util.List;
 import keystone.blob.BlobException;
 import keystone.blob.Endpoint;
 import keystone.model.io.FormatException;
-import keystone.wire.directory.BucketClaim;
+import keystone.wire.directory.OwnerRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +26,7 @@ public record Standing(Kind kind, String reason) {
   /** With several endpoints, the last in this order counts. */
   public enum Kind {
     OURS,
-    /** The directory has renewed the claim, and the marker is yet to follow. */
+    /** The directory has renewed the owner record, and the marker is yet to follow. */
     LAGGING,
     /** The cluster has no bucket yet, and this one has its first marker. */
     CHOSEN,
@@ -80,11 +80,11 @@ public record Standing(Kind kind, String reason) {
   }
 
   /**
-   * Judges one endpoint's marker. The claim may be renewed while the marker is read, so it is given
-   * as it was before and after.
+   * Judges one endpoint's marker. The owner record may be renewed while the marker is read, so it
+   * is given as it was before and after.
    */
   static Standing of(
-      Endpoint at, int endpoints, @Nullable Marker marker, BucketClaim before, BucketClaim after) {
+      Endpoint at, int endpoints, @Nullable Marker marker, OwnerRecord before, OwnerRecord after) {
     if (marker == null) {
       return before.serial() == 0
           ? new Standing(Kind.VACANT, "the storage nodes have yet to agree on a bucket")
@@ -93,8 +93,8 @@ public record Standing(Kind kind, String reason) {
               at
                   + " lacks this cluster's marker. Check --blob-bucket, and the list and order of --blob-endpoint");
     }
-    BucketClaim found = marker.claim();
-    if (found.tenure() > after.tenure() && !found.holder().equals(after.members())) {
+    OwnerRecord found = marker.ownerRecord();
+    if (found.ownerEpoch() > after.ownerEpoch() && !found.holder().equals(after.members())) {
       return new Standing(
           Kind.HANDED_OVER,
           "an operator has handed %s over to the cluster whose directory is at %s"
@@ -106,21 +106,21 @@ public record Standing(Kind kind, String reason) {
           "the cluster's objects are in the bucket '%s' on %d endpoints, but the flags name '%s' on %d"
               .formatted(marker.bucket(), marker.endpoints(), at.bucket(), endpoints));
     }
-    return ofClaim(at, found, before, after);
+    return ofRecord(at, found, before, after);
   }
 
-  private static Standing ofClaim(
-      Endpoint at, BucketClaim found, BucketClaim before, BucketClaim after) {
+  private static Standing ofRecord(
+      Endpoint at, OwnerRecord found, OwnerRecord before, OwnerRecord after) {
     if (after.isDisplaced()) {
       return inUse(
           "%s is in use by a cluster whose directory is at %s, and this one's is at %s"
               .formatted(at, after.holder(), after.members()));
     }
-    if (found.tenure() < after.tenure()) {
+    if (found.ownerEpoch() < after.ownerEpoch()) {
       return outdated(at + " has the marker of a cluster that had it before this one");
     }
     boolean forked = found.serial() == after.serial() && found.token() != after.token();
-    if (found.tenure() != after.tenure() || found.serial() > after.serial() || forked) {
+    if (found.ownerEpoch() != after.ownerEpoch() || found.serial() > after.serial() || forked) {
       return inUse(
           "%s has been used by another or a later copy of this cluster, whose directory is at %s"
               .formatted(at, found.holder()));

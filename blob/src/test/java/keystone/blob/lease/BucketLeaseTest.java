@@ -15,16 +15,16 @@ import keystone.blob.Urgency;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
 import keystone.wire.Address;
-import keystone.wire.directory.BucketClaim;
-import keystone.wire.directory.SealRequest;
+import keystone.wire.directory.BarrierRequest;
+import keystone.wire.directory.OwnerRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** One node of a large cluster, which reads each of many endpoints only once in minutes (B2). */
 final class BucketLeaseTest {
   private static final int ENDPOINTS = 36;
-  private static final BucketClaim OWN =
-      BucketClaim.NONE.locatedAt(List.of(new Address("directory", 1))).renewed(0, 1);
+  private static final OwnerRecord OWN =
+      OwnerRecord.NONE.locatedAt(List.of(new Address("directory", 1))).renewed(0, 1);
 
   private final Simulation simulation = new Simulation(1);
   private final SimProcess node = simulation.newProcess("node");
@@ -125,7 +125,7 @@ final class BucketLeaseTest {
 
   private static final class Holder implements LeaseHolder {
     @Override
-    public BucketClaim ownerRecord() {
+    public OwnerRecord ownerRecord() {
       return OWN;
     }
 
@@ -135,7 +135,7 @@ final class BucketLeaseTest {
     }
 
     @Override
-    public void send(SealRequest request) {}
+    public void send(BarrierRequest request) {}
 
     @Override
     public int readers() {

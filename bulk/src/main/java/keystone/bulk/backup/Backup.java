@@ -44,7 +44,8 @@ public final class Backup {
       ClusterSession session, BlobStore blobs, Path path, int keep, Instant now, Progress progress)
       throws IOException {
     CommandLease.require(session, blobs);
-    Source source = new Source(session.call(Administration::clusterId), session.claim().tenure());
+    Source source =
+        new Source(session.call(Administration::clusterId), session.ownerRecord().ownerEpoch());
     Cluster cluster =
         new Cluster() {
           @Override

@@ -21,13 +21,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * byte format, int64 when it was taken in epoch milliseconds,
- * int64 cluster id, varint tenure of its bucket (these two from format 2),
+ * int64 cluster id, varint owner epoch of its bucket (these two from format 2),
  * int64 office, varint version: a mark of the directory's history (from format 3),
  * varint version, varint next id, catalog, list of manifests,
  * list of (string object name, varint size, int32 CRC32C)
  * </pre>
  *
- * @param mark at or after the graph's version. Two copies of a cluster may have one tenure
+ * @param mark at or after the graph's version. Two copies of a cluster may have one owner epoch
  */
 record BackupFile(
     Instant taken, Source source, PinnedGraph graph, List<Copy> copies, @Nullable Mark mark) {
@@ -36,8 +36,8 @@ record BackupFile(
   /** Another program's {@code .backup} may be of any size, and is not read in to be checked. */
   private static final long MAX_UNFRAMED_BYTES = 64 << 20;
 
-  /** The cluster that a backup is of. Copies of one cluster differ in their tenure (B5). */
-  record Source(long clusterId, int tenure) {
+  /** The cluster that a backup is of. Copies of one cluster differ in their owner epoch (B5). */
+  record Source(long clusterId, int ownerEpoch) {
     /** That of a backup in format 1 that has no object. No cluster's id is 0. */
     static final Source UNKNOWN = new Source(0, 0);
 
@@ -79,7 +79,7 @@ record BackupFile(
     out.writeByte(mark == null ? 2 : FORMAT_VERSION);
     out.writeLong(taken.toEpochMilli());
     out.writeLong(source.clusterId);
-    out.writeVarInt(source.tenure);
+    out.writeVarInt(source.ownerEpoch);
     if (mark != null) {
       mark.write(out);
     }

@@ -128,8 +128,8 @@ record Series(
   }
 
   /**
-   * Throws if the backups of this tenure are a sibling's, or are of a history that was abandoned.
-   * Each was held to the one before, so the latest stands for all.
+   * Throws if the backups of this owner epoch are a sibling's, or are of a history that was
+   * abandoned. Each was held to the one before, so the latest stands for all.
    */
   void requireAncestorsOf(Source source, Predicate<Mark> isInHistory) {
     Entry latest =

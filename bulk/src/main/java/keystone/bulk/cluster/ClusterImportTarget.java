@@ -42,7 +42,9 @@ public class ClusterImportTarget implements ImportTarget {
   private final int partitionCount;
   private final long nonce = new SecureRandom().nextLong();
 
-  /** It is read again behind each fence, which alone shields uploads of an earlier tenure (C6). */
+  /**
+   * It is read again behind each fence, which alone shields uploads of an earlier owner epoch (C6).
+   */
   private volatile BucketLayout layout;
 
   private volatile Catalog.@Nullable Fence fence;

@@ -19,9 +19,9 @@ import keystone.store.manifest.BucketLayout;
 import keystone.wire.Address;
 import keystone.wire.Network;
 import keystone.wire.directory.AdminCommand;
-import keystone.wire.directory.BucketClaim;
 import keystone.wire.directory.ClusterStatus;
 import keystone.wire.directory.Mark;
+import keystone.wire.directory.OwnerRecord;
 import keystone.wire.netty.NettyLoop;
 import keystone.wire.netty.NettyNetwork;
 
@@ -95,13 +95,13 @@ public final class ClusterSession implements AutoCloseable {
     return directory;
   }
 
-  /** The directory's claim to its bucket, as of now. */
-  public BucketClaim claim() {
-    return call(cluster -> cluster.read(_ -> cluster.image().claim()));
+  /** The owner record of the cluster's bucket, as of now. */
+  public OwnerRecord ownerRecord() {
+    return call(cluster -> cluster.read(_ -> cluster.image().ownerRecord()));
   }
 
   public BucketLayout bucketLayout() {
-    return new BucketLayout(call(Administration::clusterId), claim().tenure());
+    return new BucketLayout(call(Administration::clusterId), ownerRecord().ownerEpoch());
   }
 
   public void run(Consumer<Administration> work) {

@@ -14,7 +14,7 @@ import keystone.blob.lease.LeaseHolder;
 import keystone.blob.lease.LeaseTerms;
 import keystone.blob.lease.Standing;
 import keystone.bulk.BulkException;
-import keystone.directory.client.SealLink;
+import keystone.directory.client.BarrierLink;
 import keystone.model.change.Change;
 import keystone.proxy.transaction.Administration;
 import keystone.runtime.Loop;
@@ -22,9 +22,9 @@ import keystone.store.manifest.Manifest;
 import keystone.store.manifest.SegmentRef;
 import keystone.wire.Address;
 import keystone.wire.Network;
-import keystone.wire.directory.BucketClaim;
-import keystone.wire.directory.SealReply;
-import keystone.wire.directory.SealRequest;
+import keystone.wire.directory.BarrierReply;
+import keystone.wire.directory.BarrierRequest;
+import keystone.wire.directory.OwnerRecord;
 
 /**
  * Holds a {@link BucketLease} for a command, for as long as it takes to get it and to confirm some
@@ -47,11 +47,11 @@ public final class CommandLease implements LeaseHolder {
           PATIENCE.dividedBy(15).toNanos());
 
   private final Loop loop;
-  private final Supplier<CompletableFuture<BucketClaim>> ownerRecords;
+  private final Supplier<CompletableFuture<OwnerRecord>> ownerRecords;
   private final BucketLease lease;
-  private final SealLink link;
+  private final BarrierLink link;
   private final CompletableFuture<Boolean> held = new CompletableFuture<>();
-  private BucketClaim ownerRecord = BucketClaim.NONE;
+  private OwnerRecord ownerRecord = OwnerRecord.NONE;
   private boolean asking;
   private boolean isAwaitingLeader;
   private long recordAskedAtNanos;
@@ -68,11 +68,11 @@ public final class CommandLease implements LeaseHolder {
       List<Address> directory,
       BlobStore blobs,
       long clusterId,
-      Supplier<CompletableFuture<BucketClaim>> ownerRecords) {
+      Supplier<CompletableFuture<OwnerRecord>> ownerRecords) {
     this.loop = loop;
     this.ownerRecords = ownerRecords;
     lease = new BucketLease(loop, blobs, clusterId, this, TERMS);
-    link = new SealLink(network, directory, this::heard);
+    link = new BarrierLink(network, directory, this::heard);
   }
 
   /** Returns once every endpoint has shown the cluster's marker, and otherwise throws (B2). */
@@ -91,7 +91,7 @@ public final class CommandLease implements LeaseHolder {
 
   private static void run(ClusterSession session, BlobStore blobs, List<String> uploads) {
     long clusterId = session.call(Administration::clusterId);
-    BucketClaim first = session.claim();
+    OwnerRecord first = session.ownerRecord();
     try {
       CompletableFuture.supplyAsync(
               () ->
@@ -103,7 +103,7 @@ public final class CommandLease implements LeaseHolder {
                           clusterId,
                           () ->
                               CompletableFuture.supplyAsync(
-                                  session::claim, Thread::startVirtualThread))
+                                  session::ownerRecord, Thread::startVirtualThread))
                       .start(first, uploads),
               session.loop())
           .thenCompose(result -> result)
@@ -118,7 +118,7 @@ public final class CommandLease implements LeaseHolder {
     }
   }
 
-  CompletableFuture<Void> start(BucketClaim first, List<String> uploads) {
+  CompletableFuture<Void> start(OwnerRecord first, List<String> uploads) {
     ownerRecord = first;
     recordAskedAtNanos = loop.nowNanos();
     CompletableFuture<Void> result = held.thenCompose(_ -> lease.confirm(uploads));
@@ -173,13 +173,13 @@ public final class CommandLease implements LeaseHolder {
     }
   }
 
-  private void heard(SealReply reply) {
+  private void heard(BarrierReply reply) {
     leaderHeardAtNanos = loop.nowNanos();
     lease.heard(reply);
   }
 
   @Override
-  public BucketClaim ownerRecord() {
+  public OwnerRecord ownerRecord() {
     return ownerRecord;
   }
 
@@ -189,7 +189,7 @@ public final class CommandLease implements LeaseHolder {
   }
 
   @Override
-  public void send(SealRequest request) {
+  public void send(BarrierRequest request) {
     isAwaitingLeader = true;
     link.send(request);
   }

@@ -155,7 +155,7 @@ final class BackupSeriesTest {
   }
 
   @Test
-  void aSiblingOfTheSameTenureIsRefusedAndRemovesNothing() throws IOException {
+  void aSiblingOfTheSameOwnerEpochIsRefusedAndRemovesNothing() throws IOException {
     Path first = backUp(segment("a", "first")).file();
     office = 2;
 

@@ -25,10 +25,10 @@ import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
 import keystone.wire.Address;
 import keystone.wire.Peer;
-import keystone.wire.directory.BucketClaim;
-import keystone.wire.directory.SealOrder;
-import keystone.wire.directory.SealReply;
-import keystone.wire.directory.SealRequest;
+import keystone.wire.directory.BarrierOrder;
+import keystone.wire.directory.BarrierReply;
+import keystone.wire.directory.BarrierRequest;
+import keystone.wire.directory.OwnerRecord;
 import org.junit.jupiter.api.Test;
 
 /** A command refuses a bucket, or throws its uploads away, only if something has failed. */
@@ -40,7 +40,7 @@ final class CommandLeaseTest {
   private final SimProcess leader = simulation.newProcess("directory");
   private final MemoryBlobStore bucket = new MemoryBlobStore(Runnable::run);
   private final Markers markers = new Markers(bucket, 7);
-  private BucketClaim claim = BucketClaim.NONE.locatedAt(List.of(DIRECTORY)).renewed(0, 1);
+  private OwnerRecord ownerRecord = OwnerRecord.NONE.locatedAt(List.of(DIRECTORY)).renewed(0, 1);
   private Duration readTime = Duration.ZERO;
   private Duration uploadTime = Duration.ZERO;
   private Duration directoryTime = Duration.ZERO;
@@ -69,7 +69,7 @@ final class CommandLeaseTest {
       };
 
   CommandLeaseTest() {
-    markers.write(claim).join();
+    markers.write(ownerRecord).join();
   }
 
   @Test
@@ -78,8 +78,8 @@ final class CommandLeaseTest {
     directoryTime = ofMillis(2100);
     CompletableFuture<Void> held = start(0);
     for (int renewal = 0; renewal < 3; renewal++) {
-      claim = claim.renewed(claim.serial(), claim.serial() + 1);
-      markers.write(claim).join();
+      ownerRecord = ownerRecord.renewed(ownerRecord.serial(), ownerRecord.serial() + 1);
+      markers.write(ownerRecord).join();
       simulation.runFor(ofMillis(2100));
     }
     simulation.runFor(ofSeconds(20));
@@ -89,7 +89,7 @@ final class CommandLeaseTest {
 
   @Test
   void aMarkerThatStaysAheadIsARivals() {
-    markers.write(claim.renewed(1, 2)).join();
+    markers.write(ownerRecord.renewed(1, 2)).join();
     CompletableFuture<Void> held = start(0);
     simulation.runFor(ofSeconds(5));
 
@@ -177,11 +177,11 @@ final class CommandLeaseTest {
     names.forEach(name -> bucket.put(name, ByteBuffer.allocate(1), Priority.BACKGROUND));
     leader.listen(DIRECTORY, CommandLeaseTest::answer);
     return new CommandLease(command, command, List.of(DIRECTORY), store, 7, this::askDirectory)
-        .start(claim, names);
+        .start(ownerRecord, names);
   }
 
-  private CompletableFuture<BucketClaim> askDirectory() {
-    BucketClaim asked = claim;
+  private CompletableFuture<OwnerRecord> askDirectory() {
+    OwnerRecord asked = ownerRecord;
     return after(directoryTime).thenApply(_ -> asked);
   }
 
@@ -197,13 +197,14 @@ final class CommandLeaseTest {
   }
 
   private static void answer(Peer from, int tag, ByteReader body) {
-    assertThat(tag).isEqualTo(SealRequest.TAG);
-    SealRequest request = SealRequest.read(body);
-    SealOrder order = new SealOrder(request.ticket(), 0, 0, null);
-    SealRequest.Written written = request.written();
+    assertThat(tag).isEqualTo(BarrierRequest.TAG);
+    BarrierRequest request = BarrierRequest.read(body);
+    BarrierOrder order = new BarrierOrder(request.ticket(), 0, 0, null);
+    BarrierRequest.Written written = request.written();
     from.send(
         written == null || written.order() != order.id()
-            ? new SealReply(request.asker(), 0, null, order)
-            : new SealReply(request.asker(), request.ticket(), order.next(written.nonce()), null));
+            ? new BarrierReply(request.asker(), 0, null, order)
+            : new BarrierReply(
+                request.asker(), request.ticket(), order.next(written.nonce()), null));
   }
 }

@@ -12,8 +12,8 @@ import keystone.blob.lease.Standing;
 import keystone.cli.CommandFailure;
 import keystone.directory.client.AdminClient;
 import keystone.wire.directory.AdminCommand;
-import keystone.wire.directory.BucketClaim;
 import keystone.wire.directory.ClusterImage;
+import keystone.wire.directory.OwnerRecord;
 
 /** Makes a bucket the given cluster's, whichever copy of that cluster has it now (B5). */
 public final class HandOver {
@@ -22,7 +22,7 @@ public final class HandOver {
 
   private final Consumer<AdminCommand> directory;
   private final BlobStore blobs;
-  private final BucketClaim claim;
+  private final OwnerRecord ownerRecord;
   private final Markers markers;
 
   public HandOver(AdminClient admin, BlobStore blobs) {
@@ -32,15 +32,16 @@ public final class HandOver {
   public HandOver(ClusterImage image, AdminClient admin, BlobStore blobs) {
     this(
         image.clusterId(),
-        image.claim(),
+        image.ownerRecord(),
         command -> admin.call(command, REPLY_TIMEOUT).join(),
         blobs);
   }
 
-  HandOver(long clusterId, BucketClaim claim, Consumer<AdminCommand> directory, BlobStore blobs) {
+  HandOver(
+      long clusterId, OwnerRecord ownerRecord, Consumer<AdminCommand> directory, BlobStore blobs) {
     this.directory = directory;
     this.blobs = blobs;
-    this.claim = claim;
+    this.ownerRecord = ownerRecord;
     this.markers = new Markers(blobs, clusterId);
   }
 
@@ -50,7 +51,7 @@ public final class HandOver {
    * @return why that cannot be told yet, if so
    */
   public Optional<String> followMove() throws InterruptedException {
-    BucketClaim asHolder = claim.locatedAt(claim.holder());
+    OwnerRecord asHolder = ownerRecord.locatedAt(ownerRecord.holder());
     Standing standing = markers.judge(asHolder).join();
     Standing.Kind kind = standing.kind();
     if (kind == Standing.Kind.UNKNOWN || kind == Standing.Kind.MOSTLY_OURS) {
@@ -63,14 +64,14 @@ public final class HandOver {
   }
 
   /**
-   * Writes the markers of a later tenure, and then tells the directory.
+   * Writes the markers of a later owner epoch, and then tells the directory.
    *
    * @param unmarkedToo whether to take a bucket that shows no sign of being this cluster's
    * @param notice how long the other copy may go on writing after the markers have changed
    */
   public void run(boolean unmarkedToo, Duration notice) throws InterruptedException {
     List<Optional<Marker>> found = markers.read().join();
-    int tenure = Math.max(claim.tenure(), markers.latestTenure().join());
+    int ownerEpoch = Math.max(ownerRecord.ownerEpoch(), markers.latestOwnerEpoch().join());
     for (int position = 0; position < found.size(); position++) {
       Optional<Marker> marker = found.get(position);
       if (!unmarkedToo && marker.filter(one -> one.endpoints() == found.size()).isEmpty()) {
@@ -79,15 +80,17 @@ public final class HandOver {
                 + " lacks this cluster's marker. Check --blob-bucket, and the list and order of"
                 + " --blob-endpoint. If they are right and the marker is lost, add --unmarked");
       }
-      tenure = Math.max(tenure, marker.map(one -> one.claim().tenure()).orElse(0));
+      ownerEpoch =
+          Math.max(ownerEpoch, marker.map(one -> one.ownerRecord().ownerEpoch()).orElse(0));
     }
-    BucketClaim next = claim.takenOver(tenure + 1, ThreadLocalRandom.current().nextLong());
+    OwnerRecord next =
+        ownerRecord.takenOver(ownerEpoch + 1, ThreadLocalRandom.current().nextLong());
     mark(next, notice);
-    directory.accept(new AdminCommand.TakeBucket(next.tenure(), next.token()));
+    directory.accept(new AdminCommand.TakeBucket(next.ownerEpoch(), next.token()));
   }
 
   /** The other copy may be in the middle of a renewal, and write its own marker once more. */
-  private void mark(BucketClaim next, Duration notice) throws InterruptedException {
+  private void mark(OwnerRecord next, Duration notice) throws InterruptedException {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       markers.write(next).join();
       Thread.sleep(notice);

@@ -87,7 +87,7 @@ final class Health implements AutoCloseable {
     if (status == null) {
       return Optional.of("the directory does not answer");
     }
-    if (!status.image().claim().isDisplaced()) {
+    if (!status.image().ownerRecord().isDisplaced()) {
       return Optional.empty();
     }
     List<URI> endpoints = layout.blobEndpoints().stream().map(URI::create).toList();

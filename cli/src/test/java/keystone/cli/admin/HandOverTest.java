@@ -16,7 +16,7 @@ import keystone.blob.lease.Markers;
 import keystone.blob.lease.Standing;
 import keystone.wire.Address;
 import keystone.wire.directory.AdminCommand;
-import keystone.wire.directory.BucketClaim;
+import keystone.wire.directory.OwnerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,12 +25,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class HandOverTest {
   private final MemoryBlobStore bucket = new MemoryBlobStore(Runnable::run);
   private final Markers markers = new Markers(bucket, 7);
-  private final BucketClaim original = at("original", BucketClaim.NONE).renewed(0, 1);
+  private final OwnerRecord original = at("original", OwnerRecord.NONE).renewed(0, 1);
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void ifTheMarkerIsLost(int tenures) throws InterruptedException {
-    BucketClaim holder = handedOver(tenures);
+  void ifTheMarkerIsLost(int ownerEpochs) throws InterruptedException {
+    OwnerRecord holder = handedOver(ownerEpochs);
     bucket.delete("0000000000000007/claim-0").join();
 
     assertIsStoppedByAnotherCopy(holder, true);
@@ -38,8 +38,8 @@ final class HandOverTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void ifALateWriteHasSetTheMarkerBack(int tenures) throws InterruptedException {
-    BucketClaim holder = handedOver(tenures);
+  void ifALateWriteHasSetTheMarkerBack(int ownerEpochs) throws InterruptedException {
+    OwnerRecord holder = handedOver(ownerEpochs);
     markers.write(original).join();
 
     assertIsStoppedByAnotherCopy(holder, false);
@@ -48,7 +48,7 @@ final class HandOverTest {
   @Test
   void aMoveIsFollowedOnceTheBucketAnswers() throws InterruptedException {
     markers.write(original).join();
-    BucketClaim moved = at("copy", original);
+    OwnerRecord moved = at("copy", original);
     List<AdminCommand> commands = new ArrayList<>();
     BlobStore silent =
         new ForwardingBlobStore(bucket) {
@@ -72,23 +72,23 @@ final class HandOverTest {
     assertThat(commands).singleElement().isInstanceOf(AdminCommand.TakeBucket.class);
   }
 
-  private BucketClaim handedOver(int tenures) {
-    BucketClaim holder = at("holder", original);
-    for (int tenure = 1; tenure <= tenures; tenure++) {
-      holder = holder.takenOver(tenure, tenure);
+  private OwnerRecord handedOver(int ownerEpochs) {
+    OwnerRecord holder = at("holder", original);
+    for (int ownerEpoch = 1; ownerEpoch <= ownerEpochs; ownerEpoch++) {
+      holder = holder.takenOver(ownerEpoch, ownerEpoch);
       markers.write(holder).join();
     }
     return holder;
   }
 
-  private void assertIsStoppedByAnotherCopy(BucketClaim holder, boolean unmarked)
+  private void assertIsStoppedByAnotherCopy(OwnerRecord holder, boolean unmarked)
       throws InterruptedException {
     new HandOver(7, at("taker", original), _ -> {}, bucket).run(unmarked, Duration.ZERO);
 
     assertThat(markers.judge(holder).join().kind()).isEqualTo(Standing.Kind.HANDED_OVER);
   }
 
-  private static BucketClaim at(String host, BucketClaim claim) {
-    return claim.locatedAt(List.of(new Address(host, 1)));
+  private static OwnerRecord at(String host, OwnerRecord ownerRecord) {
+    return ownerRecord.locatedAt(List.of(new Address(host, 1)));
   }
 }

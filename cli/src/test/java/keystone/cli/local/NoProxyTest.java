@@ -7,12 +7,12 @@ import java.util.List;
 import keystone.model.catalog.Catalog;
 import keystone.model.io.Level;
 import keystone.wire.Address;
-import keystone.wire.directory.BucketClaim;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.ClusterStatus;
 import keystone.wire.directory.KnownProxy;
 import keystone.wire.directory.LevelSupport;
 import keystone.wire.directory.Mark;
+import keystone.wire.directory.OwnerRecord;
 import org.junit.jupiter.api.Test;
 
 final class NoProxyTest {
@@ -33,7 +33,7 @@ final class NoProxyTest {
             Catalog.EMPTY,
             proxies,
             List.of(),
-            BucketClaim.NONE,
+            OwnerRecord.NONE,
             Level.NEWEST);
     ClusterStatus status =
         new ClusterStatus(

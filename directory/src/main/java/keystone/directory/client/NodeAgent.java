@@ -19,6 +19,8 @@ import keystone.wire.Address;
 import keystone.wire.Network;
 import keystone.wire.Peer;
 import keystone.wire.Receiver;
+import keystone.wire.directory.BarrierReply;
+import keystone.wire.directory.BarrierRequest;
 import keystone.wire.directory.BucketReport;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.Complaint;
@@ -35,11 +37,9 @@ import keystone.wire.directory.PartitionRequest;
 import keystone.wire.directory.Placement;
 import keystone.wire.directory.Refusal;
 import keystone.wire.directory.Registration;
-import keystone.wire.directory.Seal;
-import keystone.wire.directory.SealReply;
-import keystone.wire.directory.SealRequest;
 import keystone.wire.directory.SessionCensus;
 import keystone.wire.directory.Slowness;
+import keystone.wire.directory.UploadBarrier;
 import keystone.wire.directory.Verdict;
 import keystone.wire.directory.Witness;
 import keystone.wire.directory.WrongLevel;
@@ -117,8 +117,8 @@ public final class NodeAgent {
     /** Answers {@link NodeAgent#askForCensus}. */
     default void census(SessionCensus census) {}
 
-    /** Answers {@link NodeAgent#askForSeal}. */
-    default void sealed(SealReply reply) {}
+    /** Answers {@link NodeAgent#askForBarrier}. */
+    default void barrierReply(BarrierReply reply) {}
 
     /** For {@link Heartbeat#runs}. */
     default List<LogPosition> logRuns() {
@@ -160,7 +160,7 @@ public final class NodeAgent {
   private long dataVersion;
   private NewestOfAll newest = NewestOfAll.UNKNOWN;
   private List<Integer> faultyEndpoints = List.of();
-  private List<Seal> seals = List.of();
+  private List<UploadBarrier> barriers = List.of();
   private Heartbeat.Phase phase = Heartbeat.Phase.READY;
   private long heardAtNanos;
   private long beats;
@@ -241,12 +241,12 @@ public final class NodeAgent {
   }
 
   /** Each endpoint's latest upload barrier, as the leader's latest answer gave it. */
-  public List<Seal> latestBarriers() {
-    return seals;
+  public List<UploadBarrier> latestBarriers() {
+    return barriers;
   }
 
   /** Sends it at once, and once. */
-  public void askForSeal(SealRequest request) {
+  public void askForBarrier(BarrierRequest request) {
     if (!closed) {
       link.send(request);
     }
@@ -372,8 +372,8 @@ public final class NodeAgent {
       refused(from, Refusal.read(body));
       return;
     }
-    if (tag == SealReply.TAG) {
-      listener.sealed(SealReply.read(body));
+    if (tag == BarrierReply.TAG) {
+      listener.barrierReply(BarrierReply.read(body));
       return;
     }
     answered = true;
@@ -390,7 +390,7 @@ public final class NodeAgent {
         mark = mark.orLater(update.mark());
         newest = update.newest();
         faultyEndpoints = update.faultyEndpoints();
-        seals = update.seals();
+        barriers = update.barriers();
         update.doubted().forEach(listener::doubted);
         update.verdicts().forEach(listener::verdict);
         moveHorizon(update);

@@ -127,8 +127,8 @@ final class AdminService {
         case AdminCommand.Drain(String name, boolean draining) -> drain(named(name), draining);
         case AdminCommand.Pin(int partition, boolean pinned) ->
             rounds.propose(new Command.SetResident(placement(partition).partition(), pinned));
-        case AdminCommand.TakeBucket(int tenure, long token) ->
-            rounds.propose(new Command.TakeBucket(tenure, token));
+        case AdminCommand.TakeBucket(int ownerEpoch, long token) ->
+            rounds.propose(new Command.TakeBucket(ownerEpoch, token));
         case AdminCommand.Rebalance() -> rounds.propose(new Command.ReleaseAnchors());
         case AdminCommand.Churn(double percent) -> churn(percent);
       }

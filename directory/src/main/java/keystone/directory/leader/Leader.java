@@ -23,12 +23,12 @@ import keystone.wire.Address;
 import keystone.wire.Peer;
 import keystone.wire.Receiver;
 import keystone.wire.directory.AdminRequest;
+import keystone.wire.directory.BarrierRequest;
 import keystone.wire.directory.ClusterStatus;
 import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.Refusal;
 import keystone.wire.directory.Registration;
 import keystone.wire.directory.RetentionAge;
-import keystone.wire.directory.SealRequest;
 import keystone.wire.directory.Tick;
 import keystone.wire.directory.Witness;
 import keystone.wire.directory.WrongLevel;
@@ -165,10 +165,10 @@ public final class Leader implements Receiver {
           nodes.register(from, registration);
         }
       }
-      case SealRequest.TAG -> {
-        SealRequest request = SealRequest.read(body);
+      case BarrierRequest.TAG -> {
+        BarrierRequest request = BarrierRequest.read(body);
         if (belongs(from, request.clusterId())) {
-          nodes.seal(from, request);
+          nodes.barrier(from, request);
         }
       }
       case AdminRequest.TAG -> {
@@ -198,7 +198,7 @@ public final class Leader implements Receiver {
 
   /** Nobody is served an image that places the directory where it no longer runs (B4). */
   private boolean isLocated() {
-    return state.image().claim().members().equals(members);
+    return state.image().ownerRecord().members().equals(members);
   }
 
   /**

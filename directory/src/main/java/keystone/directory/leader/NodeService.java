@@ -14,6 +14,7 @@ import keystone.directory.state.Session;
 import keystone.model.catalog.TimeProperty;
 import keystone.runtime.Loop;
 import keystone.wire.Peer;
+import keystone.wire.directory.BarrierRequest;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.Heartbeat;
@@ -22,7 +23,6 @@ import keystone.wire.directory.NodeUpdate;
 import keystone.wire.directory.PartitionRequest;
 import keystone.wire.directory.Placement;
 import keystone.wire.directory.Registration;
-import keystone.wire.directory.SealRequest;
 import keystone.wire.directory.SessionCensus;
 import keystone.wire.directory.Verdict;
 import org.slf4j.Logger;
@@ -47,7 +47,7 @@ final class NodeService {
   private final LogNotes logNotes;
   private final BucketReach bucketReach;
   private final NewestReports newestReports;
-  private final SealOrders sealOrders;
+  private final BarrierOrders barrierOrders;
   private final ExpiredSessions expired;
   private final IndexBuilds indexBuilds;
   private final Set<Long> registering = new HashSet<>();
@@ -77,7 +77,7 @@ final class NodeService {
     logNotes = new LogNotes(loop, state, rounds);
     bucketReach = new BucketReach(state, rounds);
     newestReports = new NewestReports(state, rounds);
-    sealOrders = new SealOrders(loop, state, rounds);
+    barrierOrders = new BarrierOrders(loop, state, rounds);
     expired = new ExpiredSessions(state, rounds);
     indexBuilds = new IndexBuilds(loop, state, rounds);
     timeProperties = state.image().catalog().timeProperties();
@@ -132,14 +132,14 @@ final class NodeService {
       from.send(
           new SessionCensus(
               state.image().version(),
-              state.image().claim().tenure(),
+              state.image().ownerRecord().ownerEpoch(),
               state.sessions().lastId(),
               state.sessions().current().stream().map(Session::id).toList()));
     }
   }
 
-  void seal(Peer from, SealRequest request) {
-    sealOrders.request(from, request);
+  void barrier(Peer from, BarrierRequest request) {
+    barrierOrders.request(from, request);
   }
 
   private void take(NodeInfo node, Heartbeat heartbeat, PartitionRequest request) {
@@ -267,7 +267,7 @@ final class NodeService {
         ticks.pins(),
         newestReports.newest(),
         bucketReach.faultyEndpoints(),
-        state.seals().all(),
+        state.barriers().all(),
         doubted,
         delta,
         verdicts);
@@ -286,7 +286,7 @@ final class NodeService {
     logNotes.check();
     bucketReach.check();
     newestReports.check();
-    sealOrders.check();
+    barrierOrders.check();
     reports.check();
     expired.check();
     indexBuilds.check();

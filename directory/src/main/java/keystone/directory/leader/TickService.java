@@ -159,7 +159,7 @@ final class TickService {
       return;
     }
     Seat seat =
-        new Seat(state.image().clusterId(), position, state.image().claim().members().size());
+        new Seat(state.image().clusterId(), position, state.image().ownerRecord().members().size());
     boolean opening = tick.session() == 0;
     Session session =
         opening ? state.sessions().withNonce(tick.nonce()) : state.sessions().get(tick.session());

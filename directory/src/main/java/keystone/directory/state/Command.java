@@ -7,9 +7,9 @@ import keystone.wire.Address;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.PartitionRequest;
 import keystone.wire.directory.Registration;
-import keystone.wire.directory.Seal;
 import keystone.wire.directory.SessionWork;
 import keystone.wire.directory.Slowness;
+import keystone.wire.directory.UploadBarrier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +29,7 @@ public sealed interface Command {
   /** Records where the directory's members run now. */
   record Locate(List<Address> members) implements Command {}
 
-  record TakeBucket(int tenure, long token) implements Command {}
+  record TakeBucket(int ownerEpoch, long token) implements Command {}
 
   /** Opens a leader's first entry, so that histories which have parted can be told apart (T8). */
   record TakeOffice(long office) implements Command {}
@@ -45,8 +45,11 @@ public sealed interface Command {
   /** Replaces the list of the cluster's newest objects. */
   record NoteNewestObjects(List<NotedObject> objects) implements Command {}
 
-  /** Makes a seal its endpoint's latest, if it is the next in the bucket's present tenure. */
-  record AddSeal(Seal seal) implements Command {}
+  /**
+   * Makes an upload barrier its endpoint's latest, if it is the next in the bucket's present owner
+   * epoch.
+   */
+  record AddBarrier(UploadBarrier barrier) implements Command {}
 
   /**
    * Marks processes dead, by incarnation, and then fails over every partition that has dead

@@ -18,7 +18,6 @@ import keystone.model.io.ByteWriter;
 import keystone.model.io.Level;
 import keystone.model.io.Levels;
 import keystone.wire.Address;
-import keystone.wire.directory.BucketClaim;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.CopyId;
@@ -26,14 +25,15 @@ import keystone.wire.directory.Decisions;
 import keystone.wire.directory.ImageDelta;
 import keystone.wire.directory.Mark;
 import keystone.wire.directory.Outliers;
+import keystone.wire.directory.OwnerRecord;
 import keystone.wire.directory.PartitionRequest;
 import keystone.wire.directory.Placement;
 import keystone.wire.directory.ProcessLevels;
 import keystone.wire.directory.Registration;
-import keystone.wire.directory.Seal;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.SessionWork;
 import keystone.wire.directory.Slowness;
+import keystone.wire.directory.UploadBarrier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,11 +54,11 @@ public final class DirectoryState {
   private final LogPositions logPositions = new LogPositions();
   private final OutlierLog outliers = new OutlierLog();
   private final BitSet anchored = new BitSet();
-  private final SealTable seals = new SealTable();
+  private final BarrierTable barriers = new BarrierTable();
   private List<NotedObject> newestObjects = List.of();
   private ClusterImage image;
   private Catalog catalog;
-  private BucketClaim claim;
+  private OwnerRecord ownerRecord;
   private long version;
   private long clusterId;
   private int level;
@@ -80,7 +80,7 @@ public final class DirectoryState {
   private DirectoryState(ClusterImage image) {
     this.image = image;
     catalog = image.catalog();
-    claim = image.claim();
+    ownerRecord = image.ownerRecord();
     clusterId = image.clusterId();
     level = image.level();
     nodes = new NodeTable(image.nodes());
@@ -127,8 +127,8 @@ public final class DirectoryState {
     return newestObjects;
   }
 
-  public SealTable seals() {
-    return seals;
+  public BarrierTable barriers() {
+    return barriers;
   }
 
   /**
@@ -200,7 +200,7 @@ public final class DirectoryState {
         || nodes.changed()
         || placements.changed()
         || catalog.version() == version
-        || !claim.equals(image.claim())
+        || !ownerRecord.equals(image.ownerRecord())
         || level != image.level()
         || clusterId != image.clusterId()) {
       image =
@@ -212,7 +212,7 @@ public final class DirectoryState {
               catalog,
               sessions.proxies(),
               sessions.expired(),
-              claim,
+              ownerRecord,
               level);
     }
   }
@@ -226,12 +226,13 @@ public final class DirectoryState {
       case Command.RaiseLevel(int next) -> raiseLevel(next);
       case Command.Maintain maintain -> nodes.maintain(maintain.zone(), version);
       case Command.KeyIds(long secret) -> edit(editor -> editor.keyIds(secret));
-      case Command.Locate(List<Address> members) -> claim = claim.locatedAt(members);
-      case Command.TakeBucket(int tenure, long token) -> {
-        claim = claim.takenOver(tenure, token);
-        seals.keepOnly(claim.tenure());
+      case Command.Locate(List<Address> members) -> ownerRecord = ownerRecord.locatedAt(members);
+      case Command.TakeBucket(int ownerEpoch, long token) -> {
+        ownerRecord = ownerRecord.takenOver(ownerEpoch, token);
+        barriers.keepOnly(ownerRecord.ownerEpoch());
       }
-      case Command.AddSeal(Seal seal) -> seals.add(seal, claim.tenure());
+      case Command.AddBarrier(UploadBarrier barrier) ->
+          barriers.add(barrier, ownerRecord.ownerEpoch());
       case Command.Register(Registration registration) -> {
         if (admits(registration.levels())) {
           nodes.register(registration, version);
@@ -324,7 +325,8 @@ public final class DirectoryState {
       case PartitionRequest.Resign _ -> placements.resign(partition, version);
       case PartitionRequest.ReportCopy report ->
           placements.disown(partition, report.copy(), version);
-      case PartitionRequest.RenewClaim next -> claim = claim.renewed(next.serial(), next.token());
+      case PartitionRequest.RenewOwnerRecord next ->
+          ownerRecord = ownerRecord.renewed(next.serial(), next.token());
       case PartitionRequest.Inquire inquiry -> sessions.abort(inquiry.transaction());
       case PartitionRequest.ConfirmClean _,
           PartitionRequest.ReportHistory _,
@@ -529,7 +531,7 @@ public final class DirectoryState {
     nodes.write(out);
     logPositions.write(out);
     out.writeList(newestObjects, NotedObject::write);
-    seals.write(out);
+    barriers.write(out);
     out.writeVarLong(lastFinishedVersion);
     sessions.write(out);
     offices.write(out);
@@ -563,7 +565,7 @@ public final class DirectoryState {
     if (format >= 3) {
       state.logPositions.read(in);
       state.newestObjects = in.readList(NotedObject::read);
-      state.seals.read(in);
+      state.barriers.read(in);
       state.lastFinishedVersion = in.readVarLong();
     }
     state.sessions.read(in, format);

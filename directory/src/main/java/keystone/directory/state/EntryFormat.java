@@ -12,9 +12,9 @@ import keystone.wire.Address;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.PartitionRequest;
 import keystone.wire.directory.Registration;
-import keystone.wire.directory.Seal;
 import keystone.wire.directory.SessionWork;
 import keystone.wire.directory.Slowness;
+import keystone.wire.directory.UploadBarrier;
 
 /**
  * A log entry: a format byte, its level (from format 5), a count, and for each command a kind byte
@@ -82,9 +82,9 @@ public final class EntryFormat {
         out.writeByte(41);
         out.writeList(objects, NotedObject::write);
       }
-      case Command.AddSeal(Seal seal) -> {
+      case Command.AddBarrier(UploadBarrier barrier) -> {
         out.writeByte(45);
-        seal.write(out);
+        barrier.write(out);
       }
       case Command.Suspect(int[] incarnations) -> {
         out.writeByte(2);
@@ -159,9 +159,9 @@ public final class EntryFormat {
         out.writeByte(30);
         out.writeList(members, Address::write);
       }
-      case Command.TakeBucket(int tenure, long token) -> {
+      case Command.TakeBucket(int ownerEpoch, long token) -> {
         out.writeByte(31);
-        out.writeVarInt(tenure);
+        out.writeVarInt(ownerEpoch);
         out.writeLong(token);
       }
       case Command.MoveCutoffs(long nowSeconds) -> {
@@ -200,7 +200,7 @@ public final class EntryFormat {
       case 1 -> new Command.Register(Registration.read(in, levels));
       case 40 -> new Command.NoteLogPositions(LogPositions.readPositions(in));
       case 41 -> new Command.NoteNewestObjects(in.readList(NotedObject::read));
-      case 45 -> new Command.AddSeal(Seal.read(in));
+      case 45 -> new Command.AddBarrier(UploadBarrier.read(in));
       case 2 -> new Command.Suspect(in.readIntArray());
       case 3 -> new Command.Revive(in.readVarInt(), in.readVarInt());
       case 4 -> new Command.Change(PartitionRequest.read(in));

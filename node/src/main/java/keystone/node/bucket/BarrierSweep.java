@@ -10,7 +10,7 @@ import keystone.blob.lease.Barriers;
 import keystone.blob.lease.Markers;
 import keystone.directory.client.NodeAgent;
 import keystone.node.replica.NodeParts;
-import keystone.wire.directory.Seal;
+import keystone.wire.directory.UploadBarrier;
 
 /**
  * On the primary of partition 0, deletes the upload barriers that were replaced a grace time ago
@@ -22,8 +22,8 @@ final class BarrierSweep {
   private final BlobStore blobs;
   private final Markers markers;
   private final BooleanSupplier mayDelete;
-  private List<Seal> ripening = List.of();
-  private List<Seal> swept = List.of();
+  private List<UploadBarrier> ripening = List.of();
+  private List<UploadBarrier> swept = List.of();
   private long ripeAtNanos;
   private boolean sweeping;
 
@@ -46,7 +46,7 @@ final class BarrierSweep {
     if (sweeping || now - ripeAtNanos < 0) {
       return;
     }
-    List<Seal> ripe = ripening;
+    List<UploadBarrier> ripe = ripening;
     ripening = agent.latestBarriers();
     ripeAtNanos = now + node.settings().deletionGrace().toNanos();
     boolean inCharge = agent.image().placement(0).primary().node() == agent.node();
@@ -64,7 +64,7 @@ final class BarrierSweep {
     }
   }
 
-  private CompletableFuture<Void> deleteAllBefore(List<Seal> ripe, List<BlobInfo> found) {
+  private CompletableFuture<Void> deleteAllBefore(List<UploadBarrier> ripe, List<BlobInfo> found) {
     return CompletableFuture.allOf(
         ripe.stream()
             .map(barrier ->

@@ -22,12 +22,12 @@ import keystone.directory.client.NodeAgent;
 import keystone.node.replica.NodeParts;
 import keystone.runtime.Loop;
 import keystone.store.manifest.ManifestEdit;
-import keystone.wire.directory.BucketClaim;
+import keystone.wire.directory.BarrierReply;
+import keystone.wire.directory.BarrierRequest;
 import keystone.wire.directory.BucketReport;
 import keystone.wire.directory.BucketReport.Usability;
-import keystone.wire.directory.Seal;
-import keystone.wire.directory.SealReply;
-import keystone.wire.directory.SealRequest;
+import keystone.wire.directory.OwnerRecord;
+import keystone.wire.directory.UploadBarrier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -102,7 +102,7 @@ public final class BucketWatch {
     return parts().lease;
   }
 
-  public void heard(SealReply reply) {
+  public void heard(BarrierReply reply) {
     if (parts != null) {
       parts.lease.heard(reply);
     }
@@ -250,8 +250,8 @@ public final class BucketWatch {
 
   private final class Holder implements LeaseHolder {
     @Override
-    public BucketClaim ownerRecord() {
-      return agent.image().claim();
+    public OwnerRecord ownerRecord() {
+      return agent.image().ownerRecord();
     }
 
     @Override
@@ -260,8 +260,8 @@ public final class BucketWatch {
     }
 
     @Override
-    public void send(SealRequest request) {
-      agent.askForSeal(request);
+    public void send(BarrierRequest request) {
+      agent.askForBarrier(request);
     }
 
     @Override
@@ -270,7 +270,7 @@ public final class BucketWatch {
     }
 
     @Override
-    public Optional<Seal> latestBarrier(int endpoint) {
+    public Optional<UploadBarrier> latestBarrier(int endpoint) {
       return agent.latestBarriers().stream().filter(at -> at.endpoint() == endpoint).findAny();
     }
 

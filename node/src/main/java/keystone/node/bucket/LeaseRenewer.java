@@ -11,7 +11,7 @@ import keystone.blob.lease.Markers;
 import keystone.blob.lease.Standing;
 import keystone.directory.client.NodeAgent;
 import keystone.runtime.Loop;
-import keystone.wire.directory.BucketClaim;
+import keystone.wire.directory.OwnerRecord;
 import keystone.wire.directory.PartitionRequest;
 import keystone.wire.directory.Placement;
 
@@ -63,9 +63,9 @@ final class LeaseRenewer {
     if (inRound) {
       return;
     }
-    boolean hasRenewed = renewing && agent.image().claim().serial() != serial;
-    if (agent.image().claim().serial() != serial) {
-      serial = agent.image().claim().serial();
+    boolean hasRenewed = renewing && agent.image().ownerRecord().serial() != serial;
+    if (agent.image().ownerRecord().serial() != serial) {
+      serial = agent.image().ownerRecord().serial();
       serialSinceNanos = loop.nowNanos();
       renewing = false;
       backoff.reset();
@@ -135,15 +135,15 @@ final class LeaseRenewer {
    * Does what the markers call for, unless the record has been renewed since the first was read.
    */
   private CompletableFuture<?> act(Standing found) {
-    BucketClaim claim = agent.image().claim();
-    if (claim.serial() != serial) {
+    OwnerRecord ownerRecord = agent.image().ownerRecord();
+    if (ownerRecord.serial() != serial) {
       return NOTHING;
     }
     return switch (found.kind()) {
-      case VACANT -> vote(claim);
+      case VACANT -> vote(ownerRecord);
       case CHOSEN -> renew();
       case OURS -> isRenewalDue(0) ? renew() : NOTHING;
-      case LAGGING -> markers.write(claim);
+      case LAGGING -> markers.write(ownerRecord);
       case MOSTLY_OURS, UNKNOWN, OUTDATED, IN_USE, WRONG, HANDED_OVER -> NOTHING;
     };
   }
@@ -151,14 +151,18 @@ final class LeaseRenewer {
   private CompletableFuture<?> renew() {
     renewing = true;
     agent.send(
-        new PartitionRequest.RenewClaim(0, office().epoch(), serial, loop.random().nextLong()));
+        new PartitionRequest.RenewOwnerRecord(
+            0, office().epoch(), serial, loop.random().nextLong()));
     return NOTHING;
   }
 
-  /** A cluster that release 0.1.0 made has objects but no claim, and its bucket must hold them. */
-  private CompletableFuture<?> vote(BucketClaim claim) {
+  /**
+   * A cluster that release 0.1.0 made has objects but no owner record, and its bucket must hold
+   * them.
+   */
+  private CompletableFuture<?> vote(OwnerRecord ownerRecord) {
     if (voted) {
-      return countVotes(claim);
+      return countVotes(ownerRecord);
     }
     if (!audit.canSample()) {
       return NOTHING;
@@ -178,7 +182,7 @@ final class LeaseRenewer {
             loop);
   }
 
-  private CompletableFuture<?> countVotes(BucketClaim claim) {
+  private CompletableFuture<?> countVotes(OwnerRecord ownerRecord) {
     List<CompletableFuture<Boolean>> votes =
         office().targets().stream().map(node -> markers.hasVote(processOf(node))).toList();
     return CompletableFuture.allOf(votes.toArray(CompletableFuture<?>[]::new))
@@ -186,8 +190,8 @@ final class LeaseRenewer {
             _ -> {
               boolean won =
                   2 * votes.stream().filter(CompletableFuture::join).count() > votes.size();
-              return won && agent.image().claim().serial() == 0
-                  ? markers.write(claim).thenRunAsync(this::renew, loop)
+              return won && agent.image().ownerRecord().serial() == 0
+                  ? markers.write(ownerRecord).thenRunAsync(this::renew, loop)
                   : NOTHING.thenRun(() -> {});
             },
             loop);

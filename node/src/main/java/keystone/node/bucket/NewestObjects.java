@@ -67,7 +67,7 @@ final class NewestObjects {
     this.node = node;
     this.agent = agent;
     this.endpointOf = endpointOf;
-    others = new OthersObjects(node, agent, endpointOf, this::isOfThisTenure);
+    others = new OthersObjects(node, agent, endpointOf, this::isOfThisOwnerEpoch);
   }
 
   /** Notes an object that a manifest is about to name. */
@@ -167,7 +167,8 @@ final class NewestObjects {
 
   private void add(int partition, String name) {
     byName.putIfAbsent(
-        name, new Witness(endpointOf.applyAsInt(name), partition, agent.image().claim().serial()));
+        name,
+        new Witness(endpointOf.applyAsInt(name), partition, agent.image().ownerRecord().serial()));
   }
 
   private boolean isMissing(String name) {
@@ -178,8 +179,8 @@ final class NewestObjects {
   private boolean isEvidence(String name) {
     Witness witness = requireNonNull(byName.get(name));
     return (witness.missing
-            || agent.image().claim().serial() <= witness.knownSinceSerial + RENEWALS)
-        && isOfThisTenure(name)
+            || agent.image().ownerRecord().serial() <= witness.knownSinceSerial + RENEWALS)
+        && isOfThisOwnerEpoch(name)
         && segmentWith(name).isPresent();
   }
 
@@ -194,8 +195,8 @@ final class NewestObjects {
   }
 
   /** A hand-over accepts the bucket as it is. */
-  private boolean isOfThisTenure(String name) {
-    return BucketLayout.tenureOf(name) == agent.image().claim().tenure();
+  private boolean isOfThisOwnerEpoch(String name) {
+    return BucketLayout.ownerEpochOf(name) == agent.image().ownerRecord().ownerEpoch();
   }
 
   private Optional<SegmentRef> segmentWith(String name) {

@@ -51,7 +51,7 @@ public final class ObjectAudit {
   private final SortedMap<String, Stored> missing = new TreeMap<>();
   private int nextPartition = Integer.MAX_VALUE;
   private boolean begun;
-  private int tenure;
+  private int ownerEpoch;
   private boolean isNextHurried = true;
   private boolean isHurried;
   private long gapNanos;
@@ -92,8 +92,8 @@ public final class ObjectAudit {
     if (probing) {
       return;
     }
-    if (tenure != agent.image().claim().tenure()) {
-      tenure = agent.image().claim().tenure();
+    if (ownerEpoch != agent.image().ownerRecord().ownerEpoch()) {
+      ownerEpoch = agent.image().ownerRecord().ownerEpoch();
       hurry();
     }
     if (!suspects.isEmpty() && urgent.size() < MAX_SUSPECTS) {

@@ -1,8 +1,8 @@
 package keystone.node.bucket;
 
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -24,12 +24,12 @@ final class OthersObjects {
   private final NodeAgent agent;
   private final ToIntFunction<String> endpointOf;
   private final Predicate<String> counts;
-  private final SortedSet<String> missing = new TreeSet<>();
+  private final NavigableSet<String> missing = new TreeSet<>();
 
   /**
    * Makes one that has found nothing missing.
    *
-   * @param counts whether a name is of the bucket's present tenure
+   * @param counts whether a name is of the bucket's present owner epoch
    */
   OthersObjects(
       NodeParts node, NodeAgent agent, ToIntFunction<String> endpointOf, Predicate<String> counts) {

@@ -48,7 +48,7 @@ public final class ImportSweeps {
 
   /** One listing of each folder serves all the partitions that were named since the last tick. */
   public void tick(ClusterImage image) {
-    BucketLayout layout = new BucketLayout(image.clusterId(), image.claim().tenure());
+    BucketLayout layout = new BucketLayout(image.clusterId(), image.ownerRecord().ownerEpoch());
     sweeps.keySet().retainAll(image.expiredSessions());
     sweeps.forEach((session, sweep) -> {
       List<Request> requests = List.copyOf(sweep.unlisted.values());

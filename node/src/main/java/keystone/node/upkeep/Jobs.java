@@ -108,7 +108,7 @@ public final class Jobs {
 
   /** Starts the jobs that are due, if the bucket is known to be this cluster's now. */
   public void tick() {
-    boolean bucketProven = bucket.permitsWrites();
+    boolean bucketLeased = bucket.permitsWrites();
     if (terms.length == 0) {
       terms = new Term[node.replicas().count()];
     }
@@ -136,7 +136,7 @@ public final class Jobs {
       term.flushingBytes = term.flushing || !installed ? term.flushingBytes : 0;
       flushes += term.flushing && !term.proving ? 1 : 0;
       flushingBytes += term.proving ? 0 : term.flushingBytes;
-      if (bucketProven && term.mayStartJobs()) {
+      if (bucketLeased && term.mayStartJobs()) {
         boolean mayFlush = !term.flushing && term.failures(JobKind.FLUSH).mayStart(now);
         if (mayFlush && needsFlush(term, now)) {
           toFlush.add(term);

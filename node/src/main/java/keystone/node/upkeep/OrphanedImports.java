@@ -65,9 +65,9 @@ final class OrphanedImports {
     List<Request> requests = waiting;
     waiting = new ArrayList<>();
     listing = true;
-    BucketLayout layout = new BucketLayout(agent.image().clusterId(), known.tenure());
+    BucketLayout layout = new BucketLayout(agent.image().clusterId(), known.ownerEpoch());
     Set<Long> unretired = Set.copyOf(known.unretired());
-    // An import reads the tenure once it has its fence, and uploads only while it keeps that.
+    // An import reads the owner epoch once it has its fence, and uploads only while it keeps that.
     Set<Long> fencing =
         agent.image().catalog().fences().stream()
             .map(Catalog.Fence::session)
@@ -82,7 +82,7 @@ final class OrphanedImports {
           Map<Long, List<String>> byPartition =
               found.stream()
                   .filter(name ->
-                      isOfEarlierTenure(name, known)
+                      isOfEarlierOwnerEpoch(name, known)
                           || !unretired.contains(BucketLayout.sessionOf(name)))
                   .filter(name -> isFromThePast(name, known))
                   .collect(Collectors.groupingBy(BucketLayout::leadingNumber));
@@ -98,19 +98,21 @@ final class OrphanedImports {
         });
   }
 
-  /** A session that begins after the census uploads under the census's tenure, or a later one. */
+  /**
+   * A session that begins after the census uploads under the census's owner epoch, or a later one.
+   */
   private static boolean isFromThePast(String name, SessionCensus census) {
     long session = BucketLayout.sessionOf(name);
-    long madeIn = BucketLayout.tenureOf(name);
+    long madeIn = BucketLayout.ownerEpochOf(name);
     return session >= 0
         && madeIn >= 0
-        && madeIn <= census.tenure()
-        && (session <= census.lastId() || isOfEarlierTenure(name, census));
+        && madeIn <= census.ownerEpoch()
+        && (session <= census.lastId() || isOfEarlierOwnerEpoch(name, census));
   }
 
   /** The former holder's sessions had the same numbers as those here. */
-  private static boolean isOfEarlierTenure(String name, SessionCensus census) {
-    return BucketLayout.tenureOf(name) < census.tenure();
+  private static boolean isOfEarlierOwnerEpoch(String name, SessionCensus census) {
+    return BucketLayout.ownerEpochOf(name) < census.ownerEpoch();
   }
 
   /** What may belong to an import that began before a hand-over is left for another try. */

@@ -25,8 +25,8 @@ final class Sweeps {
   private final ArrayDeque<Due> unhurried = new ArrayDeque<>();
   private final Map<Primary, YoungTerm> youngTerms = new LinkedHashMap<>();
 
-  private int tenure;
-  private long firstJobOfTenure;
+  private int ownerEpoch;
+  private long firstJobOfOwnerEpoch;
 
   private record Due(Primary primary, long atNanos) {}
 
@@ -48,11 +48,11 @@ final class Sweeps {
   }
 
   BucketLayout layout() {
-    if (tenure != agent.image().claim().tenure()) {
-      tenure = agent.image().claim().tenure();
-      firstJobOfTenure = jobs.next();
+    if (ownerEpoch != agent.image().ownerRecord().ownerEpoch()) {
+      ownerEpoch = agent.image().ownerRecord().ownerEpoch();
+      firstJobOfOwnerEpoch = jobs.next();
     }
-    return new BucketLayout(agent.image().clusterId(), tenure);
+    return new BucketLayout(agent.image().clusterId(), ownerEpoch);
   }
 
   /**
@@ -120,7 +120,7 @@ final class Sweeps {
   void now(Primary primary, Consumer<Boolean> ended) {
     long oldestJob = jobs.oldest();
     BucketLayout layout = layout();
-    if (oldestJob < firstJobOfTenure) {
+    if (oldestJob < firstJobOfOwnerEpoch) {
       ended.accept(false);
       return;
     }
@@ -151,9 +151,9 @@ final class Sweeps {
 
   /** The copy of this cluster that had the bucket before may have gone on to later terms. */
   private static boolean isFinished(String name, BucketLayout layout, long term, long oldestJob) {
-    long itsTenure = BucketLayout.tenureOf(name);
-    if (itsTenure >= 0 && itsTenure != layout.tenure()) {
-      return itsTenure < layout.tenure();
+    long itsOwnerEpoch = BucketLayout.ownerEpochOf(name);
+    if (itsOwnerEpoch >= 0 && itsOwnerEpoch != layout.ownerEpoch()) {
+      return itsOwnerEpoch < layout.ownerEpoch();
     }
     long madeIn = BucketLayout.leadingNumber(name);
     return madeIn >= 0

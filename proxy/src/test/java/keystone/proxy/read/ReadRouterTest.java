@@ -36,12 +36,12 @@ import keystone.simkit.SimNetwork;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
 import keystone.wire.Address;
-import keystone.wire.directory.BucketClaim;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.Decisions;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.directory.NodeProfile;
+import keystone.wire.directory.OwnerRecord;
 import keystone.wire.directory.Placement;
 import keystone.wire.directory.SequenceSet;
 import keystone.wire.directory.Slowness;
@@ -409,7 +409,7 @@ class ReadRouterTest {
               Catalog.EMPTY,
               List.of(),
               List.of(),
-              BucketClaim.NONE,
+              OwnerRecord.NONE,
               Level.NEWEST);
       SequenceSet committed = SequenceSet.of(LongStream.range(0, 10).map(n -> 10 * n).toArray());
       Decisions decisions =

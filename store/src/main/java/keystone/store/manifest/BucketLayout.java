@@ -13,20 +13,21 @@ import java.util.List;
  * <p>H is a hex digit of the partition, the lowest first. S3 limits the requests for each prefix,
  * and can divide a bucket only where its keys differ. Imports have one digit, since each session
  * that ends costs a listing for each of their prefixes. Release 0.1.0 wrote neither the digits nor
- * the tenure.
+ * the owner epoch.
  *
  * <p>A cluster that is put back to a snapshot of its folders repeats everything but the random
  * nonce, and backups and disk caches know an object by its name. Older names have no nonce.
  *
- * @param tenure that of the bucket's claim (B5). Copies of a cluster repeat its terms and sessions
+ * @param ownerEpoch that of the bucket's owner record (B5). Copies of a cluster repeat its terms
+ *     and sessions
  */
-public record BucketLayout(long clusterId, int tenure) {
+public record BucketLayout(long clusterId, int ownerEpoch) {
   private static final int CLUSTER_DIGITS = 16;
 
   /** The start of the names of one job's objects. A term's one primary numbers its jobs. */
   public String jobPrefix(int partition, long term, long job, long nonce) {
     String folder = partitionFolders(partition).getFirst();
-    return folder + term + "-" + job + "-" + tenure + "-" + field(nonce);
+    return folder + term + "-" + job + "-" + ownerEpoch + "-" + field(nonce);
   }
 
   /** Where a partition's primaries put objects now, and where they did in release 0.1.0. */
@@ -45,7 +46,7 @@ public record BucketLayout(long clusterId, int tenure) {
    * serves for messages, whose names the other processes of an import must be able to work out.
    */
   public String importPrefix(long session, int partition) {
-    return importFolders(session, partition).getFirst() + partition + "-" + tenure + "-";
+    return importFolders(session, partition).getFirst() + partition + "-" + ownerEpoch + "-";
   }
 
   /** Where a session's uploads for a partition are, and where they were in release 0.1.0. */
@@ -69,8 +70,10 @@ public record BucketLayout(long clusterId, int tenure) {
     return isImported(name) ? leadingNumber(name.substring(0, name.lastIndexOf('/'))) : -1;
   }
 
-  /** The tenure of a name in a partition's or an import's folder: 0 in release 0.1.0. Or -1. */
-  public static long tenureOf(String name) {
+  /**
+   * The owner epoch of a name in a partition's or an import's folder: 0 in release 0.1.0. Or -1.
+   */
+  public static long ownerEpochOf(String name) {
     if (name.indexOf('/') == CLUSTER_DIGITS) {
       return 0;
     }

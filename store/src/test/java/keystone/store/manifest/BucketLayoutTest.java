@@ -19,8 +19,8 @@ final class BucketLayoutTest {
     assertThat(uploaded).startsWith(layout.importPrefix(9, 17));
     assertThat(BucketLayout.leadingNumber(uploaded)).isEqualTo(17);
     assertThat(BucketLayout.sessionOf(uploaded)).isEqualTo(9);
-    assertThat(BucketLayout.tenureOf(uploaded)).isEqualTo(4);
-    assertThat(BucketLayout.tenureOf(ofJob)).isEqualTo(4);
-    assertThat(BucketLayout.tenureOf(layout.importFolders(9, 17).getLast() + "17-5")).isZero();
+    assertThat(BucketLayout.ownerEpochOf(uploaded)).isEqualTo(4);
+    assertThat(BucketLayout.ownerEpochOf(ofJob)).isEqualTo(4);
+    assertThat(BucketLayout.ownerEpochOf(layout.importFolders(9, 17).getLast() + "17-5")).isZero();
   }
 }

@@ -73,12 +73,12 @@ public sealed interface AdminCommand {
     }
   }
 
-  /** Begins a later tenure of the bucket. The caller then writes its markers (B5). */
-  record TakeBucket(int tenure, long token) implements AdminCommand {
+  /** Begins a later owner epoch of the bucket. The caller then writes its markers (B5). */
+  record TakeBucket(int ownerEpoch, long token) implements AdminCommand {
     @Override
     public void write(ByteWriter out) {
       out.writeByte(30);
-      out.writeVarInt(tenure);
+      out.writeVarInt(ownerEpoch);
       out.writeLong(token);
     }
   }

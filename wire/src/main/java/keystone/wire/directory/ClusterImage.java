@@ -31,12 +31,12 @@ public record ClusterImage(
     Catalog catalog,
     List<KnownProxy> knownProxies,
     List<Long> expiredSessions,
-    BucketClaim claim,
+    OwnerRecord ownerRecord,
     int level) {
 
   public static final ClusterImage EMPTY =
       new ClusterImage(
-          0, 0, List.of(), List.of(), Catalog.EMPTY, List.of(), List.of(), BucketClaim.NONE, 0);
+          0, 0, List.of(), List.of(), Catalog.EMPTY, List.of(), List.of(), OwnerRecord.NONE, 0);
 
   /** Whether what a level brought is in force at this version. */
   public boolean has(Level gate) {
@@ -157,7 +157,7 @@ public record ClusterImage(
         !withNames,
         withProxies ? knownProxies : null,
         expiredSessions,
-        claim,
+        ownerRecord,
         level);
   }
 
@@ -176,7 +176,7 @@ public record ClusterImage(
         changed == null || changed.version() == catalog.version() ? catalog : changed,
         Objects.requireNonNullElse(delta.proxies(), knownProxies),
         delta.expiredSessions(),
-        delta.claim(),
+        delta.ownerRecord(),
         delta.level());
   }
 

@@ -46,7 +46,7 @@ public record ClusterStatus(
   }
 
   public List<SlowMember> slowMembers() {
-    List<Address> members = image.claim().members();
+    List<Address> members = image.ownerRecord().members();
     return IntStream.range(0, Math.min(members.size(), memberSlowness.size()))
         .filter(position -> memberSlowness.get(position) != Slowness.NONE)
         .mapToObj(position ->

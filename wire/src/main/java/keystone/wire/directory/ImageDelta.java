@@ -24,11 +24,12 @@ public record ImageDelta(
     boolean keepsNames,
     @Nullable List<KnownProxy> proxies,
     List<Long> expiredSessions,
-    BucketClaim claim,
+    OwnerRecord ownerRecord,
     int level) {
   /**
-   * The directory's snapshots hold a delta, and share this version with it. 2 added the claim, and
-   * each node's slowness. 3 holds a catalog of format 3. 4 added levels and maintenance.
+   * The directory's snapshots hold a delta, and share this version with it. 2 added the owner
+   * record, and each node's slowness. 3 holds a catalog of format 3. 4 added levels and
+   * maintenance.
    */
   public static final int FORMAT = 4;
 
@@ -77,7 +78,7 @@ public record ImageDelta(
         sent == CatalogSent.WITHOUT_NAMES,
         in.readOptional(from -> from.readList(one -> KnownProxy.read(one, format))),
         in.readList(ByteReader::readVarLong),
-        format == 1 ? BucketClaim.NONE : BucketClaim.read(in),
+        format == 1 ? OwnerRecord.NONE : OwnerRecord.read(in),
         format < 4 ? Level.FIRST.number() : in.readByte());
   }
 
@@ -95,7 +96,7 @@ public record ImageDelta(
     }
     out.writeOptional(proxies, (known, to) -> to.writeList(known, KnownProxy::write));
     out.writeList(expiredSessions, (session, to) -> to.writeVarLong(session));
-    claim.write(out);
+    ownerRecord.write(out);
     out.writeByte(level);
   }
 }

@@ -13,7 +13,7 @@ import keystone.wire.Message;
  *     does not know
  * @param leader random, and new for each term of office
  * @param faultyEndpoints where some node has found something other than the cluster's bucket
- * @param seals the latest of each endpoint that has one
+ * @param barriers the latest of each endpoint that has one
  * @param doubted nodes of which only one peer has complained, so that others should probe them
  * @param delta for {@link ImageDelta#decode}
  */
@@ -24,7 +24,7 @@ public record NodeUpdate(
     List<Long> pins,
     NewestOfAll newest,
     List<Integer> faultyEndpoints,
-    List<Seal> seals,
+    List<UploadBarrier> barriers,
     List<Integer> doubted,
     byte[] delta,
     List<Verdict> verdicts)
@@ -44,7 +44,7 @@ public record NodeUpdate(
         in.readList(ByteReader::readVarLong),
         NewestOfAll.read(in),
         in.readList(ByteReader::readVarInt),
-        in.readList(Seal::read),
+        in.readList(UploadBarrier::read),
         in.readList(ByteReader::readVarInt),
         in.readBytes(),
         in.readList(Verdict::read));
@@ -58,7 +58,7 @@ public record NodeUpdate(
     out.writeList(pins, (pin, to) -> to.writeVarLong(pin));
     newest.write(out);
     out.writeList(faultyEndpoints, (endpoint, to) -> to.writeVarInt(endpoint));
-    out.writeList(seals, Seal::write);
+    out.writeList(barriers, UploadBarrier::write);
     out.writeList(doubted, (node, to) -> to.writeVarInt(node));
     out.writeBytes(delta);
     out.writeList(verdicts, Verdict::write);

@@ -180,8 +180,10 @@ public sealed interface PartitionRequest {
     }
   }
 
-  /** From a steward of the bucket: its markers show this serial, so move on to the next (B3). */
-  record RenewClaim(int partition, long epoch, long serial, long token)
+  /**
+   * From a lease renewer of the bucket: its markers show this serial, so move on to the next (B3).
+   */
+  record RenewOwnerRecord(int partition, long epoch, long serial, long token)
       implements PartitionRequest {
     @Override
     public void write(ByteWriter out) {
@@ -212,7 +214,7 @@ public sealed interface PartitionRequest {
       case 6 -> new Resign(partition, epoch);
       case 7 -> new IndexBuilt(partition, epoch, in.readVarInt());
       case 12 -> new OfferToLead(partition, epoch);
-      case 30 -> new RenewClaim(partition, epoch, in.readVarLong(), in.readLong());
+      case 30 -> new RenewOwnerRecord(partition, epoch, in.readVarLong(), in.readLong());
       case 31 ->
           new ReportHistory(
               partition,

@@ -10,11 +10,11 @@ import keystone.wire.Message;
  * that it holds no import of theirs that is not in its manifest (C3).
  *
  * @param imageVersion that of the image at the same moment
- * @param tenure that of the bucket's claim then
+ * @param ownerEpoch that of the bucket's owner record then
  * @param lastId the highest id so far
  * @param unretired the live sessions, and those that are still being cleaned up
  */
-public record SessionCensus(long imageVersion, int tenure, long lastId, List<Long> unretired)
+public record SessionCensus(long imageVersion, int ownerEpoch, long lastId, List<Long> unretired)
     implements Message {
   public static final int TAG = 40;
 
@@ -31,7 +31,7 @@ public record SessionCensus(long imageVersion, int tenure, long lastId, List<Lon
   @Override
   public void write(ByteWriter out) {
     out.writeVarLong(imageVersion);
-    out.writeVarInt(tenure);
+    out.writeVarInt(ownerEpoch);
     out.writeVarLong(lastId);
     out.writeList(unretired, (id, to) -> to.writeVarLong(id));
   }

@@ -13,18 +13,18 @@ import keystone.blob.MemoryBlobStore;
 import keystone.blob.Priority;
 import keystone.blob.lease.Barriers;
 import keystone.simkit.SimProcess;
+import keystone.wire.directory.BarrierReply;
+import keystone.wire.directory.BarrierRequest;
 import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.NodeUpdate;
 import keystone.wire.directory.Placement;
-import keystone.wire.directory.SealReply;
-import keystone.wire.directory.SealRequest;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** However a copy and the bucket take turns at the endpoint, one of them stays whole (B8). */
-final class SealTest {
+final class UploadBarrierTest {
   private final DistantPartitions two = new DistantPartitions();
   private final SimCluster cluster = two.cluster;
 
@@ -70,16 +70,19 @@ final class SealTest {
     }
   }
 
-  /** The directory must not take both, though each writer has found the seal before its own. */
+  /**
+   * The directory must not take both, though each writer has found the upload barrier before its
+   * own.
+   */
   @Test
-  void norIfTwoWriteTheNextSealInDifferentBuckets() {
+  void norIfTwoWriteTheNextBarrierInDifferentBuckets() {
     MemoryBlobStore copy = two.copyThenFlush();
     cluster.runFor(1_000);
     Buckets.copy(cluster.blobs, copy, _ -> true);
     cluster
         .simulation
         .network()
-        .setTap((_, _, sent) -> !(sent instanceof SealRequest ask && ask.written() != null));
+        .setTap((_, _, sent) -> !(sent instanceof BarrierRequest ask && ask.written() != null));
     two.fillLog(two.first);
     cluster.runFor(1_000);
     MemoryBlobStore away = two.swapTo(copy);
@@ -94,14 +97,14 @@ final class SealTest {
   }
 
   @Test
-  void aSealDoesNotServeWhatWasUploadedAfterIt() {
+  void aBarrierDoesNotServeWhatWasUploadedAfterIt() {
     cluster.runFor(1_000);
     cluster
         .simulation
         .network()
-        .setTap((_, _, sent) -> !(sent instanceof SealRequest ask && ask.written() != null));
+        .setTap((_, _, sent) -> !(sent instanceof BarrierRequest ask && ask.written() != null));
     two.fillLog(two.first);
-    cluster.simulation.runUntil(() -> !seals().isEmpty(), SimCluster.PATIENCE);
+    cluster.simulation.runUntil(() -> !barriers().isEmpty(), SimCluster.PATIENCE);
     cluster.runFor(30);
     MemoryBlobStore copy = Buckets.copyOf(cluster.blobs);
     two.fillLog(two.other);
@@ -110,11 +113,11 @@ final class SealTest {
     cluster.simulation.network().setTap((_, _, _) -> true);
     cluster.simulation.runUntil(() -> two.neededObjects().size() == 2, SimCluster.PATIENCE);
 
-    assertThat(copy.names()).doesNotContain(latestSeal());
+    assertThat(copy.names()).doesNotContain(latestBarrier());
   }
 
   @Test
-  void norIfAnUploadAndItsSealLieInDifferentBuckets() {
+  void norIfAnUploadAndItsBarrierLieInDifferentBuckets() {
     MemoryBlobStore copy = two.copyThenFlush();
     cluster.runFor(1_000);
     Buckets.copy(cluster.blobs, copy, _ -> true);
@@ -143,7 +146,7 @@ final class SealTest {
     cluster
         .simulation
         .network()
-        .setTap((_, to, sent) -> !(to.equals(stuck) && sent instanceof SealReply));
+        .setTap((_, to, sent) -> !(to.equals(stuck) && sent instanceof BarrierReply));
     two.fillLog(two.first);
     cluster.runFor(1_000);
     two.fillLog(two.other);
@@ -157,7 +160,7 @@ final class SealTest {
 
   @Test
   void anOutageOfTheDirectoryCostsNoSecondUpload() {
-    cluster.simulation.network().setTap((_, _, sent) -> !(sent instanceof SealRequest));
+    cluster.simulation.network().setTap((_, _, sent) -> !(sent instanceof BarrierRequest));
     two.fillLog(two.first);
     cluster.runFor(60_000);
 
@@ -191,7 +194,8 @@ final class SealTest {
     long waitedSeconds = TimeUnit.NANOSECONDS.toSeconds(clock.nowNanos() - startNanos);
 
     assertThat(waitedSeconds).isBetween(11L, 40L);
-    assumeTrue(waitedSeconds < 20, "Known issue: a flush takes its own upload and then a seal's");
+    assumeTrue(
+        waitedSeconds < 20, "Known issue: a flush takes its own upload and then a barrier's");
   }
 
   @Test
@@ -200,18 +204,18 @@ final class SealTest {
       two.fillLog(placement);
       cluster.runFor(500);
     }
-    assertThat(seals()).hasSize(8);
+    assertThat(barriers()).hasSize(8);
     cluster.runFor(61_000);
 
-    assertThat(seals()).hasSize(1);
+    assertThat(barriers()).hasSize(1);
     two.fillLog(two.first);
     two.assertTheBucketIsWholeAndInUse();
   }
 
   @Test
-  void aLostSealIsReportedAndAHandOverEndsThat() {
+  void aLostBarrierIsReportedAndAHandOverEndsThat() {
     two.copyThenFlush();
-    seals().forEach(cluster.blobs::delete);
+    barriers().forEach(cluster.blobs::delete);
     cluster.runFor(3_000);
     assertThat(cluster.bucketOf(two.holders.getFirst().node).trouble().orElse(""))
         .contains("claim-seal", "take-bucket");
@@ -252,14 +256,14 @@ final class SealTest {
   }
 
   private static boolean isNews(Object sent) {
-    return sent instanceof SealReply || sent instanceof NodeUpdate;
+    return sent instanceof BarrierReply || sent instanceof NodeUpdate;
   }
 
-  private String latestSeal() {
-    return Barriers.nameOf(cluster.image().clusterId(), cluster.seals().getFirst());
+  private String latestBarrier() {
+    return Barriers.nameOf(cluster.image().clusterId(), cluster.barriers().getFirst());
   }
 
-  private List<String> seals() {
+  private List<String> barriers() {
     return cluster.blobs.names().stream().filter(Barriers::isBarrier).toList();
   }
 }

@@ -6,19 +6,19 @@ import keystone.wire.Message;
 import org.jspecify.annotations.Nullable;
 
 /**
- * From a process that has uploaded to an endpoint, until it is answered: it wants a {@link Seal}
- * that is written later (B8).
+ * From a process that has uploaded to an endpoint, until it is answered: it wants a {@link
+ * UploadBarrier} that is written later (B8).
  *
  * @param asker random, and the same in all that this process asks about this endpoint
- * @param ticket rises with each upload that is to be sealed
- * @param written the seal that it has written on the leader's order, if any
+ * @param ticket rises with each upload that is to be served
+ * @param written the upload barrier that it has written on the leader's order, if any
  */
-public record SealRequest(
+public record BarrierRequest(
     long clusterId, long asker, int endpoint, long ticket, @Nullable Written written)
     implements Message {
   public static final int TAG = 41;
 
-  /** The result of a {@link SealOrder}. */
+  /** The result of a {@link BarrierOrder}. */
   public record Written(long order, long nonce) {}
 
   @Override
@@ -26,8 +26,8 @@ public record SealRequest(
     return TAG;
   }
 
-  public static SealRequest read(ByteReader in) {
-    return new SealRequest(
+  public static BarrierRequest read(ByteReader in) {
+    return new BarrierRequest(
         in.readLong(),
         in.readLong(),
         in.readVarInt(),
@@ -43,9 +43,9 @@ public record SealRequest(
     out.writeVarLong(ticket);
     out.writeOptional(
         written,
-        (seal, to) -> {
-          to.writeLong(seal.order);
-          to.writeLong(seal.nonce);
+        (barrier, to) -> {
+          to.writeLong(barrier.order);
+          to.writeLong(barrier.nonce);
         });
   }
 }

@@ -12,17 +12,18 @@ import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
 import keystone.runtime.Loop;
 import keystone.wire.Peer;
-import keystone.wire.directory.Seal;
-import keystone.wire.directory.SealOrder;
-import keystone.wire.directory.SealReply;
-import keystone.wire.directory.SealRequest;
+import keystone.wire.directory.BarrierOrder;
+import keystone.wire.directory.BarrierReply;
+import keystone.wire.directory.BarrierRequest;
+import keystone.wire.directory.UploadBarrier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has one of the processes that wait for a seal write it, and logs it (B8). It serves all that had
- * asked before the order, so the whole cluster writes one seal at a time on each endpoint.
+ * Has one of the processes that wait for an upload barrier write it, and logs it (B8). It serves
+ * all that had asked before the order, so the whole cluster writes one upload barrier at a time on
+ * each endpoint.
  */
-final class SealOrders {
+final class BarrierOrders {
   /** A writer that takes longer may be stuck, so one more races it. */
   private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(300);
 
@@ -35,43 +36,43 @@ final class SealOrders {
     Peer peer;
     long heardNanos;
     long ticket;
-    long sealedTicket;
-    @Nullable Seal seal;
+    long servedTicket;
+    @Nullable UploadBarrier barrier;
     @Nullable Issued issued;
     boolean proposed;
 
-    Asker(SealRequest request, Peer peer) {
+    Asker(BarrierRequest request, Peer peer) {
       id = request.asker();
       endpoint = request.endpoint();
       this.peer = peer;
     }
 
     boolean waits() {
-      return ticket > sealedTicket;
+      return ticket > servedTicket;
     }
   }
 
   /** An order, with each asker's ticket as it was then. */
-  private record Issued(SealOrder order, long atNanos, Map<Long, Long> tickets) {}
+  private record Issued(BarrierOrder order, long atNanos, Map<Long, Long> tickets) {}
 
   private final Loop loop;
   private final DirectoryState state;
   private final Rounds rounds;
   private final Map<Long, Asker> askers = new LinkedHashMap<>();
 
-  SealOrders(Loop loop, DirectoryState state, Rounds rounds) {
+  BarrierOrders(Loop loop, DirectoryState state, Rounds rounds) {
     this.loop = loop;
     this.state = state;
     this.rounds = rounds;
   }
 
-  void request(Peer from, SealRequest request) {
+  void request(Peer from, BarrierRequest request) {
     Asker asker = askers.computeIfAbsent(request.asker(), _ -> new Asker(request, from));
     asker.peer = from;
     asker.heardNanos = loop.nowNanos();
     asker.ticket = Math.max(asker.ticket, request.ticket());
     Issued issued = openOrderOf(asker);
-    SealRequest.Written written = request.written();
+    BarrierRequest.Written written = request.written();
     if (issued != null && written != null && written.order() == issued.order.id()) {
       propose(asker, issued, issued.order.next(written.nonce()));
     }
@@ -82,23 +83,23 @@ final class SealOrders {
     askers.values().removeIf(asker -> loop.nowNanos() - asker.heardNanos > FORGET_NANOS);
   }
 
-  private void propose(Asker writer, Issued issued, Seal seal) {
+  private void propose(Asker writer, Issued issued, UploadBarrier barrier) {
     if (!writer.proposed) {
       writer.proposed = true;
-      rounds.propose(new Command.AddSeal(seal));
+      rounds.propose(new Command.AddBarrier(barrier));
       rounds.afterNext(_ -> {
         writer.proposed = false;
-        if (seal.equals(state.seals().latest(seal.endpoint()))) {
-          logged(seal, issued);
+        if (barrier.equals(state.barriers().latest(barrier.endpoint()))) {
+          logged(barrier, issued);
         }
       });
     }
   }
 
-  private void logged(Seal seal, Issued issued) {
-    for (Asker asker : waitingAt(seal.endpoint())) {
-      asker.sealedTicket = Math.max(asker.sealedTicket, issued.tickets.getOrDefault(asker.id, 0L));
-      asker.seal = seal;
+  private void logged(UploadBarrier barrier, Issued issued) {
+    for (Asker asker : waitingAt(barrier.endpoint())) {
+      asker.servedTicket = Math.max(asker.servedTicket, issued.tickets.getOrDefault(asker.id, 0L));
+      asker.barrier = barrier;
       answer(asker);
     }
   }
@@ -109,13 +110,14 @@ final class SealOrders {
     }
     Issued issued = openOrderOf(asker);
     asker.peer.send(
-        new SealReply(
-            asker.id, asker.sealedTicket, asker.seal, issued == null ? null : issued.order));
+        new BarrierReply(
+            asker.id, asker.servedTicket, asker.barrier, issued == null ? null : issued.order));
   }
 
   private Issued issue(int endpoint) {
     return new Issued(
-        new SealOrder(loop.random().nextLong(), endpoint, tenure(), state.seals().latest(endpoint)),
+        new BarrierOrder(
+            loop.random().nextLong(), endpoint, ownerEpoch(), state.barriers().latest(endpoint)),
         loop.nowNanos(),
         waitingAt(endpoint).stream().collect(Collectors.toMap(at -> at.id, at -> at.ticket)));
   }
@@ -126,12 +128,12 @@ final class SealOrders {
         .anyMatch(issued -> issued != null && loop.nowNanos() - issued.atNanos < PATIENCE_NANOS);
   }
 
-  /** An order is void once any seal has followed the one that it names. */
+  /** An order is void once any upload barrier has followed the one that it names. */
   private @Nullable Issued openOrderOf(Asker asker) {
     Issued issued = asker.issued;
     return issued != null
-            && issued.order.tenure() == tenure()
-            && Objects.equals(issued.order.latest(), state.seals().latest(asker.endpoint))
+            && issued.order.ownerEpoch() == ownerEpoch()
+            && Objects.equals(issued.order.latest(), state.barriers().latest(asker.endpoint))
         ? issued
         : null;
   }
@@ -140,7 +142,7 @@ final class SealOrders {
     return askers.values().stream().filter(at -> at.endpoint == endpoint && at.waits()).toList();
   }
 
-  private int tenure() {
-    return state.image().claim().tenure();
+  private int ownerEpoch() {
+    return state.image().ownerRecord().ownerEpoch();
   }
 }
