@@ -1,16 +1,24 @@
 package keystone.acceptance;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.Test;
 
 /** Holds the layout to what the architecture page says. */
 final class ArchitectureTest {
+  private static final int MOST_FILES_IN_A_CYCLE = 8;
   private static final JavaClasses PRODUCT =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
@@ -44,6 +52,35 @@ final class ArchitectureTest {
                 .dependOnClassesThat()
                 .resideInAnyPackage(forbidden)
                 .check(PRODUCT));
+  }
+
+  @Test
+  void theProxysPackagesFormNoCycle() {
+    slices().matching("keystone.proxy.(*)..").should().beFreeOfCycles().check(PRODUCT);
+  }
+
+  @Test
+  void noFilesOfTheProxyFormALargeCycle() {
+    Map<String, Set<String>> reach = new TreeMap<>();
+    for (JavaClass type : PRODUCT.that(resideInAPackage("keystone.proxy.."))) {
+      Set<String> used = reach.computeIfAbsent(fileOf(type), _ -> new HashSet<>());
+      type.getDirectDependenciesFromSelf()
+          .forEach(use -> used.add(fileOf(use.getTargetClass().getBaseComponentType())));
+    }
+    assertThat(reach).containsKey("keystone.proxy.attempt.Attempt");
+    // Warshall's transitive closure.
+    reach.forEach((via, onward) ->
+        reach.values().stream()
+            .filter(used -> used.contains(via))
+            .forEach(used -> used.addAll(Set.copyOf(onward))));
+    reach.forEach((file, used) ->
+        assertThat(used)
+            .filteredOn(other -> reach.getOrDefault(other, Set.of()).contains(file))
+            .hasSizeLessThanOrEqualTo(MOST_FILES_IN_A_CYCLE));
+  }
+
+  private static String fileOf(JavaClass type) {
+    return type.getEnclosingClass().map(ArchitectureTest::fileOf).orElse(type.getName());
   }
 
   @Test

@@ -5,21 +5,21 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import keystone.model.ErrorCode;
 import keystone.proxy.admission.TeamUsage;
+import keystone.proxy.core.ProxyCore;
+import keystone.proxy.core.ProxyLoop;
 import keystone.proxy.read.ReadCounts;
-import keystone.proxy.transaction.Lane;
 import keystone.proxy.transaction.Outcomes;
-import keystone.proxy.transaction.ProxyCore;
 import keystone.runtime.Readings;
 
-/** A proxy's metrics, summed over its lanes. */
+/** A proxy's metrics, summed over its proxyLoops. */
 @SuppressWarnings("LongDoubleConversion") // Prometheus keeps every value as a double.
 final class ProxyMetrics {
   private ProxyMetrics() {}
 
   static CompletableFuture<Readings> read(
-      List<Lane> lanes, ProxyCore core, int connections, int activeLoops) {
-    return Lane.visit(
-            lanes,
+      List<ProxyLoop> proxyLoops, ProxyCore core, int connections, int activeLoops) {
+    return ProxyLoop.visit(
+            proxyLoops,
             new Readings()
                 .gauge(
                     "proxy_memory_bytes",
@@ -50,13 +50,14 @@ final class ProxyMetrics {
     return out;
   }
 
-  private static void add(Readings out, Lane lane) {
-    out.gauge("proxy_open_transactions", "Transactions that are open.", lane.openTransactions());
-    addOutcomes(out, lane.outcomes());
-    addReads(out, lane.readCounts());
+  private static void add(Readings out, ProxyLoop proxyLoop) {
+    out.gauge(
+        "proxy_open_transactions", "Transactions that are open.", proxyLoop.openTransactions());
+    addOutcomes(out, proxyLoop.outcomes());
+    addReads(out, proxyLoop.readCounts());
     Readings.Metric slow =
         out.gauges("proxy_slow_node_threads", "Threads whose reads avoid a node as slow.", "node");
-    lane.slowNodes().forEach(node -> slow.add(node, 1));
+    proxyLoop.slowNodes().forEach(node -> slow.add(node, 1));
   }
 
   private static void addOutcomes(Readings out, Outcomes outcomes) {

@@ -26,10 +26,10 @@ import keystone.proxy.access.SignInQueue;
 import keystone.proxy.admission.TeamUsage;
 import keystone.proxy.bolt.ActiveLoops;
 import keystone.proxy.bolt.BoltConnection;
+import keystone.proxy.core.ProxyCore;
+import keystone.proxy.core.ProxyLoop;
 import keystone.proxy.read.ReadCounts;
-import keystone.proxy.transaction.Administration;
-import keystone.proxy.transaction.Lane;
-import keystone.proxy.transaction.ProxyCore;
+import keystone.proxy.system.Administration;
 import keystone.proxy.waiting.Workers;
 import keystone.query.QueryEngine;
 import keystone.runtime.Fiber;
@@ -65,7 +65,7 @@ public final class ProxyServer implements Server, Monitored {
 
   private final List<NettyLoop> ioLoops = new ArrayList<>();
   private final List<NettyLoop> loops = new ArrayList<>();
-  private final List<Lane> lanes = new ArrayList<>();
+  private final List<ProxyLoop> proxyLoops = new ArrayList<>();
   private final List<BoltConnection.Service> services = new ArrayList<>();
   private final ExecutorService planners =
       Executors.newFixedThreadPool(2, new DefaultThreadFactory("planner", true));
@@ -105,17 +105,17 @@ public final class ProxyServer implements Server, Monitored {
             loops.size() == 1 ? Integer.MAX_VALUE : FEW_ADDRESSES);
     List<Supplier<ActiveLoops.Load>> loads = new ArrayList<>();
     for (NettyLoop loop : loops) {
-      Lane lane = core.newLane(loop, connections.networkOf(loop, new NettyNetwork(loop)));
-      lanes.add(lane);
+      ProxyLoop proxyLoop = core.newLoop(loop, connections.networkOf(loop, new NettyNetwork(loop)));
+      proxyLoops.add(proxyLoop);
       services.add(
           new BoltConnection.Service(
-              loop, loop.eventLoop(), lane, core.memory(), settings.silenceSeconds()));
+              loop, loop.eventLoop(), proxyLoop, core.memory(), settings.silenceSeconds()));
       loads.add(() ->
           new ActiveLoops.Load(
               loop.busyNanos(),
-              lane.readCounts().workNanos(),
-              lane.queuedStatements(),
-              lane.longSlices()));
+              proxyLoop.readCounts().workNanos(),
+              proxyLoop.queuedStatements(),
+              proxyLoop.longSlices()));
     }
     activeLoops = new ActiveLoops(loads, home.nowNanos());
   }
@@ -150,16 +150,14 @@ public final class ProxyServer implements Server, Monitored {
       server.close();
       throw e;
     }
-    server.lanes.getLast().startJanitor();
-    server.lanes.getLast().startUniqueUpkeep();
-    server.lanes.getLast().startOutlierUpkeep();
+    server.proxyLoops.getLast().startBackgroundJobs();
     server.planners.execute(() -> new QueryEngine().prepare(WARM_UP, Catalog.EMPTY));
     LOG.info("Serving Bolt on {} with {} threads", settings.listen(), settings.threads());
     return server;
   }
 
-  public List<Lane> lanes() {
-    return List.copyOf(lanes);
+  public List<ProxyLoop> proxyLoops() {
+    return List.copyOf(proxyLoops);
   }
 
   /** The busiest first. Any thread may call. */
@@ -175,11 +173,11 @@ public final class ProxyServer implements Server, Monitored {
   /** It is ready if it could begin a transaction now. */
   @Override
   public CompletableFuture<Optional<String>> obstacle() {
-    Lane lane = lanes.getFirst();
+    ProxyLoop proxyLoop = proxyLoops.getFirst();
     return Fiber.submit(
-        lane.loop(),
+        proxyLoop.loop(),
         () -> {
-          try (Administration administration = lane.administer()) {
+          try (Administration administration = proxyLoop.administer()) {
             administration.partitionCount();
             return Optional.empty();
           } catch (KeystoneException e) {
@@ -190,7 +188,7 @@ public final class ProxyServer implements Server, Monitored {
 
   @Override
   public CompletableFuture<Readings> readings() {
-    return ProxyMetrics.read(lanes, core, Math.max(0, connections.get()), activeLoops.count());
+    return ProxyMetrics.read(proxyLoops, core, Math.max(0, connections.get()), activeLoops.count());
   }
 
   @Override
@@ -212,7 +210,8 @@ public final class ProxyServer implements Server, Monitored {
     planners.shutdownNow();
     hashers.shutdownNow();
     LOG.info(
-        "Stopped, after {}", ReadCounts.describe(lanes.stream().map(Lane::readCounts).toList()));
+        "Stopped, after {}",
+        ReadCounts.describe(proxyLoops.stream().map(ProxyLoop::readCounts).toList()));
     stayAway();
   }
 

@@ -29,11 +29,6 @@ public interface PreparedStatement {
 
   List<String> columns();
 
-  /** False if its outcome depends on no vertex and no edge. */
-  default boolean readsGraph() {
-    return kind() != Kind.SCHEMA;
-  }
-
   /** Whether it writes through {@link Graph#batches()}, and only reads the graph it is given. */
   default boolean writesInBatches() {
     return false;

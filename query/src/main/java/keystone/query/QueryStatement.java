@@ -11,6 +11,7 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Editions;
+import keystone.query.PreparedStatement.Kind;
 import keystone.query.batch.Batch;
 import keystone.query.execution.CreationStamps;
 import keystone.query.execution.Execution;
@@ -63,11 +64,6 @@ final class QueryStatement implements PreparedStatement {
   @Override
   public Kind reportedKind() {
     return purpose.reportedKind();
-  }
-
-  @Override
-  public boolean readsGraph() {
-    return statement.mode() != Mode.EXPLAIN && purpose.readsGraph();
   }
 
   @Override

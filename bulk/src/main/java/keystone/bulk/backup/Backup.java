@@ -14,7 +14,7 @@ import keystone.bulk.backup.BackupFile.Copy;
 import keystone.bulk.backup.BackupFile.Source;
 import keystone.bulk.cluster.ClusterSession;
 import keystone.bulk.cluster.CommandLease;
-import keystone.proxy.transaction.Administration;
+import keystone.proxy.system.Administration;
 import keystone.runtime.FolderLock;
 import keystone.wire.directory.Mark;
 

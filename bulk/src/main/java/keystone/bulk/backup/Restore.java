@@ -24,7 +24,7 @@ import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Index;
 import keystone.model.change.Change;
-import keystone.proxy.transaction.Administration;
+import keystone.proxy.system.Administration;
 import keystone.store.manifest.BucketLayout;
 import keystone.store.manifest.SegmentRef;
 

@@ -7,7 +7,7 @@ import java.util.List;
 import keystone.bulk.BulkException;
 import keystone.bulk.cluster.ClusterSession;
 import keystone.model.catalog.Retention;
-import keystone.proxy.transaction.Administration;
+import keystone.proxy.system.Administration;
 import keystone.wire.directory.ClusterTime;
 
 /** The time that ids resume from. One that is early would give out those of lost writes again. */

@@ -27,7 +27,7 @@ import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
-import keystone.proxy.transaction.Administration;
+import keystone.proxy.system.Administration;
 import keystone.query.graph.Read;
 import keystone.store.manifest.BucketLayout;
 import org.jspecify.annotations.Nullable;

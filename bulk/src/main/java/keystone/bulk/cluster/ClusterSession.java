@@ -9,9 +9,9 @@ import java.util.function.Supplier;
 import keystone.directory.client.AdminClient;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
-import keystone.proxy.transaction.Administration;
-import keystone.proxy.transaction.Lane;
-import keystone.proxy.transaction.ProxyCore;
+import keystone.proxy.core.ProxyCore;
+import keystone.proxy.core.ProxyLoop;
+import keystone.proxy.system.Administration;
 import keystone.proxy.transaction.TransactionLimits;
 import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
@@ -37,7 +37,7 @@ public final class ClusterSession implements AutoCloseable {
   private final Network network = new NettyNetwork(loop);
   private final List<Address> directory;
   private final ProxyCore core;
-  private final Lane lane;
+  private final ProxyLoop proxyLoop;
   private final AdminClient admin;
 
   public ClusterSession(List<Address> directory) {
@@ -48,7 +48,7 @@ public final class ClusterSession implements AutoCloseable {
             () ->
                 new ProxyCore(
                     home, new NettyNetwork(home), directory, null, TransactionLimits.DEFAULT));
-    lane = on(loop, () -> core.newLane(loop, network));
+    proxyLoop = on(loop, () -> core.newLoop(loop, network));
     admin = on(loop, () -> new AdminClient(loop, network, directory));
   }
 
@@ -75,7 +75,7 @@ public final class ClusterSession implements AutoCloseable {
     return on(
         loop,
         () -> {
-          try (Administration administration = lane.administer()) {
+          try (Administration administration = proxyLoop.administer()) {
             return work.apply(administration);
           }
         });

@@ -16,7 +16,7 @@ import keystone.blob.lease.Standing;
 import keystone.bulk.BulkException;
 import keystone.directory.client.BarrierLink;
 import keystone.model.change.Change;
-import keystone.proxy.transaction.Administration;
+import keystone.proxy.system.Administration;
 import keystone.runtime.Loop;
 import keystone.store.manifest.Manifest;
 import keystone.store.manifest.SegmentRef;

@@ -20,6 +20,7 @@ import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Retention;
 import keystone.model.catalog.TimeProperty;
+import keystone.proxy.schema.UniqueBuilds;
 import keystone.wire.directory.SessionCommand;
 
 /**
@@ -99,7 +100,7 @@ final class SchemaImport {
 
   private void createUnique(SessionCommand.DeclareUnique unique) {
     try {
-      session.run(cluster -> cluster.createUnique(unique));
+      session.run(cluster -> UniqueBuilds.create(cluster, unique));
     } catch (KeystoneException e) {
       if (e.code() != ErrorCode.CONSTRAINT_CREATION_FAILED) {
         throw e;

@@ -193,11 +193,6 @@ public enum Procedure {
     };
   }
 
-  /** Whether it reads vertices or edges. */
-  public boolean readsGraph() {
-    return this == NODE_TYPE_PROPERTIES || this == REL_TYPE_PROPERTIES || this == CHECK_CONSTRAINT;
-  }
-
   public int maxArguments() {
     return maxArguments;
   }

@@ -8,8 +8,8 @@ import keystone.proxy.ProxyServer;
 import keystone.proxy.access.Identity;
 import keystone.proxy.access.Rights;
 import keystone.proxy.admission.TeamUsage;
-import keystone.proxy.transaction.Administration;
-import keystone.proxy.transaction.Lane;
+import keystone.proxy.core.ProxyLoop;
+import keystone.proxy.system.Administration;
 import keystone.runtime.Durations;
 import keystone.runtime.Fiber;
 import org.jspecify.annotations.Nullable;
@@ -39,17 +39,17 @@ record Overviews(ProxyServer proxy, Surveyor surveyor) {
   /** This proxy's histograms since it started, in the buckets of {@link Durations}. */
   record Latency(long atMillis, double[] boundsSeconds, long[] reads, long[] writes) {}
 
-  /** Blocks a fiber of the lane. */
-  Overview gather(Lane lane, Identity identity) {
+  /** Blocks a fiber of the proxyLoop. */
+  Overview gather(ProxyLoop proxyLoop, Identity identity) {
     Catalog catalog;
-    try (Administration administration = lane.administer()) {
+    try (Administration administration = proxyLoop.administer()) {
       catalog = administration.catalog();
     }
     boolean admin = Rights.of(identity, catalog).isAdmin();
     return new Overview(
         identity.user(),
         catalog.declaredIndexes().stream().map(index -> index(index, catalog)).toList(),
-        latency(lane),
+        latency(proxyLoop),
         proxy.teamUsage().stream()
             .filter(usage -> admin || usage.team().equals(identity.team()))
             .limit(TEAMS_SHOWN)
@@ -57,16 +57,16 @@ record Overviews(ProxyServer proxy, Surveyor surveyor) {
         admin ? Fiber.await(surveyor.survey()) : null);
   }
 
-  private Latency latency(Lane own) {
+  private Latency latency(ProxyLoop own) {
     Durations writes = new Durations();
     Durations reads =
         Fiber.await(
-            Lane.visit(
-                proxy.lanes(),
+            ProxyLoop.visit(
+                proxy.proxyLoops(),
                 new Durations(),
-                (sum, lane) -> {
-                  sum.add(lane.outcomes().reads());
-                  writes.add(lane.outcomes().writes());
+                (sum, proxyLoop) -> {
+                  sum.add(proxyLoop.outcomes().reads());
+                  writes.add(proxyLoop.outcomes().writes());
                 }));
     return new Latency(
         own.loop().epochMillis(), Durations.boundsSeconds(), reads.counts(), writes.counts());

@@ -8,7 +8,7 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.monitor.http.Site;
 import keystone.proxy.access.Identity;
-import keystone.proxy.transaction.Lane;
+import keystone.proxy.core.ProxyLoop;
 import keystone.proxy.transaction.Transaction;
 import keystone.proxy.transaction.TransactionOptions;
 import keystone.query.PreparedStatement;
@@ -37,10 +37,10 @@ final class QueryBox {
 
   private QueryBox() {}
 
-  /** Blocks a fiber of the lane. */
-  static Answer run(Lane lane, Identity identity, Site.Request request) {
+  /** Blocks a fiber of the proxyLoop. */
+  static Answer run(ProxyLoop proxyLoop, Identity identity, Site.Request request) {
     String text = Json.text(request.body(), "statement");
-    Transaction transaction = lane.begin(OPTIONS, identity);
+    Transaction transaction = proxyLoop.begin(OPTIONS, identity);
     try (transaction) {
       request
           .abandoned()
@@ -48,7 +48,7 @@ final class QueryBox {
               () ->
                   transaction.terminate(
                       new KeystoneException(ErrorCode.TERMINATED, "The page has gone")),
-              lane.loop());
+              proxyLoop.loop());
       PreparedStatement statement = transaction.prepare(text);
       Drawing drawing = new Drawing();
       Summary summary =

@@ -18,7 +18,7 @@ import keystone.monitor.http.Site;
 import keystone.proxy.ProxyServer;
 import keystone.proxy.ProxySettings;
 import keystone.proxy.access.Identity;
-import keystone.proxy.transaction.Lane;
+import keystone.proxy.core.ProxyLoop;
 import keystone.runtime.Fiber;
 import keystone.wire.Address;
 import keystone.wire.netty.KnownHosts;
@@ -27,17 +27,17 @@ import keystone.wire.netty.Sockets;
 
 /**
  * A proxy's status page. Its own thread speaks HTTP and surveys the cluster. Sign-ins and queries
- * run on the proxy's lanes, as Bolt's do, and so under the same rights, shares and limits.
+ * run on the proxy's loops, as Bolt's do, and so under the same rights, shares and limits.
  */
 public final class StatusPage implements Site {
   private final NettyLoop loop = new NettyLoop("page");
-  private final List<Lane> lanes;
+  private final List<ProxyLoop> proxyLoops;
   private final Visitors visitors;
   private final Overviews overviews;
-  private int nextLane;
+  private int nextProxyLoop;
 
   private StatusPage(ProxyServer proxy, ProxySettings settings, Visitors visitors) {
-    this.lanes = proxy.lanes();
+    this.proxyLoops = proxy.proxyLoops();
     this.visitors = visitors;
     this.overviews = new Overviews(proxy, new Surveyor(loop, settings.directory()));
   }
@@ -76,25 +76,27 @@ public final class StatusPage implements Site {
     }
     return switch (request.path()) {
       case "/status" -> signedIn(request, overviews::gather);
-      case "/query" -> signedIn(request, (lane, identity) -> QueryBox.run(lane, identity, request));
+      case "/query" ->
+          signedIn(request, (proxyLoop, identity) -> QueryBox.run(proxyLoop, identity, request));
       default -> completedFuture(Reply.text(NOT_FOUND, "Post to /status or /query"));
     };
   }
 
   private CompletableFuture<Reply> signedIn(
-      Request request, BiFunction<Lane, Identity, Object> onFiber) {
-    nextLane = (nextLane + 1) % lanes.size();
-    Lane lane = lanes.get(nextLane);
+      Request request, BiFunction<ProxyLoop, Identity, Object> onFiber) {
+    nextProxyLoop = (nextProxyLoop + 1) % proxyLoops.size();
+    ProxyLoop proxyLoop = proxyLoops.get(nextProxyLoop);
     return Fiber.submit(
-            lane.loop(),
+            proxyLoop.loop(),
             () -> {
               visitors.requireOwnPage(request.headers());
               return onFiber.apply(
-                  lane,
+                  proxyLoop,
                   visitors.signIn(
                       request.headers(),
                       given ->
-                          lane.signIn(given, request.clientHost(), request.abandoned()::isDone)));
+                          proxyLoop.signIn(
+                              given, request.clientHost(), request.abandoned()::isDone)));
             })
         .thenApplyAsync(Json::reply, loop)
         .exceptionallyAsync(StatusPage::refusal, loop);

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import keystone.directory.client.CommitOutcome;
 import keystone.directory.client.FailedJobs;
 import keystone.model.TransactionId;
+import keystone.model.catalog.Catalog;
 import keystone.model.catalog.FenceHistory;
 import keystone.proxy.waiting.Lifeline;
 import keystone.runtime.Loop;
@@ -48,6 +49,15 @@ public final class DirectoryAccess {
 
   public ClusterImage latestImage() {
     return hub.latestImage();
+  }
+
+  /** At least as new as that of any snapshot. */
+  public Catalog latestCatalog() {
+    return routing().image().catalog();
+  }
+
+  public long schemaEdition() {
+    return hub.schemaEdition();
   }
 
   /** As of the latest tick, so it may be behind. */

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import keystone.model.VertexHash;
 import keystone.model.catalog.Closure;
 import keystone.model.change.Change;
+import keystone.proxy.retry.Conflict;
 import keystone.proxy.waiting.Lifeline;
 import keystone.runtime.Loop;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread-safe. An element is named by a hash, since a collision only makes someone wait.
  */
 public final class Contention {
-  /** No element to queue at. */
-  public static final long NONE = 0;
 
   /**
    * A replay may compute for seconds, and writes that conflict with nothing must not wait for it.
@@ -137,12 +136,12 @@ public final class Contention {
 
   /** The likeliest cause of a conflict among one partition's changes. */
   static long suspect(List<Change> changes) {
-    long suspect = NONE;
+    long suspect = Conflict.NO_ELEMENT;
     for (Change change : changes) {
       if (change instanceof Change.DeleteVertex) {
         return element(change);
       }
-      if (suspect == NONE && isExclusive(change)) {
+      if (suspect == Conflict.NO_ELEMENT && isExclusive(change)) {
         suspect = element(change);
       }
     }

@@ -14,9 +14,9 @@ import keystone.model.KeystoneException;
 import keystone.model.TransactionId;
 import keystone.model.read.ReadInput;
 import keystone.model.read.Rows;
-import keystone.proxy.cluster.StaleSnapshot;
 import keystone.proxy.read.ReplicaChooser.Share;
 import keystone.proxy.read.ReplicaChooser.Unhealthy;
+import keystone.proxy.retry.StaleSnapshot;
 import keystone.wire.storage.Read;
 import keystone.wire.storage.ReadCursor;
 import keystone.wire.storage.ReadReply;
@@ -156,14 +156,18 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
       // A refusal must not beat a request that may yet be answered.
       cancelHedges(part.parent);
       part.parent.forgetHedges(part.share.link.node.id(), router.nowNanos());
-    } else if (part.early && !view.keepEarly(hop.narrowedTo(part.share.targets), reply)) {
+    } else if (part.early
+        && (view.speculation == null
+            || !view.speculation.keep(hop.narrowedTo(part.share.targets), reply))) {
       cancelOverlapping(part);
       router.counts().earlyRepeated++;
       toRepeat.add(part);
     } else if (stands(part, reply.pending())) {
       cancelOverlapping(part);
       unchangedSince = Math.max(unchangedSince, reply.unchangedSince());
-      view.noteAnswer(reply);
+      if (view.speculation != null) {
+        view.speculation.noteAnswer(reply);
+      }
       accept(part, reply);
       if (reply.refused().isEmpty()) {
         view.lifeline.noteProgress();
@@ -351,7 +355,8 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
     for (Share share : shares) {
       byte[] start = share.targets[0] == firstTarget ? within : Part.FROM_THE_START;
       Part part = new Part(this, share, start, failedNodes, parent, patienceNanos);
-      part.early = parent == null ? !view.hasVersion() : parent.early;
+      part.early =
+          parent == null ? view.speculation != null && view.speculation.isWaiting() : parent.early;
       send(part);
     }
   }

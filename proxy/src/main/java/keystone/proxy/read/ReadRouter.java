@@ -60,7 +60,9 @@ public final class ReadRouter {
       ReadView view, ReadSpec spec, ReadInput input, List<Change> ownChanges) {
     counts.hops++;
     Hop hop = new Hop(spec, input, ownChanges, routing.get().partitionCount(), spec.isScan());
-    view.admit(hop);
+    if (view.speculation != null) {
+      view.speculation.admit(hop);
+    }
     return start(view, hop);
   }
 

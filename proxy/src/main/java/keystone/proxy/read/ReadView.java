@@ -7,15 +7,14 @@ import keystone.model.TransactionId;
 import keystone.model.read.Rows;
 import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.cluster.Snapshot;
-import keystone.proxy.cluster.Unconfirmed;
 import keystone.proxy.waiting.Lifeline;
 import keystone.query.graph.Footprint;
 import keystone.wire.storage.ReadReply;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What all reads at one transaction's snapshot share. A view may {@link #startEarly start early},
- * and take that snapshot when it comes.
+ * What all reads at one transaction's snapshot share. A {@link SpeculativeRead} starts a view
+ * before that snapshot has come.
  */
 public final class ReadView {
   /** Each request carries them all, so old ones are dropped. A node asks again if it must. */
@@ -29,7 +28,7 @@ public final class ReadView {
   private boolean closed;
 
   /** Null once all that has been read is known to be the snapshot's. */
-  private @Nullable EarlyReads early;
+  @Nullable SpeculativeRead speculation;
 
   /** The ranges fetched for it, which are wasted if a read fails. */
   long coldReads;
@@ -51,19 +50,9 @@ public final class ReadView {
     memory = account;
   }
 
-  /** Says, before any read, that the snapshot is out of date and another is on its way (T7). */
-  public void startEarly(EarlyReads reads) {
-    early = reads;
-  }
-
-  /** Until {@link #awaitVersion} has returned, it may lack acknowledged writes. */
+  /** While a speculation waits for its version, this may lack acknowledged writes. */
   public Snapshot snapshot() {
     return snapshot;
-  }
-
-  /** The version of the statement's result: the snapshot's, or an older one that is as good. */
-  public long oldestVersion() {
-    return early == null ? snapshot.version() : early.since();
   }
 
   /** Says that it will write nothing, so that if it runs long a pin is all that it needs. */
@@ -74,102 +63,38 @@ public final class ReadView {
     }
   }
 
-  /**
-   * Waits for the snapshot that holds every write acknowledged before the statement began.
-   *
-   * @throws Unconfirmed if the statement has run under another catalog or other rights
-   */
+  /** The oldest version that the statement's result may turn out to be of. */
+  public long oldestVersion() {
+    return (speculation == null ? snapshot : speculation.known()).version();
+  }
+
+  /** Waits for the snapshot that holds every write acknowledged before the statement began. */
   public void awaitVersion() {
-    if (early != null && early.isWaiting()) {
-      snapshot = early.awaitSnapshot();
-      snapshot.countReaders(onlyReads ? 1 : 0);
-      early = early.isUnused() ? null : early;
+    if (speculation != null) {
+      speculation.awaitVersion();
     }
-  }
-
-  /** As {@link #awaitVersion}, if that need not wait. */
-  public void catchUp() {
-    if (early != null && early.hasArrived()) {
-      awaitVersion();
-    }
-  }
-
-  /**
-   * Waits until all that has been read is known to be a snapshot that the client may see.
-   *
-   * @throws Unconfirmed if it is not
-   */
-  public void confirm() {
-    awaitVersion();
-    if (early != null && !early.standAt(snapshot)) {
-      settle();
-    }
-  }
-
-  /** As {@link #confirm}, and for all later reads too. It may cost a round trip more. */
-  public void settle() {
-    awaitVersion();
-    if (early != null) {
-      early.recheck(this);
-      early.awaitRechecks();
-      early = null;
-    }
-  }
-
-  /**
-   * Call it after {@link #confirm}, if the client may send another statement. Once a flush had
-   * passed the older version, no replica could tell what had changed since, and settling would
-   * fail.
-   */
-  public void keepReadyToSettle() {
-    if (early != null && !closed) {
-      early.recheckUnlessClosedSoon(this);
-    }
-  }
-
-  /** Whether it has started early, and {@link #settle} has yet to be called. */
-  public boolean isEarly() {
-    return early != null;
-  }
-
-  /** Whether {@link #confirm} may yet cost less than {@link #settle}. */
-  public boolean mayAvoidRecheck() {
-    return early != null && !early.isRechecking();
   }
 
   /** Lets go of the snapshot. It never blocks, and may be called again. */
   public void close() {
     if (!closed) {
       closed = true;
-      if (early != null) {
-        early.close();
+      if (speculation != null) {
+        speculation.close();
       }
       snapshot.countReaders(onlyReads ? -1 : 0);
       snapshot.release();
     }
   }
 
-  boolean hasVersion() {
-    return early == null || !early.isWaiting();
+  boolean isClosed() {
+    return closed;
   }
 
-  /** Waits for the version, unless the hop may go without it. */
-  void admit(Hop hop) {
-    catchUp();
-    if (early != null && early.isWaiting() && !early.admit(hop)) {
-      awaitVersion();
-    }
-  }
-
-  /** Whether the answer to an early request may be used. */
-  boolean keepEarly(Hop asked, ReadReply reply) {
-    return early != null && early.keep(asked, reply);
-  }
-
-  void noteAnswer(ReadReply reply) {
-    if (early != null && reply.unchangedSince() > early.since()) {
-      early.recheck(this);
-    }
+  /** Takes over the hold on the snapshot that a speculation has waited for. */
+  void moveTo(Snapshot current) {
+    snapshot = current;
+    snapshot.countReaders(onlyReads ? 1 : 0);
   }
 
   /** Returns what it charged, or throws the account's refusal. */

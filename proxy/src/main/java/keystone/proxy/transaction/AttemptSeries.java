@@ -8,16 +8,27 @@ import keystone.model.catalog.User;
 import keystone.model.change.Change;
 import keystone.proxy.access.Identity;
 import keystone.proxy.access.Rights;
+import keystone.proxy.access.RightsWatch;
 import keystone.proxy.admission.TransactionMeter;
+import keystone.proxy.attempt.Attempt;
+import keystone.proxy.attempt.AttemptMode;
+import keystone.proxy.attempt.GraphServices;
+import keystone.proxy.attempt.Inputs;
+import keystone.proxy.attempt.SpeculativeWrite;
 import keystone.proxy.cluster.DirectoryAccess;
 import keystone.proxy.cluster.Snapshot;
-import keystone.proxy.cluster.StaleSnapshot;
-import keystone.proxy.cluster.Unconfirmed;
-import keystone.proxy.commit.Conflict;
-import keystone.proxy.commit.Contention;
-import keystone.proxy.commit.Declined;
-import keystone.proxy.read.EarlyReads;
+import keystone.proxy.locks.LockEscalation;
+import keystone.proxy.management.AdministrativeCalls;
+import keystone.proxy.management.ClientContext;
+import keystone.proxy.management.LastingEffects;
+import keystone.proxy.read.Speculation;
+import keystone.proxy.read.SpeculativeRead;
 import keystone.proxy.records.IdempotencyKey;
+import keystone.proxy.retry.Conflict;
+import keystone.proxy.retry.RetryPolicy;
+import keystone.proxy.retry.RetryPolicy.Retry;
+import keystone.proxy.retry.RetryReason;
+import keystone.proxy.system.Administration;
 import keystone.proxy.waiting.Lifeline;
 import org.jspecify.annotations.Nullable;
 
@@ -27,57 +38,51 @@ import org.jspecify.annotations.Nullable;
  * the client notices only the delay.
  */
 final class AttemptSeries {
-
   final Lifeline lifeline;
   final TransactionMeter meter;
   final Inputs inputs;
   final History history;
-  final Caller caller;
-  final PendingWrites pending;
-  final VertexDeletes deletes;
-  private final OwnClosure closure;
-  private final Starvation starvation;
-  private final Lane lane;
-  private final Identity identity;
-  private final boolean readOnly;
+  final ClientContext client;
+
+  private final TransactionServices services;
+  private final GraphServices graph;
   private final @Nullable IdempotencyKey idempotencyKey;
+  private AttemptMode mode = AttemptMode.READ_ONLY;
   private @Nullable Attempt attempt;
   private DirectoryAccess.@Nullable Request nextSnapshot;
-  private Contention.@Nullable Turn turn;
   private long version;
 
-  AttemptSeries(Lane lane, TransactionOptions options, Identity identity) {
-    this.lane = lane;
-    this.identity = identity;
-    this.readOnly = options.readOnly();
-    this.inputs = new Inputs(lane);
-    this.idempotencyKey = readOnly ? null : IdempotencyKey.of(identity.team(), options.metadata());
+  /** Null until the current statement or commit has failed. */
+  private @Nullable RetryPolicy retries;
+
+  /** Null until it writes. */
+  private @Nullable LockEscalation locks;
+
+  AttemptSeries(TransactionServices services, TransactionOptions options, Identity identity) {
+    this.services = services;
+    this.graph = services.graph();
+    this.inputs = new Inputs(graph);
+    this.idempotencyKey =
+        options.readOnly() ? null : IdempotencyKey.of(identity.team(), options.metadata());
     long timeoutMillis =
         options.timeoutMillis() == TransactionOptions.DEFAULT_TIMEOUT
-            ? lane.shared.limits().defaultTimeoutMillis()
+            ? services.limits().defaultTimeoutMillis()
             : options.timeoutMillis();
-    this.lifeline = lane.watchdog.watch(timeoutMillis, this::releaseAll);
-    this.caller =
-        new Caller(
+    this.lifeline = services.watchdog().watch(timeoutMillis, this::release);
+    this.client =
+        new ClientContext(
+            services.management(),
             identity,
-            new RightsWatch(lane, lifeline, identity),
-            new AdministrativeCalls(readOnly),
+            lifeline,
+            new RightsWatch(services.rights(), lifeline, identity),
+            new AdministrativeCalls(options.readOnly()),
             new LastingEffects());
-    this.history = new History(caller.calls());
-    this.pending = new PendingWrites(lane, lifeline);
-    this.closure = new OwnClosure(lane, lifeline, false);
-    this.deletes = new VertexDeletes(lane, lifeline, closure);
-    this.starvation = new Starvation(lane, lifeline);
-    this.meter = lane.admission.open(identity.team(), lifeline);
+    this.history = new History(client.calls());
+    this.meter = services.admission().open(identity.team(), lifeline);
   }
 
   boolean hasIdempotencyKey() {
     return idempotencyKey != null;
-  }
-
-  /** The attempt that has begun, if there is one. */
-  @Nullable Attempt begun() {
-    return attempt;
   }
 
   /** The latest version that the transaction has read at or committed at, or 0. */
@@ -85,111 +90,104 @@ final class AttemptSeries {
     return version;
   }
 
-  /** Notes the version that has confirmed an early attempt. */
-  void confirmedAt(long confirmed) {
-    version = confirmed;
+  void noteVersion(long reached) {
+    version = reached;
   }
 
-  /** Does some work on the current attempt, or on as many new ones as it takes. */
-  <T> T untilItHolds(Supplier<T> work) {
-    Retries retries = null;
-    meter.beginStep();
-    try {
-      while (true) {
-        long begunNanos = lane.loop.nowNanos();
-        try {
-          lifeline.check();
-          return deletes.stagingWhatIsTooLarge(work);
-        } catch (StaleSnapshot failure) {
-          long ranNanos = lane.loop.nowNanos() - begunNanos;
-          meter.stop();
-          if (!(failure instanceof Unconfirmed)) {
-            cancelNextSnapshot();
-          }
-          dropAttempt();
-          if (!history.isReplayable()) {
-            throw failure;
-          }
-          boolean longLoss = starvation.noteLongLoss(failure, ranNanos);
-          retries =
-              retries == null || longLoss || failure instanceof WaitEnded
-                  ? new Retries(lane.loop, lifeline)
-                  : retries;
-          retries.pauseAfter(failure);
-          lane.outcomes.replays++;
-          if (failure instanceof Conflict conflict) {
-            deletes.noteConflict();
-            starvation.noteConflict(conflict, ranNanos);
-            queueAt(holdsClosure() ? Contention.NONE : conflict.element());
-          } else if (failure instanceof Declined) {
-            starvation.noteDecline();
-          }
-        }
-      }
-    } finally {
-      meter.endStep();
-      starvation.endStep();
-      deletes.endStep();
-      queueAt(Contention.NONE);
+  /** Comes before each statement, with the mode of any attempt that begins from now on. */
+  void beginStatement(AttemptMode next) {
+    mode = next;
+    if (locks != null) {
+      locks.pending().outdate();
     }
-  }
-
-  /** The attempt at an up-to-date snapshot, which is begun if need be. */
-  Attempt current() {
-    if (attempt != null) {
-      if (attempt.view().isEarly()) {
-        // Another statement has followed after all.
-        attempt.view().settle();
-        version = attempt.snapshot().version();
-      }
-      return attempt;
-    }
-    Snapshot snapshot = requestSnapshot().await();
-    nextSnapshot = null;
-    version = snapshot.version();
-    return begin(snapshot, false);
-  }
-
-  /** Asks for the next attempt's snapshot, unless that has been done. */
-  DirectoryAccess.Request requestSnapshot() {
-    if (nextSnapshot == null) {
-      nextSnapshot = lane.directory.requestSnapshot(lifeline);
-    }
-    return nextSnapshot;
-  }
-
-  /** Begins an early read (T7), which takes over the request for the snapshot. */
-  Attempt beginEarlyRead(Snapshot known) {
-    Attempt early = begin(known, false);
-    early.view().startEarly(new EarlyReads(lane.reads, known, requestSnapshot(), meter));
-    nextSnapshot = null;
-    return early;
-  }
-
-  /** Begins a short write (W11). A later attempt runs at the snapshot that confirms it. */
-  Attempt beginShortWrite(Snapshot known) {
-    return begin(known, true);
-  }
-
-  /** Comes before each statement. */
-  void outdate() {
-    pending.outdate();
-    if (attempt != null && attempt.isShort()) {
-      // Its premises cover only its own reads. It is replayed at the version that confirmed it.
-      attempt.release();
+    Speculation speculation = speculation();
+    if (speculation != null && !speculation.canBeValidated()) {
+      // It is replayed at the version that it has waited for. Its writes stay pending meanwhile.
+      requireNonNull(attempt).release();
       attempt = null;
     }
   }
 
+  /** Comes after each statement of an explicit transaction, before any wait for the client. */
+  void expectClient() {
+    if (locks != null) {
+      locks.pending().startExpiry();
+    }
+    Speculation speculation = speculation();
+    if (speculation != null) {
+      speculation.expectAnotherStatement();
+    }
+  }
+
+  /** Does one statement or commit, on the current attempt or on as many new ones as it takes. */
+  <T> T untilItHolds(Supplier<T> work) {
+    meter.beginStep();
+    try {
+      while (true) {
+        long begunNanos = graph.loop().nowNanos();
+        try {
+          lifeline.check();
+          return work.get();
+        } catch (RetryReason reason) {
+          awaitRetry(reason, graph.loop().nowNanos() - begunNanos);
+        }
+      }
+    } finally {
+      retries = null;
+      meter.endStep();
+      if (locks != null) {
+        locks.endStep();
+      }
+    }
+  }
+
+  /** The attempt that a statement or a commit may build on, which is begun if need be. */
+  Attempt current() {
+    if (attempt == null) {
+      Snapshot snapshot = requestSnapshot().await();
+      nextSnapshot = null;
+      version = snapshot.version();
+      return begin(snapshot, null);
+    }
+    Speculation speculation = attempt.speculation();
+    if (speculation != null && speculation.canBeValidated()) {
+      // Another statement has followed after all.
+      speculation.validate();
+      version = attempt.snapshot().version();
+    }
+    return attempt;
+  }
+
+  /**
+   * Asks for the version. Returns a way to run without it, for {@link #begin}, if one would gain.
+   */
+  @Nullable Speculation speculate(boolean writes) {
+    DirectoryAccess.Request request = requestSnapshot();
+    meter.start();
+    Snapshot known = graph.directory().newestKnown();
+    if (known == null) {
+      meter.stop();
+      return null;
+    }
+    if (writes) {
+      return new SpeculativeWrite(known, request);
+    }
+    if (request.hasArrived()) {
+      return null;
+    }
+    nextSnapshot = null;
+    return new SpeculativeRead(graph.reads(), known, request, meter);
+  }
+
+  Attempt begin(Speculation speculation) {
+    return begin(speculation.known(), speculation);
+  }
+
   /** A new attempt outside the series, which only reads. The caller releases it. */
   Attempt readerAtNewVersion() {
-    Snapshot snapshot = lane.directory.awaitSnapshot(lifeline);
+    Snapshot snapshot = graph.directory().awaitSnapshot(lifeline);
     version = snapshot.version();
-    Attempt latest =
-        new Attempt(lane, snapshot, lifeline, new Inputs(lane), identity, meter::noteColdRead);
-    latest.actFor(caller);
-    latest.view().willOnlyRead();
-    return latest;
+    return new Attempt(graph, client, new Inputs(graph), snapshot, AttemptMode.READ_ONLY, null);
   }
 
   /** Does something without counting as running. From then on there can be no replay. */
@@ -204,21 +202,32 @@ final class AttemptSeries {
     }
   }
 
+  LockEscalation locks() {
+    if (locks == null) {
+      locks =
+          new LockEscalation(
+              graph.loop(),
+              graph.directory(),
+              services.committer(),
+              services.contention(),
+              lifeline,
+              meter);
+    }
+    return locks;
+  }
+
+  boolean mayPrepareEarly() {
+    return history.isReplayable() && locks().pending().mayPrepareEarly();
+  }
+
   /** Returns false if there are none. */
   boolean prepareWrites(Attempt current) {
     meter.stop();
     List<Change> changes = current.finalChanges(idempotencyKey);
-    if (changes.isEmpty()) {
-      return false;
+    if (!changes.isEmpty()) {
+      locks().prepare(current, changes, history.isReplayable());
     }
-    deletes.pass(current, changes, starvation.reservation().ticket(), this::leaveLine);
-    starvation.noteChanges(changes);
-    // One that holds locks or a closure is what the line is waiting for.
-    if (turn == null && !holdsClosure() && history.isReplayable() && !pending.exist()) {
-      lane.shared.contention().giveWay(changes, lane.loop, lifeline);
-    }
-    pending.prepare(current, changes);
-    return true;
+    return !changes.isEmpty();
   }
 
   /** Whether a commit has anything to do. */
@@ -226,100 +235,75 @@ final class AttemptSeries {
     return attempt != null && (!attempt.writes().isEmpty() || attempt.changesCatalog());
   }
 
-  long publish(SettingGuard guard) {
-    // It may wait, and an early prepare lapse meanwhile.
-    caller.rights().review();
-    boolean writes = pending.areReady() || prepareWrites(current());
-    boolean edits = requireNonNull(attempt).changesCatalog();
-    caller.calls().requireNoneLeftOut();
-    if (writes) {
-      // The prepare may have taken long.
-      requireNonNull(attempt).checkWrites(pending.changes());
-    }
-    if (writes || edits) {
-      version = edits ? publishCatalog(requireNonNull(attempt), guard) : pending.publish();
-      caller.effects().note(LastingEffects.Extent.COMMIT);
-      releaseAll();
-      meter.payForWrites();
-    }
-    return version;
-  }
-
-  void dropAttempt() {
+  /** Lets go of snapshots, memory and pending writes. It never blocks. */
+  void release() {
+    cancelNextSnapshot();
     releaseAttempt();
-    attempt = null;
   }
 
   void close() {
-    releaseAll();
+    release();
     attempt = null;
-    closure.leave();
+    if (locks != null) {
+      locks.close();
+    }
     meter.close();
-    lane.watchdog.forget(lifeline);
+    services.watchdog().forget(lifeline);
   }
 
-  private long publishCatalog(Attempt current, SettingGuard guard) {
-    CatalogDraft draft = current.draft();
-    try (Administration administration = lane.administer()) {
-      CatalogCommit commit =
-          new CatalogCommit(administration, draft, guard, lifeline, caller.rights()::review);
-      if (pending.exist()) {
-        return caller.publish(
-            draft, () -> commit.publishWith(pending.prepared(), pending::publish));
+  /** Drops the attempt, and returns when the next may begin. Otherwise it throws the reason. */
+  private void awaitRetry(RetryReason reason, long ranNanos) {
+    meter.stop();
+    releaseAttempt();
+    attempt = null;
+    if (retries == null) {
+      retries = new RetryPolicy(graph.loop());
+    }
+    switch (history.isReplayable() ? retries.next(reason, ranNanos) : new Retry.GiveUp()) {
+      case Retry.Now() -> {}
+      case Retry.After(long nanos) -> pause(nanos);
+      case Retry.Behind(Conflict conflict, long nanos) -> {
+        pause(nanos);
+        locks().escalate(conflict, ranNanos);
       }
-      // A build may take hours, and the attempt reads nothing more.
-      current.view().close();
-      meter.excuseStep();
-      return caller.publish(draft, commit::publishAlone);
+      case Retry.GiveUp() -> {
+        cancelNextSnapshot();
+        throw reason;
+      }
     }
+    services.outcomes().replays++;
   }
 
-  private Attempt begin(Snapshot snapshot, boolean isShort) {
-    Attempt fresh = new Attempt(lane, snapshot, lifeline, inputs, identity, meter::noteColdRead);
+  private void pause(long nanos) {
+    cancelNextSnapshot();
+    RetryPolicy.pause(nanos, lifeline);
+  }
+
+  private Attempt begin(Snapshot snapshot, @Nullable Speculation speculation) {
+    Attempt fresh = new Attempt(graph, client, inputs, snapshot, mode, speculation);
     attempt = fresh;
-    fresh.actFor(caller);
-    if (isShort) {
-      fresh.makeShort();
-    }
-    if (starvation.forgoesBlindness()) {
+    if (retries != null && retries.forgoesBlindness()) {
       fresh.writes().noteCatalogRead();
-    }
-    if (readOnly) {
-      fresh.view().willOnlyRead();
     }
     Administration.requireFormed(snapshot);
     meter.start();
     if (idempotencyKey != null) {
-      Rights.of(identity, snapshot.catalog()).require(User.Role.WRITE, "write");
+      Rights.of(client.identity(), snapshot.catalog()).require(User.Role.WRITE, "write");
       idempotencyKey.requireUnused(fresh);
     }
     history.replay(fresh);
     return fresh;
   }
 
-  private boolean holdsClosure() {
-    return closure.isHeld() || starvation.reservation().isHeld();
+  private @Nullable Speculation speculation() {
+    return attempt == null ? null : attempt.speculation();
   }
 
-  private void leaveLine() {
-    starvation.reservation().openAll();
-    queueAt(Contention.NONE);
-  }
-
-  private void queueAt(long element) {
-    if (turn != null && turn.element() != element) {
-      turn.close();
-      turn = null;
+  private DirectoryAccess.Request requestSnapshot() {
+    if (nextSnapshot == null) {
+      nextSnapshot = graph.directory().requestSnapshot(lifeline);
     }
-    if (turn == null && element != Contention.NONE) {
-      turn = lane.shared.contention().awaitTurn(element, lane.loop, lifeline);
-    }
-    meter.setHoldsOthersUp(turn != null);
-  }
-
-  private void releaseAll() {
-    cancelNextSnapshot();
-    releaseAttempt();
+    return nextSnapshot;
   }
 
   private void cancelNextSnapshot() {
@@ -330,7 +314,9 @@ final class AttemptSeries {
   }
 
   private void releaseAttempt() {
-    pending.abort();
+    if (locks != null) {
+      locks.pending().abort();
+    }
     if (attempt != null) {
       attempt.release();
     }

@@ -7,7 +7,11 @@ import java.util.List;
 import java.util.Map;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
-import keystone.proxy.transaction.AdministrativeCalls.Position;
+import keystone.proxy.attempt.Attempt;
+import keystone.proxy.attempt.Inputs;
+import keystone.proxy.management.AdministrativeCalls;
+import keystone.proxy.management.AdministrativeCalls.Position;
+import keystone.proxy.retry.Replays;
 import keystone.query.PreparedStatement;
 import keystone.query.graph.Footprint;
 import keystone.query.result.Counter;
@@ -115,15 +119,15 @@ final class History {
                 step.parameters(),
                 step.startMillis(),
                 row ->
-                    require(
+                    Replays.requireSame(
                         seen.hasNext()
                             && ReturnedValues.same(
                                 Arrays.asList(seen.next()), Arrays.asList(row))));
       } catch (KeystoneException e) {
-        throw isAboutTheData(e.code()) ? diverged() : e;
+        throw isAboutTheData(e.code()) ? Replays.diverged() : e;
       }
-      require(!seen.hasNext() && summary.updates().equals(step.counters()));
-      require(calls.position().equals(step.callsTo()));
+      Replays.requireSame(!seen.hasNext() && summary.updates().equals(step.counters()));
+      Replays.requireSame(calls.position().equals(step.callsTo()));
     }
     calls.restartStatement();
   }
@@ -134,17 +138,5 @@ final class History {
         && code != ErrorCode.TIMED_OUT
         && code != ErrorCode.TERMINATED
         && code != ErrorCode.INTERNAL;
-  }
-
-  static void require(boolean same) {
-    if (!same) {
-      throw diverged();
-    }
-  }
-
-  private static KeystoneException diverged() {
-    return new KeystoneException(
-        ErrorCode.CONFLICT,
-        "A concurrent transaction changed what this one had read. Nothing was applied; retry");
   }
 }

@@ -34,7 +34,7 @@ public final class Outcomes {
     return lateEdges;
   }
 
-  void failed(ErrorCode code) {
+  public void failed(ErrorCode code) {
     failures[code.ordinal()]++;
   }
 }

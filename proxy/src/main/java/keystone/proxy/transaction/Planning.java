@@ -7,14 +7,14 @@ import keystone.query.PreparedStatement;
 import keystone.query.QueryEngine;
 
 /** Plans statements: short ones on the calling fiber, and long ones where they stall no loop. */
-final class Planning {
+public final class Planning {
   /** About 4 ms of work. */
   private static final int LONG_TEXT_CHARS = 8192;
 
   private final QueryEngine engine = new QueryEngine();
   private final Workers workers;
 
-  Planning(Workers workers) {
+  public Planning(Workers workers) {
     this.workers = workers;
   }
 

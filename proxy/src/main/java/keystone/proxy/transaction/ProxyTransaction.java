@@ -4,42 +4,35 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import keystone.cypher.ast.StatementText;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.proxy.access.Identity;
 import keystone.proxy.admission.TransactionMeter;
+import keystone.proxy.attempt.AttemptMode;
+import keystone.proxy.management.AdministrativeCalls;
+import keystone.proxy.management.Roster;
+import keystone.proxy.transaction.ResultBuffer.Hold;
 import keystone.proxy.waiting.Lifeline;
 import keystone.query.PreparedStatement;
 import keystone.query.PreparedStatement.Kind;
-import keystone.query.graph.Footprint;
 import keystone.query.graph.OpenTransaction;
 import keystone.query.result.RowSink;
 import keystone.query.result.Summary;
+import keystone.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A client's transaction, which runs its statements and its commit on an {@link AttemptSeries}.
- *
- * <p>A statement of an explicit transaction may be prepared before its client is answered (W12), so
- * that a conflict costs a wait, and not an error at the commit.
- */
-final class ProxyTransaction implements Transaction {
-
-  private final Lane lane;
+/** A client's transaction, which runs its statements and its commit on an {@link AttemptSeries}. */
+public final class ProxyTransaction implements Transaction, Roster.Entry {
+  private final TransactionServices services;
+  private final Loop loop;
   private final TransactionOptions options;
   private final Identity identity;
   private final AttemptSeries attempts;
-  private final EarlyStart earlyStart;
+  private final Forecast forecast;
   private final Lifeline lifeline;
   private final History history;
   private final long number;
@@ -50,25 +43,24 @@ final class ProxyTransaction implements Transaction {
   private boolean changedSchema;
   private boolean closed;
 
-  /** One run of a statement that writes, whose rows wait until that run is known to hold. */
-  private record HeldRun(Summary summary, HeldRows rows) {}
-
-  ProxyTransaction(Lane lane, TransactionOptions options, Identity identity) {
-    this.lane = lane;
+  public ProxyTransaction(
+      TransactionServices services, TransactionOptions options, Identity identity) {
+    this.services = services;
+    this.loop = services.graph().loop();
     this.options = options;
     this.identity = identity;
-    this.attempts = new AttemptSeries(lane, options, identity);
-    this.earlyStart = new EarlyStart(lane, attempts);
+    this.attempts = new AttemptSeries(services, options, identity);
+    this.forecast = new Forecast(services.habits());
     this.lifeline = attempts.lifeline;
     this.history = attempts.history;
-    this.number = lane.transactions.add(this);
+    this.number = services.open().add(this);
   }
 
   @Override
   public PreparedStatement prepare(String text) {
     lifeline.check();
     PreparedStatement statement =
-        lane.shared.planning().prepare(text, lane.latestCatalog(), lifeline);
+        services.planning().prepare(text, services.graph().directory().latestCatalog(), lifeline);
     // Only now, since the log cannot tell data from names in a text that does not parse.
     this.text = text;
     return statement;
@@ -77,142 +69,45 @@ final class ProxyTransaction implements Transaction {
   @Override
   public Summary run(
       PreparedStatement statement, Map<String, @Nullable Object> parameters, RowSink sink) {
-    return explaining(() -> runStatement(statement, parameters, sink));
+    try {
+      return execute(statement, parameters, sink, false);
+    } catch (KeystoneException e) {
+      throw explain(e);
+    }
   }
 
   @Override
   public Summary runAndCommit(
       PreparedStatement statement, Map<String, @Nullable Object> parameters, RowSink sink) {
-    return explaining(() -> runAlone(statement, parameters, sink));
-  }
-
-  private Summary runStatement(
-      PreparedStatement statement, Map<String, @Nullable Object> parameters, RowSink sink) {
-    allow(statement.kind());
-
-    boolean alone = earlyStart.beginStatement(text, statement.kind(), false);
-    long startMillis = lane.loop.epochMillis();
-    Inputs.Draws draws = new Inputs.Draws();
-    attempts.inputs.drawFrom(draws);
-    RowSink recording =
-        row -> {
-          history.addRow(row);
-          sink.row(row);
-        };
-    Summary summary;
-    if (writes(statement)) {
-      Function<Attempt, HeldRun> body =
-          current -> {
-            HeldRows rows = new HeldRows(recording, current, true);
-            long locksBefore = current.writes().lockCount();
-            Summary result = execute(current, statement, parameters, startMillis, rows);
-            if ((alone || current.writes().lockCount() > locksBefore)
-                && !current.isShort()
-                && history.isReplayable()
-                && attempts.pending.mayPrepareEarly()) {
-              attempts.prepareWrites(current);
-            }
-            return new HeldRun(result, rows);
-          };
-      HeldRun run = attempts.untilItHolds(() -> earlyStart.write(body));
-      attempts.pending.startExpiry();
-      run.rows().deliver();
-      summary = run.summary();
-      lane.outcomes.lateEdges += summary.lateEdges();
-    } else {
-      BiFunction<Attempt, RowSink, Summary> body =
-          (current, rows) -> execute(current, statement, parameters, startMillis, rows);
-      try {
-        summary = attempts.untilItHolds(() -> earlyStart.read(body, recording));
-      } catch (NoMoreRowsWanted e) {
-        history.lose();
-        return Summary.EMPTY;
-      } finally {
-        Attempt attempt = attempts.begun();
-        if (attempt != null) {
-          attempt.view().keepReadyToSettle();
-        }
-      }
+    try {
+      return execute(statement, parameters, sink, true);
+    } catch (KeystoneException e) {
+      throw explain(e);
     }
-    history.addStatement(statement, parameters, startMillis, draws, summary);
-    return summary;
-  }
-
-  private Summary runAlone(
-      PreparedStatement statement, Map<String, @Nullable Object> parameters, RowSink sink) {
-    allow(statement.kind());
-    earlyStart.beginStatement(text, statement.kind(), true);
-    long startMillis = attempts.inputs.startMillis();
-    if (statement.writesInBatches()) {
-      return runInBatches(statement, parameters, sink);
-    }
-    if (!writes(statement)) {
-      RowSink unrecorded =
-          row -> {
-            history.lose();
-            sink.row(row);
-          };
-      try {
-        BiFunction<Attempt, RowSink, Summary> body =
-            (current, rows) -> {
-              current.view().willOnlyRead();
-              return execute(current, statement, parameters, startMillis, rows);
-            };
-        return attempts.untilItHolds(() -> earlyStart.read(body, unrecorded));
-      } catch (NoMoreRowsWanted e) {
-        return Summary.EMPTY;
-      }
-    }
-    List<@Nullable Object[]> rows = new ArrayList<>();
-    Function<Attempt, Summary> body =
-        current -> {
-          rows.clear();
-          current.allowStagedDeletes(attempts.deletes.beginStaging());
-          RowSink holding =
-              row -> {
-                current.charge(Footprint.of(Arrays.asList(row)));
-                rows.add(row);
-              };
-          return execute(current, statement, parameters, startMillis, holding);
-        };
-    SettingGuard guard = new SettingGuard(lane.loop, lane.directory);
-    Summary summary =
-        attempts.untilItHolds(() -> {
-          Summary result = earlyStart.write(body);
-          attempts.publish(guard);
-          return result;
-        });
-    lane.outcomes.lateEdges += summary.lateEdges();
-    Summary whole = attempts.deletes.complete(summary);
-    // The client may still be given up on, but must not be told that nothing was applied.
-    attempts.caller.effects().note(LastingEffects.Extent.COMMIT);
-    lifeline.setPastNoReturn(false);
-    rows.forEach(sink::row);
-    return whole;
   }
 
   @Override
   public void commit() {
-    explaining(() -> {
+    try {
       lifeline.check();
-      earlyStart.noteCommit();
-      if (!attempts.hasChanges()) {
-        return version();
+      forecast.noteCommit();
+      if (attempts.hasChanges()) {
+        attempts.untilItHolds(new TransactionCommit(attempts)::publish);
       }
-      SettingGuard guard = new SettingGuard(lane.loop, lane.directory);
-      return attempts.untilItHolds(() -> attempts.publish(guard));
-    });
+    } catch (KeystoneException e) {
+      throw explain(e);
+    }
   }
 
   @Override
   public void checkRights() {
-    attempts.caller.rights().review();
+    attempts.client.reviewRights();
   }
 
   @Override
   public KeystoneException explain(KeystoneException failure) {
     if (!failure.equals(explained)) {
-      explained = attempts.caller.effects().explain(failure);
+      explained = attempts.client.effects().explain(failure);
       if (batches != null) {
         explained = batches.report(explained);
       }
@@ -249,20 +144,22 @@ final class ProxyTransaction implements Transaction {
     if (!closed) {
       closed = true;
       attempts.close();
-      lane.transactions.remove(number);
-      long nanos = lane.loop.nowNanos() - lifeline.startNanos();
+      services.open().remove(number);
+      long nanos = loop.nowNanos() - lifeline.startNanos();
       if (attempts.version() > 0) {
-        (wroteData ? lane.outcomes.writes() : lane.outcomes.reads()).record(nanos);
+        (wroteData ? services.outcomes().writes() : services.outcomes().reads()).record(nanos);
       }
-      lane.slowLog.ended(identity, text, nanos);
+      services.slowLog().ended(identity, text, nanos);
     }
   }
 
-  String id() {
-    return lane.transactions.id(number);
+  @Override
+  public String id() {
+    return services.open().id(number);
   }
 
-  OpenTransaction describe() {
+  @Override
+  public OpenTransaction describe() {
     return new OpenTransaction(
         id(),
         identity.user(),
@@ -272,37 +169,74 @@ final class ProxyTransaction implements Transaction {
             : text,
         lifeline.status(),
         Instant.ofEpochMilli(attempts.inputs.startMillis()),
-        Duration.ofNanos(lane.loop.nowNanos() - lifeline.startNanos()),
+        Duration.ofNanos(loop.nowNanos() - lifeline.startNanos()),
         options.metadata());
   }
 
-  private Summary runInBatches(
-      PreparedStatement statement, Map<String, @Nullable Object> parameters, RowSink sink) {
+  /** The one path of every statement. An auto-commit statement's tries include its commit. */
+  private Summary execute(
+      PreparedStatement statement,
+      Map<String, @Nullable Object> parameters,
+      RowSink sink,
+      boolean autoCommit) {
+    allow(statement.kind());
+    boolean writes = StatementRun.writes(statement);
+    TransactionCommit commit = autoCommit && writes ? new TransactionCommit(attempts) : null;
+    attempts.beginStatement(autoCommit ? autoCommitMode(statement, commit) : explicitMode());
+    forecast.beginStatement(text, statement.kind(), autoCommit);
+    long startMillis = autoCommit ? attempts.inputs.startMillis() : loop.epochMillis();
+    Hold hold =
+        commit != null ? Hold.UNTIL_COMMIT : writes ? Hold.UNTIL_END : Hold.WHILE_SPECULATIVE;
+    ResultBuffer rows = new ResultBuffer(sink, hold, history, !autoCommit);
+    Summary summary;
+    try {
+      summary =
+          attempts.untilItHolds(
+              new StatementRun(
+                  attempts, forecast, statement, parameters, startMillis, rows, commit));
+    } catch (NoMoreRowsWanted e) {
+      if (statement.kind() != Kind.READ) {
+        throw e;
+      }
+      history.lose();
+      summary = Summary.EMPTY;
+    }
+    services.outcomes().lateEdges += writes ? summary.lateEdges() : 0;
+    if (commit != null) {
+      summary = commit.complete(summary);
+    } else if (!autoCommit) {
+      attempts.expectClient();
+    }
+    rows.deliver();
+    if (!autoCommit) {
+      history.addStatement(
+          statement, parameters, startMillis, attempts.inputs.endStatement(), summary);
+    }
+    return summary;
+  }
+
+  private AttemptMode explicitMode() {
+    return options.readOnly() ? AttemptMode.READ_ONLY : AttemptMode.READ_WRITE;
+  }
+
+  private AttemptMode autoCommitMode(
+      PreparedStatement statement, @Nullable TransactionCommit commit) {
+    if (!statement.writesInBatches()) {
+      return commit == null || options.readOnly()
+          ? AttemptMode.READ_ONLY
+          : new AttemptMode.AutoCommit(commit.deletes());
+    }
     if (attempts.hasIdempotencyKey()) {
       throw KeystoneException.unsupported("An idempotency key for CALL { } IN TRANSACTIONS");
     }
-    ProxyBatches own = new ProxyBatches(attempts, this::beginBatch);
-    batches = own;
-    attempts.caller.calls().holdNothing();
-    return attempts.untilItHolds(() -> {
-      Attempt current = attempts.current();
-      current.view().willOnlyRead();
-      current.allowBatches(own);
-      return execute(current, statement, parameters, attempts.inputs.startMillis(), sink);
-    });
-  }
-
-  private <T> T explaining(Supplier<T> work) {
-    try {
-      return work.get();
-    } catch (KeystoneException e) {
-      throw explain(e);
-    }
+    batches = new ProxyBatches(attempts, this::beginBatch);
+    attempts.client.calls().holdNothing();
+    return new AttemptMode.Batched(batches);
   }
 
   private void allow(Kind kind) {
     if (kind != Kind.READ && kind != Kind.ADMINISTRATIVE && options.readOnly()) {
-      throw writeInReadMode();
+      throw AdministrativeCalls.writeInReadMode();
     }
     changedSchema = changedSchema || kind == Kind.SCHEMA;
     wroteData = wroteData || kind == Kind.WRITE || kind == Kind.READ_WRITE;
@@ -313,30 +247,10 @@ final class ProxyTransaction implements Transaction {
     }
   }
 
-  static KeystoneException writeInReadMode() {
-    return new KeystoneException(
-        ErrorCode.ACCESS_MODE, "Writing in read access mode is not allowed");
-  }
-
-  /** Whether it may leave something to commit. */
-  private static boolean writes(PreparedStatement statement) {
-    return statement.kind() != Kind.READ;
-  }
-
-  private Summary execute(
-      Attempt current,
-      PreparedStatement statement,
-      Map<String, @Nullable Object> parameters,
-      long startMillis,
-      RowSink sink) {
-    attempts.meter.start();
-    return current.run(statement, parameters, startMillis, sink);
-  }
-
   /** A transaction of the same user, with the same options. */
   private ProxyTransaction beginBatch() {
-    lane.shared.departure().screenBatch();
-    ProxyTransaction batch = new ProxyTransaction(lane, options, identity);
+    services.screenBatch().run();
+    ProxyTransaction batch = new ProxyTransaction(services, options, identity);
     batch.attempts.meter.continueStatement();
     batch.text = text;
     return batch;

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
  * Logs one loop's slow transactions, without parameters or literals, which may be personal data. A
  * stall cannot make it flood the log.
  */
-final class SlowLog {
+public final class SlowLog {
   private static final Logger LOG = LoggerFactory.getLogger(SlowLog.class);
   private static final long SLOW_NANOS = SECONDS.toNanos(1);
   private static final long GAP_NANOS = SECONDS.toNanos(1);
@@ -24,7 +24,7 @@ final class SlowLog {
   private long lastNanos;
   private long skipped;
 
-  SlowLog(Loop loop) {
+  public SlowLog(Loop loop) {
     this.loop = loop;
     this.lastNanos = loop.nowNanos() - GAP_NANOS;
   }

@@ -4,13 +4,13 @@ package keystone.proxy.transaction;
  * What one loop has learned of each statement, so that it seldom starts work that is thrown away.
  * Only speed depends on it, so statements whose texts hash alike share an entry.
  */
-final class StatementHabits {
+public final class StatementHabits {
   private static final int ENTRIES = 1 << 12;
 
-  /** A short write that fails wastes about as much as this many that succeed save. */
+  /** A speculative write that fails wastes about as much as this many that succeed save. */
   private static final int COST_OF_FAILURE = 3;
 
-  /** After its credit has run out, a statement is run this often in the long way. */
+  /** After its credit has run out, a statement is run this often without speculating. */
   private static final int MAX_CREDIT = 32;
 
   private final byte[] credits = new byte[ENTRIES];
@@ -21,8 +21,8 @@ final class StatementHabits {
     return (hash ^ (hash >>> 16)) & (ENTRIES - 1);
   }
 
-  /** Whether to try a short write (W11) this time. */
-  boolean takeShortWay(int entry) {
+  /** Whether to try a speculative write (W11) this time. */
+  boolean trySpeculativeWrite(int entry) {
     if (credits[entry] >= 0) {
       return true;
     }
@@ -30,7 +30,7 @@ final class StatementHabits {
     return false;
   }
 
-  void noteShortWay(int entry, boolean worked) {
+  void noteSpeculativeWrite(int entry, boolean worked) {
     int credit = credits[entry] + (worked ? 1 : -COST_OF_FAILURE);
     credits[entry] = (byte) (credit < 0 && !worked ? -MAX_CREDIT : Math.min(MAX_CREDIT, credit));
   }

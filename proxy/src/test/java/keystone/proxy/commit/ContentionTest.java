@@ -12,6 +12,7 @@ import keystone.model.KeystoneException;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.change.Change;
+import keystone.proxy.retry.Conflict;
 import keystone.proxy.waiting.Lifeline;
 import keystone.proxy.waiting.Watchdog;
 import keystone.runtime.Fiber;

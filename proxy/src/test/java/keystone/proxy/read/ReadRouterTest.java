@@ -28,7 +28,7 @@ import keystone.model.read.Rows;
 import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.cluster.Routing;
 import keystone.proxy.cluster.Snapshot;
-import keystone.proxy.cluster.StaleSnapshot;
+import keystone.proxy.retry.StaleSnapshot;
 import keystone.proxy.waiting.Watchdog;
 import keystone.query.graph.Read;
 import keystone.runtime.Fiber;

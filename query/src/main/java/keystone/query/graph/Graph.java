@@ -1,10 +1,8 @@
 package keystone.query.graph;
 
-import java.time.Duration;
 import java.time.Instant;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -82,11 +80,6 @@ public interface Graph {
   /** The same for {@link LabelMarks#CREATION_STAMP}, which is the database's and no team's. */
   default void createStampToken() {
     createTokens(List.of(), List.of(), List.of(LabelMarks.CREATION_STAMP));
-  }
-
-  /** Waits until the cluster's latest catalog passes a test. Returns false if time runs out. */
-  default boolean awaitCatalog(Predicate<Catalog> test, Duration timeout) {
-    return test.test(catalog());
   }
 
   /**

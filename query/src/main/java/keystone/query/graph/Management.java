@@ -1,8 +1,11 @@
 package keystone.query.graph;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import keystone.cypher.ast.SchemaCommand;
 import keystone.model.KeystoneException;
+import keystone.model.catalog.Catalog;
 import keystone.model.catalog.TimeProperty;
 
 /**
@@ -23,6 +26,9 @@ public interface Management {
 
   /** With cutoffs that are known to be up to date. */
   List<TimeProperty> timeProperties();
+
+  /** Waits until the cluster's latest catalog passes a test. Returns false if time runs out. */
+  boolean awaitCatalog(Predicate<Catalog> test, Duration timeout);
 
   default Teams teams() {
     throw KeystoneException.unsupported("Managing teams here");

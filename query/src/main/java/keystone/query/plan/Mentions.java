@@ -36,7 +36,6 @@ final class Mentions {
   boolean writes;
 
   boolean deletes;
-  boolean matches;
 
   final Set<Procedure> procedures = EnumSet.noneOf(Procedure.class);
 
@@ -105,10 +104,7 @@ final class Mentions {
 
   private void add(Clause clause) {
     switch (clause) {
-      case Clause.Match match -> {
-        matches = true;
-        match.patterns().forEach(add(match.where())::add);
-      }
+      case Clause.Match match -> match.patterns().forEach(add(match.where())::add);
       case Clause.Unwind unwind -> add(unwind.list());
       case Clause.With with -> add(with.where()).add(with.projection());
       case Clause.Return last -> add(last.projection());

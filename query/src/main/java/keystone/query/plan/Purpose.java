@@ -10,19 +10,18 @@ import keystone.query.PreparedStatement.Kind;
  *
  * @param reportedKind the kind that clients are told, which is Neo4j's for the same statement
  */
-public record Purpose(Kind kind, Kind reportedKind, boolean readsGraph) {
+public record Purpose(Kind kind, Kind reportedKind) {
   public static Purpose of(CheckedStatement statement, Query query) {
     if (statement.writes()) {
       Kind kind = query.columns().isEmpty() ? Kind.WRITE : Kind.READ_WRITE;
-      return new Purpose(kind, kind, true);
+      return new Purpose(kind, kind);
     }
     Mentions mentions = Mentions.of(query);
     return new Purpose(
         mentions.writes ? Kind.ADMINISTRATIVE : Kind.READ,
         mentions.procedures.stream().anyMatch(Purpose::isSystemCall)
             ? Kind.ADMINISTRATIVE
-            : Kind.READ,
-        mentions.matches || mentions.procedures.stream().anyMatch(Procedure::readsGraph));
+            : Kind.READ);
   }
 
   /** Neo4j types a call by what it concerns, the system or a database, not by what it changes. */

@@ -114,6 +114,7 @@ final class IndexProcedures {
         };
     if (!execution
         .graph()
+        .management()
         .awaitCatalog(ready, Duration.ofSeconds(Math.clamp(seconds, 0, Integer.MAX_VALUE)))) {
       throw new KeystoneException(
           ErrorCode.PROCEDURE_TIMED_OUT, "An index was still being built after " + seconds + " s");

@@ -2,12 +2,14 @@ package keystone.query.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import keystone.cypher.ast.SchemaCommand;
 import keystone.model.ErrorCode;
@@ -149,6 +151,11 @@ public final class MemoryGraph implements Graph, Management {
   @Override
   public Management management() {
     return this;
+  }
+
+  @Override
+  public boolean awaitCatalog(Predicate<Catalog> test, Duration timeout) {
+    return test.test(catalog());
   }
 
   @Override

@@ -27,10 +27,10 @@ import keystone.directory.consensus.MemoryLogGroup;
 import keystone.directory.consensus.ReplicatedLog;
 import keystone.node.StorageNode;
 import keystone.node.replica.NodeSettings;
+import keystone.proxy.core.ProxyCore;
+import keystone.proxy.core.ProxyLoop;
 import keystone.proxy.read.RelayChoice;
 import keystone.proxy.transaction.Database;
-import keystone.proxy.transaction.Lane;
-import keystone.proxy.transaction.ProxyCore;
 import keystone.proxy.transaction.TransactionLimits;
 import keystone.runtime.Loop;
 import keystone.sim.Scenario;
@@ -89,7 +89,7 @@ public final class SimCluster {
   private final AdminClient operator;
   private CompletableFuture<?> lastOrder = CompletableFuture.completedFuture(true);
   private double blobErrorRate;
-  private int lanes = 1;
+  private int proxyLoops = 1;
   private RelayChoice.Mode relays = RelayChoice.Mode.AUTO;
   private BiFunction<BlobStore, Loop, Store> stores =
       (bucket, loop) -> new Store(bucket, storeSettings(), loop);
@@ -185,9 +185,9 @@ public final class SimCluster {
     this.stores = stores;
   }
 
-  /** Gives each proxy that starts from now on this many lanes, which share its connections. */
-  public void setLanes(int count) {
-    lanes = count;
+  /** Gives each proxy that starts from now on this many proxyLoops, which share its connections. */
+  public void setLoopsPerProxy(int count) {
+    proxyLoops = count;
   }
 
   /** For the proxies that start from now on. */
@@ -347,7 +347,7 @@ public final class SimCluster {
   }
 
   private void bootProxy(
-      Machine machine, SimProcess process, BiConsumer<SimProcess, Database> onLane) {
+      Machine machine, SimProcess process, BiConsumer<SimProcess, Database> onLoop) {
     TransactionLimits limits =
         machine.name().equals(PROXY_OF_SMALL_ROUNDS) && !scenario.faults().isEmpty()
             ? TransactionLimits.DEFAULT.withRoundBytes(SMALL_ROUND_BYTES)
@@ -358,10 +358,9 @@ public final class SimCluster {
     core.relays().setMode(insists ? RelayChoice.Mode.ALWAYS : relays);
     machine.onStop(() -> core.handOver(() -> true));
     Network network = process.newBatchingNetwork();
-    List<Lane> made = Stream.generate(() -> core.newLane(process, network)).limit(lanes).toList();
-    made.getLast().startOutlierUpkeep();
-    made.getLast().startUniqueUpkeep();
-    made.getLast().startJanitor();
-    made.forEach(lane -> onLane.accept(process, lane));
+    List<ProxyLoop> made =
+        Stream.generate(() -> core.newLoop(process, network)).limit(proxyLoops).toList();
+    made.getLast().startBackgroundJobs();
+    made.forEach(proxyLoop -> onLoop.accept(process, proxyLoop));
   }
 }

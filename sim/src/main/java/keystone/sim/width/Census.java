@@ -17,9 +17,9 @@ import keystone.blob.BlobStore;
 import keystone.directory.client.NodeAgent;
 import keystone.model.KeystoneException;
 import keystone.node.replica.NodeSettings;
+import keystone.proxy.core.ProxyLoop;
 import keystone.proxy.read.ReadCounts;
 import keystone.proxy.read.RelayChoice;
-import keystone.proxy.transaction.Lane;
 import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
 import keystone.sim.Scenario;
@@ -103,7 +103,7 @@ public final class Census {
             (process, database) -> proxies.add(new Statements(process, database)));
     cluster.setStores(Census::overfullStore);
     cluster.setRelays(plan.relays);
-    cluster.setLanes(LANES_A_PROXY);
+    cluster.setLoopsPerProxy(LANES_A_PROXY);
   }
 
   /** It says that its data does not fit, so reads go to primaries, as in a mostly cold graph. */
@@ -201,7 +201,7 @@ public final class Census {
 
   private void countReads(double sign) {
     for (Statements proxy : proxies) {
-      ReadCounts reads = ((Lane) proxy.database()).readCounts();
+      ReadCounts reads = ((ProxyLoop) proxy.database()).readCounts();
       counts.merge("reads", sign * (double) reads.requests(), Double::sum);
       counts.merge("reads: hedged", sign * (double) reads.hedged(), Double::sum);
       counts.merge("reads: relayed", sign * (double) reads.relayed(), Double::sum);

@@ -11,9 +11,9 @@ import java.util.random.RandomGenerator;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.CommonValue;
-import keystone.proxy.transaction.Administration;
+import keystone.proxy.core.ProxyLoop;
+import keystone.proxy.system.Administration;
 import keystone.proxy.transaction.Database;
-import keystone.proxy.transaction.Lane;
 import keystone.proxy.transaction.Transaction;
 import keystone.proxy.transaction.TransactionOptions;
 import keystone.query.PreparedStatement;
@@ -63,7 +63,7 @@ public record Client(Database database, History history, RandomGenerator random)
    */
   public boolean declareCommonFlag() {
     CommonValue common = new CommonValue(random.nextInt(8) == 0 ? null : false);
-    try (Administration administration = ((Lane) database).administer()) {
+    try (Administration administration = ((ProxyLoop) database).administer()) {
       for (var index : administration.catalog().indexes()) {
         if (index.name().equals(Index.FLAG.name())) {
           administration.setCommonValue(index.id(), null);

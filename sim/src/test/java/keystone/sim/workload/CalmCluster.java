@@ -18,9 +18,9 @@ import keystone.model.catalog.CommonValue;
 import keystone.model.catalog.User;
 import keystone.node.replica.NodeSettings;
 import keystone.proxy.access.Identity;
-import keystone.proxy.transaction.Administration;
+import keystone.proxy.core.ProxyLoop;
+import keystone.proxy.system.Administration;
 import keystone.proxy.transaction.Database;
-import keystone.proxy.transaction.Lane;
 import keystone.proxy.transaction.Transaction;
 import keystone.proxy.transaction.TransactionOptions;
 import keystone.runtime.Fiber;
@@ -187,7 +187,8 @@ final class CalmCluster {
         Fiber.submit(
             processes.getFirst(),
             () -> {
-              try (Administration administration = ((Lane) databases.getFirst()).administer()) {
+              try (Administration administration =
+                  ((ProxyLoop) databases.getFirst()).administer()) {
                 return work.apply(administration);
               }
             }));

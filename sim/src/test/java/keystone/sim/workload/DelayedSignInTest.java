@@ -11,8 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import keystone.proxy.access.Identity;
-import keystone.proxy.transaction.Lane;
-import keystone.proxy.transaction.ProxyCore;
+import keystone.proxy.core.ProxyCore;
+import keystone.proxy.core.ProxyLoop;
 import keystone.proxy.transaction.TransactionLimits;
 import keystone.proxy.waiting.Workers;
 import keystone.runtime.Fiber;
@@ -46,15 +46,15 @@ final class DelayedSignInTest {
   /** Counts its own hash too. */
   private int hashesUntilSignIn(IntFunction<String> wrongName, String wrongHost) {
     cluster.run(0, "CALL keystone.setUser('ana', {password: 'ana-secret', role: 'admin'})");
-    Lane lane = newLane();
+    ProxyLoop proxyLoop = newLoop();
     List<CompletableFuture<Identity>> wrong =
         IntStream.range(0, WRONG_PASSWORDS)
-            .mapToObj(i -> signIn(lane, wrongHost, wrongName.apply(i), "wrong-" + i))
+            .mapToObj(i -> signIn(proxyLoop, wrongHost, wrongName.apply(i), "wrong-" + i))
             .toList();
     cluster.runUntil(() -> !hashes.isEmpty());
     cluster.simulation.runFor(STEP);
 
-    CompletableFuture<Identity> right = signIn(lane, HOST, "ana", "ana-secret");
+    CompletableFuture<Identity> right = signIn(proxyLoop, HOST, "ana", "ana-secret");
     cluster.simulation.runFor(STEP);
     int hashed = 0;
     for (; !right.isDone(); hashed++) {
@@ -71,7 +71,7 @@ final class DelayedSignInTest {
     return hashed;
   }
 
-  private Lane newLane() {
+  private ProxyLoop newLoop() {
     return new ProxyCore(
             proxy,
             proxy,
@@ -81,12 +81,13 @@ final class DelayedSignInTest {
             Workers.INLINE,
             new Workers(hashes::add),
             true)
-        .newLane(proxy, proxy);
+        .newLoop(proxy, proxy);
   }
 
-  private CompletableFuture<Identity> signIn(Lane lane, String host, String name, String password) {
+  private CompletableFuture<Identity> signIn(
+      ProxyLoop proxyLoop, String host, String name, String password) {
     Map<String, @Nullable Object> credentials =
         Map.of("scheme", "basic", "principal", name, "credentials", password);
-    return Fiber.submit(proxy, () -> lane.signIn(credentials, host, () -> false));
+    return Fiber.submit(proxy, () -> proxyLoop.signIn(credentials, host, () -> false));
   }
 }

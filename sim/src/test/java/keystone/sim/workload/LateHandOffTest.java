@@ -9,8 +9,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
-import keystone.proxy.transaction.Lane;
-import keystone.proxy.transaction.ProxyCore;
+import keystone.proxy.core.ProxyCore;
+import keystone.proxy.core.ProxyLoop;
 import keystone.proxy.transaction.Transaction;
 import keystone.proxy.transaction.TransactionLimits;
 import keystone.proxy.transaction.TransactionOptions;
@@ -19,23 +19,23 @@ import keystone.runtime.Loop;
 import keystone.simkit.SimProcess;
 import org.junit.jupiter.api.Test;
 
-/** T7, on a proxy whose lane hears late from the thread that keeps the directory's session. */
+/** T7, on a proxy whose proxyLoop hears late from the thread that keeps the directory's session. */
 final class LateHandOffTest {
   private static final TransactionLimits ONE_AT_A_TIME = new TransactionLimits(64 << 20, 0, 1);
 
   private final CalmCluster cluster = new CalmCluster(4);
   private final SimProcess home = cluster.simulation.newProcess("two-threads");
   private final OtherThread thread = new OtherThread();
-  private final Lane lane =
+  private final ProxyLoop proxyLoop =
       new ProxyCore(home, home, cluster.cluster.directoryAddresses(), null, ONE_AT_A_TIME)
-          .newLane(thread, home.newBatchingNetwork());
+          .newLoop(thread, home.newBatchingNetwork());
 
   @Test
   void aReadThatWaitedForAdmissionSeesOneVersion() {
     cluster.run(0, "CREATE CONSTRAINT FOR (n:A) REQUIRE n.id IS UNIQUE");
     cluster.run(0, "CREATE (:A {id: 1, v: 0}), (:B {v: 0})");
     cluster.await(start(transaction -> autoCommit(transaction, "MATCH (n) RETURN n.v", Map.of())));
-    // It takes the lane's only place.
+    // It takes the loop's only place.
     CompletableFuture<Boolean> heard = new CompletableFuture<>();
     CompletableFuture<?> first =
         start(transaction ->
@@ -56,7 +56,7 @@ final class LateHandOffTest {
             home,
             () -> {
               thread.lagNanos = 0;
-              lane.administer().catalog();
+              proxyLoop.administer().catalog();
               return heard.complete(true);
             }));
 
@@ -68,7 +68,7 @@ final class LateHandOffTest {
     return Fiber.submit(
         home,
         () -> {
-          try (Transaction transaction = lane.begin(TransactionOptions.DEFAULT)) {
+          try (Transaction transaction = proxyLoop.begin(TransactionOptions.DEFAULT)) {
             return work.apply(transaction);
           }
         });

@@ -15,8 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import keystone.node.replica.NodeSettings;
+import keystone.proxy.core.ProxyCore;
 import keystone.proxy.transaction.Database;
-import keystone.proxy.transaction.ProxyCore;
 import keystone.proxy.transaction.Transaction;
 import keystone.proxy.transaction.TransactionLimits;
 import keystone.proxy.transaction.TransactionOptions;
@@ -180,6 +180,6 @@ final class LongReadTest {
         IntStream.range(0, 3).mapToObj(i -> new Address("directory-" + i, 1)).toList();
     Address bolt = new Address(process.name(), 1);
     return new ProxyCore(process, process, directory, bolt, TransactionLimits.DEFAULT)
-        .newLane(process, process);
+        .newLoop(process, process);
   }
 }

@@ -11,9 +11,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import keystone.proxy.core.ProxyCore;
+import keystone.proxy.core.ProxyLoop;
 import keystone.proxy.transaction.Database;
-import keystone.proxy.transaction.Lane;
-import keystone.proxy.transaction.ProxyCore;
 import keystone.proxy.transaction.TransactionLimits;
 import keystone.proxy.transaction.TransactionOptions;
 import keystone.runtime.Fiber;
@@ -111,18 +111,19 @@ final class ProxyTablesTest {
     final Address address;
     final SimProcess process;
     final ProxyCore core;
-    private final Lane lane;
+    private final ProxyLoop proxyLoop;
 
     Proxy(String name) {
       address = new Address(name, 1);
       process = cluster.simulation.newProcess(name);
       List<Address> members = cluster.cluster.directoryAddresses();
       core = new ProxyCore(process, process, members, address, TransactionLimits.DEFAULT);
-      lane = core.newLane(process, process);
+      proxyLoop = core.newLoop(process, process);
     }
 
     List<KnownProxy> table(UnaryOperator<List<KnownProxy>> choice) {
-      return cluster.simulation.await(Fiber.submit(process, () -> lane.proxies(choice)), LIMIT);
+      return cluster.simulation.await(
+          Fiber.submit(process, () -> proxyLoop.proxies(choice)), LIMIT);
     }
 
     KnownProxy entryOf(Proxy proxy) {
@@ -137,7 +138,7 @@ final class ProxyTablesTest {
           Fiber.submit(
               process,
               () -> {
-                lane.begin(TransactionOptions.DEFAULT).close();
+                proxyLoop.begin(TransactionOptions.DEFAULT).close();
                 return true;
               }),
           LIMIT);

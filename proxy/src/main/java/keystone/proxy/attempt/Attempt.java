@@ -1,0 +1,464 @@
+package keystone.proxy.attempt;
+
+import java.time.Instant;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import keystone.model.VertexId;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.LabelMarks;
+import keystone.model.catalog.User;
+import keystone.model.change.Change;
+import keystone.model.change.Premise;
+import keystone.model.column.VertexColumn;
+import keystone.model.read.ReadInput;
+import keystone.model.read.ReadSpec;
+import keystone.model.value.ValueTooLarge;
+import keystone.proxy.access.Clearance;
+import keystone.proxy.access.SecondLabels;
+import keystone.proxy.admission.MemoryBudget;
+import keystone.proxy.admission.TransactionMeter;
+import keystone.proxy.catalog.CatalogDraft;
+import keystone.proxy.catalog.CatalogLimits;
+import keystone.proxy.cluster.Snapshot;
+import keystone.proxy.outliers.FilteredFetch;
+import keystone.proxy.read.ReadView;
+import keystone.proxy.read.Speculation;
+import keystone.proxy.read.SpeculativeRead;
+import keystone.proxy.records.IdempotencyKey;
+import keystone.proxy.records.StagedDelete;
+import keystone.proxy.retry.StaleSnapshot;
+import keystone.proxy.waiting.Lifeline;
+import keystone.query.PreparedStatement;
+import keystone.query.graph.Batches;
+import keystone.query.graph.Graph;
+import keystone.query.graph.Guess;
+import keystone.query.graph.Management;
+import keystone.query.graph.Read;
+import keystone.query.graph.WriteSet;
+import keystone.query.result.RowSink;
+import keystone.query.result.Summary;
+import keystone.wire.directory.SessionCommand;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a transaction's statements at one snapshot: the graph as the executor sees it. */
+public final class Attempt implements Graph {
+
+  // A connection to a storage node breaks when 128 MiB wait in it, and a message may be repeated.
+  private static final long MAX_READ_CHANGE_BYTES = 32 << 20;
+  private static final long MAX_COMMIT_BYTES = 96 << 20;
+
+  /** A larger write gains little from speculating, and wastes more if that fails. */
+  private static final long MAX_SPECULATIVE_BYTES = 64 << 10;
+
+  private final GraphServices services;
+  private final Caller caller;
+  private final Clearance rights;
+  private final AttemptMode mode;
+  private final @Nullable Speculation speculation;
+  private final Lifeline lifeline;
+  private final Inputs inputs;
+
+  private final ReadView view;
+  private final MemoryBudget.Account memory;
+  private final WriteSet writes = new WriteSet();
+  private final Set<PreparedStatement> statements =
+      Collections.newSetFromMap(new IdentityHashMap<>(1));
+  private Catalog catalog;
+
+  private long statementMillis;
+  private long chargedWriteBytes;
+  private boolean hasRead;
+  private boolean replaying;
+
+  /** Null until a statement touches it. */
+  private @Nullable CatalogDraft draft;
+
+  /**
+   * Takes over the caller's hold on the snapshot.
+   *
+   * @param speculation null unless the snapshot is its V
+   */
+  public Attempt(
+      GraphServices services,
+      Caller caller,
+      Inputs inputs,
+      Snapshot snapshot,
+      AttemptMode mode,
+      @Nullable Speculation speculation) {
+    this.services = services;
+    this.caller = caller;
+    this.rights = caller.clearance();
+    this.lifeline = caller.lifeline();
+    this.inputs = inputs;
+    this.mode = mode;
+    this.speculation = speculation;
+    this.catalog = snapshot.catalog();
+    TransactionMeter meter = lifeline.meter() instanceof TransactionMeter own ? own : null;
+    this.view = new ReadView(snapshot, lifeline, meter == null ? () -> {} : meter::noteColdRead);
+    this.memory = services.memory().open(meter == null ? null : meter.account());
+    view.chargeRepliesTo(memory);
+    inputs.rewind();
+    switch (mode) {
+      case AttemptMode.ReadOnly _, AttemptMode.Batched _ -> view.willOnlyRead();
+      case AttemptMode.AutoCommit(StagedDeletes deletes) -> deletes.beginAttempt();
+      case AttemptMode.ReadWrite _ -> {}
+    }
+    if (speculation instanceof SpeculativeRead read) {
+      read.attach(view);
+    }
+  }
+
+  public Snapshot snapshot() {
+    return view.snapshot();
+  }
+
+  public @Nullable Speculation speculation() {
+    return speculation;
+  }
+
+  public Summary run(
+      PreparedStatement statement,
+      Map<String, @Nullable Object> parameters,
+      long startMillis,
+      RowSink sink) {
+    statementMillis = startMillis;
+    caller.reviewRights();
+    switch (statement.kind()) {
+      case READ, ADMINISTRATIVE -> {}
+      case WRITE, READ_WRITE -> rights.require(User.Role.WRITE, "write");
+      case SCHEMA -> rights.require(User.Role.ADMIN, "change the schema");
+    }
+    chargePlan(statement);
+    Summary summary = statement.run(this, parameters, sink);
+    chargeWrites();
+    return summary;
+  }
+
+  /** Runs a statement that has succeeded in an earlier attempt. */
+  public Summary replay(
+      PreparedStatement statement,
+      Map<String, @Nullable Object> parameters,
+      long startMillis,
+      RowSink sink) {
+    replaying = true;
+    try {
+      return run(statement, parameters, startMillis, sink);
+    } finally {
+      replaying = false;
+    }
+  }
+
+  @Override
+  public boolean isReplay() {
+    return replaying;
+  }
+
+  /** Everything to commit, with the system's own records. Empty if the statements wrote nothing. */
+  public List<Change> finalChanges(@Nullable IdempotencyKey key) {
+    List<Change> changes = writes.changes();
+    if (changes.isEmpty()) {
+      return changes;
+    }
+    checkWrites(changes);
+    requireFit(changes, MAX_COMMIT_BYTES, "A commit takes the transaction's changes to storage");
+    long sizeBytes = writes.sizeBytes();
+    StagedDelete.cancelFor(changes, this);
+    if (key != null) {
+      key.markUsed(this, services.directory().latestMillis());
+    }
+    return writes.sizeBytes() == sizeBytes ? changes : writes.changes();
+  }
+
+  /** Throws unless the user's current rights cover these changes, and all that has been read. */
+  public void checkWrites(List<Change> changes) {
+    caller.reviewRights();
+    rights.checkWrites(changes, catalog);
+  }
+
+  /** What its primaries must check beside its writes. */
+  public List<Premise> readSet() {
+    return speculation instanceof SpeculativeWrite write ? write.readSet() : List.of();
+  }
+
+  /** The vertices that it leaves to be deleted in stages. */
+  public Set<VertexId> stagedVertices() {
+    return mode instanceof AttemptMode.AutoCommit(StagedDeletes deletes)
+        ? deletes.vertices()
+        : Set.of();
+  }
+
+  /**
+   * Whether its first statement has neither read nor written, so that a new attempt loses nothing.
+   */
+  public boolean isUntouched() {
+    return !hasRead
+        && writes.isEmpty()
+        && statements.size() == 1
+        && !(mode instanceof AttemptMode.Batched);
+  }
+
+  /** Comes before a long wait, after which it reads no more. A snapshot holds flushes back. */
+  public void releaseSnapshot() {
+    view.close();
+  }
+
+  public CatalogDraft draft() {
+    if (draft == null) {
+      draft = new CatalogDraft(snapshot().catalog(), snapshot().version(), catalog);
+    }
+    return draft;
+  }
+
+  public boolean changesCatalog() {
+    return draft != null && !draft.isEmpty();
+  }
+
+  /** Lets go of the snapshot and the memory. It may be called again, to free later charges. */
+  public void release() {
+    view.close();
+    memory.shrinkTo(0);
+  }
+
+  @Override
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  @Override
+  public Catalog draftCatalog() {
+    return draft == null ? catalog : draft.catalog();
+  }
+
+  @Override
+  public Read open(ReadSpec spec, ReadInput input) {
+    return open(spec, input, Guess.NONE);
+  }
+
+  @Override
+  public Read open(ReadSpec planned, ReadInput input, Guess guess) {
+    // Naming a new label brings a later catalog, but every read must have its snapshot's cutoffs.
+    ReadSpec spec =
+        planned.withoutExpired(draft == null ? view.snapshot().catalog() : draft.catalog());
+    lifeline.check();
+    caller.reviewRights();
+    rights.checkRead(spec, input, catalog);
+    hasRead = true;
+    if (joinsNewVertex(input)) {
+      return Read.of(null);
+    }
+    List<Change> own = OwnChanges.narrowedTo(spec, writes.visibleTo(spec, input.vertices()));
+    requireFit(
+        own,
+        MAX_READ_CHANGE_BYTES,
+        "A read takes along the transaction's changes that it must see");
+    Read presumed =
+        speculation instanceof SpeculativeWrite write
+            ? write.add(spec, input, own.isEmpty() ? guess : Guess.NONE)
+            : null;
+    if (presumed != null) {
+      return presumed;
+    }
+    return spec instanceof ReadSpec.Fetch fetch && own.isEmpty()
+        ? FilteredFetch.open(
+            fetch,
+            input,
+            new FilteredFetch.View(services.outliers(), view, guess == Guess.KNOWN),
+            asked -> services.reads().open(view, spec, asked, own))
+        : rights.narrowed(services.reads().open(view, spec, input, own), spec, input.wanted());
+  }
+
+  @Override
+  public void requireReadable(int label) {
+    rights.checkLabel(label, catalog);
+  }
+
+  @Override
+  public List<LabelMarks.Mark> idleMarks(BitSet labels) {
+    List<LabelMarks.Mark> obstacles = rights.obstacles(labels, catalog);
+    return obstacles.isEmpty() ? obstacles : obstacles.stream().filter(this::isIdle).toList();
+  }
+
+  private boolean isIdle(LabelMarks.Mark mark) {
+    requireUpToDate();
+    hasRead = true;
+    return SecondLabels.isIdle(
+        mark, scan -> services.reads().open(view, scan, ReadInput.NONE, List.of()));
+  }
+
+  @Override
+  public void requireWritesAllowed(List<VertexId> vertices) {
+    if (rights.isLimited()) {
+      rights.checkWrites(writes.changesOf(vertices), catalog);
+    }
+  }
+
+  @Override
+  public WriteSet writes() {
+    return writes;
+  }
+
+  @Override
+  public long newId() {
+    return inputs.nextId(lifeline);
+  }
+
+  @Override
+  public void createTokens(List<String> labels, List<String> types, List<String> properties) {
+    makeTokens(
+        new SessionCommand.MakeTokens(labels, types, properties, caller.identity().team(), false));
+  }
+
+  @Override
+  public void createTokensForKeys(List<String> keys) {
+    makeTokens(
+        new SessionCommand.MakeTokens(List.of(), List.of(), keys, caller.identity().team(), true));
+  }
+
+  @Override
+  public void createStampToken() {
+    makeTokens(
+        new SessionCommand.MakeTokens(List.of(), List.of(), List.of(LabelMarks.CREATION_STAMP)));
+  }
+
+  private void makeTokens(SessionCommand.MakeTokens names) {
+    requireUpToDate();
+    rights.checkNames(names);
+    CatalogLimits.check(names, services.directory().latestCatalog());
+    services.directory().call(names, lifeline).orThrow();
+    catalog = services.directory().latestCatalog();
+    if (draft != null) {
+      draft.learnNames(catalog);
+    }
+    if (catalog.fenceVersion() != snapshot().catalog().fenceVersion()) {
+      throw new StaleSnapshot(ErrorCode.CONFLICT, "The schema changed during the transaction");
+    }
+  }
+
+  @Override
+  public boolean needsStages(VertexId vertex, long halves) {
+    return Graph.super.needsStages(vertex, halves)
+        || (mode instanceof AttemptMode.AutoCommit(StagedDeletes deletes)
+            && deletes.hasProvedTooLarge(vertex, halves));
+  }
+
+  @Override
+  public void deleteInStages(VertexId vertex) {
+    rights.checkRead(StagedDelete.SOME_EDGES, ReadInput.of(VertexColumn.of(vertex)), catalog);
+    if (!(mode instanceof AttemptMode.AutoCommit(StagedDeletes deletes))) {
+      throw new ValueTooLarge(
+          "A vertex has too many edges to delete in one transaction. Run its DETACH DELETE as an auto-commit statement of its own");
+    }
+    deletes.add(vertex, this);
+  }
+
+  @Override
+  public Batches batches() {
+    return mode instanceof AttemptMode.Batched(Batches batches) ? batches : Graph.super.batches();
+  }
+
+  @Override
+  public String userName() {
+    return caller.identity().user();
+  }
+
+  @Override
+  public Management management() {
+    requireUpToDate();
+    return caller.management(this);
+  }
+
+  @Override
+  public void checkpoint() {
+    lifeline.checkpoint();
+    if (speculation != null) {
+      speculation.poll();
+    }
+    caller.reviewRights();
+    chargeWrites();
+  }
+
+  @Override
+  public void charge(long bytes) {
+    if (bytes < 0) {
+      memory.release(-bytes);
+    } else {
+      memory.charge(bytes);
+    }
+  }
+
+  @Override
+  public Instant transactionTime() {
+    return Instant.ofEpochMilli(inputs.startMillis());
+  }
+
+  @Override
+  public Instant statementTime() {
+    return Instant.ofEpochMilli(statementMillis);
+  }
+
+  @Override
+  public Instant realTime() {
+    return Instant.ofEpochMilli(services.loop().epochMillis());
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return inputs.random();
+  }
+
+  /** Whether it asks for the edges of one pair, as MERGE does, and one end can have none yet. */
+  private boolean joinsNewVertex(ReadInput input) {
+    VertexColumn partners = input.partners();
+    return partners != null
+        && input.size() == 1
+        && (writes.isNewAndAlone(input.vertices().get(0)) || writes.isNewAndAlone(partners.get(0)));
+  }
+
+  /** Comes before anything that an abort cannot undo, which needs rights that are confirmed. */
+  public void requireUpToDate() {
+    if (speculation != null) {
+      speculation.validate();
+    }
+  }
+
+  public Inputs inputs() {
+    return inputs;
+  }
+
+  private void requireFit(List<Change> changes, long maxBytes, String what) {
+    // No change takes more than twice as much in a message as on the heap.
+    if (2 * writes.sizeBytes() > maxBytes
+        && !OwnChanges.fit(changes, maxBytes, lifeline::checkpoint)) {
+      throw new KeystoneException(
+          ErrorCode.LIMIT_EXCEEDED,
+          what
+              + ", and they may take at most "
+              + (maxBytes >> 20)
+              + " MiB as sent. Write in smaller transactions");
+    }
+  }
+
+  /** A transaction keeps its statements, to replay them, even once the cache has dropped them. */
+  private void chargePlan(PreparedStatement statement) {
+    if (statements.add(statement)) {
+      memory.charge(statement.sizeBytes());
+    }
+  }
+
+  private void chargeWrites() {
+    if (writes.sizeBytes() != chargedWriteBytes) {
+      if (writes.sizeBytes() > MAX_SPECULATIVE_BYTES) {
+        requireUpToDate();
+      }
+      memory.charge(writes.sizeBytes() - chargedWriteBytes);
+      chargedWriteBytes = writes.sizeBytes();
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package keystone.proxy.attempt;
+
+import keystone.proxy.access.Clearance;
+import keystone.proxy.access.Identity;
+import keystone.proxy.waiting.Lifeline;
+import keystone.query.graph.Management;
+
+/** Whom an {@link Attempt} acts for: a client's transaction, or the system's own work. */
+public interface Caller {
+  Identity identity();
+
+  Lifeline lifeline();
+
+  /** What it may do, as of the latest {@link #reviewRights}. */
+  Clearance clearance();
+
+  /** Throws unless it may still do all that it has done. It may block. */
+  void reviewRights();
+
+  /** What its procedures and schema commands work through. */
+  Management management(Attempt attempt);
+}

@@ -1,0 +1,110 @@
+package keystone.proxy.attempt;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import keystone.model.PropertyMap;
+import keystone.model.change.Change;
+import keystone.model.change.ChangeCodec;
+import keystone.model.io.ByteWriter;
+import keystone.model.read.Filter;
+import keystone.model.read.ReadSpec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A transaction's changes as they go to storage nodes, over connections that all transactions
+ * share.
+ */
+final class OwnChanges {
+  private OwnChanges() {}
+
+  /** The changes without the properties that the read neither returns, tests nor orders by. */
+  static List<Change> narrowedTo(ReadSpec spec, List<Change> changes) {
+    if (changes.isEmpty() || spec.projection().wholeRows()) {
+      return changes;
+    }
+    int[] used = propertiesOf(spec);
+    List<Change> narrowed = new ArrayList<>(changes.size());
+    for (Change change : changes) {
+      narrowed.add(narrowed(change, used));
+    }
+    return narrowed;
+  }
+
+  /**
+   * Whether the changes take at most so many bytes in a message. It encodes one at a time.
+   *
+   * @param checkpoint is run between changes
+   */
+  static boolean fit(List<Change> changes, long maxBytes, Runnable checkpoint) {
+    ByteWriter out = new ByteWriter();
+    long bytes = 0;
+    for (int i = 0; i < changes.size() && bytes <= maxBytes; i++) {
+      out.truncate(0);
+      ChangeCodec.write(out, changes.get(i));
+      bytes += out.size();
+      checkpoint.run();
+    }
+    return bytes <= maxBytes;
+  }
+
+  private static int[] propertiesOf(ReadSpec spec) {
+    IntStream.Builder used = IntStream.builder();
+    Arrays.stream(spec.projection().properties()).forEach(used);
+    spec.filters().stream().mapToInt(Filter::property).forEach(used);
+    spec.expiries().forEach(expiry -> used.add(expiry.property()));
+    switch (spec) {
+      case ReadSpec.Fetch _ -> {}
+      case ReadSpec.Scan scan -> used.add(scan.limit().orderBy());
+      case ReadSpec.EdgeScan scan -> used.add(scan.limit().orderBy());
+      case ReadSpec.Expand expand -> {
+        used.add(expand.limit().orderBy());
+        if (expand.bound() != null) {
+          used.add(expand.bound().property());
+        }
+      }
+    }
+    return used.build().sorted().toArray();
+  }
+
+  private static Change narrowed(Change change, int[] used) {
+    return switch (change) {
+      case Change.PutVertex put -> new Change.PutVertex(put.vertex(), only(put.properties(), used));
+      case Change.PatchVertex patch ->
+          new Change.PatchVertex(patch.vertex(), only(patch.patch(), used), patch.shared());
+      case Change.AddEdge edge ->
+          new Change.AddEdge(
+              edge.vertex(),
+              edge.direction(),
+              edge.type(),
+              edge.far(),
+              edge.edgeId(),
+              only(edge.properties(), used));
+      case Change.ReplaceEdge edge ->
+          new Change.ReplaceEdge(
+              edge.vertex(),
+              edge.direction(),
+              edge.type(),
+              edge.far(),
+              edge.edgeId(),
+              only(edge.properties(), used));
+      default -> change;
+    };
+  }
+
+  private static PropertyMap only(PropertyMap all, int[] used) {
+    int[] keys = new int[Math.min(all.size(), used.length)];
+    @Nullable Object[] values = new Object[keys.length];
+    int count = 0;
+    for (int i = 0; i < all.size(); i++) {
+      if (Arrays.binarySearch(used, all.keyAt(i)) >= 0) {
+        keys[count] = all.keyAt(i);
+        values[count++] = all.valueAt(i);
+      }
+    }
+    return count == all.size()
+        ? all
+        : new PropertyMap(Arrays.copyOf(keys, count), Arrays.copyOf(values, count));
+  }
+}

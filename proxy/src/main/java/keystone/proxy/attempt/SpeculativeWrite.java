@@ -1,0 +1,126 @@
+package keystone.proxy.attempt;
+
+import java.util.ArrayList;
+import java.util.List;
+import keystone.model.change.Premise;
+import keystone.model.column.VertexColumn;
+import keystone.model.read.Projection;
+import keystone.model.read.ReadInput;
+import keystone.model.read.ReadSpec;
+import keystone.model.read.Rows;
+import keystone.proxy.cluster.DirectoryAccess;
+import keystone.proxy.cluster.Snapshot;
+import keystone.proxy.read.Speculation;
+import keystone.proxy.retry.Unconfirmed;
+import keystone.query.graph.Guess;
+import keystone.query.graph.Read;
+import keystone.wire.storage.Prepare;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A write whose prepares go out beside the request for its version (W11). They carry its read set,
+ * which each primary checks.
+ */
+public final class SpeculativeWrite extends Speculation {
+  private final DirectoryAccess.Request request;
+  private final List<Premise> readSet = new ArrayList<>(4);
+  private boolean prepared;
+
+  /** The caller keeps the request for R, which is the version of any later attempt. */
+  public SpeculativeWrite(Snapshot known, DirectoryAccess.Request request) {
+    super(known);
+    this.request = request;
+  }
+
+  /** Its primaries have taken its writes, and so found its read set unchanged. */
+  public void notePrepared() {
+    prepared = true;
+  }
+
+  @Override
+  public long validateAlone() {
+    if (!prepared || !suitsCatalogOf(request.await())) {
+      throw new Unconfirmed();
+    }
+    enter(State.VALID_ALONE);
+    return request.await().version();
+  }
+
+  /** Its read set covers only what a primary can check, for one statement. */
+  @Override
+  public void validate() {
+    throw new Unconfirmed();
+  }
+
+  @Override
+  public boolean canBeValidated() {
+    return false;
+  }
+
+  @Override
+  public boolean mayStandAlone() {
+    return true;
+  }
+
+  List<Premise> readSet() {
+    return readSet;
+  }
+
+  /**
+   * Records a read. Returns its presumed answer, or null if it has to be sent.
+   *
+   * @throws Unconfirmed if no primary could check it: a scan, a whole list of edges, or too much
+   */
+  @Nullable Read add(ReadSpec spec, ReadInput input, Guess guess) {
+    Premise.Kind kind = kindOf(spec, input, guess);
+    if (readSet.size() + input.size() > Prepare.MAX_PREMISES) {
+      throw new Unconfirmed();
+    }
+    VertexColumn partners = input.partners();
+    for (int row = 0; row < input.size(); row++) {
+      readSet.add(
+          new Premise(
+              kind, input.vertices().get(row), partners == null ? null : partners.get(row)));
+    }
+    return switch (kind) {
+      case EXISTS -> Read.of(everyVertex(spec.projection(), input.vertices()));
+      case ABSENT -> Read.of(null);
+      default -> null;
+    };
+  }
+
+  /** Whether it would have run in the same way under a later snapshot's catalog. */
+  private boolean suitsCatalogOf(Snapshot later) {
+    return later.hasCatalogOf(known()) || (later.hasSchemaOf(known()) && !readsEdges());
+  }
+
+  private boolean readsEdges() {
+    return readSet.stream().anyMatch(entry -> entry.kind() == Premise.Kind.SAME_EDGES);
+  }
+
+  private static Premise.Kind kindOf(ReadSpec spec, ReadInput input, Guess guess) {
+    if (spec.testsOnlyExistence()) {
+      return switch (guess) {
+        case FOUND -> Premise.Kind.EXISTS;
+        case ABSENT -> Premise.Kind.ABSENT;
+        case NONE, KNOWN -> Premise.Kind.SAME_EXISTENCE;
+      };
+    }
+    return switch (spec) {
+      case ReadSpec.Fetch _ -> Premise.Kind.SAME_ROW;
+      case ReadSpec.Expand _ when input.partners() != null -> Premise.Kind.SAME_EDGES;
+      default -> throw new Unconfirmed();
+    };
+  }
+
+  private static Rows everyVertex(Projection projection, VertexColumn vertices) {
+    Rows rows = new Rows(projection, vertices.size());
+    if (projection.vertices()) {
+      rows.vertices().addRange(vertices, 0, vertices.size());
+    }
+    for (int row = 0; row < vertices.size(); row++) {
+      rows.endGroup(row, 1);
+    }
+    return rows;
+  }
+}

@@ -1,0 +1,137 @@
+package keystone.proxy.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import keystone.directory.state.CatalogPreview;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Index;
+import keystone.model.catalog.Unique;
+import keystone.wire.directory.Accounts;
+import keystone.wire.directory.SessionCommand;
+
+/**
+ * The changes of the schema, expiry, users and teams that one attempt has made. Only that attempt
+ * sees them, until its commit publishes them (C7).
+ */
+public final class CatalogDraft {
+  private static final int MAX_EDITS = 20_000;
+
+  private final Catalog base;
+  private final long version;
+  private final Accounts accounts;
+  private final List<CatalogEdit> edits = new ArrayList<>();
+  private final List<SessionCommand> changes = new ArrayList<>();
+  private final Set<Integer> awaitedBuilds = new TreeSet<>();
+  private Catalog catalog;
+  private int lastId;
+
+  /** Starts from the catalog of a version, with the names, users and teams of one no older. */
+  public CatalogDraft(Catalog base, long version, Catalog named) {
+    this.base = base;
+    this.version = version;
+    this.catalog = base.withNamesOf(named);
+    this.accounts = new Accounts(named);
+    this.lastId =
+        IntStream.concat(
+                base.indexes().stream().mapToInt(Index::id),
+                base.uniques().stream().mapToInt(Unique::id))
+            .max()
+            .orElse(0);
+  }
+
+  /** The committed catalog that it started from. */
+  public Catalog base() {
+    return base;
+  }
+
+  /** With the changes so far, but for those of users and teams. */
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  public Accounts accounts() {
+    return accounts;
+  }
+
+  /** Takes in the names of a later catalog, and returns {@link #catalog}. */
+  public Catalog learnNames(Catalog later) {
+    catalog = catalog.withNamesOf(later);
+    return catalog;
+  }
+
+  /**
+   * Throws if the directory would refuse it. Only a refused schema command leaves the draft fit for
+   * use.
+   */
+  public void add(CatalogEdit edit) {
+    if (edits.size() == MAX_EDITS) {
+      throw new KeystoneException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "A transaction may make at most "
+              + MAX_EDITS
+              + " changes of users, teams, expiry and the schema");
+    }
+    if (!edit.precondition().test(base)) {
+      throw new KeystoneException(
+          ErrorCode.CONFLICT,
+          "Someone else has just changed that setting. Nothing was applied; retry");
+    }
+    edit.changes().forEach(this::apply);
+    edits.add(edit);
+  }
+
+  /** Has the commit wait for a constraint that another transaction has declared. */
+  public void awaitBuild(int id) {
+    awaitedBuilds.add(id);
+  }
+
+  /** Whether a commit has nothing to do for it. */
+  public boolean isEmpty() {
+    return edits.isEmpty() && awaitedBuilds.isEmpty();
+  }
+
+  public List<SessionCommand> changes() {
+    return changes;
+  }
+
+  public Set<Integer> awaitedBuilds() {
+    return awaitedBuilds;
+  }
+
+  public List<String> deeds() {
+    return edits.stream().map(CatalogEdit::deed).toList();
+  }
+
+  /** Whether every edit's precondition holds of a committed catalog. */
+  public boolean suits(Catalog committed) {
+    return edits.stream().allMatch(edit -> edit.precondition().test(committed));
+  }
+
+  private void apply(SessionCommand change) {
+    if (change instanceof SessionCommand.AccountChange ofAccount) {
+      accounts.apply(ofAccount);
+      changes.add(change);
+      return;
+    }
+    CatalogLimits.check(change, catalog);
+    catalog = CatalogPreview.after(catalog, change, ++lastId, version);
+    if (change instanceof SessionCommand.DropUnique drop) {
+      awaitedBuilds.remove(drop.id());
+      if (base.unique(drop.id()) == null) {
+        // The draft's own, which need not be built now.
+        String name = requireNonNull(catalog.unique(drop.id())).name();
+        changes.removeIf(
+            each -> each instanceof SessionCommand.DeclareUnique own && own.name().equals(name));
+        return;
+      }
+    }
+    changes.add(change);
+  }
+}

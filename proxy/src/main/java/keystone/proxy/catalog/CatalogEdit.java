@@ -1,0 +1,33 @@
+package keystone.proxy.catalog;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import keystone.model.catalog.Catalog;
+import keystone.wire.directory.SessionCommand;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one schema command or administrative call does to the catalog.
+ *
+ * @param deed for the audit
+ * @param precondition what must still be true of the committed catalog, beyond what the directory
+ *     checks
+ */
+public record CatalogEdit(
+    List<SessionCommand> changes, String deed, Predicate<Catalog> precondition) {
+  public CatalogEdit(SessionCommand change, String deed) {
+    this(List.of(change), deed, _ -> true);
+  }
+
+  /** An edit that a rival's change of the same part of the catalog rules out. */
+  public static CatalogEdit replacing(
+      Function<Catalog, ? extends @Nullable Object> part,
+      Catalog seen,
+      List<SessionCommand> changes,
+      String deed) {
+    Object before = part.apply(seen);
+    return new CatalogEdit(changes, deed, catalog -> Objects.equals(part.apply(catalog), before));
+  }
+}

@@ -1,0 +1,30 @@
+package keystone.proxy.core;
+
+import keystone.proxy.access.Doorkeeper;
+import keystone.proxy.access.SignInQueue;
+import keystone.proxy.admission.MemoryBudget;
+import keystone.proxy.admission.TeamLedger;
+import keystone.proxy.cluster.DirectoryHub;
+import keystone.proxy.commit.Contention;
+import keystone.proxy.management.Roster;
+import keystone.proxy.outliers.OutlierFilters;
+import keystone.proxy.read.RelayChoice;
+import keystone.proxy.transaction.Planning;
+import keystone.proxy.transaction.TransactionLimits;
+import keystone.proxy.waiting.Workers;
+
+/** What all the loops of a process have in common. */
+record ProcessServices(
+    DirectoryHub hub,
+    Planning planning,
+    Contention contention,
+    OutlierFilters outliers,
+    RelayChoice relays,
+    MemoryBudget memory,
+    TeamLedger teams,
+    Roster roster,
+    Departure departure,
+    Workers hashers,
+    Doorkeeper doorkeeper,
+    SignInQueue signIns,
+    TransactionLimits limits) {}

@@ -1,0 +1,33 @@
+package keystone.proxy.core;
+
+import java.util.List;
+import keystone.model.KeystoneException;
+import keystone.proxy.cluster.DirectoryAccess;
+import keystone.proxy.cluster.DirectoryHub;
+import keystone.proxy.waiting.Lifeline;
+import keystone.proxy.waiting.Watchdog;
+import keystone.wire.directory.KnownProxy;
+
+/** The cluster's proxies, as one loop knows them. */
+record ProxyList(DirectoryHub hub, DirectoryAccess directory, Watchdog watchdog) {
+  private static final long ROUTE_WAIT_MILLIS = 500;
+
+  /** Without waiting. */
+  List<KnownProxy> lastKnown() {
+    return directory.latestImage().knownProxies();
+  }
+
+  /** Empty if there has only ever been this one. It blocks the calling fiber. */
+  List<KnownProxy> fresh() {
+    // An idle proxy's image may lack a proxy that has just started.
+    Lifeline lifeline = watchdog.watch(ROUTE_WAIT_MILLIS, () -> {});
+    try {
+      directory.awaitSnapshot(lifeline).release();
+    } catch (KeystoneException _) {
+      // Cut off from the directory: the old list still leads the driver to the other proxies.
+    } finally {
+      watchdog.forget(lifeline);
+    }
+    return hub.hasHadPeers() ? lastKnown() : List.of();
+  }
+}

@@ -1,0 +1,209 @@
+package keystone.proxy.locks;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import keystone.model.ErrorCode;
+import keystone.model.VertexId;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Closure;
+import keystone.model.change.Change;
+import keystone.proxy.admission.TransactionMeter;
+import keystone.proxy.attempt.Attempt;
+import keystone.proxy.cluster.DirectoryAccess;
+import keystone.proxy.commit.Committer;
+import keystone.proxy.commit.Contention;
+import keystone.proxy.retry.Conflict;
+import keystone.proxy.retry.RetryPolicy;
+import keystone.proxy.retry.StaleSnapshot;
+import keystone.proxy.waiting.Lifeline;
+import keystone.runtime.Loop;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that one transaction holds against its rivals. Each step up costs them more, so a statement
+ * or a commit takes it only after the one before has failed.
+ *
+ * <pre>
+ * It holds                     Once                                Until
+ * its pending writes           they are prepared (W2, W12)         they are decided, or lapse
+ * a turn in this proxy's queue it has lost a conflict              the step ends
+ * locks on its rows            it has lost two, and a second (I4)  the step ends, or they lapse
+ * locks on their labels        it has lost even so (I4)            the same
+ * locks on what it deletes     it has lost three, or stages (I3)   the vertices are gone
+ * </pre>
+ *
+ * <p>It releases its turn and its locks before it waits for another's, so there is no deadlock.
+ */
+public final class LockEscalation {
+  /** A lock takes two entries in the directory's log, so it is not for a passing conflict. */
+  private static final long STARVED_NANOS = SECONDS.toNanos(1);
+
+  private static final int LOSSES_BEFORE_ROWS = 2;
+  private static final int LOSSES_BEFORE_VERTICES = 3;
+  private static final int MOST_VERTICES_WHEN_STARVED = 4_096;
+
+  private final Loop loop;
+  private final DirectoryAccess directory;
+  private final Contention queues;
+  private final Lifeline lifeline;
+  private final TransactionMeter meter;
+  private final PendingWrites pending;
+  private final RowLocks rows;
+  private final DirectoryLock vertices;
+  private Contention.@Nullable Turn turn;
+
+  /**
+   * Whether a commit may have listed the locked vertices for deletion, so that they stay locked.
+   */
+  private boolean mayBeListed;
+
+  // These are about the current statement or commit.
+  private List<Change> lastPrepared = List.of();
+  private int losses;
+  private long firstLossNanos;
+  private long lostNanos;
+
+  public LockEscalation(
+      Loop loop,
+      DirectoryAccess directory,
+      Committer committer,
+      Contention queues,
+      Lifeline lifeline,
+      TransactionMeter meter) {
+    this.loop = loop;
+    this.directory = directory;
+    this.queues = queues;
+    this.lifeline = lifeline;
+    this.meter = meter;
+    this.pending = new PendingWrites(loop, directory, committer, lifeline);
+    this.rows = new RowLocks(loop, directory, lifeline);
+    this.vertices = new DirectoryLock(loop, directory, lifeline, false);
+  }
+
+  public PendingWrites pending() {
+    return pending;
+  }
+
+  /**
+   * Prepares an attempt's changes, if nothing is in their way and it has the locks that they need.
+   *
+   * @param mayGiveWay whether it could be replayed behind those who are queued already
+   * @throws RetryReason after any wait for a lock, since it must decide on what can no longer
+   *     change
+   */
+  public void prepare(Attempt attempt, List<Change> changes, boolean mayGiveWay) {
+    mayBeListed = false;
+    passOthersLocks(attempt, changes);
+    lockVertices(attempt, changes);
+    mayBeListed = !attempt.stagedVertices().isEmpty();
+    lastPrepared = changes;
+    // One that holds anything is what the queue is waiting for.
+    if (mayGiveWay && turn == null && !holdsLock() && !pending.exist()) {
+      queues.giveWay(changes, loop, lifeline);
+    }
+    pending.prepare(attempt, changes);
+  }
+
+  /**
+   * Takes the next step up, after a lost conflict. Call it before the replay asks for a snapshot.
+   */
+  public void escalate(Conflict conflict, long ranNanos) {
+    firstLossNanos = losses++ == 0 ? loop.nowNanos() : firstLossNanos;
+    lostNanos += ranNanos;
+    if (losses >= LOSSES_BEFORE_ROWS
+        && lostNanos >= STARVED_NANOS
+        && ranNanos < RetryPolicy.LONGEST_LOCK_NANOS) {
+      rows.widen(conflict.changes(), lastPrepared);
+    }
+    queueAt(holdsLock() ? Conflict.NO_ELEMENT : conflict.element());
+  }
+
+  /** Call it when a statement or a commit has ended, in whatever way. */
+  public void endStep() {
+    rows.reset();
+    if (!mayBeListed) {
+      vertices.release();
+    }
+    queueAt(Conflict.NO_ELEMENT);
+    lastPrepared = List.of();
+    losses = 0;
+    lostNanos = 0;
+  }
+
+  /**
+   * Runs the stages of committed deletes, which get the ticket of their lock, and releases that.
+   */
+  public void completeDeletes(LongConsumer stages) {
+    stages.accept(vertices.ticket());
+    vertices.release();
+  }
+
+  /** Call it when the transaction ends. Background jobs take over any delete that is unfinished. */
+  public void close() {
+    vertices.leave();
+  }
+
+  private void passOthersLocks(Attempt attempt, List<Change> changes) {
+    Catalog planned = attempt.snapshot().catalog();
+    Fences fences = new Fences(attempt.writes(), changes, vertices.ticket(), rows.ticket(), false);
+    if (fences.obstacleIn(planned, directory.latestCatalog()) != null) {
+      attempt.requireUpToDate();
+      releaseBeforeWaiting();
+      attempt.releaseSnapshot();
+      fences.pass(planned, loop, directory, lifeline);
+      throw new StaleSnapshot(ErrorCode.CONFLICT, "What the transaction writes was reserved");
+    }
+  }
+
+  private void releaseBeforeWaiting() {
+    vertices.release();
+    rows.release();
+    queueAt(Conflict.NO_ELEMENT);
+  }
+
+  private void lockVertices(Attempt attempt, List<Change> changes) {
+    Set<VertexId> needed = verticesToLock(attempt.stagedVertices(), changes);
+    if (needed.isEmpty()) {
+      return;
+    }
+    Closure own = attempt.snapshot().catalog().closure(vertices.ticket());
+    if (own == null || !needed.stream().allMatch(own::closes)) {
+      attempt.requireUpToDate();
+      vertices.acquire(Closure.digestsOf(needed));
+      throw new StaleSnapshot(ErrorCode.CONFLICT, "The vertices to delete kept changing");
+    }
+  }
+
+  private Set<VertexId> verticesToLock(Set<VertexId> staged, List<Change> changes) {
+    if (losses < LOSSES_BEFORE_VERTICES || loop.nowNanos() - firstLossNanos < STARVED_NANOS) {
+      return staged;
+    }
+    Set<VertexId> all = new HashSet<>(staged);
+    changes.stream()
+        .filter(Change.DeleteVertex.class::isInstance)
+        .map(Change::vertex)
+        .filter(vertex -> vertex.label() < Catalog.FIRST_INTERNAL_LABEL)
+        .limit(MOST_VERTICES_WHEN_STARVED)
+        .forEach(all::add);
+    return all;
+  }
+
+  private boolean holdsLock() {
+    return vertices.isHeld() || rows.areHeld();
+  }
+
+  private void queueAt(long element) {
+    if (turn != null && turn.element() != element) {
+      turn.close();
+      turn = null;
+    }
+    if (turn == null && element != Conflict.NO_ELEMENT) {
+      turn = queues.awaitTurn(element, loop, lifeline);
+    }
+    meter.setHoldsOthersUp(turn != null);
+  }
+}

@@ -1,0 +1,90 @@
+package keystone.proxy.management;
+
+import java.util.List;
+import java.util.function.Supplier;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import keystone.proxy.catalog.CatalogEdit;
+import keystone.proxy.retry.Replays;
+
+/**
+ * A transaction's administrative calls, through all of its attempts. Changes of users, teams and
+ * expiry are <em>held</em> until the commit. The others are <em>made</em> at once, and never again.
+ */
+public final class AdministrativeCalls {
+
+  /** How many calls of each kind came before some point of the transaction. */
+  public record Position(int made, int held) {
+    static final Position START = new Position(0, 0);
+    static final Position NEVER = new Position(Integer.MAX_VALUE, Integer.MAX_VALUE);
+  }
+
+  private final CallLog<Boolean> made = new CallLog<>();
+  private final CallLog<CatalogEdit> held = new CallLog<>();
+  private final boolean readOnly;
+  private boolean holds = true;
+  private Position settled = Position.START;
+
+  public AdministrativeCalls(boolean readOnly) {
+    this.readOnly = readOnly;
+  }
+
+  public static KeystoneException writeInReadMode() {
+    return new KeystoneException(
+        ErrorCode.ACCESS_MODE, "Writing in read access mode is not allowed");
+  }
+
+  /** The end of the last statement whose result the client has. */
+  public Position settled() {
+    return settled;
+  }
+
+  public Position position() {
+    return new Position(made.position(), held.position());
+  }
+
+  /** Comes before a replay of the statement that made the calls between these positions. */
+  public void seek(Position from, Position to) {
+    made.seek(from.made, to.made);
+    held.seek(from.held, to.held);
+  }
+
+  /** Comes before a run of the latest statement. What earlier runs of it held is decided anew. */
+  public void restartStatement() {
+    seek(settled, Position.NEVER);
+    held.truncate();
+  }
+
+  /** Throws if this run has left out a call that an earlier one made. */
+  public void requireNoneLeftOut() {
+    Replays.requireSame(made.isAtEnd());
+  }
+
+  public void settle() {
+    settled = position();
+  }
+
+  /**
+   * For a statement in batches, which has no commit of its own. Its calls outside the batches all
+   * act at once, so that they and the batches see each other.
+   */
+  public void holdNothing() {
+    holds = false;
+  }
+
+  boolean holds() {
+    return holds;
+  }
+
+  boolean makeOnce(List<?> call, Supplier<Boolean> action) {
+    return made.once(call, action);
+  }
+
+  /** The edit that a call asks for, as it was planned when the client first made the call. */
+  CatalogEdit hold(List<?> call, Supplier<CatalogEdit> plan) {
+    if (readOnly) {
+      throw writeInReadMode();
+    }
+    return held.once(call, plan);
+  }
+}

@@ -1,0 +1,197 @@
+package keystone.proxy.management;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import keystone.cypher.ast.SchemaCommand;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.TimeProperty;
+import keystone.model.catalog.User;
+import keystone.proxy.access.AccountEdit;
+import keystone.proxy.access.Audit;
+import keystone.proxy.access.Clearance;
+import keystone.proxy.access.Passwords;
+import keystone.proxy.access.TeamChanges;
+import keystone.proxy.access.UserChanges;
+import keystone.proxy.attempt.Attempt;
+import keystone.proxy.catalog.CatalogDraft;
+import keystone.proxy.catalog.CatalogEdit;
+import keystone.proxy.catalog.SettingGuard;
+import keystone.proxy.management.LastingEffects.Extent;
+import keystone.proxy.retry.RetryPolicy;
+import keystone.proxy.retry.RetryReason;
+import keystone.proxy.retry.WaitEnded;
+import keystone.proxy.schema.CatalogCommit;
+import keystone.proxy.schema.ExpiryChanges;
+import keystone.proxy.schema.SchemaChanges;
+import keystone.proxy.system.Administration;
+import keystone.query.graph.ExpiryChange;
+import keystone.query.graph.Footprint;
+import keystone.query.graph.Management;
+import keystone.query.graph.OpenTransaction;
+import keystone.query.graph.Teams;
+import keystone.query.graph.Users;
+import keystone.wire.directory.Accounts;
+
+/** A client's changes to the schema, users and teams, within its rights, and with an audit line. */
+record ClientManagement(ManagementServices services, Attempt attempt, ClientContext caller)
+    implements Management, AccountEdit.Holder {
+  private static final long CATALOG_POLL_NANOS = MILLISECONDS.toNanos(100);
+
+  @Override
+  public boolean changeSchema(SchemaCommand command) {
+    try (Administration administration = services.administer()) {
+      return new SchemaChanges(administration, attempt.draft()).add(command);
+    }
+  }
+
+  @Override
+  public void setTimeProperty(String type, String property, long recentWindow) {
+    changeTime(
+        List.of("setTimeProperty", type, property, recentWindow),
+        changes -> changes.setTimeProperty(type, property, recentWindow));
+  }
+
+  @Override
+  public void changeExpiry(ExpiryChange change) {
+    changeTime(List.of(change), changes -> changes.plan(change));
+  }
+
+  @Override
+  public List<TimeProperty> timeProperties() {
+    return attempt.draftCatalog().timeProperties();
+  }
+
+  @Override
+  public boolean awaitCatalog(Predicate<Catalog> test, Duration timeout) {
+    long startNanos = services.loop().nowNanos();
+    boolean letGo = false;
+    try (Administration administration = services.administer()) {
+      while (!test.test(administration.catalog())) {
+        if (services.loop().nowNanos() - startNanos >= timeout.toNanos()) {
+          return false;
+        }
+        if (attempt.isUntouched()) {
+          attempt.releaseSnapshot();
+          letGo = true;
+        }
+        caller.lifeline().sleep(CATALOG_POLL_NANOS);
+      }
+    }
+    if (letGo) {
+      throw new WaitEnded();
+    }
+    return true;
+  }
+
+  @Override
+  public List<OpenTransaction> transactions() {
+    boolean all = rights().seesOthers();
+    return services.roster().list().stream()
+        .filter(open -> all || open.user().equals(caller.identity().user()))
+        .toList();
+  }
+
+  @Override
+  public boolean terminateTransaction(String id) {
+    return once(
+        List.of("terminate", id),
+        () -> {
+          boolean terminated =
+              transactions().stream().anyMatch(open -> open.id().equals(id))
+                  && services.roster().terminate(id);
+          if (terminated) {
+            caller.effects().note(Extent.ADMINISTRATIVE_CALL);
+            Audit.record(caller.identity(), "terminated the transaction " + id);
+          }
+          return terminated;
+        });
+  }
+
+  @Override
+  public Users users() {
+    return new UserChanges(
+        caller.identity(),
+        rights(),
+        password -> services.hashers().call(() -> Passwords.hash(password), caller.lifeline()),
+        this);
+  }
+
+  @Override
+  public Teams teams() {
+    return new TeamChanges(caller.identity(), rights(), this);
+  }
+
+  @Override
+  public Accounts accounts() {
+    return caller.calls().holds()
+        ? attempt.draft().accounts()
+        : new Accounts(services.directory().latestCatalog());
+  }
+
+  @Override
+  public void hold(List<?> call, Supplier<AccountEdit> plan) {
+    edit(
+        call,
+        _ -> {
+          AccountEdit edit = plan.get();
+          return new CatalogEdit(edit.change(), edit.deed());
+        });
+  }
+
+  private void changeTime(List<?> call, Function<ExpiryChanges, CatalogEdit> plan) {
+    rights().require(User.Role.ADMIN, "change the schema");
+    edit(
+        call,
+        draft -> {
+          try (Administration administration = services.administer()) {
+            return plan.apply(
+                new ExpiryChanges(administration, caller.lifeline(), draft, attempt::open));
+          }
+        });
+  }
+
+  private void edit(List<?> call, Function<CatalogDraft, CatalogEdit> plan) {
+    if (!caller.calls().holds()) {
+      once(call, () -> commitAtOnce(plan));
+      return;
+    }
+    attempt.checkpoint();
+    attempt.charge(Footprint.of(call.toString()));
+    attempt.draft().add(caller.calls().hold(call, () -> plan.apply(attempt.draft())));
+  }
+
+  private boolean commitAtOnce(Function<CatalogDraft, CatalogEdit> plan) {
+    SettingGuard guard = new SettingGuard(services.loop(), services.directory());
+    for (RetryPolicy retries = new RetryPolicy(services.loop()); ; ) {
+      try (Administration administration = services.administer()) {
+        Catalog latest = administration.catalog();
+        CatalogDraft draft = new CatalogDraft(latest, administration.knownVersion(), latest);
+        draft.add(plan.apply(draft));
+        CatalogCommit commit =
+            new CatalogCommit(administration, draft, guard, caller.lifeline(), () -> {});
+        caller.publish(draft, commit::publishAlone);
+        caller.effects().note(Extent.ADMINISTRATIVE_CALL);
+        // The statement goes on.
+        caller.lifeline().resume();
+        return true;
+      } catch (RetryReason rival) {
+        retries.pauseAfter(rival, caller.lifeline());
+      }
+    }
+  }
+
+  private boolean once(List<?> call, Supplier<Boolean> action) {
+    attempt.checkpoint();
+    attempt.charge(Footprint.of(call.toString()));
+    return caller.calls().makeOnce(call, action);
+  }
+
+  private Clearance rights() {
+    return caller.clearance();
+  }
+}

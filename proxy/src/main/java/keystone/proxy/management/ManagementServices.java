@@ -1,0 +1,20 @@
+package keystone.proxy.management;
+
+import java.util.function.Supplier;
+import keystone.proxy.cluster.DirectoryAccess;
+import keystone.proxy.system.Administration;
+import keystone.proxy.waiting.Workers;
+import keystone.runtime.Loop;
+
+/** What one loop's administrative calls work through. */
+public record ManagementServices(
+    Loop loop,
+    DirectoryAccess directory,
+    Supplier<Administration> administrations,
+    Roster roster,
+    Workers hashers) {
+  /** Starts work below Cypher, which the caller closes. */
+  public Administration administer() {
+    return administrations.get();
+  }
+}

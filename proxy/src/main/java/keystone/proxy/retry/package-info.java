@@ -1,0 +1,2 @@
+/** Why a transaction must run again, and when it does. */
+package keystone.proxy.retry;

@@ -1,0 +1,152 @@
+package keystone.proxy.schema;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import keystone.model.ErrorCode;
+import keystone.model.catalog.Catalog;
+import keystone.proxy.catalog.CatalogDraft;
+import keystone.proxy.catalog.CatalogLimits;
+import keystone.proxy.catalog.SettingGuard;
+import keystone.proxy.commit.Commit;
+import keystone.proxy.retry.RetryReason;
+import keystone.proxy.retry.StaleSnapshot;
+import keystone.proxy.system.Administration;
+import keystone.proxy.waiting.Lifeline;
+import keystone.wire.directory.CommandResult;
+import keystone.wire.directory.SessionCommand;
+
+/**
+ * Publishes a {@link CatalogDraft}. Whatever takes long comes first, and leaves nothing behind if
+ * it fails. One log entry then decides all of the changes, and the transaction's writes (C7).
+ *
+ * <p>Both ways to publish return the commit's version. They throw {@link RetryReason} if nothing
+ * was applied, and a replay will tell why.
+ */
+public final class CatalogCommit {
+  private final Administration administration;
+  private final CatalogDraft draft;
+  private final SettingGuard guard;
+  private final Lifeline lifeline;
+  private final Runnable reviewRights;
+  private final UniqueBuilds uniques;
+
+  /** Takes the transaction's lifeline, and what throws once its user may no longer commit it. */
+  public CatalogCommit(
+      Administration administration,
+      CatalogDraft draft,
+      SettingGuard guard,
+      Lifeline lifeline,
+      Runnable reviewRights) {
+    this.administration = administration;
+    this.draft = draft;
+    this.guard = guard;
+    this.lifeline = lifeline;
+    this.reviewRights = reviewRights;
+    this.uniques = new UniqueBuilds(administration, lifeline);
+  }
+
+  /** For a transaction whose writes are prepared. It has no schema commands. */
+  public long publishWith(Commit writes, LongSupplier publishWrites) {
+    SessionCommand command =
+        new SessionCommand.ChangeCatalog(
+            guarded(draft.changes()), writes.id(), writes.fenceVersion());
+    CatalogLimits.check(command, administration.latestCatalog());
+    // Nothing may wait between the two, so that no tick carries the commit ahead of the command.
+    Supplier<CommandResult> result = administration.start(command);
+    try {
+      return publishWrites.getAsLong();
+    } catch (RetryReason aborted) {
+      lifeline.resume();
+      guard.renewAfter(result.get());
+      throw aborted;
+    }
+  }
+
+  public long publishAlone() {
+    draft.awaitedBuilds().forEach(uniques::join);
+    if (draft.changes().isEmpty()) {
+      return administration.knownVersion();
+    }
+    if (draft.changes().size() == 1
+        && draft.changes().getFirst() instanceof SessionCommand.DeclareUnique only) {
+      // Nothing else depends on its build, which may therefore outlast the transaction (U8).
+      uniques.create(only, this::declare);
+      return administration.knownVersion();
+    }
+    List<Integer> tentative = new ArrayList<>();
+    try {
+      List<SessionCommand> changes = new ArrayList<>();
+      for (SessionCommand change : draft.changes()) {
+        if (change instanceof SessionCommand.DeclareUnique unique) {
+          tentative.add(uniques.buildTentatively(unique));
+          changes.add(new SessionCommand.PublishUnique(tentative.getLast()));
+        } else {
+          changes.add(change);
+        }
+      }
+      return publishBehindFence(changes);
+    } finally {
+      tentative.forEach(uniques::release);
+    }
+  }
+
+  private long publishBehindFence(List<SessionCommand> changes) {
+    KeyChanges keys = new KeyChanges(administration);
+    Catalog.Fence fence = keys.close(changes);
+    if (fence == null) {
+      return publish(changes);
+    }
+    try {
+      return publish(changes.stream().map(change -> keys.behind(fence, change)).toList());
+    } finally {
+      administration.reopen(fence);
+    }
+  }
+
+  private long publish(List<SessionCommand> changes) {
+    reviewRights.run();
+    CommandResult result = decide(new SessionCommand.ChangeCatalog(guarded(changes)));
+    if (result.error() != null) {
+      guard.renewAfter(result);
+      throw stale(result);
+    }
+    return result.version();
+  }
+
+  private CommandResult declare(SessionCommand declaration) {
+    CommandResult result = decide(declaration);
+    // The wait for the build may be ended.
+    lifeline.resume();
+    if (result.error() == ErrorCode.SCHEMA_RULE_EXISTS) {
+      throw stale(result);
+    }
+    return result.orThrow();
+  }
+
+  /** Returns the success or the refusal, and throws if it cannot tell. */
+  private CommandResult decide(SessionCommand command) {
+    lifeline.check();
+    lifeline.setPastNoReturn(true);
+    CommandResult result = administration.tryChange(command);
+    if (result.error() != null) {
+      lifeline.resume();
+    }
+    return result;
+  }
+
+  private List<SessionCommand> guarded(List<SessionCommand> changes) {
+    if (!draft.suits(administration.latestCatalog())) {
+      throw new StaleSnapshot(
+          ErrorCode.CONFLICT, "Someone else has just changed the same part of the schema");
+    }
+    return changes.stream().map(guard::around).toList();
+  }
+
+  /** The draft took these changes, so the catalog has changed since its snapshot. */
+  private static StaleSnapshot stale(CommandResult refusal) {
+    return new StaleSnapshot(
+        ErrorCode.CONFLICT, refusal.message().replace(". Nothing was applied; retry", ""));
+  }
+}

@@ -1,0 +1,188 @@
+package keystone.proxy.schema;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Expiry;
+import keystone.model.catalog.Retention;
+import keystone.model.catalog.TimeKind;
+import keystone.model.catalog.TimePoint;
+import keystone.model.catalog.TimeProperty;
+import keystone.proxy.catalog.CatalogDraft;
+import keystone.proxy.catalog.CatalogEdit;
+import keystone.proxy.system.Administration;
+import keystone.proxy.waiting.Lifeline;
+import keystone.query.graph.ExpiryChange;
+import keystone.wire.directory.ClusterTime;
+import keystone.wire.directory.SessionCommand;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans changes of time properties, retentions and cutoffs. Expiry cannot be undone once it has
+ * been committed, so it refuses what looks like a mistake.
+ *
+ * @param reader reads the graph as the transaction sees it
+ */
+public record ExpiryChanges(
+    Administration administration,
+    Lifeline lifeline,
+    CatalogDraft draft,
+    Administration.Reader reader) {
+  private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
+  private static final int POLLS = 80;
+  private static final int MAX_LAG_SECONDS = 3;
+  private static final int DISAGREEMENT_SECONDS = 10;
+
+  public CatalogEdit setTimeProperty(String type, String property, long recentWindow) {
+    Catalog catalog = catalogNaming(type, property);
+    int token = catalog.types().token(type);
+    return edit(
+        token,
+        List.of(
+            new SessionCommand.SetTimeProperty(
+                token, catalog.properties().token(property), recentWindow)),
+        "set the time property of " + type + " to " + property);
+  }
+
+  public CatalogEdit plan(ExpiryChange change) {
+    Catalog catalog = catalogNaming(change.type(), change.property());
+    int type = catalog.types().token(change.type());
+    int property = catalog.properties().token(change.property());
+    TimeProperty time = catalog.timeToExpireBy(type, property);
+    StoredTimes stored = new StoredTimes(reader, type, property);
+    List<SessionCommand> changes =
+        switch (change) {
+          case ExpiryChange.Retain retain -> retain(retain, stored, time);
+          case ExpiryChange.Stop _ ->
+              List.of(new SessionCommand.SetRetention(type, property, null));
+          case ExpiryChange.Before before -> List.of(expire(before, stored, time));
+        };
+    return edit(type, changes, "ran " + change);
+  }
+
+  private Catalog catalogNaming(String type, String property) {
+    return draft.learnNames(
+        administration.createTokens(List.of(), List.of(type), List.of(property)));
+  }
+
+  private CatalogEdit edit(int type, List<SessionCommand> changes, String deed) {
+    return CatalogEdit.replacing(
+        catalog -> settingsOf(catalog.time(type)), draft.base(), changes, deed);
+  }
+
+  /** What a change may overwrite. Cutoffs only rise, so their order does not matter. */
+  private static List<?> settingsOf(@Nullable TimeProperty time) {
+    return List.of(
+        time == null ? 0 : time.recentWindow(),
+        Optional.ofNullable(time)
+            .map(TimeProperty::retention)
+            .map(retention -> retention.movedAt(0)));
+  }
+
+  private SessionCommand expire(ExpiryChange.Before before, StoredTimes stored, TimeProperty time) {
+    TimePoint cutoff = before.time();
+    boolean numbers = before.kind().isNumber();
+    if (!numbers) {
+      awaitPast(cutoff.ceiling());
+    } else if (time.retention() != null) {
+      awaitPast(Math.ceilDiv(cutoff.ceiling(), time.retention().unit().of(1)));
+    }
+    new ExpiryFit(stored, before, time).requireFit(before.kind(), cutoff);
+    // A kind that an earlier release kept stays so, until a cutoff of that very kind is given.
+    Set<TimeKind> kinds = EnumSet.of(before.kind());
+    kinds.addAll(time.kinds());
+    return new SessionCommand.Expire(
+        Expiry.of(
+            time.type(),
+            time.property(),
+            kinds,
+            numbers ? cutoff : TimePoint.NEVER,
+            numbers ? TimePoint.NEVER : cutoff));
+  }
+
+  /** The cluster's time lags a little, so a cutoff of this very moment waits for it. */
+  private void awaitPast(long seconds) {
+    for (int i = 0; ; i++) {
+      ClusterTime now = administration.time();
+      if (seconds <= now.certainSeconds()) {
+        return;
+      }
+      if (seconds - now.certainSeconds() > MAX_LAG_SECONDS || i == POLLS) {
+        throw new KeystoneException(
+            ErrorCode.ARGUMENT,
+            "A cutoff cannot lie in the future, since new edges would expire. " + describe(now));
+      }
+      lifeline.sleep(POLL_NANOS);
+    }
+  }
+
+  /** The first cutoff comes with the retention, and the directory moves it from there. */
+  private List<SessionCommand> retain(
+      ExpiryChange.Retain retain, StoredTimes stored, TimeProperty time) {
+    ClusterTime now = administration.time();
+    if (now.doubtSeconds() > Retention.MAX_GAP_SECONDS) {
+      // Putting them right would be a leap that the retention never makes up for.
+      throw new KeystoneException(
+          ErrorCode.ARGUMENT,
+          "A retention needs clocks that agree to within a day. " + describe(now));
+    }
+    Retention retention =
+        Retention.declared(retain.seconds(), retain.unit(), now.certainSeconds())
+            .with(Retention.Rules.of(retain.dropsLateEdges(), retain.allowsOtherTimes()));
+    Expiry atMost =
+        retention.movedAt(now.membersSeconds()).expiry(stored.type(), stored.property());
+    new ExpiryFit(stored, retain, time).requireFit(retention, atMost);
+    requireNoSlowClocks(now, retention, stored);
+    return List.of(
+        new SessionCommand.SetRetention(stored.type(), stored.property(), retention),
+        new SessionCommand.Expire(
+            retention.movedAt(now.certainSeconds()).expiry(stored.type(), stored.property())));
+  }
+
+  /**
+   * The cluster's clocks outvote a proxy's that is over a day ahead, unless the type's edges bear
+   * it out. Then it is the cluster's that are wrong, and putting them right would stop the
+   * retention.
+   */
+  private void requireNoSlowClocks(ClusterTime now, Retention retention, StoredTimes stored) {
+    long dayOnSeconds = now.certainSeconds() + Retention.MAX_GAP_SECONDS;
+    ZonedDateTime dayOn = Instant.ofEpochSecond(dayOnSeconds).atZone(ZoneOffset.UTC);
+    if (administration.ownSeconds() > dayOnSeconds
+        && Stream.<Object>of(
+                retention.unit().of(dayOnSeconds),
+                dayOn,
+                dayOn.toLocalDateTime(),
+                dayOn.toLocalDate())
+            .flatMap(stored::oneAbove)
+            .findAny()
+            .isPresent()) {
+      throw new KeystoneException(
+          ErrorCode.ARGUMENT,
+          "A retention needs clocks that agree to within a day. The cluster's time is %s, and this proxy's %s. Put the clocks right, and restart the directory's members if theirs were behind"
+              .formatted(
+                  Instant.ofEpochSecond(now.certainSeconds()),
+                  Instant.ofEpochSecond(administration.ownSeconds())));
+    }
+  }
+
+  private static String describe(ClusterTime now) {
+    String agreed = "The cluster's time is " + Instant.ofEpochSecond(now.certainSeconds());
+    return now.doubtSeconds() <= DISAGREEMENT_SECONDS
+        ? agreed
+        : agreed
+            + ", though the directory's members say %s and the storage nodes %s. Put the clocks right. The members follow a step ahead only when they are restarted"
+                .formatted(
+                    Instant.ofEpochSecond(now.membersSeconds()),
+                    Instant.ofEpochSecond(now.nodesSeconds()));
+  }
+}

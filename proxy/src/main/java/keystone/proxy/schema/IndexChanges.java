@@ -1,0 +1,73 @@
+package keystone.proxy.schema;
+
+import java.util.List;
+import keystone.cypher.ast.SchemaCommand;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import keystone.model.catalog.Catalog;
+import keystone.proxy.catalog.CatalogDraft;
+import keystone.proxy.catalog.CatalogEdit;
+import keystone.proxy.system.Administration;
+import keystone.wire.directory.SessionCommand;
+
+/**
+ * CREATE INDEX and DROP INDEX. Each only changes the catalog, and needs no fence: storage nodes
+ * build and free the files when they see the change, and no answer depends on whether they have.
+ */
+record IndexChanges(Administration administration, CatalogDraft draft) {
+
+  /** Returns false if IF NOT EXISTS left nothing to do. */
+  boolean create(SchemaCommand.CreateIndex create) {
+    List<String> subject = List.of(create.labelOrType());
+    Catalog catalog =
+        draft.learnNames(
+            administration.createTokens(
+                create.onEdges() ? List.of() : subject,
+                create.onEdges() ? subject : List.of(),
+                create.properties()));
+    int token = (create.onEdges() ? catalog.types() : catalog.labels()).token(create.labelOrType());
+    List<Integer> properties =
+        create.properties().stream().map(catalog.properties()::token).toList();
+    String name = create.name() != null ? create.name() : generatedName(create);
+    try {
+      draft.add(
+          new CatalogEdit(
+              new SessionCommand.CreateIndex(name, create.onEdges(), token, properties),
+              "ran " + create));
+      return true;
+    } catch (KeystoneException e) {
+      if (create.ifNotExists() && e.code() == ErrorCode.SCHEMA_RULE_EXISTS) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  /** Returns false if IF EXISTS left nothing to do. */
+  boolean drop(SchemaCommand.DropIndex drop) {
+    Catalog catalog = draft.catalog();
+    if (catalog.unique(drop.name()) != null
+        || catalog.keys().stream().anyMatch(key -> key.name().equals(drop.name()))) {
+      throw new KeystoneException(
+          ErrorCode.INDEX_DROP_FAILED,
+          "The index " + drop.name() + " belongs to a constraint. Use DROP CONSTRAINT");
+    }
+    boolean dropped =
+        catalog.indexes().stream().anyMatch(index -> index.name().equals(drop.name()));
+    if (dropped) {
+      draft.add(new CatalogEdit(new SessionCommand.DropIndex(drop.name()), "ran " + drop));
+    } else if (!drop.ifExists()) {
+      throw new KeystoneException(
+          ErrorCode.INDEX_DROP_FAILED, "There is no index named " + drop.name());
+    }
+    return dropped;
+  }
+
+  /** Different for each definition, so that IF NOT EXISTS never mistakes one for another. */
+  private static String generatedName(SchemaCommand.CreateIndex create) {
+    String definition = create.onEdges() + create.labelOrType() + create.properties();
+    return "index_%s_%s_%08x"
+        .formatted(
+            create.labelOrType(), String.join("_", create.properties()), definition.hashCode());
+  }
+}

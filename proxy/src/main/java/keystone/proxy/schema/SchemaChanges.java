@@ -1,0 +1,121 @@
+package keystone.proxy.schema;
+
+import java.util.List;
+import java.util.Objects;
+import keystone.cypher.ast.SchemaCommand;
+import keystone.model.ErrorCode;
+import keystone.model.GqlStatus;
+import keystone.model.KeystoneException;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Unique;
+import keystone.proxy.catalog.CatalogDraft;
+import keystone.proxy.catalog.CatalogEdit;
+import keystone.proxy.system.Administration;
+import keystone.wire.directory.SessionCommand;
+import org.jspecify.annotations.Nullable;
+
+/** Adds Cypher's schema commands to a draft. */
+public record SchemaChanges(Administration administration, CatalogDraft draft) {
+  private static final long NO_FENCE_YET = 0;
+
+  /** Returns false if IF EXISTS or IF NOT EXISTS left nothing to do. */
+  public boolean add(SchemaCommand command) {
+    return switch (command) {
+      case SchemaCommand.CreateConstraint create -> create(create);
+      case SchemaCommand.DropConstraint drop -> drop(drop);
+      case SchemaCommand.CreateIndex create ->
+          new IndexChanges(administration, draft).create(create);
+      case SchemaCommand.DropIndex drop -> new IndexChanges(administration, draft).drop(drop);
+    };
+  }
+
+  /** An empty label's first constraint on one property is its key. Any other has entries. */
+  private boolean create(SchemaCommand.CreateConstraint create) {
+    Catalog catalog =
+        draft.learnNames(
+            administration.createTokens(List.of(create.label()), List.of(), create.properties()));
+    int label = catalog.labels().token(create.label());
+    List<Integer> properties =
+        create.properties().stream().map(catalog.properties()::token).toList();
+    String name =
+        Objects.requireNonNullElse(
+            create.name(), create.label() + "_" + String.join("_", create.properties()));
+    if (existsAlready(create, name, properties, catalog)) {
+      catalog.declaredUniques().stream()
+          .filter(
+              unique -> unique.name().equals(create.name()) || isLike(unique, label, properties))
+          .filter(unique -> !unique.isReady())
+          .forEach(unique -> draft.awaitBuild(unique.id()));
+      return false;
+    }
+    if (properties.size() == 1
+        && catalog.key(label) == null
+        && new KeyChanges(administration).isUnused(label, catalog)) {
+      Catalog.Key key = new Catalog.Key(name, label, properties.getFirst(), create.required());
+      changeKey(label, new SessionCommand.DeclareKey(NO_FENCE_YET, key), create);
+    } else if (create.required()) {
+      throw KeystoneException.unsupported(
+          "IS KEY on several properties, beside a label's key, or on a label that has vertices (IS UNIQUE works),");
+    } else {
+      draft.add(
+          new CatalogEdit(
+              new SessionCommand.DeclareUnique(name, label, properties), "ran " + create));
+    }
+    return true;
+  }
+
+  private boolean drop(SchemaCommand.DropConstraint drop) {
+    Catalog.Key key = named(draft.catalog(), drop.name());
+    Unique unique = draft.catalog().unique(drop.name());
+    if (key != null) {
+      if (!new KeyChanges(administration).isEmpty(key.label())) {
+        throw new KeystoneException(
+            ErrorCode.CONSTRAINT_DROP_FAILED,
+            "The constraint " + drop.name() + " is the key of a label that still has vertices");
+      }
+      changeKey(key.label(), new SessionCommand.DropKey(NO_FENCE_YET, key.label()), drop);
+    } else if (unique != null) {
+      draft.add(new CatalogEdit(new SessionCommand.DropUnique(unique.id(), true), "ran " + drop));
+    } else if (!drop.ifExists()) {
+      throw new KeystoneException(
+          ErrorCode.CONSTRAINT_DROP_FAILED, "There is no constraint named " + drop.name());
+    }
+    return key != null || unique != null;
+  }
+
+  private void changeKey(int label, SessionCommand change, SchemaCommand command) {
+    draft.add(
+        CatalogEdit.replacing(
+            catalog -> catalog.key(label), draft.base(), List.of(change), "ran " + command));
+  }
+
+  private static boolean existsAlready(
+      SchemaCommand.CreateConstraint create,
+      String name,
+      List<Integer> properties,
+      Catalog catalog) {
+    int label = catalog.labels().token(create.label());
+    boolean same =
+        properties.equals(List.of(catalog.keyProperty(label)))
+            || catalog.declaredUniques().stream()
+                .anyMatch(unique -> isLike(unique, label, properties));
+    // Two generated names may be alike, as for a_b and (a, b), and that must not pass for existing.
+    boolean namesake =
+        create.name() != null && (named(catalog, name) != null || catalog.unique(name) != null);
+    if ((same || namesake) && !create.ifNotExists()) {
+      throw new KeystoneException(
+          ErrorCode.SCHEMA_RULE_EXISTS,
+          same ? GqlStatus.EQUIVALENT_CONSTRAINT : GqlStatus.CONSTRAINT_NAME_TAKEN,
+          "The constraint " + name + ", or one like it, already exists");
+    }
+    return same || namesake;
+  }
+
+  private static boolean isLike(Unique unique, int label, List<Integer> properties) {
+    return unique.label() == label && unique.properties().equals(properties);
+  }
+
+  private static Catalog.@Nullable Key named(Catalog catalog, String name) {
+    return catalog.keys().stream().filter(key -> key.name().equals(name)).findAny().orElse(null);
+  }
+}

@@ -1,0 +1,189 @@
+package keystone.proxy.schema;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.time.Duration;
+import java.util.function.Function;
+import keystone.directory.client.FailedJobs;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Unique;
+import keystone.proxy.system.Administration;
+import keystone.proxy.waiting.Lifeline;
+import keystone.wire.directory.CommandResult;
+import keystone.wire.directory.SessionCommand;
+
+/**
+ * Builds unique constraints. The commit that creates one does its build. If that commit or its
+ * proxy ends first, {@link #resumeAny} goes on with it in some proxy, and that also deletes the
+ * entries of a constraint that was dropped.
+ */
+public final class UniqueBuilds {
+  /** For how long a build that nobody waited for is reported to have found duplicates. */
+  private static final Duration DUPLICATES_REPORTED = Duration.ofHours(1);
+
+  /** Between looks for unfinished work, and between tries when the cluster refuses it. */
+  public static final long PAUSE_NANOS = SECONDS.toNanos(1);
+
+  private final Administration administration;
+
+  private final Lifeline statement;
+
+  /** Takes the lifeline of the statement that waits, whose end stops the wait. */
+  UniqueBuilds(Administration administration, Lifeline statement) {
+    this.administration = administration;
+
+    this.statement = statement;
+  }
+
+  /** For a command. It returns once the constraint is ready, which is never a key. */
+  public static void create(
+      Administration administration, SessionCommand.DeclareUnique declaration) {
+    new UniqueBuilds(administration, administration.lifeline())
+        .create(declaration, administration::change);
+  }
+
+  /** Returns once the constraint is ready. The sender throws unless it has been declared. */
+  void create(
+      SessionCommand.DeclareUnique declaration, Function<SessionCommand, CommandResult> sender) {
+    int id = declare(declaration, sender);
+    try {
+      join(id);
+    } finally {
+      release(id);
+    }
+  }
+
+  /** Builds one that is hidden, and returns its id, for the caller to publish and to release. */
+  int buildTentatively(SessionCommand.DeclareUnique declaration) {
+    int id = declare(declaration.asTentative(), administration::change);
+    try {
+      build(id, Unique.State.TENTATIVE);
+      return id;
+    } catch (KeystoneException e) {
+      release(id);
+      throw e;
+    }
+  }
+
+  /** Ends this session's work on a constraint, which drops it if it is still tentative. */
+  void release(int id) {
+    administration.submit(new SessionCommand.AssignUnique(id, false));
+  }
+
+  private int declare(
+      SessionCommand.DeclareUnique declaration, Function<SessionCommand, CommandResult> sender) {
+    try {
+      return Math.toIntExact(sender.apply(declaration).value());
+    } catch (KeystoneException e) {
+      if (e.code() == ErrorCode.OUTCOME_UNKNOWN) {
+        // A declaration that got through has this session as its worker, and nobody at work.
+        administration.afterCommands(() ->
+            administration.latestCatalog().enforcedUniques().stream()
+                .filter(unique ->
+                    unique.name().equals(declaration.name())
+                        && unique.isTentative() == declaration.tentative())
+                .forEach(unique -> release(unique.id())));
+      }
+      throw e;
+    }
+  }
+
+  /**
+   * Builds a constraint until it is ready. Two that do so at once only repeat each other's reads.
+   */
+  void join(int id) {
+    try {
+      build(id, Unique.State.BUILDING);
+    } catch (KeystoneException e) {
+      throw e.code() == ErrorCode.CONSTRAINT_CREATION_FAILED
+          ? e
+          : new KeystoneException(
+              ErrorCode.OUTCOME_UNKNOWN,
+              "The constraint is still being built, and SHOW INDEXES tells how far it is. The wait ended: "
+                  + e.getMessage(),
+              e);
+    }
+    Unique built = administration.image().catalog().unique(id);
+    if (built == null || !built.isReady()) {
+      throw new KeystoneException(
+          ErrorCode.CONSTRAINT_CREATION_FAILED,
+          "The constraint was dropped while it was being built, or another proxy found duplicates");
+    }
+  }
+
+  /** Does the builds and deletions that have no worker. */
+  public static void resumeAny(Administration administration) {
+    Catalog catalog = administration.image().catalog();
+    for (Unique unique : catalog.uniques()) {
+      if (unique.isReady()
+          || unique.worker() != Unique.NO_WORKER
+          || catalog.isClosed(unique.entryLabel())) {
+        continue;
+      }
+      try {
+        if (administration.change(new SessionCommand.AssignUnique(unique.id(), true)).value()
+            != 0) {
+          new UniquePass(administration, unique.id(), unique.state(), () -> {}).finish();
+        }
+      } catch (KeystoneException e) {
+        if (e.code() == ErrorCode.CONSTRAINT_CREATION_FAILED) {
+          // The example is users' data, which neither the log nor the status gets.
+          administration.report(
+              new FailedJobs.Failure(
+                  unique.job(),
+                  "it found duplicates, so the constraint is dropped",
+                  DUPLICATES_REPORTED,
+                  latest -> !isDeclaredAgain(unique, latest)));
+        } else {
+          report(administration, unique.id(), e);
+        }
+      } finally {
+        administration.submit(new SessionCommand.AssignUnique(unique.id(), false));
+      }
+    }
+  }
+
+  private static boolean isDeclaredAgain(Unique dropped, Catalog catalog) {
+    Unique namesake = catalog.unique(dropped.name());
+    return namesake != null && namesake.id() != dropped.id();
+  }
+
+  /** It is reported until the work has advanced. */
+  private static void report(Administration administration, int id, KeystoneException cause) {
+    Unique failed = administration.latestCatalog().unique(id);
+    if (failed != null && !failed.isReady()) {
+      administration.report(
+          new FailedJobs.Failure(
+              failed.job(),
+              cause,
+              latest -> {
+                Unique now = latest.unique(id);
+                return now != null
+                    && now.state() == failed.state()
+                    && now.percent() == failed.percent();
+              }));
+    }
+  }
+
+  private void build(int id, Unique.State state) {
+    UniquePass pass = new UniquePass(administration, id, state, statement::check);
+    while (!tryToFinish(id, pass)) {
+      statement.sleep(PAUSE_NANOS);
+    }
+  }
+
+  private boolean tryToFinish(int id, UniquePass build) {
+    try {
+      build.finish();
+      return true;
+    } catch (KeystoneException e) {
+      if (!e.code().isTransient() && e.code() != ErrorCode.OUTCOME_UNKNOWN) {
+        throw e;
+      }
+      report(administration, id, e);
+      return false;
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package keystone.proxy.system;
+
+import keystone.proxy.access.Clearance;
+import keystone.proxy.access.Identity;
+import keystone.proxy.attempt.Attempt;
+import keystone.proxy.attempt.Caller;
+import keystone.proxy.waiting.Lifeline;
+import keystone.query.graph.Management;
+
+/** The system's own transactions, which have every right and run no statements. */
+record SystemCaller(Lifeline lifeline, Clearance clearance) implements Caller {
+  SystemCaller(Lifeline lifeline) {
+    this(lifeline, new Clearance());
+  }
+
+  @Override
+  public Identity identity() {
+    return Identity.ANONYMOUS;
+  }
+
+  @Override
+  public void reviewRights() {}
+
+  @Override
+  public Management management(Attempt attempt) {
+    throw new IllegalStateException("the system's own transactions call no procedures");
+  }
+}

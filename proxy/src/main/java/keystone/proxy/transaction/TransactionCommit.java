@@ -1,0 +1,106 @@
+package keystone.proxy.transaction;
+
+import java.util.EnumMap;
+import java.util.Map;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import keystone.model.VertexId;
+import keystone.proxy.attempt.Attempt;
+import keystone.proxy.attempt.StagedDeletes;
+import keystone.proxy.catalog.CatalogDraft;
+import keystone.proxy.catalog.SettingGuard;
+import keystone.proxy.locks.PendingWrites;
+import keystone.proxy.management.ClientContext;
+import keystone.proxy.management.LastingEffects;
+import keystone.proxy.records.StagedDelete;
+import keystone.proxy.schema.CatalogCommit;
+import keystone.proxy.system.Administration;
+import keystone.query.result.Counter;
+import keystone.query.result.Summary;
+
+/** A transaction's commit, through all of its tries. Make it when the client's request arrives. */
+final class TransactionCommit {
+  private final AttemptSeries attempts;
+  private final ClientContext client;
+  private final SettingGuard guard;
+  private final StagedDeletes deletes = new StagedDeletes();
+
+  TransactionCommit(AttemptSeries attempts) {
+    this.attempts = attempts;
+    this.client = attempts.client;
+    this.guard = new SettingGuard(client.services().loop(), client.services().directory());
+  }
+
+  /** What is left to do after the commit, if it is an auto-commit statement's. */
+  StagedDeletes deletes() {
+    return deletes;
+  }
+
+  /** Makes one try, and returns the transaction's version. */
+  long publish() {
+    // It may wait, and an early prepare lapse meanwhile.
+    client.reviewRights();
+    PendingWrites pending = attempts.locks().pending();
+    boolean writes = pending.areReady() || attempts.prepareWrites(attempts.current());
+    Attempt attempt = attempts.current();
+    client.calls().requireNoneLeftOut();
+    if (writes) {
+      // The prepare may have taken long.
+      attempt.checkWrites(pending.changes());
+    }
+    if (writes || attempt.changesCatalog()) {
+      attempts.noteVersion(
+          attempt.changesCatalog() ? publishCatalog(attempt, pending) : pending.publish());
+      client.effects().note(LastingEffects.Extent.COMMIT);
+      attempts.release();
+      attempts.meter.payForWrites();
+    }
+    return attempts.version();
+  }
+
+  /** Ends an auto-commit statement. Returns its summary, with the edges that stages deleted. */
+  Summary complete(Summary summary) {
+    Summary whole = deletes.vertices().isEmpty() ? summary : deleteInStages(summary);
+    // The client may still be given up on, but must not be told that nothing was applied.
+    client.effects().note(LastingEffects.Extent.COMMIT);
+    client.lifeline().setPastNoReturn(false);
+    return whole;
+  }
+
+  private long publishCatalog(Attempt attempt, PendingWrites pending) {
+    CatalogDraft draft = attempt.draft();
+    try (Administration administration = client.services().administer()) {
+      CatalogCommit commit =
+          new CatalogCommit(administration, draft, guard, client.lifeline(), client::reviewRights);
+      if (pending.exist()) {
+        return client.publish(
+            draft, () -> commit.publishWith(pending.prepared(), pending::publish));
+      }
+      // A build may take hours.
+      attempt.releaseSnapshot();
+      attempts.meter.excuseStep();
+      return client.publish(draft, commit::publishAlone);
+    }
+  }
+
+  private Summary deleteInStages(Summary summary) {
+    Map<Counter, Long> counters = new EnumMap<>(Counter.class);
+    counters.putAll(summary.counters());
+    try (Administration administration = client.services().administer()) {
+      attempts
+          .locks()
+          .completeDeletes(ticket -> {
+            for (VertexId vertex : deletes.vertices()) {
+              long edges = new StagedDelete(vertex).complete(administration, ticket);
+              counters.merge(Counter.RELATIONSHIPS_DELETED, edges, Long::sum);
+            }
+          });
+    } catch (KeystoneException e) {
+      throw new KeystoneException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "The delete has begun, and the cluster will complete it in the background",
+          e);
+    }
+    return new Summary(counters, summary.plan(), summary.profile(), summary.warnings());
+  }
+}

@@ -1,0 +1,52 @@
+package keystone.proxy.upkeep;
+
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import keystone.proxy.admission.MemoryBudget;
+import keystone.proxy.outliers.OutlierFilters;
+import keystone.proxy.outliers.OutlierUpkeep;
+import keystone.proxy.records.Janitor;
+import keystone.proxy.schema.UniqueBuilds;
+import keystone.proxy.system.Administration;
+import keystone.runtime.Fiber;
+import keystone.runtime.Loop;
+
+/**
+ * Runs a process's background jobs on one of its loops, each on a fiber of its own.
+ *
+ * @param administrations gives each job its own
+ */
+public record BackgroundJobs(
+    Loop loop,
+    Supplier<Administration> administrations,
+    OutlierFilters outliers,
+    MemoryBudget memory) {
+  /** Any thread may call, once. */
+  public void start() {
+    loop.execute(() -> spawn(this::keepOutliers));
+    loop.execute(() -> spawn(this::resumeConstraints));
+    loop.execute(() -> {
+      spawn(own -> new Janitor(loop, own).resumeDeletes());
+      spawn(own -> new Janitor(loop, own).expireKeys());
+    });
+  }
+
+  private void spawn(Consumer<Administration> job) {
+    Administration own = administrations.get();
+    Fiber.start(loop, () -> job.accept(own));
+  }
+
+  private void keepOutliers(Administration own) {
+    OutlierUpkeep upkeep = new OutlierUpkeep(loop, outliers, new BackgroundGraph(own), memory);
+    new Janitor(loop, own)
+        .repeat("The upkeep of common values", OutlierUpkeep.PERIOD_NANOS, upkeep::review);
+  }
+
+  private void resumeConstraints(Administration own) {
+    new Janitor(loop, own)
+        .repeat(
+            "The search for unfinished constraints",
+            UniqueBuilds.PAUSE_NANOS,
+            () -> UniqueBuilds.resumeAny(own));
+  }
+}

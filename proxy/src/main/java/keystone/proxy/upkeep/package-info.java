@@ -1,0 +1,2 @@
+/** A proxy's background jobs. */
+package keystone.proxy.upkeep;

@@ -1,0 +1,32 @@
+package keystone.proxy.catalog;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Collections;
+import java.util.List;
+import keystone.model.catalog.Catalog;
+import keystone.wire.directory.SessionCommand;
+import org.junit.jupiter.api.Test;
+
+final class CatalogLimitsTest {
+  @Test
+  void aDefinitionThatIsTooLargeToRepeatIsRefused() {
+    String name = "n".repeat(20_000);
+    for (SessionCommand command :
+        List.of(
+            new SessionCommand.CreateIndex(name, false, 1, List.of(0)),
+            new SessionCommand.CreateIndex("n", false, 1, Collections.nCopies(20_000, 0)),
+            new SessionCommand.DeclareUnique(name, 1, List.of(0)),
+            new SessionCommand.DeclareKey(1, new Catalog.Key(name, 1, 0)))) {
+      assertThatThrownBy(() -> CatalogLimits.check(command, Catalog.EMPTY))
+          .hasMessageContaining("at most 16 KiB");
+    }
+  }
+
+  @Test
+  void aLongNameWithinTheLimitIsTaken() {
+    SessionCommand index = new SessionCommand.CreateIndex("n".repeat(16_000), false, 1, List.of(0));
+    assertThatCode(() -> CatalogLimits.check(index, Catalog.EMPTY)).doesNotThrowAnyException();
+  }
+}
