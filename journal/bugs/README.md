@@ -1,7 +1,7 @@
 # Bugs
 
 One entry for each bug of release 0.2.0, or of a fix to it: who found it, how it showed, its cause, the fix, what that cost, and its tests.
-All finders were models. What is still open is in the [known issues](../../README.md#known-issues).
+All finders were models. What is still open is in the [known issues](../../docs/known-issues.md).
 
 ## Lost, misplaced or repeated writes
 
