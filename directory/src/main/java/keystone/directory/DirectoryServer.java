@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -48,9 +49,12 @@ public final class DirectoryServer implements Server, Monitored {
   /** Returns once the member listens. It serves after it has been admitted to the group. */
   public static DirectoryServer start(DirectorySettings settings) {
     List<NettyLoop> loops =
-        Stream.concat(
-                Stream.generate(() -> new NettyLoop("directory")).limit(settings.threads()),
-                Stream.of(new NettyLoop("balancer")))
+        Stream.of(
+                List.of("directory"),
+                Collections.nCopies(settings.threads() - 1, "sockets"),
+                List.of("balancer"))
+            .flatMap(List::stream)
+            .map(NettyLoop::new)
             .toList();
     NettyLoop loop = loops.getFirst();
     FileChannel lock = null;

@@ -89,6 +89,7 @@ public final class ControlPlaneCommand implements Callable<Integer> {
   private Cores loadCores = Cores.ANY;
 
   private final Meters meters = new Meters();
+  private final HollowLogs logs = new HollowLogs();
   private final Members members = new Members();
   private final List<NettyLoop> loops = new ArrayList<>();
   private final List<TappedNetwork> nodeNetworks = new ArrayList<>();
@@ -130,7 +131,6 @@ public final class ControlPlaneCommand implements Callable<Integer> {
         status -> status.isServing() && status.underReplicated() == 0);
     startProxies();
     Thread.sleep(Duration.ofSeconds(warmupSeconds));
-    await(admin, "balanced", ClusterStatus::balanced);
     measure("Steady", () -> Thread.sleep(Duration.ofSeconds(seconds)));
     if (lose > 0) {
       measure("Losing " + lose + " nodes of one zone", () -> loseNodes(admin));
@@ -140,11 +140,12 @@ public final class ControlPlaneCommand implements Callable<Integer> {
     }
     ClusterStatus status = status(admin);
     System.out.printf(
-        "The leader, member %d, has %s resident and %,d bytes on disk, at version %,d%n",
+        "The leader, member %d, has %s resident and %,d bytes on disk, at version %,d. %,d moves have ended%n",
         status.leader(),
         members.residentMemory(status.leader()),
         Folders.bytes(folder.resolve("directory-" + status.leader())),
-        status.version());
+        status.version(),
+        status.movesCompleted());
     if (killLeader) {
       measure(
           "Killing the leader",
@@ -217,7 +218,8 @@ public final class ControlPlaneCommand implements Callable<Integer> {
       Disk disk = new Simulation(number).newDisk();
       loop.execute(() -> {
         var _ =
-            new HollowNode(loop, network, disk, members.addresses(), profile, partitionMib << 20);
+            new HollowNode(
+                loop, network, disk, members.addresses(), profile, logs, partitionMib << 20);
       });
     }
   }
@@ -235,7 +237,8 @@ public final class ControlPlaneCommand implements Callable<Integer> {
                 members.addresses(),
                 bolt,
                 () -> Long.MAX_VALUE);
-        new StandInProxy(loop, session, meters, acknowledged, reads / proxies, writes / proxies)
+        new StandInProxy(
+                loop, session, meters, logs, acknowledged, reads / proxies, writes / proxies)
             .start();
       });
     }
@@ -245,24 +248,27 @@ public final class ControlPlaneCommand implements Callable<Integer> {
     System.out.println(title);
     meters.take(1);
     long[] cpuBefore = members.cpuNanos();
+    long[] loopBefore = members.loopCpuNanos();
     long collectingBefore = collectingMillis();
     long startNanos = System.nanoTime();
     phase.run();
     double elapsedNanos = (double) (System.nanoTime() - startNanos);
     long[] cpuAfter = members.cpuNanos();
+    long[] loopAfter = members.loopCpuNanos();
     System.out.println(meters.take(elapsedNanos / 1e9));
-    System.out.println(
-        "  cores by member: "
-            + IntStream.range(0, cpuAfter.length)
-                .mapToObj(i ->
-                    String.format(
-                        Locale.ROOT,
-                        "%.3f",
-                        Math.max(0, cpuAfter[i] - cpuBefore[i]) / elapsedNanos))
-                .toList());
+    System.out.println("  cores by member: " + cores(cpuBefore, cpuAfter, elapsedNanos));
+    System.out.println("  of those, on its loop: " + cores(loopBefore, loopAfter, elapsedNanos));
     System.out.println(
         "  the stand-ins' own collector took " + (collectingMillis() - collectingBefore) + " ms");
     failure.getNow(null);
+  }
+
+  private static List<String> cores(long[] beforeNanos, long[] afterNanos, double elapsedNanos) {
+    return IntStream.range(0, afterNanos.length)
+        .mapToObj(i ->
+            String.format(
+                Locale.ROOT, "%.3f", Math.max(0, afterNanos[i] - beforeNanos[i]) / elapsedNanos))
+        .toList();
   }
 
   private static long collectingMillis() {

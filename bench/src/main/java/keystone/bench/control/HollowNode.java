@@ -3,6 +3,7 @@ package keystone.bench.control;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
 import keystone.directory.client.NodeAgent;
@@ -10,22 +11,38 @@ import keystone.runtime.Disk;
 import keystone.runtime.Loop;
 import keystone.wire.Address;
 import keystone.wire.Network;
+import keystone.wire.directory.BucketReport;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
+import keystone.wire.directory.LogPosition;
+import keystone.wire.directory.NewObject;
 import keystone.wire.directory.NodeProfile;
 import keystone.wire.directory.PartitionRequest;
 import keystone.wire.directory.Placement;
 import keystone.wire.directory.Verdict;
 
-/** A real agent with no data behind it. As a primary it completes each join after a fixed time. */
+/**
+ * A real agent with no data behind it. It reports what a node that writes and flushes would. As a
+ * primary it completes each join after a fixed time.
+ */
 final class HollowNode implements NodeAgent.Listener {
   private static final long JOIN_NANOS = MILLISECONDS.toNanos(500);
-  private static final long REPEAT_NANOS = SECONDS.toNanos(5);
+  private static final long REPEAT_NANOS = SECONDS.toNanos(3);
+
+  /** A real node names its last upload, and its newest by version and by time. */
+  private static final int NEWEST_OBJECTS = 3;
 
   private final Loop loop;
+  private final HollowLogs logs;
   private final NodeAgent agent;
   private final long partitionBytes;
   private final BitSet led = new BitSet();
+
+  /** The partitions of which it is the first target. */
+  private final BitSet wanted = new BitSet();
+
+  private final ArrayDeque<NewObject> newest = new ArrayDeque<>();
+  private long version;
 
   /** Call it on the loop. */
   HollowNode(
@@ -34,7 +51,9 @@ final class HollowNode implements NodeAgent.Listener {
       Disk disk,
       List<Address> members,
       NodeProfile profile,
+      HollowLogs logs,
       long partitionBytes) {
+    this.logs = logs;
     this.loop = loop;
     this.partitionBytes = partitionBytes;
     // A thousand stand-ins share a disk, so they save no marks.
@@ -46,6 +65,7 @@ final class HollowNode implements NodeAgent.Listener {
   @Override
   public void imageChanged(ClusterImage previous, ClusterImage image, int[] changedPartitions) {
     for (int partition : changedPartitions) {
+      wanted.set(partition, image.placement(partition).targets().getFirst() == agent.node());
       led.set(partition, image.placement(partition).primary().incarnation() == agent.incarnation());
       if (led.get(partition)) {
         join(image.placement(partition));
@@ -53,7 +73,41 @@ final class HollowNode implements NodeAgent.Listener {
     }
   }
 
+  @Override
+  public BucketReport bucket() {
+    return new BucketReport(BucketReport.Usability.USABLE, List.of(), List.copyOf(newest));
+  }
+
+  @Override
+  public List<LogPosition> logRuns() {
+    return agent.incarnation() == 0
+        ? List.of()
+        : List.of(logs.position(agent.incarnation(), loop.nowNanos()));
+  }
+
+  @Override
+  public List<LogPosition> peerPositions() {
+    return led.stream()
+        .mapToObj(agent.image()::placement)
+        .flatMap(placement -> placement.inSync().stream())
+        .map(CopyId::incarnation)
+        .distinct()
+        .map(peer -> logs.position(peer, loop.nowNanos()))
+        .toList();
+  }
+
+  private void flush(int partition) {
+    String name =
+        "segments/%05d/%016x-%016x".formatted(partition, version, loop.random().nextLong());
+    newest.add(
+        new NewObject(0, partition, name, agent.incarnation(), version, loop.epochMillis(), false));
+    if (newest.size() > NEWEST_OBJECTS) {
+      newest.remove();
+    }
+  }
+
   private void repeat() {
+    led.stream().findFirst().ifPresent(this::flush);
     led.stream()
         .mapToObj(agent.image()::placement)
         .forEach(placement -> {
@@ -69,6 +123,11 @@ final class HollowNode implements NodeAgent.Listener {
                           placement.partition(), placement.epoch(), session)));
           join(placement);
         });
+    wanted.stream()
+        .filter(partition -> !led.get(partition))
+        .mapToObj(agent.image()::placement)
+        .forEach(placement ->
+            agent.send(new PartitionRequest.OfferToLead(placement.partition(), placement.epoch())));
     loop.schedule(REPEAT_NANOS, this::repeat);
   }
 
@@ -89,7 +148,9 @@ final class HollowNode implements NodeAgent.Listener {
   }
 
   @Override
-  public void horizonMoved(long horizon, long version) {}
+  public void horizonMoved(long horizon, long version) {
+    this.version = version;
+  }
 
   @Override
   public void verdict(Verdict verdict) {}

@@ -2,6 +2,7 @@ package keystone.bench.control;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -64,6 +65,27 @@ final class Members implements Closeable {
     return processes.stream()
         .mapToLong(process -> process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos())
         .toArray();
+  }
+
+  /** The same for the one thread that runs each member's logic, and so bounds the cluster. */
+  long[] loopCpuNanos() throws IOException {
+    long[] nanos = new long[processes.size()];
+    for (int i = 0; i < nanos.length; i++) {
+      nanos[i] = processes.get(i).isAlive() ? threadCpuNanos(processes.get(i), "directory") : 0;
+    }
+    return nanos;
+  }
+
+  private static long threadCpuNanos(Process process, String name) throws IOException {
+    try (DirectoryStream<Path> threads =
+        Files.newDirectoryStream(Path.of("/proc/" + process.pid() + "/task"))) {
+      for (Path thread : threads) {
+        if (Files.readString(thread.resolve("comm")).startsWith(name + "-")) {
+          return Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", 2)[0]);
+        }
+      }
+    }
+    throw new IOException("a member has no thread named " + name);
   }
 
   /** The member's resident memory, as Linux reports it. */

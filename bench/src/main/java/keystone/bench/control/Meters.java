@@ -20,6 +20,7 @@ final class Meters {
   final LongAdder commits = new LongAdder();
   final LongAdder aborts = new LongAdder();
   final LongAdder bytesFromLeader = new LongAdder();
+  final LongAdder ticksAnswered = new LongAdder();
 
   /** Describes what has happened since the last call. */
   String take(double seconds) {
@@ -28,11 +29,10 @@ final class Meters {
     Histogram versions = versionNanos.getIntervalHistogram();
     return String.format(
         Locale.ROOT,
-        "  a second: %,.0f versions, %,.0f commits, %,.0f ticks for versions and %,.0f for commits, %.1f MB from the leader; %d aborts in all%n  tick for a version: %s%n  tick for commits: %s%n  wait for a version: %s",
+        "  a second: %,.0f versions, %,.0f commits, %,.0f ticks answered, %.1f MB from the leader; %d aborts in all%n  tick for a version: %s%n  tick for commits: %s%n  wait for a version: %s",
         versions.getTotalCount() / seconds,
         commits.sumThenReset() / seconds,
-        ticks.getTotalCount() / seconds,
-        work.getTotalCount() / seconds,
+        ticksAnswered.sumThenReset() / seconds,
         bytesFromLeader.sumThenReset() / seconds / 1e6,
         aborts.sumThenReset(),
         describe(ticks),

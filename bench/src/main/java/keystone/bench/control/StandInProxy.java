@@ -4,32 +4,46 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import keystone.directory.client.CommitOutcome;
 import keystone.directory.client.ProxySession;
 import keystone.directory.client.ReadVersion;
 import keystone.model.TransactionId;
 import keystone.runtime.Loop;
+import keystone.wire.directory.LogPosition;
 
 /**
  * A real session with open-loop traffic and no queries. A write takes a version, spends a while as
- * if preparing, commits, and finishes as long again after that. Every version is checked to hold
- * the commits that any stand-in had been told of when it was asked for.
+ * if preparing, commits, and finishes once its outcomes would have been synced. It passes on the
+ * log positions of its replicas both times. Every version is checked to hold the commits that any
+ * stand-in had been told of when it was asked for.
  */
 final class StandInProxy {
   private static final long STEP_NANOS = MICROSECONDS.toNanos(500);
   private static final long STORAGE_NANOS = MILLISECONDS.toNanos(2);
+
+  /** Outcomes wait for company on their way to the replicas (W5), so they end out of order. */
+  private static final long OUTCOME_SPREAD_NANOS = MILLISECONDS.toNanos(20);
+
+  /** Each end of an edge has three. */
+  private static final int REPLICAS_PER_WRITE = 6;
 
   private record Waiting(long dueNanos, TransactionId id) {}
 
   private final Loop loop;
   private final ProxySession session;
   private final Meters meters;
+  private final HollowLogs logs;
   private final AtomicLong acknowledged;
   private final double readsPerSecond;
   private final double writesPerSecond;
   private final ArrayDeque<Waiting> preparing = new ArrayDeque<>();
-  private final ArrayDeque<Waiting> finishing = new ArrayDeque<>();
+  private final PriorityQueue<Waiting> finishing =
+      new PriorityQueue<>(Comparator.comparingLong(Waiting::dueNanos));
   private long nextArrivalNanos;
   private long sequenceSession;
   private long sequence;
@@ -38,12 +52,14 @@ final class StandInProxy {
       Loop loop,
       ProxySession session,
       Meters meters,
+      HollowLogs logs,
       AtomicLong acknowledged,
       double readsPerSecond,
       double writesPerSecond) {
     this.loop = loop;
     this.session = session;
     this.meters = meters;
+    this.logs = logs;
     this.acknowledged = acknowledged;
     this.readsPerSecond = readsPerSecond;
     this.writesPerSecond = writesPerSecond;
@@ -71,13 +87,26 @@ final class StandInProxy {
       session.nextVersion(version -> begin(version, mustSee, startNanos, writes));
     }
     while (!preparing.isEmpty() && preparing.peek().dueNanos - now <= 0) {
-      TransactionId id = preparing.remove().id;
-      session.commit(id, 0, outcome -> decided(id, outcome));
+      Waiting write = preparing.remove();
+      passOnPositions(write);
+      session.commit(write.id, 0, outcome -> decided(write, outcome));
     }
     while (!finishing.isEmpty() && finishing.peek().dueNanos - now <= 0) {
-      session.finished(finishing.remove().id);
+      Waiting write = finishing.remove();
+      passOnPositions(write);
+      session.finished(write.id);
     }
     loop.schedule(STEP_NANOS, this::step);
+  }
+
+  private void passOnPositions(Waiting write) {
+    // Hollow nodes start once each, so their incarnations count from 1.
+    int nodes = session.latest().image().nodes().size();
+    List<LogPosition> positions = new ArrayList<>(REPLICAS_PER_WRITE);
+    for (int i = 0; i < REPLICAS_PER_WRITE; i++) {
+      positions.add(logs.position(1 + loop.random().nextInt(nodes), write.dueNanos));
+    }
+    session.replicated(positions);
   }
 
   private void begin(ReadVersion version, long mustSee, long startNanos, boolean writes) {
@@ -92,12 +121,13 @@ final class StandInProxy {
       sequence = 0;
     }
     if (writes) {
+
       preparing.add(
           new Waiting(now + STORAGE_NANOS, new TransactionId(sequenceSession, ++sequence)));
     }
   }
 
-  private void decided(TransactionId id, CommitOutcome outcome) {
+  private void decided(Waiting write, CommitOutcome outcome) {
     if (outcome instanceof CommitOutcome.Committed(long version)) {
       if (version > acknowledged.get()) {
         acknowledged.accumulateAndGet(version, Math::max);
@@ -106,12 +136,7 @@ final class StandInProxy {
     } else {
       meters.aborts.increment();
     }
-    // Outcomes end out of order, which is what makes the sets of ids ragged.
-    Waiting waiting = new Waiting(loop.nowNanos() + STORAGE_NANOS, id);
-    if (loop.random().nextBoolean()) {
-      finishing.addFirst(waiting);
-    } else {
-      finishing.addLast(waiting);
-    }
+    long delayNanos = STORAGE_NANOS + loop.random().nextLong(OUTCOME_SPREAD_NANOS);
+    finishing.add(new Waiting(loop.nowNanos() + delayNanos, write.id));
   }
 }

@@ -71,6 +71,7 @@ final class TappedNetwork implements Network {
     }
 
     private void answered(int lane) {
+      meters.ticksAnswered.increment();
       if (tickSentNanos[lane] != 0) {
         (lane == 0 ? meters.versionTickNanos : meters.workTickNanos)
             .recordValue(System.nanoTime() - tickSentNanos[lane]);
