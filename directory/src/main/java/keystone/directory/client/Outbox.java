@@ -1,5 +1,8 @@
 package keystone.directory.client;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +14,7 @@ import keystone.model.ErrorCode;
 import keystone.model.TransactionId;
 import keystone.model.io.ByteWriter;
 import keystone.wire.directory.CommandResult;
-import keystone.wire.directory.Decisions;
+import keystone.wire.directory.LogEnds;
 import keystone.wire.directory.LogPosition;
 import keystone.wire.directory.SequenceSet;
 import keystone.wire.directory.SessionCommand;
@@ -32,7 +35,7 @@ final class Outbox {
 
   private record Finished(long tick, long sequence) {}
 
-  private record Reached(long tick, long end) {}
+  private record Reached(long tick, List<LogPosition> positions) {}
 
   /** A command, which may move on to the next session's outbox. */
   static final class Submitted {
@@ -57,7 +60,8 @@ final class Outbox {
   private final ArrayDeque<Commit> commits = new ArrayDeque<>();
   private final ArrayDeque<Finished> finished = new ArrayDeque<>();
   private final ArrayDeque<Submitted> commands = new ArrayDeque<>();
-  private final Map<Integer, Reached> reachedByIncarnation = new TreeMap<>();
+
+  private final ArrayDeque<Reached> reached = new ArrayDeque<>();
   private long firstCommand;
 
   void addCommit(long tick, TransactionId id, long fenceVersion, Consumer<CommitOutcome> done) {
@@ -68,11 +72,8 @@ final class Outbox {
     finished.add(new Finished(tick, sequence));
   }
 
-  void addReplicated(long tick, LogPosition position) {
-    reachedByIncarnation.merge(
-        position.incarnation(),
-        new Reached(tick, position.end()),
-        (old, next) -> next.end > old.end ? next : old);
+  void addReplicated(long tick, List<LogPosition> positions) {
+    reached.add(new Reached(tick, positions));
   }
 
   void addCommand(Submitted command) {
@@ -127,10 +128,20 @@ final class Outbox {
     return !finished.isEmpty();
   }
 
-  List<LogPosition> replicated() {
-    return reachedByIncarnation.entrySet().stream()
-        .map(entry -> new LogPosition(entry.getKey(), entry.getValue().end))
-        .toList();
+  LogEnds replicated() {
+    int count = 0;
+    for (Reached each : reached) {
+      count += each.positions.size();
+    }
+    Int2LongMap highest = new Int2LongOpenHashMap(count);
+    for (Reached each : reached) {
+      for (LogPosition position : each.positions) {
+        highest.mergeLong(position.incarnation(), position.end(), Math::max);
+      }
+    }
+    LogEnds.Builder ends = new LogEnds.Builder(highest.size());
+    Int2LongMaps.fastForEach(highest, each -> ends.add(each.getIntKey(), each.getLongValue()));
+    return ends.build();
   }
 
   SessionWork work() {
@@ -156,8 +167,10 @@ final class Outbox {
   /**
    * Settles what a live session's reply covers. A commit that it holds no decision for was refused.
    */
-  void settle(TickReply reply, Decisions decisions, long fenceVersion) {
-    reachedByIncarnation.values().removeIf(reached -> reached.tick <= reply.number());
+  void settle(TickReply reply, KnownDecisions decisions, long fenceVersion) {
+    while (!reached.isEmpty() && reached.peek().tick <= reply.number()) {
+      reached.remove();
+    }
     while (!finished.isEmpty() && finished.peek().tick <= reply.number()) {
       finished.remove();
     }
@@ -176,7 +189,8 @@ final class Outbox {
   /**
    * Settles everything, since an expired session's state is final, and hands on what can be resent.
    */
-  void expire(TickReply reply, Decisions decisions, Outbox successor) {
+  void expire(TickReply reply, Outbox successor) {
+    KnownDecisions decisions = KnownDecisions.NONE.with(reply.decisions());
     boolean known = reply.standing() == TickReply.Standing.EXPIRED;
     deliverResults(reply);
     for (Submitted submitted : commands) {
@@ -204,7 +218,7 @@ final class Outbox {
     }
   }
 
-  private static void decide(Commit commit, Decisions decisions, CommitOutcome otherwise) {
+  private static void decide(Commit commit, KnownDecisions decisions, CommitOutcome otherwise) {
     long version = decisions.commitVersion(commit.id);
     commit.done.accept(version == 0 ? otherwise : new CommitOutcome.Committed(version));
   }

@@ -10,15 +10,14 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import keystone.model.TransactionId;
 import keystone.model.catalog.FenceHistory;
-import keystone.model.io.ByteReader;
 import keystone.runtime.Loop;
 import keystone.wire.Address;
 import keystone.wire.Network;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.ClusterTime;
 import keystone.wire.directory.CommandResult;
-import keystone.wire.directory.Decisions;
 import keystone.wire.directory.ImageDelta;
+import keystone.wire.directory.LogEnds;
 import keystone.wire.directory.LogPosition;
 import keystone.wire.directory.Mark;
 import keystone.wire.directory.PinRequest;
@@ -69,7 +68,8 @@ public final class ProxySession {
   private final TickLane versions;
   private final TickLane work;
   private final ArrayDeque<Reader> readers = new ArrayDeque<>();
-  private volatile ReadVersion latest = new ReadVersion(0, 0, ClusterImage.EMPTY, Decisions.NONE);
+  private volatile ReadVersion latest =
+      new ReadVersion(0, 0, ClusterImage.EMPTY, KnownDecisions.NONE);
   private volatile ClusterTime time = ClusterTime.UNKNOWN;
   private volatile FenceHistory fenceHistory = FenceHistory.NONE;
   private volatile long answeredAtNanos;
@@ -154,7 +154,7 @@ public final class ProxySession {
    * finished, which relies on those answers. It rides with them, or with earlier work (P7).
    */
   public void replicated(List<LogPosition> positions) {
-    positions.forEach(position -> outbox.addReplicated(work.next(), position));
+    outbox.addReplicated(work.next(), positions);
   }
 
   /**
@@ -253,11 +253,11 @@ public final class ProxySession {
         late,
         link.hearsTooFewFollowers(),
         image.version(),
-        latest.decisions().batches().size(),
+        latest.decisions().batchCount(),
         oldest,
         new PinRequest(++ticksSent, closed ? List.of() : pins, boltAddress == null),
         closed,
-        lane.equals(work) ? outbox.replicated() : List.of(),
+        lane.equals(work) ? outbox.replicated() : LogEnds.NONE,
         failedJobs.report(image.catalog()),
         deadline,
         carried);
@@ -314,11 +314,11 @@ public final class ProxySession {
     }
     boolean newLeader = reply.deadline().term() != deadline.term();
     deadline = reply.deadline();
-    Decisions decisions = Decisions.read(new ByteReader(reply.decisions()));
+
     if (reply.standing() == TickReply.Standing.LIVE) {
-      advance(reply, number, decisions);
+      advance(reply, number);
     } else {
-      reopen(reply, decisions);
+      reopen(reply);
     }
     if (!readers.isEmpty() && !versions.inFlight() && !outbox.hasAbandoned()) {
       versions.plan();
@@ -330,7 +330,7 @@ public final class ProxySession {
     }
   }
 
-  private void advance(TickReply reply, long number, Decisions decisions) {
+  private void advance(TickReply reply, long number) {
     session = reply.session();
     time = reply.time();
     answeredAtNanos = loop.nowNanos();
@@ -342,12 +342,7 @@ public final class ProxySession {
       fenceHistory = fenceHistory.followedBy(image.catalog().fenceHistory());
       latest =
           new ReadVersion(
-              reply.version(),
-              session,
-              image,
-              reply.onlyNewDecisions()
-                  ? latest.decisions().plus(decisions.after(latest.version()))
-                  : decisions);
+              reply.version(), session, image, latest.decisions().with(reply.decisions()));
     }
     ReadVersion current = latest;
     if (!Tick.isForVersion(reply.number())) {
@@ -378,7 +373,7 @@ public final class ProxySession {
     }
   }
 
-  private void reopen(TickReply reply, Decisions decisions) {
+  private void reopen(TickReply reply) {
     LOG.warn("Session {} has expired; opening another", reply.session());
     Outbox expired = outbox;
     outbox = new Outbox();
@@ -388,7 +383,7 @@ public final class ProxySession {
     work.abandon();
     // The image lacks the effects of these commands, so their results wait for the new session.
     nextVersion(_ -> {
-      expired.expire(reply, decisions, outbox);
+      expired.expire(reply, outbox);
       work.plan();
     });
   }

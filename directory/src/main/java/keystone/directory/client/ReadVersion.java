@@ -2,7 +2,6 @@ package keystone.directory.client;
 
 import keystone.model.TransactionId;
 import keystone.wire.directory.ClusterImage;
-import keystone.wire.directory.Decisions;
 
 /**
  * A version to read at, with the routing, schema and commit decisions as of it. Immutable, so any
@@ -10,7 +9,8 @@ import keystone.wire.directory.Decisions;
  *
  * @param session the session that was live at this version, for new transaction ids
  */
-public record ReadVersion(long version, long session, ClusterImage image, Decisions decisions) {
+public record ReadVersion(
+    long version, long session, ClusterImage image, KnownDecisions decisions) {
   /**
    * Judges a transaction that a replica lists as pending in a read at this version.
    *

@@ -97,8 +97,9 @@ public final class Leader implements Receiver {
     balancer = new Balancer(loop, planning, state);
     detector = new FailureDetector(loop, state, rounds, slowMembers.shortage());
     clock = new ClusterClock(loop, state, membersClock);
-    ticks = new TickService(loop, state, rounds, deltas, clock, position);
-    nodes = new NodeService(loop, state, rounds, deltas, ticks, balancer, detector);
+    LogNotes logNotes = new LogNotes(loop, state, rounds);
+    ticks = new TickService(loop, state, rounds, deltas, logNotes, clock, position);
+    nodes = new NodeService(loop, state, rounds, deltas, logNotes, ticks, balancer, detector);
     retentions = new Retentions(loop, state, rounds, clock);
     retentions.hear(retentionAges);
     stalledJobs = new StalledJobs(loop, state, balancer);
@@ -131,6 +132,7 @@ public final class Leader implements Receiver {
   /** An entry has been applied. */
   public void applied() {
     deltas.advance(state.image(), state.changedPlacements());
+    ticks.applied();
     nodes.pushChanges();
   }
 

@@ -2,18 +2,19 @@ package keystone.directory.leader;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.BitSet;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
+import keystone.directory.state.EndsByIncarnation;
 import keystone.runtime.Loop;
 import keystone.wire.directory.Heartbeat;
+import keystone.wire.directory.LogEnds;
 import keystone.wire.directory.LogPosition;
 
 /**
  * Puts the positions of the nodes' logs in the directory's, so that an old folder is known for one
- * (P7). A log that stands still costs nothing.
+ * (P7). A round has at most one note, with each log that has grown. A log that stands still costs
+ * nothing.
  */
 final class LogNotes {
   /** Between notes on which no entry relies. They show a folder that lacks a manifest. */
@@ -22,7 +23,11 @@ final class LogNotes {
   private final Loop loop;
   private final DirectoryState state;
   private final Rounds rounds;
-  private Map<Integer, Long> unnoted = new TreeMap<>();
+  private final EndsByIncarnation heard = new EndsByIncarnation();
+
+  /** The processes heard of since the last note. */
+  private final BitSet unnoted = new BitSet();
+
   private long notedAtNanos;
 
   LogNotes(Loop loop, DirectoryState state, Rounds rounds) {
@@ -36,34 +41,61 @@ final class LogNotes {
   void heard(Heartbeat heartbeat) {
     for (LogPosition run : heartbeat.runs()) {
       if (run.incarnation() == heartbeat.incarnation()) {
-        add(new LogPosition(run.incarnation(), run.end()));
+        add(run.incarnation(), run.end());
       }
     }
     // The first goes before any set can name the process.
     if (!heartbeat.requests().isEmpty() || state.logPositions().of(heartbeat.incarnation()) == 0) {
-      logNow(heartbeat.peers());
+      heartbeat.peers().forEach(peer -> add(peer.incarnation(), peer.end()));
+      logUnnoted();
     }
   }
 
   /** Whatever is proposed after this call is logged with these, or later. */
-  void logNow(List<LogPosition> positions) {
-    positions.forEach(this::add);
-    if (!unnoted.isEmpty()) {
-      notedAtNanos = loop.nowNanos();
-      rounds.propose(new Command.NoteLogPositions(unnoted));
-      unnoted = new TreeMap<>();
+  void logNow(LogEnds positions) {
+    for (int i = 0; i < positions.size(); i++) {
+      add(positions.incarnation(i), positions.end(i));
+    }
+    if (positions.size() > 0) {
+      logUnnoted();
     }
   }
 
   void check() {
     if (loop.nowNanos() - notedAtNanos >= GAP_NANOS) {
-      logNow(List.of());
+      logUnnoted();
     }
   }
 
-  private void add(LogPosition position) {
-    if (position.end() > state.logPositions().of(position.incarnation())) {
-      unnoted.merge(position.incarnation(), position.end(), Math::max);
+  private void logUnnoted() {
+    if (firstRisen(0) >= 0) {
+      rounds.openWith(this::takeNote);
+    }
+  }
+
+  private Command takeNote() {
+    notedAtNanos = loop.nowNanos();
+    LogEnds.Builder risen = new LogEnds.Builder(unnoted.cardinality());
+    for (int each = firstRisen(0); each >= 0; each = firstRisen(each + 1)) {
+      risen.add(each, heard.get(each));
+    }
+    unnoted.clear();
+    return new Command.NoteLogPositions(risen.build());
+  }
+
+  /** An entry on its way may fail, so only what has been applied counts as noted. */
+  private int firstRisen(int fromIncarnation) {
+    int each = unnoted.nextSetBit(fromIncarnation);
+    while (each >= 0 && heard.get(each) <= state.logPositions().of(each)) {
+      each = unnoted.nextSetBit(each + 1);
+    }
+    return each;
+  }
+
+  private void add(int incarnation, long end) {
+    if (incarnation > 0 && incarnation <= state.nodes().lastIncarnation()) {
+      heard.raise(incarnation, end);
+      unnoted.set(incarnation);
     }
   }
 }

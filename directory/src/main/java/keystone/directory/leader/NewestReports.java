@@ -4,11 +4,12 @@ import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
@@ -39,7 +40,7 @@ final class NewestReports {
 
   private final DirectoryState state;
   private final Rounds rounds;
-  private final Map<Integer, Report> byNode = new TreeMap<>();
+  private final Map<Integer, Report> byNode = new HashMap<>();
   private long reports;
   private NewestOfAll newest = NewestOfAll.UNKNOWN;
   private boolean noting;
@@ -58,14 +59,13 @@ final class NewestReports {
     Report last = byNode.get(node.id());
     List<Heard> known = last == null ? List.of() : last.objects;
     reports++;
-    byNode.put(
-        node.id(),
-        new Report(
-            node.incarnation(),
-            objects.stream()
-                .filter(object -> !isOfOldFolder(object, node, runs))
-                .map(object -> new Heard(object, since(object, known)))
-                .toList()));
+    List<Heard> heard = new ArrayList<>(objects.size());
+    for (NewObject object : objects) {
+      if (!isOfOldFolder(object, node, runs)) {
+        heard.add(new Heard(object, since(object, known)));
+      }
+    }
+    byNode.put(node.id(), new Report(node.incarnation(), heard));
   }
 
   /** What a process that is down has named may since have been replaced by its peers. */
@@ -101,11 +101,12 @@ final class NewestReports {
   }
 
   private long since(NewObject object, List<Heard> known) {
-    return known.stream()
-        .filter(heard -> heard.object.name().equals(object.name()))
-        .mapToLong(Heard::since)
-        .findAny()
-        .orElse(reports);
+    for (Heard heard : known) {
+      if (heard.object.name().equals(object.name())) {
+        return heard.since;
+      }
+    }
+    return reports;
   }
 
   /** A member that has restarted may have an empty folder, so only a live copy counts. */

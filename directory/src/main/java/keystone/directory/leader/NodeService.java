@@ -60,6 +60,7 @@ final class NodeService {
       DirectoryState state,
       Rounds rounds,
       Deltas deltas,
+      LogNotes logNotes,
       TickService ticks,
       Balancer balancer,
       FailureDetector detector) {
@@ -74,7 +75,7 @@ final class NodeService {
     slowNodes = new SlowNodes(loop, state, rounds, detector::isWarming, this::askForSecondOpinions);
     reports = new CopyReports(loop, state, rounds);
 
-    logNotes = new LogNotes(loop, state, rounds);
+    this.logNotes = logNotes;
     bucketReach = new BucketReach(state, rounds);
     newestReports = new NewestReports(state, rounds);
     barrierOrders = new BarrierOrders(loop, state, rounds);

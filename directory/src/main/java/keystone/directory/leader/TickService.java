@@ -3,17 +3,16 @@ package keystone.directory.leader;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import keystone.directory.consensus.ReplicatedLog;
 import keystone.directory.state.Command;
 import keystone.directory.state.DirectoryState;
 import keystone.directory.state.Session;
-import keystone.model.io.ByteWriter;
 import keystone.runtime.Loop;
 import keystone.wire.Peer;
-import keystone.wire.directory.Decisions;
+import keystone.wire.directory.DecisionUpdate;
 import keystone.wire.directory.KnownProxy;
 import keystone.wire.directory.RecentOutliers;
 import keystone.wire.directory.Seat;
@@ -51,11 +50,11 @@ final class TickService {
   private final Deltas deltas;
   private final ClusterClock clock;
   private final LogNotes logNotes;
+  private final RecentDecisions decisions;
   private final int position;
-  private final Map<Long, Watch> watches = new TreeMap<>();
+  private final Map<Long, Watch> watches = new HashMap<>();
   private final PinGrants pins = new PinGrants();
-  private Decisions decisions = Decisions.NONE;
-  private long decisionsVersion = -1;
+
   private long oldestSnapshot;
 
   TickService(
@@ -63,6 +62,7 @@ final class TickService {
       DirectoryState state,
       Rounds rounds,
       Deltas deltas,
+      LogNotes logNotes,
       ClusterClock clock,
       int position) {
     this.clock = clock;
@@ -71,8 +71,14 @@ final class TickService {
     this.state = state;
     this.rounds = rounds;
     this.deltas = deltas;
-    logNotes = new LogNotes(loop, state, rounds);
+    this.logNotes = logNotes;
     deadlines = new WorkDeadlines(loop, rounds);
+    decisions = new RecentDecisions(state);
+  }
+
+  /** An entry has been applied. */
+  void applied() {
+    decisions.advance();
   }
 
   /** No live proxy reads below this version. It is 0 until this leader has heard from them all. */
@@ -179,8 +185,7 @@ final class TickService {
               Deltas.NONE,
               0,
               List.of(),
-              encode(Decisions.NONE),
-              false,
+              DecisionUpdate.NONE,
               RecentOutliers.UNKNOWN));
       return;
     }
@@ -191,14 +196,9 @@ final class TickService {
     if (live && (deltas.mustWait(tick.imageVersion()) || Deltas.isStillSending(to))) {
       return;
     }
-    if (live && decisionsVersion != state.version()) {
-      decisionsVersion = state.version();
-      decisions = state.sessions().decisions();
-    }
-    // Every proxy's decisions in every reply would grow with the square of their number. A proxy
-    // forgets none until it is sent them all, so that happens once half of its own are finished.
+
     long heardVersion = tick.witness().mark().version();
-    boolean onlyNew = live && tick.decisionsHeld() < 2 * decisions.batches().size();
+
     to.send(
         new TickReply(
             tick.nonce(),
@@ -214,16 +214,10 @@ final class TickService {
             live ? deltas.since(tick.imageVersion()) : Deltas.NONE,
             session.firstResult(),
             session.results(),
-            encode(
-                onlyNew ? decisions.after(heardVersion) : live ? decisions : session.decisions()),
-            onlyNew,
+            live
+                ? decisions.since(heardVersion, tick.decisionsHeld())
+                : DecisionUpdate.whole(state.version(), session.decisions()),
             state.outliers().after(heardVersion)));
-  }
-
-  private static byte[] encode(Decisions decisions) {
-    ByteWriter out = new ByteWriter();
-    decisions.write(out);
-    return out.toArray();
   }
 
   void disconnected(Peer peer) {

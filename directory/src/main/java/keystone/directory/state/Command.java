@@ -1,10 +1,10 @@
 package keystone.directory.state;
 
 import java.util.List;
-import java.util.Map;
 import keystone.model.io.Levels;
 import keystone.wire.Address;
 import keystone.wire.directory.CopyId;
+import keystone.wire.directory.LogEnds;
 import keystone.wire.directory.PartitionRequest;
 import keystone.wire.directory.Registration;
 import keystone.wire.directory.SessionWork;
@@ -39,8 +39,8 @@ public sealed interface Command {
 
   record Register(Registration registration) implements Command {}
 
-  /** Records how far storage processes have written their logs, by incarnation. */
-  record NoteLogPositions(Map<Integer, Long> positions) implements Command {}
+  /** Records how far storage processes have written their logs. */
+  record NoteLogPositions(LogEnds positions) implements Command {}
 
   /** Replaces the list of the cluster's newest objects. */
   record NoteNewestObjects(List<NotedObject> objects) implements Command {}

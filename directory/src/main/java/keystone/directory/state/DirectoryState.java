@@ -3,7 +3,6 @@ package keystone.directory.state;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import keystone.model.ErrorCode;
@@ -21,8 +20,8 @@ import keystone.wire.Address;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.CopyId;
-import keystone.wire.directory.Decisions;
 import keystone.wire.directory.ImageDelta;
+import keystone.wire.directory.LogEnds;
 import keystone.wire.directory.Mark;
 import keystone.wire.directory.Outliers;
 import keystone.wire.directory.OwnerRecord;
@@ -239,7 +238,7 @@ public final class DirectoryState {
         }
         logPositions.prune(nodes.all(), placements.all());
       }
-      case Command.NoteLogPositions(Map<Integer, Long> positions) ->
+      case Command.NoteLogPositions(LogEnds positions) ->
           logPositions.raise(positions, nodes.all());
       case Command.NoteNewestObjects(List<NotedObject> objects) -> newestObjects = objects;
       case Command.Revive(int node, int incarnation) -> {
@@ -341,13 +340,7 @@ public final class DirectoryState {
     if (session == null || !session.isLive()) {
       return;
     }
-    for (Decisions.Batch batch : session.decisions().batches()) {
-      if (batch.version() > lastFinishedVersion
-          && batch.sequences().minus(work.finished()).isEmpty()) {
-        lastFinishedVersion = batch.version();
-      }
-    }
-    session.finish(work.finished());
+    noteFinished(session.finish(work.finished()));
     for (SessionWork.Commits commits : work.commits()) {
       if (commits.fenceVersion() == catalog.fenceVersion()) {
         session.commit(commits.sequences().minus(TiedCommits.in(work, session)), version);

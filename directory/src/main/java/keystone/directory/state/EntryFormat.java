@@ -1,7 +1,6 @@
 package keystone.directory.state;
 
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
@@ -10,6 +9,7 @@ import keystone.model.io.Level;
 import keystone.model.io.Levels;
 import keystone.wire.Address;
 import keystone.wire.directory.CopyId;
+import keystone.wire.directory.LogEnds;
 import keystone.wire.directory.PartitionRequest;
 import keystone.wire.directory.Registration;
 import keystone.wire.directory.SessionWork;
@@ -74,9 +74,9 @@ public final class EntryFormat {
         out.writeByte(1);
         registration.write(out);
       }
-      case Command.NoteLogPositions(Map<Integer, Long> positions) -> {
+      case Command.NoteLogPositions(LogEnds positions) -> {
         out.writeByte(40);
-        LogPositions.writePositions(positions, out);
+        positions.write(out);
       }
       case Command.NoteNewestObjects(List<NotedObject> objects) -> {
         out.writeByte(41);
@@ -198,7 +198,7 @@ public final class EntryFormat {
       case 60 -> new Command.RaiseLevel(in.readByte());
       case 61 -> new Command.Maintain(in.readOptional(ByteReader::readString));
       case 1 -> new Command.Register(Registration.read(in, levels));
-      case 40 -> new Command.NoteLogPositions(LogPositions.readPositions(in));
+      case 40 -> new Command.NoteLogPositions(LogEnds.read(in));
       case 41 -> new Command.NoteNewestObjects(in.readList(NotedObject::read));
       case 45 -> new Command.AddBarrier(UploadBarrier.read(in));
       case 2 -> new Command.Suspect(in.readIntArray());

@@ -2,11 +2,9 @@ package keystone.directory.state;
 
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.wire.directory.LogEnds;
 import keystone.wire.directory.LogPosition;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.directory.Placement;
@@ -16,11 +14,11 @@ import keystone.wire.directory.Placement;
  * returns with less is an old one (P7).
  */
 public final class LogPositions {
-  private final SortedMap<Integer, Long> byIncarnation = new TreeMap<>();
+  private final EndsByIncarnation byIncarnation = new EndsByIncarnation();
 
   /** It is 0 if nothing is known, as for the processes of earlier releases. */
   public long of(int incarnation) {
-    return byIncarnation.getOrDefault(incarnation, 0L);
+    return byIncarnation.get(incarnation);
   }
 
   /** Whether a folder that holds these runs lacks something that the process has written. */
@@ -31,12 +29,13 @@ public final class LogPositions {
   }
 
   /** A process that has been forgotten stays so, since its node may have forgotten it too. */
-  void raise(Map<Integer, Long> positions, List<NodeInfo> nodes) {
-    positions.forEach((incarnation, position) -> {
+  void raise(LogEnds positions, List<NodeInfo> nodes) {
+    for (int i = 0; i < positions.size(); i++) {
+      int incarnation = positions.incarnation(i);
       if (of(incarnation) > 0 || nodes.stream().anyMatch(at -> at.incarnation() == incarnation)) {
-        byIncarnation.merge(incarnation, position, Math::max);
+        byIncarnation.raise(incarnation, positions.end(i));
       }
-    });
+    }
   }
 
   /** Forgets the processes that have been replaced, unless an in-sync set still names them. */
@@ -46,30 +45,22 @@ public final class LogPositions {
     for (Placement placement : placements) {
       placement.inSync().forEach(copy -> needed.set(copy.incarnation()));
     }
-    byIncarnation.keySet().removeIf(incarnation -> !needed.get(incarnation));
+    byIncarnation
+        .incarnations()
+        .filter(incarnation -> !needed.get(incarnation))
+        .forEach(byIncarnation::forget);
   }
 
   void read(ByteReader in) {
-    byIncarnation.putAll(readPositions(in));
+    in.readList(LogPosition::read).forEach(at -> byIncarnation.raise(at.incarnation(), at.end()));
   }
 
   void write(ByteWriter out) {
-    writePositions(byIncarnation, out);
-  }
-
-  static Map<Integer, Long> readPositions(ByteReader in) {
-    Map<Integer, Long> positions = new TreeMap<>();
-    for (int left = in.readVarInt(); left > 0; left--) {
-      positions.put(in.readVarInt(), in.readVarLong());
-    }
-    return positions;
-  }
-
-  static void writePositions(Map<Integer, Long> positions, ByteWriter out) {
-    out.writeVarInt(positions.size());
-    positions.forEach((incarnation, position) -> {
-      out.writeVarInt(incarnation);
-      out.writeVarLong(position);
-    });
+    out.writeList(
+        byIncarnation
+            .incarnations()
+            .mapToObj(incarnation -> new LogPosition(incarnation, of(incarnation)))
+            .toList(),
+        LogPosition::write);
   }
 }

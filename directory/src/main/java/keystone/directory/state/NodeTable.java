@@ -27,6 +27,11 @@ public final class NodeTable {
     lastIncarnation = nodes.stream().mapToInt(NodeInfo::incarnation).max().orElse(0);
   }
 
+  /** The highest that any process has been given. */
+  public int lastIncarnation() {
+    return lastIncarnation;
+  }
+
   /** As they stand within the entry that is being applied. */
   List<NodeInfo> all() {
     return nodes;

@@ -61,7 +61,7 @@ public final class Session {
     return phase == Phase.LIVE;
   }
 
-  /** Its committed transactions that have not finished. */
+  /** Its committed transactions that have not finished, oldest first, until the next entry. */
   public Decisions decisions() {
     return new Decisions(decisions);
   }
@@ -109,11 +109,21 @@ public final class Session {
     }
   }
 
-  void finish(SequenceSet sequences) {
+  /** Returns the latest version of which it has finished a batch, or 0. */
+  long finish(SequenceSet sequences) {
     finished = finished.union(sequences);
-    decisions.replaceAll(
-        batch -> new Decisions.Batch(id, batch.version(), batch.sequences().minus(sequences)));
-    decisions.removeIf(batch -> batch.sequences().isEmpty());
+    long finishedVersion = 0;
+    for (int i = decisions.size() - 1; i >= 0; i--) {
+      Decisions.Batch batch = decisions.get(i);
+      SequenceSet left = batch.sequences().minus(sequences);
+      if (left.isEmpty()) {
+        decisions.remove(i);
+        finishedVersion = Math.max(finishedVersion, batch.version());
+      } else {
+        decisions.set(i, new Decisions.Batch(id, batch.version(), left));
+      }
+    }
+    return finishedVersion;
   }
 
   /** Runs the commands that are new, and forgets the results that have arrived. */

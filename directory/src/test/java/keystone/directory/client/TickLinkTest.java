@@ -11,6 +11,8 @@ import keystone.simkit.Simulation;
 import keystone.wire.Address;
 import keystone.wire.Message;
 import keystone.wire.directory.ClusterTime;
+import keystone.wire.directory.DecisionUpdate;
+import keystone.wire.directory.LogEnds;
 import keystone.wire.directory.Mark;
 import keystone.wire.directory.PinRequest;
 import keystone.wire.directory.RecentOutliers;
@@ -86,7 +88,7 @@ final class TickLinkTest implements TickLink.Listener {
         0,
         pins,
         false,
-        List.of(),
+        LogEnds.NONE,
         List.of(),
         WorkDeadline.NONE,
         SessionWork.NONE);
@@ -107,8 +109,7 @@ final class TickLinkTest implements TickLink.Listener {
         new byte[0],
         0,
         List.of(),
-        new byte[0],
-        false,
+        DecisionUpdate.NONE,
         RecentOutliers.UNKNOWN);
   }
 

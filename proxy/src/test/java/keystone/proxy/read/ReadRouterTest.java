@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import keystone.directory.client.KnownDecisions;
 import keystone.directory.client.ReadVersion;
 import keystone.model.catalog.Catalog;
 import keystone.model.column.VertexColumn;
@@ -38,6 +39,7 @@ import keystone.simkit.Simulation;
 import keystone.wire.Address;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
+import keystone.wire.directory.DecisionUpdate;
 import keystone.wire.directory.Decisions;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.directory.NodeProfile;
@@ -414,7 +416,8 @@ class ReadRouterTest {
       SequenceSet committed = SequenceSet.of(LongStream.range(0, 10).map(n -> 10 * n).toArray());
       Decisions decisions =
           new Decisions(List.of(new Decisions.Batch(ScriptedReplica.SESSION, 5, committed)));
-      snapshot = new Snapshot(new ReadVersion(9, 2, image, decisions), 0, 0, new AtomicLong());
+      KnownDecisions known = KnownDecisions.NONE.with(DecisionUpdate.whole(9, decisions));
+      snapshot = new Snapshot(new ReadVersion(9, 2, image, known), 0, 0, new AtomicLong());
       Routing routing = Routing.EMPTY.at(image);
       proxy = simulation.newProcess("proxy");
       router =

@@ -1,22 +1,19 @@
 package keystone.wire.directory;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import keystone.model.TransactionId;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 
 /**
- * The transactions that, as of one version, had committed and not yet finished. Immutable.
+ * Transactions that have committed, with their versions.
  *
- * <p>That is all that a reader at this version needs. A finished transaction's outcome had reached
- * every in-sync replica before the version was handed out, so none of them lists it as pending.
- * Each reader holds the set of its own version, so decisions live just as long as some reader needs
- * them. A reader's set may still hold some that have finished, which are as true as the rest.
+ * <p>A reader needs only those that had not yet finished at its version. A finished transaction's
+ * outcome had reached every in-sync replica before the version was handed out, so none of them
+ * lists it as pending.
  */
 public final class Decisions {
-  public static final Decisions NONE = new Decisions(List.of());
 
   /** Transactions of one session that committed at one version. */
   public record Batch(long session, long version, SequenceSet sequences) {}
@@ -49,25 +46,6 @@ public final class Decisions {
       }
     }
     return 0;
-  }
-
-  /** Those that were made after a version. */
-  public Decisions after(long version) {
-    List<Batch> later = new ArrayList<>();
-    for (Batch batch : batches) {
-      if (batch.version > version) {
-        later.add(batch);
-      }
-    }
-    return new Decisions(later);
-  }
-
-  /** Adds some that were made later than any of these. */
-  public Decisions plus(Decisions later) {
-    List<Batch> both = new ArrayList<>(batches);
-    both.addAll(later.batches);
-    both.sort(Comparator.comparingLong(Batch::session));
-    return new Decisions(both);
   }
 
   public static Decisions read(ByteReader in) {

@@ -49,7 +49,14 @@ public final class SequenceSet {
   }
 
   public SequenceSet minus(SequenceSet other) {
-    return isEmpty() ? this : combine(other, false);
+    return mayOverlap(other) ? combine(other, false) : this;
+  }
+
+  private boolean mayOverlap(SequenceSet other) {
+    return !isEmpty()
+        && !other.isEmpty()
+        && bounds[0] < other.bounds[other.bounds.length - 1]
+        && other.bounds[0] < bounds[bounds.length - 1];
   }
 
   private SequenceSet combine(SequenceSet other, boolean add) {

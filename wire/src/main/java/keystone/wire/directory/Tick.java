@@ -35,7 +35,7 @@ public record Tick(
     long oldestSnapshot,
     PinRequest pins,
     boolean closing,
-    List<LogPosition> replicated,
+    LogEnds replicated,
     List<String> failedJobs,
     WorkDeadline deadline,
     SessionWork work)
@@ -49,7 +49,7 @@ public record Tick(
 
   /** Whether it brings anything for the directory's log. */
   public boolean hasWork() {
-    return !work.isEmpty() || !replicated.isEmpty();
+    return !work.isEmpty() || replicated.size() > 0;
   }
 
   @Override
@@ -71,7 +71,7 @@ public record Tick(
         in.readVarLong(),
         PinRequest.read(in),
         in.readBoolean(),
-        in.readList(LogPosition::read),
+        LogEnds.readPacked(in),
         in.readList(ByteReader::readString),
         WorkDeadline.read(in),
         SessionWork.read(in));
@@ -91,7 +91,7 @@ public record Tick(
     out.writeVarLong(oldestSnapshot);
     pins.write(out);
     out.writeBoolean(closing);
-    out.writeList(replicated, LogPosition::write);
+    replicated.writePacked(out);
     out.writeList(failedJobs, (job, to) -> to.writeString(job));
     deadline.write(out);
     work.write(out);

@@ -14,8 +14,7 @@ import keystone.wire.Message;
  * @param confirmed whether it follows such a round
  * @param delta for {@link ImageDelta#decode}
  * @param results those of the session's commands numbered from {@code firstResult}
- * @param decisions an encoded {@link Decisions}. An expired session gets only its own
- * @param onlyNewDecisions whether those made up to the tick's mark are left out (R5)
+ * @param decisions an expired session gets only its own
  */
 public record TickReply(
     long nonce,
@@ -31,8 +30,7 @@ public record TickReply(
     byte[] delta,
     long firstResult,
     List<CommandResult> results,
-    byte[] decisions,
-    boolean onlyNewDecisions,
+    DecisionUpdate decisions,
     RecentOutliers outliers)
     implements Message {
   public static final int TAG = 2;
@@ -70,8 +68,7 @@ public record TickReply(
         in.readBytes(),
         in.readVarLong(),
         in.readList(CommandResult::read),
-        in.readBytes(),
-        in.readBoolean(),
+        DecisionUpdate.read(in),
         RecentOutliers.read(in));
   }
 
@@ -90,8 +87,7 @@ public record TickReply(
     out.writeBytes(delta);
     out.writeVarLong(firstResult);
     out.writeList(results, CommandResult::write);
-    out.writeBytes(decisions);
-    out.writeBoolean(onlyNewDecisions);
+    decisions.write(out);
     outliers.write(out);
   }
 }
