@@ -15,7 +15,7 @@ import keystone.directory.balance.Balancer;
 import keystone.directory.client.FailedJobs;
 import keystone.directory.state.DirectoryState;
 import keystone.model.catalog.Catalog;
-import keystone.model.catalog.Closure;
+import keystone.model.catalog.CatalogLock;
 import keystone.model.catalog.Index;
 import keystone.model.catalog.Unique;
 import keystone.runtime.Loop;
@@ -93,8 +93,8 @@ final class StalledJobs {
     return Stream.of(
             catalog.indexes().stream().filter(index -> !index.ready()).map(StalledJobs::stage),
             catalog.uniques().stream().filter(unique -> !unique.isReady()).map(StalledJobs::stage),
-            catalog.closures().stream()
-                .filter(closure -> !closure.reservation())
+            catalog.locks().stream()
+                .filter(lock -> !lock.reservation())
                 .flatMap(StalledJobs::stages),
             image.expiredSessions().stream()
                 .map(session ->
@@ -114,8 +114,8 @@ final class StalledJobs {
   }
 
   /** Its ticket changes with each try, and the directory does not see how many edges are left. */
-  private static Stream<Stage> stages(Closure closure) {
-    return closure.digests().stream()
+  private static Stream<Stage> stages(CatalogLock lock) {
+    return lock.digests().stream()
         .map(digest -> new Stage("The delete of a vertex has been under way", digest));
   }
 }

@@ -39,7 +39,7 @@ final class CatalogEditor {
   private final List<Catalog.Fence> fences;
   private final List<Index> indexes;
   private final Uniques uniques;
-  private final Closures closures;
+  private final CatalogLocks locks;
   private final List<User> users;
   private final List<Team> teams;
   private long idSecret;
@@ -56,21 +56,21 @@ final class CatalogEditor {
     fences = new ArrayList<>(old.fences());
     indexes = new ArrayList<>(old.indexes());
     uniques = new Uniques(old);
-    closures = new Closures(old);
+    locks = new CatalogLocks(old);
     users = new ArrayList<>(old.users());
     teams = new ArrayList<>(old.teams());
     idSecret = old.idSecret();
   }
 
   /**
-   * The new catalog, or the old one if nothing changed. Fences, closures, constraints and common
+   * The new catalog, or the old one if nothing changed. Fences, locks, constraints and common
    * values invalidate planned writes.
    */
   Catalog result() {
     boolean fenced =
         addedRule
             || uniques.outdatesWriters(properties)
-            || closures.outdatesWriters()
+            || locks.outdatesWriters()
             || !keys.equals(old.keys())
             || !fences.equals(old.fences());
     Catalog edited = stamped(old.version(), old.fenceVersion(), old.fenceHistory());
@@ -97,7 +97,7 @@ final class CatalogEditor {
         List.copyOf(users),
         List.copyOf(teams),
         idSecret,
-        closures.result(),
+        locks.result(),
         history);
   }
 
@@ -137,7 +137,7 @@ final class CatalogEditor {
           ErrorCode.CONFLICT,
           "An import or a schema change already has one of these labels or types closed");
     }
-    closures.requireNoneBehind(fence);
+    locks.requireNoneBehind(fence);
     fences.add(fence);
   }
 
@@ -152,7 +152,7 @@ final class CatalogEditor {
   void openAll(long session) {
     fences.removeIf(fence -> fence.session() == session);
     uniques.releaseAll(session);
-    closures.leaveAll(session);
+    locks.leaveAll(session);
   }
 
   void declareKey(long fenceSession, Catalog.Key key) {
@@ -189,8 +189,8 @@ final class CatalogEditor {
     return times;
   }
 
-  Closures closures() {
-    return closures;
+  CatalogLocks locks() {
+    return locks;
   }
 
   Uniques uniques() {
@@ -275,10 +275,10 @@ final class CatalogEditor {
     uniques.adopt(backup);
     // Only a catalog of an earlier release lacks the secret, and its log must replay as it did.
     if (backup.idSecret() == 0 && idSecret != 0) {
-      closures.inherit();
+      locks.inherit();
     }
     idSecret = backup.idSecret() == 0 ? idSecret : backup.idSecret();
-    closures.adopt(backup);
+    locks.adopt(backup);
     if (!backup.users().isEmpty()) {
       users.clear();
       users.addAll(backup.users());
@@ -290,7 +290,7 @@ final class CatalogEditor {
   /** The first leader of this release does it, before it opens any session. */
   void keyIds(long secret) {
     if (idSecret == 0 && old.hasNames()) {
-      closures.inherit();
+      locks.inherit();
     }
     idSecret = idSecret == 0 ? secret : idSecret;
   }

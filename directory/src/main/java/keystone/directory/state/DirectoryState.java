@@ -379,12 +379,10 @@ public final class DirectoryState {
         }
         case SessionCommand.OpenFence fence -> edit(editor -> editor.open(fence));
         case SessionCommand.CloseVertices close ->
-            edit(editor -> editor.closures().close(close, session));
-        case SessionCommand.OpenVertices open -> edit(editor -> editor.closures().open(open));
-        case SessionCommand.TakeClosure take ->
-            edit(editor -> editor.closures().take(take, session));
-        case SessionCommand.LeaveClosure(long ticket) ->
-            edit(editor -> editor.closures().leave(ticket));
+            edit(editor -> editor.locks().close(close, session));
+        case SessionCommand.OpenVertices open -> edit(editor -> editor.locks().open(open));
+        case SessionCommand.TakeLock take -> edit(editor -> editor.locks().take(take, session));
+        case SessionCommand.LeaveLock(long ticket) -> edit(editor -> editor.locks().leave(ticket));
         case SessionCommand.DeclareKey(long fence, Catalog.Key key) ->
             edit(editor -> editor.declareKey(fence, key));
         case SessionCommand.DropKey(long fence, int label) ->

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import keystone.model.catalog.Catalog;
-import keystone.model.catalog.Closure;
+import keystone.model.catalog.CatalogLock;
 import keystone.model.catalog.FenceHistory;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.WriteScope;
@@ -55,17 +55,13 @@ final class FenceScope {
 
   /** What has been closed, unless that is so much that its labels stand for it. */
   private List<Long> closed() {
-    List<Closure> changed = differing(old.closures(), next.closures()).toList();
+    List<CatalogLock> changed = differing(old.locks(), next.locks()).toList();
     List<Long> digests =
-        changed.stream()
-            .flatMap(closure -> closure.digests().stream())
-            .distinct()
-            .sorted()
-            .toList();
+        changed.stream().flatMap(lock -> lock.digests().stream()).distinct().sorted().toList();
     if (digests.size() <= MOST_DIGESTS) {
       return digests;
     }
-    changed.forEach(closure -> closure.labels().forEach(labels::add));
+    changed.forEach(lock -> lock.labels().forEach(labels::add));
     return List.of();
   }
 

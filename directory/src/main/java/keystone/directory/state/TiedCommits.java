@@ -6,7 +6,7 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.TransactionId;
 import keystone.model.catalog.Catalog;
-import keystone.model.catalog.Closure;
+import keystone.model.catalog.CatalogLock;
 import keystone.model.catalog.WriteScope;
 import keystone.wire.directory.SequenceSet;
 import keystone.wire.directory.SessionCommand;
@@ -70,7 +70,7 @@ final class TiedCommits {
   static void decide(
       SessionCommand.PassFences pass, Session session, Catalog catalog, long version) {
     WriteScope writes = pass.writes();
-    LongPredicate mayWrite = digest -> writes.labels().contains(Closure.labelOf(digest));
+    LongPredicate mayWrite = digest -> writes.labels().contains(CatalogLock.labelOf(digest));
     if (pass.id().session() == session.id()
         && catalog.fenceHistory().letsPass(pass.fenceVersion(), writes, mayWrite)) {
       session.commit(SequenceSet.of(pass.id().sequence()), version);

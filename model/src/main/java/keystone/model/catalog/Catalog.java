@@ -37,7 +37,7 @@ public record Catalog(
     List<User> users,
     List<Team> teams,
     long idSecret,
-    List<Closure> closures,
+    List<CatalogLock> locks,
     FenceHistory fenceHistory) {
   /** The token of a name that nothing has. */
   public static final int UNKNOWN = -1;
@@ -108,9 +108,9 @@ public record Catalog(
     }
   }
 
-  /** The closure with that ticket, or null. */
-  public @Nullable Closure closure(long ticket) {
-    return closures.stream().filter(closure -> closure.ticket() == ticket).findAny().orElse(null);
+  /** The lock with that ticket, or null. */
+  public @Nullable CatalogLock lock(long ticket) {
+    return locks.stream().filter(lock -> lock.ticket() == ticket).findAny().orElse(null);
   }
 
   /** Whether any fence closes the label. */
@@ -134,7 +134,7 @@ public record Catalog(
         users,
         teams,
         idSecret,
-        closures,
+        locks,
         fenceHistory);
   }
 
@@ -303,7 +303,7 @@ public record Catalog(
         other.users,
         other.teams,
         idSecret,
-        closures,
+        locks,
         fenceHistory);
   }
 
@@ -323,7 +323,7 @@ public record Catalog(
         users,
         teams,
         idSecret,
-        closures,
+        locks,
         fenceHistory);
   }
 

@@ -43,7 +43,7 @@ final class CatalogFormat {
         in.readList(User::read),
         in.readList(Team::read),
         format < 3 ? 0 : in.readLong(),
-        format < 3 ? List.of() : in.readList(Closure::read),
+        format < 3 ? List.of() : in.readList(CatalogLock::read),
         format < 3 ? FenceHistory.NONE : FenceHistory.read(in));
   }
 
@@ -77,7 +77,7 @@ final class CatalogFormat {
     out.writeList(catalog.users(), User::write);
     out.writeList(catalog.teams(), Team::write);
     out.writeLong(catalog.idSecret());
-    out.writeList(catalog.closures(), Closure::write);
+    out.writeList(catalog.locks(), CatalogLock::write);
     catalog.fenceHistory().write(out);
   }
 }

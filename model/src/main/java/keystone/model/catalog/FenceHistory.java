@@ -25,7 +25,8 @@ public record FenceHistory(List<Rise> rises) {
   /**
    * It concerns the writes in its scope that were planned up to this fence version.
    *
-   * @param digests of what has been closed, as in a {@link Closure}, whose writes it concerns too
+   * @param digests of what has been closed, as in a {@link CatalogLock}, whose writes it concerns
+   *     too
    */
   public record Rise(long fromVersion, WriteScope scope, List<Long> digests) {}
 
@@ -77,7 +78,7 @@ public record FenceHistory(List<Rise> rises) {
   static FenceHistory read(ByteReader in) {
     return new FenceHistory(
         in.readList(from ->
-            new Rise(from.readVarLong(), WriteScope.read(from), Closure.readDigests(from))));
+            new Rise(from.readVarLong(), WriteScope.read(from), CatalogLock.readDigests(from))));
   }
 
   void write(ByteWriter out) {
@@ -86,7 +87,7 @@ public record FenceHistory(List<Rise> rises) {
         (rise, to) -> {
           to.writeVarLong(rise.fromVersion);
           rise.scope.write(to);
-          Closure.writeDigests(rise.digests, to);
+          CatalogLock.writeDigests(rise.digests, to);
         });
   }
 }

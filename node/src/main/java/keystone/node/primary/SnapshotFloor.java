@@ -48,13 +48,13 @@ public final class SnapshotFloor {
 
   /**
    * Below the manifest, a repeat is known only by its transaction's entries, of which an import has
-   * none, and premises cannot be looked up.
+   * none, and read-set entries cannot be looked up.
    */
   boolean admits(Prepare prepare) {
     long snapshot = prepare.snapshot();
     return snapshot >= version
         && (snapshot >= copy.data().manifest().version()
-            || (prepare.premises().isEmpty()
+            || (prepare.readSet().isEmpty()
                 && !imports(prepare.changes())
                 && !flushed.mayHold(prepare.id(), snapshot)));
   }

@@ -15,7 +15,7 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.catalog.User;
 import keystone.model.change.Change;
-import keystone.model.change.Premise;
+import keystone.model.change.ReadSetEntry;
 import keystone.model.column.VertexColumn;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
@@ -183,7 +183,7 @@ public final class Attempt implements Graph {
   }
 
   /** What its primaries must check beside its writes. */
-  public List<Premise> readSet() {
+  public List<ReadSetEntry> readSet() {
     return speculation instanceof SpeculativeWrite write ? write.readSet() : List.of();
   }
 

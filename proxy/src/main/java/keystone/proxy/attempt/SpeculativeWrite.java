@@ -2,7 +2,7 @@ package keystone.proxy.attempt;
 
 import java.util.ArrayList;
 import java.util.List;
-import keystone.model.change.Premise;
+import keystone.model.change.ReadSetEntry;
 import keystone.model.column.VertexColumn;
 import keystone.model.read.Projection;
 import keystone.model.read.ReadInput;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SpeculativeWrite extends Speculation {
   private final DirectoryAccess.Request request;
-  private final List<Premise> readSet = new ArrayList<>(4);
+  private final List<ReadSetEntry> readSet = new ArrayList<>(4);
   private boolean prepared;
 
   /** The caller keeps the request for R, which is the version of any later attempt. */
@@ -62,7 +62,7 @@ public final class SpeculativeWrite extends Speculation {
     return true;
   }
 
-  List<Premise> readSet() {
+  List<ReadSetEntry> readSet() {
     return readSet;
   }
 
@@ -72,14 +72,14 @@ public final class SpeculativeWrite extends Speculation {
    * @throws Unconfirmed if no primary could check it: a scan, a whole list of edges, or too much
    */
   @Nullable Read add(ReadSpec spec, ReadInput input, Guess guess) {
-    Premise.Kind kind = kindOf(spec, input, guess);
-    if (readSet.size() + input.size() > Prepare.MAX_PREMISES) {
+    ReadSetEntry.Kind kind = kindOf(spec, input, guess);
+    if (readSet.size() + input.size() > Prepare.MAX_READ_SET) {
       throw new Unconfirmed();
     }
     VertexColumn partners = input.partners();
     for (int row = 0; row < input.size(); row++) {
       readSet.add(
-          new Premise(
+          new ReadSetEntry(
               kind, input.vertices().get(row), partners == null ? null : partners.get(row)));
     }
     return switch (kind) {
@@ -95,20 +95,20 @@ public final class SpeculativeWrite extends Speculation {
   }
 
   private boolean readsEdges() {
-    return readSet.stream().anyMatch(entry -> entry.kind() == Premise.Kind.SAME_EDGES);
+    return readSet.stream().anyMatch(entry -> entry.kind() == ReadSetEntry.Kind.SAME_EDGES);
   }
 
-  private static Premise.Kind kindOf(ReadSpec spec, ReadInput input, Guess guess) {
+  private static ReadSetEntry.Kind kindOf(ReadSpec spec, ReadInput input, Guess guess) {
     if (spec.testsOnlyExistence()) {
       return switch (guess) {
-        case FOUND -> Premise.Kind.EXISTS;
-        case ABSENT -> Premise.Kind.ABSENT;
-        case NONE, KNOWN -> Premise.Kind.SAME_EXISTENCE;
+        case FOUND -> ReadSetEntry.Kind.EXISTS;
+        case ABSENT -> ReadSetEntry.Kind.ABSENT;
+        case NONE, KNOWN -> ReadSetEntry.Kind.SAME_EXISTENCE;
       };
     }
     return switch (spec) {
-      case ReadSpec.Fetch _ -> Premise.Kind.SAME_ROW;
-      case ReadSpec.Expand _ when input.partners() != null -> Premise.Kind.SAME_EDGES;
+      case ReadSpec.Fetch _ -> ReadSetEntry.Kind.SAME_ROW;
+      case ReadSpec.Expand _ when input.partners() != null -> ReadSetEntry.Kind.SAME_EDGES;
       default -> throw new Unconfirmed();
     };
   }

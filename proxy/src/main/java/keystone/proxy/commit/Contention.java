@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import keystone.model.VertexHash;
-import keystone.model.catalog.Closure;
+import keystone.model.catalog.CatalogLock;
 import keystone.model.change.Change;
 import keystone.proxy.retry.Conflict;
 import keystone.proxy.waiting.Lifeline;
@@ -148,14 +148,14 @@ public final class Contention {
     return suspect;
   }
 
-  /** What a closure reserves a change's element by, which leaves the rest of its vertex open. */
+  /** What a lock reserves a change's element by, which leaves the rest of its vertex open. */
   public static long digestOf(Change change) {
-    return Closure.digestOf(change.vertex().label(), VertexHash.mix(element(change)));
+    return CatalogLock.digestOf(change.vertex().label(), VertexHash.mix(element(change)));
   }
 
-  /** A closure with either keeps the change out. */
+  /** A lock with either keeps the change out. */
   public static Stream<Long> digestsOf(Change change) {
-    return Stream.of(Closure.digestOf(change.vertex()), digestOf(change));
+    return Stream.of(CatalogLock.digestOf(change.vertex()), digestOf(change));
   }
 
   /**
@@ -169,12 +169,12 @@ public final class Contention {
           case Change.EdgeChange _, Change.HoldPair _ -> LABELS_EDGES;
           default -> LABELS_ROWS;
         };
-    return Closure.digestOf(change.vertex().label(), part);
+    return CatalogLock.digestOf(change.vertex().label(), part);
   }
 
   /** A reservation with any of these keeps the change waiting. */
   public static Stream<Long> reservedAs(Change change) {
-    long whole = Closure.digestOf(change.vertex().label(), WHOLE_LABEL);
+    long whole = CatalogLock.digestOf(change.vertex().label(), WHOLE_LABEL);
     return Stream.concat(digestsOf(change), Stream.of(labelDigestOf(change), whole));
   }
 

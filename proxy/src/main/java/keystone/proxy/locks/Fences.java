@@ -7,7 +7,7 @@ import java.util.List;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
-import keystone.model.catalog.Closure;
+import keystone.model.catalog.CatalogLock;
 import keystone.model.change.Change;
 import keystone.proxy.cluster.DirectoryAccess;
 import keystone.proxy.commit.Contention;
@@ -69,16 +69,16 @@ public record Fences(
         return CLOSED;
       }
     }
-    for (Closure closure : catalog.closures()) {
-      if (closure.isInherited()) {
+    for (CatalogLock lock : catalog.locks()) {
+      if (lock.isInherited()) {
         return INHERITING;
       }
-      if (!closure.reservation() && closure.ticket() != vertexTicket && touches(closure)) {
+      if (!lock.reservation() && lock.ticket() != vertexTicket && touches(lock)) {
         return DYING;
       }
     }
-    for (Closure closure : latest.closures()) {
-      if (closure.reservation() && closure.ticket() != rowTicket && touches(closure)) {
+    for (CatalogLock lock : latest.locks()) {
+      if (lock.reservation() && lock.ticket() != rowTicket && touches(lock)) {
         return RESERVED;
       }
     }
@@ -88,14 +88,14 @@ public record Fences(
   /**
    * A stage may delete an edge to another closed vertex, whose own delete then waits for this one.
    */
-  private boolean touches(Closure closure) {
+  private boolean touches(CatalogLock lock) {
     return changes.stream()
         .anyMatch(change ->
             !(isStage && change instanceof Change.DeleteEdge)
-                && (closure.reservation()
+                && (lock.reservation()
                         ? Contention.reservedAs(change)
                         : Contention.digestsOf(change))
-                    .anyMatch(closure::has));
+                    .anyMatch(lock::has));
   }
 
   public static void requireStanding(Catalog.Fence fence, Catalog catalog) {

@@ -9,7 +9,7 @@ import java.util.function.LongConsumer;
 import keystone.model.ErrorCode;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
-import keystone.model.catalog.Closure;
+import keystone.model.catalog.CatalogLock;
 import keystone.model.change.Change;
 import keystone.proxy.admission.TransactionMeter;
 import keystone.proxy.attempt.Attempt;
@@ -53,7 +53,7 @@ public final class LockEscalation {
   private final TransactionMeter meter;
   private final PendingWrites pending;
   private final RowLocks rows;
-  private final DirectoryLock vertices;
+  private final OwnLock vertices;
   private Contention.@Nullable Turn turn;
 
   /**
@@ -81,7 +81,7 @@ public final class LockEscalation {
     this.meter = meter;
     this.pending = new PendingWrites(loop, directory, committer, lifeline);
     this.rows = new RowLocks(loop, directory, lifeline);
-    this.vertices = new DirectoryLock(loop, directory, lifeline, false);
+    this.vertices = new OwnLock(loop, directory, lifeline, false);
   }
 
   public PendingWrites pending() {
@@ -170,10 +170,10 @@ public final class LockEscalation {
     if (needed.isEmpty()) {
       return;
     }
-    Closure own = attempt.snapshot().catalog().closure(vertices.ticket());
+    CatalogLock own = attempt.snapshot().catalog().lock(vertices.ticket());
     if (own == null || !needed.stream().allMatch(own::closes)) {
       attempt.requireUpToDate();
-      vertices.acquire(Closure.digestsOf(needed));
+      vertices.acquire(CatalogLock.digestsOf(needed));
       throw new StaleSnapshot(ErrorCode.CONFLICT, "The vertices to delete kept changing");
     }
   }

@@ -28,7 +28,7 @@ final class RowLocks {
 
   private final Loop loop;
   private final Lifeline lifeline;
-  private final DirectoryLock lock;
+  private final OwnLock lock;
   private Loop.@Nullable Timer lapse;
   private boolean starvedBefore;
   private boolean byLabel;
@@ -36,7 +36,7 @@ final class RowLocks {
   RowLocks(Loop loop, DirectoryAccess directory, Lifeline lifeline) {
     this.loop = loop;
     this.lifeline = lifeline;
-    this.lock = new DirectoryLock(loop, directory, lifeline, true);
+    this.lock = new OwnLock(loop, directory, lifeline, true);
   }
 
   boolean areHeld() {

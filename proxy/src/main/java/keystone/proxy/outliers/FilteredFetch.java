@@ -32,7 +32,7 @@ public final class FilteredFetch implements Read {
       return reads.snapshot().catalog();
     }
 
-    /** A filter must hold at both ends of an early read (T7), so it waits for the version. */
+    /** A filter must hold at both ends of a speculative read (T7), so it waits for the version. */
     private @Nullable OutlierFilter filter(VertexColumn vertices, int property) {
       OutlierFilter filter = filters.find(vertices, property, catalog(), reads.oldestVersion());
       if (filter != null) {

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An early answer is kept only if nothing that it touches is pending, or has changed since V,
  * the newest version that was known. Later reads are at R. If none of those meets a change since V
  * either, the result is the snapshot at V, and no acknowledged write would alter it. Otherwise the
- * early reads are made again at R, beside the statement's own. If they still meet no change, the
- * result is the snapshot at R.
+ * speculative reads are made again at R, beside the statement's own. If they still meet no change,
+ * the result is the snapshot at R.
  */
 public final class SpeculativeRead extends Speculation {
   /** Bounds what is remembered, and what may be wasted, while the directory does not answer. */

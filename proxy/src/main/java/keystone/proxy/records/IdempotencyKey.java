@@ -9,7 +9,7 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
-import keystone.model.catalog.Closure;
+import keystone.model.catalog.CatalogLock;
 import keystone.model.column.VertexColumn;
 import keystone.model.read.Comparison;
 import keystone.model.read.Filter;
@@ -88,7 +88,7 @@ public final class IdempotencyKey {
     BatchSize batch = new BatchSize(EXPIRY_BATCH);
     while (batch.transact(
         transactor,
-        Closure.NO_TICKET,
+        CatalogLock.NO_TICKET,
         (graph, most) -> expireSome(graph, most, transactor.earliestMillis()))) {
       Fiber.giveWay();
     }

@@ -12,14 +12,14 @@ import keystone.directory.client.FailedJobs;
 import keystone.model.KeystoneException;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
-import keystone.model.catalog.Closure;
+import keystone.model.catalog.CatalogLock;
 import keystone.runtime.Loop;
 import keystone.wire.directory.SessionCommand;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes over the closures that have no worker, as when its proxy has died (I3). It completes the
+ * Takes over the locks that have no worker, as when its proxy has died (I3). It completes the
  * deletes that were committed, and opens the other vertices.
  */
 final class OrphanedDeletes {
@@ -40,15 +40,14 @@ final class OrphanedDeletes {
 
   /** The catalog and the list, at one version. */
   private record Survey(Catalog catalog, Set<VertexId> listed) {
-    List<VertexId> listedIn(Closure closure) {
-      return listed.stream().filter(closure::closes).toList();
+    List<VertexId> listedIn(CatalogLock lock) {
+      return listed.stream().filter(lock::closes).toList();
     }
 
     /** Those that an earlier release listed, here or in a backup. */
     List<VertexId> listedButOpen() {
       return listed.stream()
-          .filter(
-              vertex -> catalog.closures().stream().noneMatch(closure -> closure.closes(vertex)))
+          .filter(vertex -> catalog.locks().stream().noneMatch(lock -> lock.closes(vertex)))
           .toList();
     }
   }
@@ -66,19 +65,19 @@ final class OrphanedDeletes {
     }
     readListAtNanos = loop.nowNanos() + GRACE_NANOS;
     Survey survey = survey(transactor);
-    List<Closure> orphans = orphans(survey.catalog);
-    orphanedAtNanos.keySet().retainAll(orphans.stream().map(Closure::ticket).toList());
-    for (Closure orphan : orphans) {
+    List<CatalogLock> orphans = orphans(survey.catalog);
+    orphanedAtNanos.keySet().retainAll(orphans.stream().map(CatalogLock::ticket).toList());
+    for (CatalogLock orphan : orphans) {
       long sinceNanos = orphanedAtNanos.computeIfAbsent(orphan.ticket(), _ -> loop.nowNanos());
       if (survey.listedIn(orphan).isEmpty()
           || (loop.nowNanos() - sinceNanos > GRACE_NANOS && running < MOST_AT_ONCE)) {
         long ticket = newTicket();
-        start(ticket, orphan.digests(), new SessionCommand.TakeClosure(orphan.ticket(), ticket));
+        start(ticket, orphan.digests(), new SessionCommand.TakeLock(orphan.ticket(), ticket));
       }
     }
     if (!survey.listedButOpen().isEmpty()) {
       long ticket = newTicket();
-      List<Long> digests = Closure.digestsOf(survey.listedButOpen());
+      List<Long> digests = CatalogLock.digestsOf(survey.listedButOpen());
       start(ticket, digests, new SessionCommand.CloseVertices(ticket, digests));
     }
     openIfInherited(transactor, survey);
@@ -93,20 +92,20 @@ final class OrphanedDeletes {
 
   private static void openIfInherited(Transactor transactor, Survey survey) {
     if (canInherit(survey.catalog) && survey.listedButOpen().isEmpty()) {
-      transactor.submit(new SessionCommand.OpenVertices(Closure.INHERITED.ticket(), List.of()));
+      transactor.submit(new SessionCommand.OpenVertices(CatalogLock.INHERITED.ticket(), List.of()));
     }
   }
 
   /** Behind a restore's fence, the list is yet to come. */
   private static boolean canInherit(Catalog catalog) {
-    return catalog.closure(Closure.INHERITED.ticket()) != null && catalog.fences().isEmpty();
+    return catalog.lock(CatalogLock.INHERITED.ticket()) != null && catalog.fences().isEmpty();
   }
 
   /** Behind a fence nothing could be deleted, and a restore's list is yet to come. */
-  private static List<Closure> orphans(Catalog catalog) {
-    return catalog.closures().stream()
-        .filter(closure -> closure.worker() == Closure.NO_WORKER && !closure.isInherited())
-        .filter(closure -> catalog.fences().stream().noneMatch(closure::meets))
+  private static List<CatalogLock> orphans(Catalog catalog) {
+    return catalog.locks().stream()
+        .filter(lock -> lock.worker() == CatalogLock.NO_WORKER && !lock.isInherited())
+        .filter(lock -> catalog.fences().stream().noneMatch(lock::meets))
         .toList();
   }
 
@@ -125,26 +124,26 @@ final class OrphanedDeletes {
             new FailedJobs.Failure(
                 "The delete of a vertex", e, catalog -> closesAny(catalog, digests)));
       } finally {
-        own.submit(new SessionCommand.LeaveClosure(ticket));
+        own.submit(new SessionCommand.LeaveLock(ticket));
         running--;
       }
     });
   }
 
   private static boolean closesAny(Catalog catalog, List<Long> digests) {
-    return catalog.closures().stream().anyMatch(closure -> digests.stream().anyMatch(closure::has));
+    return catalog.locks().stream().anyMatch(lock -> digests.stream().anyMatch(lock::has));
   }
 
   /** The new ticket has aborted every listing that was on its way, so this list is final. */
   private static void finish(Transactor transactor, long ticket) {
     Survey survey = survey(transactor);
-    Closure closure = survey.catalog.closure(ticket);
-    if (closure == null) {
+    CatalogLock lock = survey.catalog.lock(ticket);
+    if (lock == null) {
       return;
     }
-    List<VertexId> listed = survey.listedIn(closure);
-    List<Long> others = new ArrayList<>(closure.digests());
-    others.removeAll(Closure.digestsOf(listed));
+    List<VertexId> listed = survey.listedIn(lock);
+    List<Long> others = new ArrayList<>(lock.digests());
+    others.removeAll(CatalogLock.digestsOf(listed));
     transactor.submit(new SessionCommand.OpenVertices(ticket, others));
     for (VertexId vertex : listed) {
       LOG.info("Resuming the delete of a vertex");

@@ -8,7 +8,7 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.PropertyMap;
 import keystone.model.VertexId;
-import keystone.model.catalog.Closure;
+import keystone.model.catalog.CatalogLock;
 import keystone.model.catalog.UniqueCover;
 import keystone.model.catalog.UniqueEntries;
 import keystone.model.change.Change;
@@ -26,10 +26,10 @@ import keystone.wire.directory.SessionCommand;
 /**
  * Deletes a vertex that has too many edges for one transaction.
  *
- * <p>The statement first puts the vertex in a {@link Closure}, and its own transaction then puts it
- * on the {@link DeleteList}. Ordinary transactions delete its edges, both halves together, each
- * only if the vertex is still closed under their ticket. The last deletes the vertex and takes it
- * off the list, and only then is it opened (I3).
+ * <p>The statement first puts the vertex in a {@link CatalogLock}, and its own transaction then
+ * puts it on the {@link DeleteList}. Ordinary transactions delete its edges, both halves together,
+ * each only if the vertex is still closed under their ticket. The last deletes the vertex and takes
+ * it off the list, and only then is it opened (I3).
  */
 public final class StagedDelete {
   private static final int BATCH_EDGES = 16_384;
@@ -48,8 +48,7 @@ public final class StagedDelete {
 
   /**
    * Takes the vertices that a transaction deletes off the list, so that one created again under the
-   * same key is left alone. Only a delete that was listed before there were closures is open to
-   * that.
+   * same key is left alone. Only a delete that was listed before there were locks is open to that.
    */
   public static void cancelFor(List<Change> changes, Graph graph) {
     DeleteList list = null;
@@ -63,8 +62,8 @@ public final class StagedDelete {
   }
 
   /**
-   * Lists the vertex. Writing it too makes the transaction wait for another's closure. So it does
-   * for a listed neighbour's, whose statement has already decided on the edges between them.
+   * Lists the vertex. Writing it too makes the transaction wait for another's lock. So it does for
+   * a listed neighbour's, whose statement has already decided on the edges between them.
    */
   public void begin(Graph graph) {
     DeleteList list = new DeleteList(graph);
@@ -86,17 +85,18 @@ public final class StagedDelete {
     long edges = 0;
     Batch batch = new Batch(0, IdRange.ALL, false);
     do {
-      Closure closure = transactor.latestCatalog().closure(ticket);
-      if (closure != null && closure.worker() == Closure.NO_WORKER) {
+      CatalogLock lock = transactor.latestCatalog().lock(ticket);
+      if (lock != null && lock.worker() == CatalogLock.NO_WORKER) {
         // The session has expired, but this process lives.
-        transactor.call(new SessionCommand.TakeClosure(ticket, ticket));
+        transactor.call(new SessionCommand.TakeLock(ticket, ticket));
       }
       IdRange ids = batch.next();
       batch =
           size.transact(transactor, ticket, (graph, most) -> deleteBatch(graph, ticket, ids, most));
       edges += batch.edges();
     } while (!batch.last());
-    transactor.submit(new SessionCommand.OpenVertices(ticket, List.of(Closure.digestOf(vertex))));
+    transactor.submit(
+        new SessionCommand.OpenVertices(ticket, List.of(CatalogLock.digestOf(vertex))));
     return edges;
   }
 
@@ -113,8 +113,8 @@ public final class StagedDelete {
   }
 
   private Batch deleteBatch(Graph graph, long ticket, IdRange ids, int most) {
-    Closure closure = graph.catalog().closure(ticket);
-    if (closure == null || !closure.closes(vertex)) {
+    CatalogLock lock = graph.catalog().lock(ticket);
+    if (lock == null || !lock.closes(vertex)) {
       throw new KeystoneException(ErrorCode.UNAVAILABLE, "Another proxy has taken the delete over");
     }
     // A self-loop comes once in each direction.

@@ -5,7 +5,7 @@ import java.util.function.Function;
 import keystone.directory.client.FailedJobs;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
-import keystone.model.catalog.Closure;
+import keystone.model.catalog.CatalogLock;
 import keystone.query.graph.Graph;
 import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.SessionCommand;
@@ -15,13 +15,13 @@ public interface Transactor {
   /**
    * Runs the work at a new version and commits its writes, again from the start after a conflict.
    *
-   * @param ticket that of the caller's own closure, which lets these writes through
+   * @param ticket that of the caller's own lock, which lets these writes through
    * @param onRetry is told why the work is run again
    */
   <T> T transact(long ticket, Function<Graph, T> work, Consumer<KeystoneException> onRetry);
 
   default <T> T transact(Function<Graph, T> work) {
-    return transact(Closure.NO_TICKET, work, _ -> {});
+    return transact(CatalogLock.NO_TICKET, work, _ -> {});
   }
 
   /** A time since 1970 that has come, even if this process's clock is wrong. */

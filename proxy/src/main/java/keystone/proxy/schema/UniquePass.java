@@ -11,7 +11,7 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
-import keystone.model.catalog.Closure;
+import keystone.model.catalog.CatalogLock;
 import keystone.model.catalog.Unique;
 import keystone.model.catalog.UniqueCover;
 import keystone.model.column.VertexColumn;
@@ -156,7 +156,7 @@ final class UniquePass {
     int done =
         batchSize.transact(
             administration,
-            Closure.NO_TICKET,
+            CatalogLock.NO_TICKET,
             (graph, most) -> {
               current(graph.catalog());
               List<VertexId> batch = waiting.subList(0, Math.min(waiting.size(), most));

@@ -12,7 +12,7 @@ import keystone.directory.client.FailedJobs;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
-import keystone.model.catalog.Closure;
+import keystone.model.catalog.CatalogLock;
 import keystone.model.catalog.CommonValue;
 import keystone.model.change.Change;
 import keystone.model.read.ReadInput;
@@ -319,7 +319,11 @@ public final class Administration implements Transactor, AutoCloseable {
         List<Change> changes = attempt.writes().changes();
         if (!changes.isEmpty()) {
           new Fences(
-                  attempt.writes(), changes, ticket, Closure.NO_TICKET, ticket != Closure.NO_TICKET)
+                  attempt.writes(),
+                  changes,
+                  ticket,
+                  CatalogLock.NO_TICKET,
+                  ticket != CatalogLock.NO_TICKET)
               .pass(snapshot.catalog(), loop, directory, lifeline);
           committer.commit(
               snapshot,

@@ -34,7 +34,9 @@ class IndexOutliersTest {
     assertThat(outliers.filterFor(FALSE, 10)).isNull();
   }
 
-  /** An early read picks its filter, waits for its version, and then asks whether it is valid. */
+  /**
+   * A speculative read picks its filter, waits for its version, and then asks whether it is valid.
+   */
   @Test
   void aFilterThatIsReplacedWhileAReadWaitsNoLongerAnswers() {
     OutlierFilter rebuilt = new OutlierFilter(FALSE, 100);

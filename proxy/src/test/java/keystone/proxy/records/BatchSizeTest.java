@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.function.Function;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
-import keystone.model.catalog.Closure;
+import keystone.model.catalog.CatalogLock;
 import keystone.query.graph.Graph;
 import org.junit.jupiter.api.Test;
 
@@ -52,7 +52,7 @@ final class BatchSizeTest {
   private void run(int fitting, ErrorCode refusal) {
     size.transact(
         transactor,
-        Closure.NO_TICKET,
+        CatalogLock.NO_TICKET,
         (_, most) -> {
           tried.add(most);
           if (most > fitting) {

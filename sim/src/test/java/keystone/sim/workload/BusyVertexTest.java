@@ -30,7 +30,7 @@ final class BusyVertexTest {
 
     assertThat(delete).isCompleted();
     assertThat(cluster.run(1, "MATCH (:Debt)-[e]->() RETURN count(e)")).isEqualTo("[0]");
-    cluster.runUntil(() -> cluster.catalog().closures().isEmpty());
+    cluster.runUntil(() -> cluster.catalog().locks().isEmpty());
   }
 
   private CompletableFuture<String> start(int proxy, String statement) {

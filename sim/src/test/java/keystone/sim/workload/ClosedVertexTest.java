@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import keystone.model.VertexId;
-import keystone.model.catalog.Closure;
+import keystone.model.catalog.CatalogLock;
 import keystone.node.replica.NodeSettings;
 import keystone.proxy.records.StagedDelete;
 import keystone.query.result.Counter;
@@ -62,7 +62,7 @@ final class ClosedVertexTest {
   }
 
   @Test
-  void aWriteThatWasPlannedBeforeTheClosureIsReplayed() {
+  void aWriteThatWasPlannedBeforeTheLockIsReplayed() {
     CompletableFuture<Boolean> deleting = new CompletableFuture<>();
     CompletableFuture<String> payment =
         cluster.start(
@@ -77,7 +77,8 @@ final class ClosedVertexTest {
     cluster.simulation.runFor(Duration.ofMillis(100));
     VertexId shop = shop();
     cluster.administer(administration ->
-        administration.call(new SessionCommand.CloseVertices(1, Closure.digestsOf(List.of(shop)))));
+        administration.call(
+            new SessionCommand.CloseVertices(1, CatalogLock.digestsOf(List.of(shop)))));
     deleting.complete(true);
     assertThatThrownBy(() -> cluster.await(payment)).hasMessageContaining("being deleted");
   }
@@ -117,33 +118,33 @@ final class ClosedVertexTest {
   }
 
   @Test
-  void theClosureOutlivesItsProxy() {
+  void theLockOutlivesItsProxy() {
     var _ = startDelete();
     cluster.killProxy(0);
     cluster.run(1, PAY);
     cluster.simulation.runFor(Duration.ofSeconds(15));
     assertThat(degree()).isEqualTo("[1]");
-    assertThat(cluster.catalog().closures()).isEmpty();
+    assertThat(cluster.catalog().locks()).isEmpty();
   }
 
   @Test
   void aVertexThatWasClosedButNeverListedIsOpenedWhole() {
     var _ = start(0, DELETE);
-    cluster.runUntil(() -> !cluster.catalog().closures().isEmpty());
+    cluster.runUntil(() -> !cluster.catalog().locks().isEmpty());
     cluster.killProxy(0);
     cluster.run(1, PAY);
     assertThat(degree()).isEqualTo("[" + (EDGES + 1) + "]");
   }
 
   @Test
-  void aDeleteThatWasListedWithoutAClosureIsCompleted() {
+  void aDeleteThatWasListedWithoutALockIsCompleted() {
     VertexId shop = shop();
     cluster.administer(administration ->
         administration.transact(graph -> {
           new StagedDelete(shop).begin(graph);
           return true;
         }));
-    cluster.runUntil(() -> !cluster.catalog().closures().isEmpty());
+    cluster.runUntil(() -> !cluster.catalog().locks().isEmpty());
     cluster.run(1, PAY);
     assertThat(degree()).isEqualTo("[1]");
   }

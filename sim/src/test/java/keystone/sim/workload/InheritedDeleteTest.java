@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
-import keystone.model.catalog.Closure;
+import keystone.model.catalog.CatalogLock;
 import keystone.proxy.records.StagedDelete;
 import keystone.wire.directory.SessionCommand;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,7 +36,7 @@ final class InheritedDeleteTest {
     cluster.simulation.runFor(Duration.ofSeconds(10));
 
     assertThat(cluster.run(1, "MATCH (s:Shop) RETURN s.open")).isEqualTo("[true]");
-    assertThat(cluster.catalog().closures()).isEmpty();
+    assertThat(cluster.catalog().locks()).isEmpty();
   }
 
   @Test
@@ -60,19 +60,20 @@ final class InheritedDeleteTest {
         cluster.administer(each -> each.closeNames(new int[] {Catalog.UNLABELLED}, new int[0]));
     upgrade();
     cluster.simulation.runFor(Duration.ofSeconds(5));
-    assertThat(cluster.catalog().closures()).hasSize(1);
+    assertThat(cluster.catalog().locks()).hasSize(1);
 
     cluster.administer(administration -> {
       administration.reopen(fence);
       return true;
     });
     cluster.simulation.runFor(Duration.ofSeconds(1));
-    assertThat(cluster.catalog().closures()).isEmpty();
+    assertThat(cluster.catalog().locks()).isEmpty();
   }
 
-  /** Adds what the directory does on meeting such a release's state: see InheritedClosureTest. */
+  /** Adds what the directory does on meeting such a release's state: see InheritedLockTest. */
   private void upgrade() {
-    SessionCommand close = new SessionCommand.CloseVertices(Closure.INHERITED.ticket(), List.of());
+    SessionCommand close =
+        new SessionCommand.CloseVertices(CatalogLock.INHERITED.ticket(), List.of());
     cluster.administer(administration -> administration.call(close).orThrow());
   }
 }

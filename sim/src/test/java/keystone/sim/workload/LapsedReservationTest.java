@@ -50,7 +50,7 @@ final class LapsedReservationTest {
     link = Link.UP;
     cluster.simulation.runFor(Duration.ofSeconds(30));
 
-    assertThat(cluster.catalog().closures()).isEmpty();
+    assertThat(cluster.catalog().locks()).isEmpty();
   }
 
   private boolean passes(Tick tick) {

@@ -81,7 +81,7 @@ class OutlierTest {
     cluster.run(1, "RETURN 1");
     cluster.losesTicks = true;
     cluster.run(0, "MATCH (a:Account {id: 1}) SET a.flagged = true");
-    // One short list, which an early read can have whole.
+    // One short list, which a speculative read can have whole.
     String one = "MATCH (:Device {id: 1})<-[:USED]-(b:Account) RETURN b.flagged";
     cluster.messages.clear();
     CompletableFuture<String> seen =

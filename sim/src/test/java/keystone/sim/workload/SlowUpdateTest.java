@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
-import keystone.model.catalog.Closure;
+import keystone.model.catalog.CatalogLock;
 import keystone.node.replica.NodeSettings;
 import keystone.runtime.Fiber;
 import keystone.simkit.SimNetwork;
@@ -51,7 +51,7 @@ final class SlowUpdateTest {
     assertThat(update).isCompleted();
     assertThat(cluster.run(1, ACCOUNT + "RETURN a.score")).isEqualTo("[1]");
     assertThat(Duration.ofNanos(longestWaitNanos)).isLessThan(Duration.ofSeconds(2));
-    assertThat(cluster.catalog().closures()).isEmpty();
+    assertThat(cluster.catalog().locks()).isEmpty();
   }
 
   @Test
@@ -84,7 +84,7 @@ final class SlowUpdateTest {
     CompletableFuture<String> update = start(0, afterHops(20));
     reachReservation();
     cluster.run(1, ACCOUNT + "MATCH (b:A {id: 2}) CREATE (b)-[:T]->(a) SET b.seen = 1");
-    assertThat(cluster.catalog().closures()).isNotEmpty();
+    assertThat(cluster.catalog().locks()).isNotEmpty();
     assertThat(update).isNotDone();
   }
 
@@ -218,7 +218,7 @@ final class SlowUpdateTest {
   }
 
   private long holder() {
-    return cluster.catalog().closures().stream().mapToLong(Closure::worker).findAny().orElse(0);
+    return cluster.catalog().locks().stream().mapToLong(CatalogLock::worker).findAny().orElse(0);
   }
 
   private void reachReservation() {

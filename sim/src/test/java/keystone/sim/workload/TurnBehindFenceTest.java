@@ -44,11 +44,11 @@ final class TurnBehindFenceTest {
     }
     List<CompletableFuture<String>> updates = lineUp(COUNT);
     CompletableFuture<String> delete = start(SHOP + "DETACH DELETE s");
-    while (cluster.catalog().closures().isEmpty() && !delete.isDone()) {
+    while (cluster.catalog().locks().isEmpty() && !delete.isDone()) {
       updates.add(start(COUNT));
       cluster.simulation.runFor(Duration.ofMillis(10));
     }
-    assertThat(cluster.catalog().closures()).isNotEmpty();
+    assertThat(cluster.catalog().locks()).isNotEmpty();
 
     cluster.await(delete);
     updates.forEach(cluster::await);

@@ -6,7 +6,7 @@ import keystone.model.Direction;
 import keystone.model.TransactionId;
 import keystone.model.VertexId;
 import keystone.model.change.Change;
-import keystone.model.change.Premise;
+import keystone.model.change.ReadSetEntry;
 import keystone.store.column.Chunk;
 import keystone.store.column.Shapes;
 import keystone.store.segment.VertexKey;
@@ -64,16 +64,16 @@ public final class Conflicts {
         : null;
   }
 
-  /** Whether a concurrent entry touches what a premise is about. */
-  public boolean disturbs(MemoryTable table, long snapshot, Premise premise) {
+  /** Whether a concurrent entry touches what a read-set entry is about. */
+  public boolean disturbs(MemoryTable table, long snapshot, ReadSetEntry entry) {
     own = null;
-    vertex.set(premise.vertex());
-    return switch (premise.kind()) {
+    vertex.set(entry.vertex());
+    return switch (entry.kind()) {
       case EXISTS, ABSENT, SAME_EXISTENCE -> isRowChanged(table, snapshot, 0);
       case SAME_ROW -> isRowChanged(table, snapshot, -1);
       case SAME_EDGES ->
-          isPairChanged(table, snapshot, Direction.OUT, requireNonNull(premise.far()))
-              || isPairChanged(table, snapshot, Direction.IN, premise.far());
+          isPairChanged(table, snapshot, Direction.OUT, requireNonNull(entry.far()))
+              || isPairChanged(table, snapshot, Direction.IN, entry.far());
     };
   }
 

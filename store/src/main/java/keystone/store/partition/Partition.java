@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
 import keystone.model.TransactionId;
 import keystone.model.VertexHash;
 import keystone.model.change.Change;
-import keystone.model.change.Premise;
+import keystone.model.change.ReadSetEntry;
 import keystone.store.manifest.Manifest;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.memory.Conflicts;
@@ -187,17 +187,18 @@ public final class Partition implements AutoCloseable {
   }
 
   /**
-   * Whether any change that is pending, or committed after a snapshot, touches what these premises
-   * are about. An import may touch anything. The snapshot is not older than the partition's.
+   * Whether any change that is pending, or committed after a snapshot, touches what these read-set
+   * entries are about. An import may touch anything. The snapshot is not older than the
+   * partition's.
    */
-  public boolean disturbs(long snapshot, List<Premise> premises) {
+  public boolean disturbs(long snapshot, List<ReadSetEntry> readSet) {
     PartitionView current = view;
-    for (Premise premise : premises) {
-      if (tools.conflicts.disturbs(current.memory(), snapshot, premise)) {
+    for (ReadSetEntry entry : readSet) {
+      if (tools.conflicts.disturbs(current.memory(), snapshot, entry)) {
         return true;
       }
     }
-    return !premises.isEmpty()
+    return !readSet.isEmpty()
         && !current.imports().isEmpty()
         && !current.imports().stream().allMatch(layer -> isCommittedBy(snapshot, layer));
   }

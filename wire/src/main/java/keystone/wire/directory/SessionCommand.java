@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import keystone.model.TransactionId;
 import keystone.model.catalog.Catalog;
-import keystone.model.catalog.Closure;
+import keystone.model.catalog.CatalogLock;
 import keystone.model.catalog.CommonValue;
 import keystone.model.catalog.Expiry;
 import keystone.model.catalog.NameLimits;
@@ -101,8 +101,8 @@ public sealed interface SessionCommand {
   }
 
   /**
-   * Adds vertices to a {@link Closure}, which it makes if need be. It fails with a conflict if
-   * another closure has one of them.
+   * Adds vertices to a {@link CatalogLock}, which it makes if need be. It fails with a conflict if
+   * another lock has one of them.
    */
   record CloseVertices(long ticket, List<Long> digests, boolean reservation)
       implements SessionCommand {
@@ -114,22 +114,22 @@ public sealed interface SessionCommand {
     public void write(ByteWriter out) {
       out.writeByte(reservation ? 29 : 24);
       out.writeLong(ticket);
-      Closure.writeDigests(digests, out);
+      CatalogLock.writeDigests(digests, out);
     }
   }
 
-  /** Takes vertices out of a closure, which ends with its last. None may be listed for deletion. */
+  /** Takes vertices out of a lock, which ends with its last. None may be listed for deletion. */
   record OpenVertices(long ticket, List<Long> digests) implements SessionCommand {
     @Override
     public void write(ByteWriter out) {
       out.writeByte(25);
       out.writeLong(ticket);
-      Closure.writeDigests(digests, out);
+      CatalogLock.writeDigests(digests, out);
     }
   }
 
-  /** Makes this session the worker of a closure that has none. */
-  record TakeClosure(long ticket, long newTicket) implements SessionCommand {
+  /** Makes this session the worker of a lock that has none. */
+  record TakeLock(long ticket, long newTicket) implements SessionCommand {
     @Override
     public void write(ByteWriter out) {
       out.writeByte(26);
@@ -138,8 +138,8 @@ public sealed interface SessionCommand {
     }
   }
 
-  /** Leaves what remains of a closure to any proxy. */
-  record LeaveClosure(long ticket) implements SessionCommand {
+  /** Leaves what remains of a lock to any proxy. */
+  record LeaveLock(long ticket) implements SessionCommand {
     @Override
     public void write(ByteWriter out) {
       out.writeByte(27);
@@ -506,10 +506,10 @@ public sealed interface SessionCommand {
               in.readString(), in.readOptional(User::read), in.readOptional(User::read));
       case 80 -> ChangeCatalog.read(in);
       case 20 -> new Withdraw();
-      case 24, 29 -> new CloseVertices(in.readLong(), Closure.readDigests(in), kind == 29);
-      case 25 -> new OpenVertices(in.readLong(), Closure.readDigests(in));
-      case 26 -> new TakeClosure(in.readLong(), in.readLong());
-      case 27 -> new LeaveClosure(in.readLong());
+      case 24, 29 -> new CloseVertices(in.readLong(), CatalogLock.readDigests(in), kind == 29);
+      case 25 -> new OpenVertices(in.readLong(), CatalogLock.readDigests(in));
+      case 26 -> new TakeLock(in.readLong(), in.readLong());
+      case 27 -> new LeaveLock(in.readLong());
       case 28 -> new PassFences(TransactionId.read(in), in.readVarLong(), WriteScope.read(in));
       case 21 -> new Skip();
       case 22 -> new AbortIfUndecided(TransactionId.read(in));

@@ -4,7 +4,7 @@ import java.util.List;
 import keystone.model.TransactionId;
 import keystone.model.change.Change;
 import keystone.model.change.ChangeCodec;
-import keystone.model.change.Premise;
+import keystone.model.change.ReadSetEntry;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param process the one that may take it, as {@code ClusterImage.process} names it
  * @param team the {@link keystone.model.catalog.Team#badge} of those whose room it takes
- * @param premises what must still be true for a short write to be prepared (W11)
+ * @param readSet what must still be true for a speculative write to be prepared (W11)
  * @param replaces an earlier prepare of the same work, which is aborted in the same step (W12)
  * @param snapshot the version that the transaction read
  */
@@ -25,7 +25,7 @@ public record Prepare(
     int partition,
     int team,
     Part part,
-    List<Premise> premises,
+    List<ReadSetEntry> readSet,
     @Nullable TransactionId replaces,
     TransactionId id,
     long snapshot,
@@ -34,8 +34,10 @@ public record Prepare(
   /** The most that one partition's share of a transaction may take, encoded. */
   public static final int MAX_BYTES = 64 << 20;
 
-  /** The most premises that one may have. Its primary checks them on its one writing thread. */
-  public static final int MAX_PREMISES = 32;
+  /**
+   * The most read-set entries that one may have. Its primary checks them on its one writing thread.
+   */
+  public static final int MAX_READ_SET = 32;
 
   /**
    * Where a prepare stands in a transaction that is sent in rounds (W13).
@@ -75,11 +77,11 @@ public record Prepare(
       int partition,
       int team,
       Part part,
-      List<Premise> premises,
+      List<ReadSetEntry> readSet,
       TransactionId id,
       long snapshot,
       List<Change> changes) {
-    this(0, partition, team, part, premises, null, id, snapshot, changes);
+    this(0, partition, team, part, readSet, null, id, snapshot, changes);
   }
 
   /** A whole share of the system's own, whose version was up to date when it began. */
@@ -89,11 +91,11 @@ public record Prepare(
 
   @Override
   public Prepare addressedTo(long receiver) {
-    return new Prepare(receiver, partition, team, part, premises, replaces, id, snapshot, changes);
+    return new Prepare(receiver, partition, team, part, readSet, replaces, id, snapshot, changes);
   }
 
   public Prepare replacing(@Nullable TransactionId earlier) {
-    return new Prepare(process, partition, team, part, premises, earlier, id, snapshot, changes);
+    return new Prepare(process, partition, team, part, readSet, earlier, id, snapshot, changes);
   }
 
   /** Moves past the start of a message, to the part that is the body of its log record. */
@@ -102,7 +104,7 @@ public record Prepare(
     in.readVarInt();
     in.readVarInt();
     Part.read(in);
-    in.readList(Premise::read);
+    in.readList(ReadSetEntry::read);
     in.readOptional(TransactionId::read);
   }
 
@@ -112,7 +114,7 @@ public record Prepare(
         in.readVarInt(),
         in.readVarInt(),
         Part.read(in),
-        in.readList(Premise::read),
+        in.readList(ReadSetEntry::read),
         in.readOptional(TransactionId::read),
         TransactionId.read(in),
         in.readVarLong(),
@@ -130,7 +132,7 @@ public record Prepare(
     out.writeVarInt(partition);
     out.writeVarInt(team);
     part.write(out);
-    out.writeList(premises, Premise::write);
+    out.writeList(readSet, ReadSetEntry::write);
     out.writeOptional(replaces, TransactionId::write);
     id.write(out);
     out.writeVarLong(snapshot);

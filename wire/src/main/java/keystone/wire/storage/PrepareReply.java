@@ -12,7 +12,7 @@ import keystone.wire.directory.LogPosition;
  * may be logged, so a proxy that gives up still sends the abort.
  *
  * @param part the number of the {@link Prepare.Part} that is answered
- * @param coldReads how many pieces the node had to fetch to check the premises
+ * @param coldReads how many pieces the node had to fetch to check the read-set entries
  * @param positions of a prepared one: where its replicas' logs have reached (P7)
  */
 public record PrepareReply(
@@ -45,7 +45,10 @@ public record PrepareReply(
     ROW_TOO_LARGE,
     /** Its transaction would take most of the node's room for unflushed data. Give up. */
     FILLS_NODE,
-    /** A premise is false, or could not be checked. Run again at a version that is up to date. */
+    /**
+     * A read-set entry is false, or could not be checked. Run again at a version that is up to
+     * date.
+     */
     UNCONFIRMED,
     /** A change is one of the {@link keystone.model.change.Misfits}. Give up. */
     MISFIT,

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import keystone.model.change.Premise;
+import keystone.model.change.ReadSetEntry;
 import keystone.model.column.VertexColumn;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
@@ -18,8 +18,11 @@ import keystone.wire.storage.ReadCursor;
 import keystone.wire.storage.ReadReply;
 import org.jspecify.annotations.Nullable;
 
-/** Looks up the vertices that a short write presumed to exist, or not to (W11). It never waits. */
-final class PremiseLookup {
+/**
+ * Looks up the vertices that a speculative write presumed to exist, or not to (W11). It never
+ * waits.
+ */
+final class ReadSetLookup {
   /** After this the proxy is told to read for itself, which it can do on another replica. */
   private static final int TIMEOUT_MILLIS = 5000;
 
@@ -35,20 +38,20 @@ final class PremiseLookup {
   private final long expected;
   private int coldReads;
 
-  private PremiseLookup(ReadTask task, long expected) {
+  private ReadSetLookup(ReadTask task, long expected) {
     this.task = task;
     this.expected = expected;
   }
 
   /** Returns null if the prepare has nothing to look up. */
-  static @Nullable PremiseLookup of(Prepare prepare, Partition partition) {
+  static @Nullable ReadSetLookup of(Prepare prepare, Partition partition) {
     VertexColumn vertices = null;
     long expected = 0;
-    for (Premise premise : prepare.premises()) {
-      if (premise.needsLookup()) {
-        vertices = vertices == null ? new VertexColumn(prepare.premises().size()) : vertices;
-        expected |= premise.kind() == Premise.Kind.EXISTS ? 1L << vertices.size() : 0;
-        vertices.add(premise.vertex());
+    for (ReadSetEntry entry : prepare.readSet()) {
+      if (entry.needsLookup()) {
+        vertices = vertices == null ? new VertexColumn(prepare.readSet().size()) : vertices;
+        expected |= entry.kind() == ReadSetEntry.Kind.EXISTS ? 1L << vertices.size() : 0;
+        vertices.add(entry.vertex());
       }
     }
     if (vertices == null) {
@@ -71,7 +74,7 @@ final class PremiseLookup {
             Map.of(),
             List.of(),
             ReadCursor.START);
-    return new PremiseLookup(new ReadTask(read, partitions), expected);
+    return new ReadSetLookup(new ReadTask(read, partitions), expected);
   }
 
   Result run(PartitionReader reader) {

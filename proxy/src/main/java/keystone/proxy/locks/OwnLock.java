@@ -3,7 +3,7 @@ package keystone.proxy.locks;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import keystone.model.catalog.Closure;
+import keystone.model.catalog.CatalogLock;
 import keystone.proxy.cluster.DirectoryAccess;
 import keystone.proxy.waiting.Lifeline;
 import keystone.runtime.Loop;
@@ -13,15 +13,15 @@ import keystone.wire.directory.SessionCommand;
 /**
  * One transaction's lock in the catalog: on vertices that it deletes (I3), or else on rows (I4).
  */
-final class DirectoryLock {
+final class OwnLock {
   private final Loop loop;
   private final DirectoryAccess directory;
   private final Lifeline lifeline;
   private final boolean onRows;
   private final Set<Long> locked = new HashSet<>();
-  private long ticket = Closure.NO_TICKET;
+  private long ticket = CatalogLock.NO_TICKET;
 
-  DirectoryLock(Loop loop, DirectoryAccess directory, Lifeline lifeline, boolean onRows) {
+  OwnLock(Loop loop, DirectoryAccess directory, Lifeline lifeline, boolean onRows) {
     this.onRows = onRows;
     this.loop = loop;
     this.directory = directory;
@@ -42,7 +42,7 @@ final class DirectoryLock {
 
   /** If another has locked any of these, it ends up holding nothing. */
   void acquire(List<Long> digests) {
-    ticket = ticket == Closure.NO_TICKET ? loop.random().nextLong() | 1 : ticket;
+    ticket = ticket == CatalogLock.NO_TICKET ? loop.random().nextLong() | 1 : ticket;
     locked.addAll(digests);
     long asked = ticket;
     CommandResult result;
@@ -64,14 +64,14 @@ final class DirectoryLock {
     if (isHeld()) {
       directory.submit(new SessionCommand.OpenVertices(ticket, List.copyOf(locked)), _ -> {});
       locked.clear();
-      ticket = Closure.NO_TICKET;
+      ticket = CatalogLock.NO_TICKET;
     }
   }
 
   /** Leaves whatever is still locked to the janitors, who find out whether it was listed. */
   void leave() {
     if (isHeld()) {
-      directory.submit(new SessionCommand.LeaveClosure(ticket), _ -> {});
+      directory.submit(new SessionCommand.LeaveLock(ticket), _ -> {});
     }
   }
 }

@@ -7,35 +7,35 @@ import java.util.stream.Stream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
-import keystone.model.catalog.Closure;
+import keystone.model.catalog.CatalogLock;
 import keystone.wire.directory.SessionCommand;
 
 /** The closed vertices of a catalog that is being edited (I3). */
-final class Closures {
+final class CatalogLocks {
   private final Catalog old;
-  private final List<Closure> all;
+  private final List<CatalogLock> all;
 
-  Closures(Catalog old) {
+  CatalogLocks(Catalog old) {
     this.old = old;
-    this.all = new ArrayList<>(old.closures());
+    this.all = new ArrayList<>(old.locks());
   }
 
-  List<Closure> result() {
+  List<CatalogLock> result() {
     return List.copyOf(all);
   }
 
   /** Whether a write that was planned with the old catalog may now be to another's vertex. */
   boolean outdatesWriters() {
     return all.stream()
-        .filter(closure -> !closure.reservation())
-        .anyMatch(closure -> {
-          Closure before = old.closure(closure.ticket());
-          return before == null || before.digests().size() < closure.digests().size();
+        .filter(lock -> !lock.reservation())
+        .anyMatch(lock -> {
+          CatalogLock before = old.lock(lock.ticket());
+          return before == null || before.digests().size() < lock.digests().size();
         });
   }
 
   void close(SessionCommand.CloseVertices close, long session) {
-    Closure own = old.closure(close.ticket());
+    CatalogLock own = old.lock(close.ticket());
     all.remove(own);
     if (all.stream().anyMatch(other -> close.digests().stream().anyMatch(other::has))) {
       throw new KeystoneException(ErrorCode.CONFLICT, "Another transaction is deleting the vertex");
@@ -43,58 +43,57 @@ final class Closures {
     Stream<Long> before = own == null ? Stream.empty() : own.digests().stream();
     List<Long> digests =
         Stream.concat(before, close.digests().stream()).distinct().sorted().toList();
-    all.add(new Closure(close.ticket(), session, digests, close.reservation()));
+    all.add(new CatalogLock(close.ticket(), session, digests, close.reservation()));
   }
 
   void open(SessionCommand.OpenVertices open) {
     Set<Long> opened = Set.copyOf(open.digests());
-    all.replaceAll(closure ->
-        closure.ticket() != open.ticket()
-            ? closure
-            : new Closure(
-                closure.ticket(),
-                closure.worker(),
-                closure.digests().stream().filter(digest -> !opened.contains(digest)).toList(),
-                closure.reservation()));
-    all.removeIf(closure -> closure.ticket() == open.ticket() && closure.digests().isEmpty());
+    all.replaceAll(lock ->
+        lock.ticket() != open.ticket()
+            ? lock
+            : new CatalogLock(
+                lock.ticket(),
+                lock.worker(),
+                lock.digests().stream().filter(digest -> !opened.contains(digest)).toList(),
+                lock.reservation()));
+    all.removeIf(lock -> lock.ticket() == open.ticket() && lock.digests().isEmpty());
   }
 
-  void take(SessionCommand.TakeClosure take, long session) {
-    all.replaceAll(closure ->
-        closure.ticket() == take.ticket() && closure.worker() == Closure.NO_WORKER
-            ? new Closure(take.newTicket(), session, closure.digests(), closure.reservation())
-            : closure);
+  void take(SessionCommand.TakeLock take, long session) {
+    all.replaceAll(lock ->
+        lock.ticket() == take.ticket() && lock.worker() == CatalogLock.NO_WORKER
+            ? new CatalogLock(take.newTicket(), session, lock.digests(), lock.reservation())
+            : lock);
   }
 
   void leave(long ticket) {
-    all.replaceAll(
-        closure -> closure.ticket() == ticket ? closure.withWorker(Closure.NO_WORKER) : closure);
+    all.replaceAll(lock -> lock.ticket() == ticket ? lock.withWorker(CatalogLock.NO_WORKER) : lock);
   }
 
   /** For a session that has ended. */
   void leaveAll(long session) {
     all.replaceAll(
-        closure -> closure.worker() == session ? closure.withWorker(Closure.NO_WORKER) : closure);
+        lock -> lock.worker() == session ? lock.withWorker(CatalogLock.NO_WORKER) : lock);
   }
 
   /** An import's edges pass no check, and would go with the vertex. */
   void requireNoneBehind(Catalog.Fence fence) {
-    if (all.stream().anyMatch(Closure::isInherited)) {
+    if (all.stream().anyMatch(CatalogLock::isInherited)) {
       throw new KeystoneException(
           ErrorCode.CONFLICT,
           "An earlier release may have left a vertex's delete unfinished. Start a proxy, which completes it");
     }
-    if (all.stream().anyMatch(closure -> closure.meets(fence))) {
+    if (all.stream().anyMatch(lock -> lock.meets(fence))) {
       throw new KeystoneException(
           ErrorCode.CONFLICT, "A vertex with one of these labels is being deleted");
     }
   }
 
   void inherit() {
-    all.add(Closure.INHERITED);
+    all.add(CatalogLock.INHERITED);
   }
 
   void adopt(Catalog backup) {
-    backup.closures().forEach(closure -> all.add(closure.withWorker(Closure.NO_WORKER)));
+    backup.locks().forEach(lock -> all.add(lock.withWorker(CatalogLock.NO_WORKER)));
   }
 }

@@ -6,12 +6,13 @@ import keystone.model.io.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Something that a short write read, or presumed without reading, at a version that may be out of
- * date. The vertex's primary prepares the write only if it is still so (W11). It is not logged.
+ * Something that a speculative write read, or presumed without reading, at a version that may be
+ * out of date. The vertex's primary prepares the write only if it is still so (W11). It is not
+ * logged.
  *
  * @param far for {@link Kind#SAME_EDGES}, the other end
  */
-public record Premise(Kind kind, VertexId vertex, @Nullable VertexId far) {
+public record ReadSetEntry(Kind kind, VertexId vertex, @Nullable VertexId far) {
   private static final Kind[] KINDS = Kind.values();
 
   /** In each, a change counts if it is pending, or committed after the write's version. */
@@ -33,8 +34,8 @@ public record Premise(Kind kind, VertexId vertex, @Nullable VertexId far) {
     return kind == Kind.EXISTS || kind == Kind.ABSENT;
   }
 
-  public static Premise read(ByteReader in) {
-    return new Premise(in.readEnum(KINDS), VertexId.read(in), in.readOptional(VertexId::read));
+  public static ReadSetEntry read(ByteReader in) {
+    return new ReadSetEntry(in.readEnum(KINDS), VertexId.read(in), in.readOptional(VertexId::read));
   }
 
   public void write(ByteWriter out) {

@@ -18,17 +18,17 @@ import keystone.model.io.ByteWriter;
  * @param digests of what it closes, in ascending order
  * @param reservation whether it is one. No answer depends on those, so they raise no fence
  */
-public record Closure(long ticket, long worker, List<Long> digests, boolean reservation) {
+public record CatalogLock(long ticket, long worker, List<Long> digests, boolean reservation) {
   public static final long NO_WORKER = 0;
 
-  /** The ticket of no closure. */
+  /** The ticket of no lock. */
   public static final long NO_TICKET = 0;
 
   /**
    * Stands for the deletes that an earlier release may have listed, and closed nothing for. It
    * keeps out every write and fence until a proxy has read the list. Other tickets are odd.
    */
-  public static final Closure INHERITED = new Closure(2, NO_WORKER, List.of(), false);
+  public static final CatalogLock INHERITED = new CatalogLock(2, NO_WORKER, List.of(), false);
 
   /**
    * The label and half of the hash. A key would stay in the directory's log after its erasure. A
@@ -47,7 +47,7 @@ public record Closure(long ticket, long worker, List<Long> digests, boolean rese
   }
 
   public static List<Long> digestsOf(Collection<VertexId> vertices) {
-    return vertices.stream().map(Closure::digestOf).distinct().sorted().toList();
+    return vertices.stream().map(CatalogLock::digestOf).distinct().sorted().toList();
   }
 
   public boolean isInherited() {
@@ -68,11 +68,11 @@ public record Closure(long ticket, long worker, List<Long> digests, boolean rese
   }
 
   public IntStream labels() {
-    return digests.stream().mapToInt(Closure::labelOf).distinct();
+    return digests.stream().mapToInt(CatalogLock::labelOf).distinct();
   }
 
-  public Closure withWorker(long session) {
-    return new Closure(ticket, session, digests, reservation);
+  public CatalogLock withWorker(long session) {
+    return new CatalogLock(ticket, session, digests, reservation);
   }
 
   public static List<Long> readDigests(ByteReader in) {
@@ -83,8 +83,8 @@ public record Closure(long ticket, long worker, List<Long> digests, boolean rese
     out.writeList(digests, (digest, to) -> to.writeLong(digest));
   }
 
-  static Closure read(ByteReader in) {
-    return new Closure(in.readLong(), in.readVarLong(), readDigests(in), in.readBoolean());
+  static CatalogLock read(ByteReader in) {
+    return new CatalogLock(in.readLong(), in.readVarLong(), readDigests(in), in.readBoolean());
   }
 
   void write(ByteWriter out) {
