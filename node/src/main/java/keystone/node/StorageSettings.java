@@ -11,7 +11,7 @@ import keystone.wire.directory.NodeProfile;
  * What a storage process is started with.
  *
  * @param profile has the addresses at which others reach {@code listen} and {@code readListen}
- * @param readThreads how many loops serve reads, beside the one that takes writes
+ * @param readThreads how many loops serve the reads that the core loop has no time for
  * @param blobBytesPerSecond this node's share of a budget for the blob store; 0 for no fixed one
  * @param memoryBytes the budget for data: unflushed writes and cached segments together
  * @param diskCacheBytes the room for local copies of segments, or 0 for none

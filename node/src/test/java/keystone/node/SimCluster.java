@@ -19,6 +19,7 @@ import keystone.directory.ClusterShape;
 import keystone.directory.DirectoryCore;
 import keystone.directory.client.AdminClient;
 import keystone.directory.consensus.MemoryLogGroup;
+import keystone.node.read.CoreLoad;
 import keystone.node.replica.Copy;
 import keystone.node.replica.NodeSettings;
 import keystone.simkit.SimDisk;
@@ -98,6 +99,7 @@ final class SimCluster {
               task -> run.schedule(diskDelayNanos, () -> diskThread.execute(task)),
               view,
               new Store(view, storeSettings, run),
+              CoreLoad.Meter.IDLE,
               cause -> {
                 failure = cause;
                 run.kill();

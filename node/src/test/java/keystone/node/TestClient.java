@@ -41,6 +41,7 @@ final class TestClient {
   final SimProcess process;
   int overloadedReplies;
   int warmingNotices;
+  int busyNotices;
   private final Simulation simulation;
   private final ProxySession session;
   private final Map<Address, Peer> links = new HashMap<>();
@@ -223,6 +224,7 @@ final class TestClient {
         deliver(new Step(tag, reply.partition(), reply.id()), reply);
       }
       case StorageTags.WARMING -> warmingNotices++;
+      case StorageTags.BUSY -> busyNotices++;
       case StorageTags.SET_ASIDE -> {}
       default -> {
         ReadReply reply = ReadReply.read(body);

@@ -49,7 +49,7 @@ public final class StorageCommand implements Callable<Integer> {
       paramLabel = "HOST:PORT",
       defaultValue = "127.0.0.1:7700",
       converter = Units.HostAndPort.class,
-      description = "For writes and replication. Default: ${DEFAULT-VALUE}.")
+      description = "For writes, replication and short reads. Default: ${DEFAULT-VALUE}.")
   private Address listen;
 
   @Option(
@@ -57,7 +57,7 @@ public final class StorageCommand implements Callable<Integer> {
       paramLabel = "HOST:PORT",
       defaultValue = "127.0.0.1:7701",
       converter = Units.HostAndPort.class,
-      description = "For reads. Default: ${DEFAULT-VALUE}.")
+      description = "For long reads, and all reads of a busy node. Default: ${DEFAULT-VALUE}.")
   private Address readListen;
 
   @Option(
@@ -87,7 +87,7 @@ public final class StorageCommand implements Callable<Integer> {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "Threads that serve reads. Default: three quarters of the cores.")
+      description = "Threads that serve --read-listen. Default: three quarters of the cores.")
   private int threads = Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 4);
 
   @Option(

@@ -20,6 +20,7 @@ import keystone.store.read.PartitionReader;
 import keystone.store.read.ReadTask;
 import keystone.wire.Peer;
 import keystone.wire.Receiver;
+import keystone.wire.storage.Busy;
 import keystone.wire.storage.CancelRead;
 import keystone.wire.storage.Read;
 import keystone.wire.storage.ReadReply;
@@ -31,14 +32,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Serves reads on one loop, beside the node's own and with no lock against it (R2, R3). A read
- * whose data is in memory is answered in the call that delivers it. One that misses is set aside
- * until its bytes have come, so it holds up no other. So is one whose team must wait its turn. The
- * proxy is told so at once (R9).
+ * Serves reads on one loop, with no lock against the node's core loop (R2, R3). A read whose data
+ * is in memory is answered in the call that delivers it. One that misses is set aside until its
+ * bytes have come, so it holds up no other. So is one whose team must wait its turn. The proxy is
+ * told so at once (R9). On the core loop itself, reads yield to writes (R13).
  */
 public final class ReadService implements Receiver {
   private static final Logger LOG = LoggerFactory.getLogger(ReadService.class);
   private static final int MAX_WAITING = 8192;
+
+  /** With this many reads waiting for a turn, the core loop is full before its next review. */
+  private static final int FULL_CORE_QUEUE = 256;
 
   /** Replies that have yet to leave are in no budget, so no more are made beyond this. */
   private static final long MAX_UNSENT_BYTES = 32 << 20;
@@ -55,6 +59,8 @@ public final class ReadService implements Receiver {
   private final Replicas replicas;
   private final PartitionReader reader;
   private final WarmUp warmUp;
+  private final CoreLoad load;
+  private final boolean besideWrites;
   private final TeamTurns turns;
   private final Map<Request, Waiting> waiting = new HashMap<>();
   private final int maxRequestBytes;
@@ -82,13 +88,19 @@ public final class ReadService implements Receiver {
     }
   }
 
-  public ReadService(Loop loop, NodeParts node, WarmUp warmUp) {
+  /**
+   * @param besideWrites whether it serves the core address
+   */
+  public ReadService(
+      Loop loop, NodeParts node, WarmUp warmUp, CoreLoad load, boolean besideWrites) {
+    this.load = load;
+    this.besideWrites = besideWrites;
     this.warmUp = warmUp;
     this.loop = loop;
     this.replicas = node.replicas();
     this.reader = node.store().newReader();
     this.maxRequestBytes = node.settings().requestBytes();
-    this.turns = new TeamTurns(loop);
+    this.turns = new TeamTurns(loop, besideWrites);
   }
 
   @Override
@@ -180,6 +192,9 @@ public final class ReadService implements Receiver {
       return;
     }
     startWaiting(request, job);
+    if (besideWrites && turns.deferredCount() >= FULL_CORE_QUEUE) {
+      load.full();
+    }
     turns.defer(
         job.team,
         job.deadlineNanos,
@@ -261,6 +276,9 @@ public final class ReadService implements Receiver {
     if (reply != null) {
       if (warmUp.isWarming()) {
         from.send(new Warming());
+      }
+      if (load.isBusy()) {
+        from.send(new Busy());
       }
       from.send(reply.withWork(job.workNanos));
     }

@@ -363,6 +363,7 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
 
   private void sendRest(Part rest) {
     view.lifeline.meter().pace(router.nowNanos());
+    rest.continues = true;
     send(rest);
   }
 

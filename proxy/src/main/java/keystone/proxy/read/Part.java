@@ -36,6 +36,12 @@ final class Part {
 
   long sentAtNanos;
 
+  /** It asks for what did not fit into an earlier reply. */
+  boolean continues;
+
+  /** The way that its request took. */
+  ReadLink.Way way;
+
   /** The relay that its request took, if any. */
   Relays.@Nullable Relay relay;
 
@@ -68,6 +74,7 @@ final class Part {
       long patienceNanos) {
     this.read = read;
     this.share = share;
+    this.way = share.link.reads;
     this.within = within;
     this.failedNodes = failedNodes;
     this.parent = parent;

@@ -12,10 +12,18 @@ import keystone.wire.storage.Read;
 import keystone.wire.storage.Relayed;
 import org.jspecify.annotations.Nullable;
 
-/** Sends each of one loop's reads straight to its node, or through a relay (R12). */
+/**
+ * Sends each of one loop's reads to one of its node's addresses (R13), or through a relay (R12).
+ */
 final class ReadPaths {
   /** A larger read fills packets of its own, and would hold up others at a relay. */
   private static final int MAX_RELAYED_TARGETS = 64;
+
+  /**
+   * A read with more targets, or more items in its filters' lists, is worth a packet and a thread
+   * of its own.
+   */
+  private static final int MAX_SHORT_ITEMS = 256;
 
   /** A node that was late behind a relay is judged without one for this long. */
   private static final long DIRECT_NANOS = SECONDS.toNanos(5);
@@ -54,15 +62,16 @@ final class ReadPaths {
     ReadLink link = part.share.link;
     part.relay = choice.isRelayed() && isSmall(request) ? relayFor(link, nowNanos) : null;
     part.relayedRequest = part.relay == null ? null : request;
+    part.way = part.relay == null && isShort(part, request) ? link.forShortReads() : link.reads;
     follow(part, request);
-    link.health.sent(request.requestId(), nowNanos);
+    part.way.sent(request.requestId(), nowNanos);
   }
 
   /** Sends a message the way that the part's request went. */
   static void follow(Part part, Message message) {
     ReadLink link = part.share.link;
     if (part.relay == null) {
-      link.peer.send(message);
+      part.way.peer.send(message);
     } else {
       part.relay.wayTo(link).send(new Relayed(link.node.id(), message));
     }
@@ -83,6 +92,15 @@ final class ReadPaths {
     }
     Relays.Relay relay = relays.of(link.node, routing.get().image(), choice.session(), nowNanos);
     return relay == null || relay.node.id() == link.node.id() ? null : relay;
+  }
+
+  private static boolean isShort(Part part, Read request) {
+    return !part.continues
+        && part.within.length == 0
+        && !request.background()
+        && !request.spec().isScan()
+        && request.ownChanges().isEmpty()
+        && request.serials().length + request.spec().comparedItems() <= MAX_SHORT_ITEMS;
   }
 
   private static boolean isSmall(Read request) {

@@ -160,7 +160,7 @@ public final class ReadRouter {
             .filter(part -> part.relay != null && !part.relay.health.isHealthy())
             .sorted(Comparator.comparingLong(part -> part.requestId))
             .toList();
-    stranded.forEach(part -> part.share.link.health.forgive());
+    stranded.forEach(part -> part.share.link.forgive());
     stranded.forEach(
         part -> paths.send(part, requireNonNull(part.relayedRequest), loop.nowNanos()));
   }

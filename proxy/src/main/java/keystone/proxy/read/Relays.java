@@ -79,7 +79,8 @@ final class Relays {
           link,
           _ ->
               network.connect(
-                  node.readAddress(), (from, tag, body) -> link.receiver.receive(from, tag, body)));
+                  node.readAddress(),
+                  (from, tag, body) -> link.reads.receiver.receive(from, tag, body)));
     }
 
     /** A relay that is in use always owes an answer, which travels with the reads. */

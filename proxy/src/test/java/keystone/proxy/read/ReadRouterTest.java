@@ -81,6 +81,46 @@ class ReadRouterTest {
   }
 
   @Test
+  void onlyTheFirstChunkOfAShortReadGoesToTheCoreAddress() {
+    Cluster cluster = new Cluster(1, 3);
+    cluster.readAndCheck(3);
+    assertThat(cluster.readsAtReadAddresses()).isZero();
+
+    cluster.readAndCheck(9);
+    assertThat(cluster.readsAtReadAddresses())
+        .isPositive()
+        .isEqualTo(cluster.router.counts().requests() - 2);
+  }
+
+  @Test
+  void readsAvoidTheCoreAddressForAsLongAsTheNodeSaysThatItIsBusy() {
+    Cluster cluster = new Cluster(1, 3);
+    cluster.replicas.forEach(replica -> replica.busy = true);
+    cluster.readAndCheck(3);
+    cluster.readAndCheck(3);
+    assertThat(cluster.readsAtReadAddresses()).isOne();
+
+    cluster.replicas.forEach(replica -> replica.busy = false);
+    cluster.readAndCheck(3);
+    cluster.readAndCheck(3);
+    assertThat(cluster.readsAtReadAddresses()).isEqualTo(2);
+  }
+
+  @Test
+  void answersFromTheCoreAddressDoNotHideASilentReadAddress() {
+    Cluster cluster = new Cluster(1, 6);
+    cluster.keysOfFirstNodeWhenCold();
+    cluster.replicas.get(0).deafAtReadAddress = true;
+    cluster.streamAndCheck(500, 30);
+    assertThat(cluster.slowest).isLessThan(Duration.ofMillis(20));
+    assertThat(cluster.router.slowNodes()).containsExactly("node0");
+
+    cluster.replicas.get(0).deafAtReadAddress = false;
+    cluster.streamAndCheck(3500, 30);
+    assertThat(cluster.router.slowNodes()).isEmpty();
+  }
+
+  @Test
   void repliesCountAgainstMemoryUntilTheyAreTaken() {
     Cluster cluster = new Cluster(1, 3);
     cluster.readAndCheck(60);
@@ -385,13 +425,15 @@ class ReadRouterTest {
       for (int id = 0; id < nodeCount; id++) {
         ScriptedReplica replica = new ScriptedReplica(simulation.newProcess("node" + id));
         Address address = Address.loopback(100 + id);
+        Address readAddress = Address.loopback(200 + id);
         replica.process.listen(address, replica);
+        replica.process.listen(readAddress, replica::receiveAtReadAddress);
         replicas.add(replica);
         nodes.add(
             new NodeInfo(
                 id,
                 1,
-                new NodeProfile("node" + id, "", address, address),
+                new NodeProfile("node" + id, "", address, readAddress),
                 1,
                 0,
                 true,
@@ -422,6 +464,10 @@ class ReadRouterTest {
       proxy = simulation.newProcess("proxy");
       router =
           new ReadRouter(proxy, proxy, () -> routing, new RelayChoice(() -> 0, proxy.nowNanos()));
+    }
+
+    long readsAtReadAddresses() {
+      return replicas.stream().mapToLong(replica -> replica.readsAtReadAddress).sum();
     }
 
     /** Makes every node short of memory, and finds which of the first 30 keys node 0 serves. */

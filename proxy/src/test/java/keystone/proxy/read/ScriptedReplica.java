@@ -12,6 +12,7 @@ import keystone.model.read.Rows;
 import keystone.simkit.SimProcess;
 import keystone.wire.Peer;
 import keystone.wire.Receiver;
+import keystone.wire.storage.Busy;
 import keystone.wire.storage.Read;
 import keystone.wire.storage.ReadCursor;
 import keystone.wire.storage.ReadReply;
@@ -33,6 +34,9 @@ final class ScriptedReplica implements Receiver {
   long delayNanos;
   LongPredicate isDelayed = _ -> true;
   boolean resident = true;
+  boolean busy;
+  boolean deafAtReadAddress;
+  int readsAtReadAddress;
   final List<Long> askedKeys = new ArrayList<>();
 
   ScriptedReplica(SimProcess process) {
@@ -50,6 +54,13 @@ final class ScriptedReplica implements Receiver {
     return ends;
   }
 
+  void receiveAtReadAddress(Peer from, int tag, ByteReader body) {
+    readsAtReadAddress += tag == StorageTags.READ ? 1 : 0;
+    if (!deafAtReadAddress) {
+      receive(from, tag, body);
+    }
+  }
+
   @Override
   public void receive(Peer from, int tag, ByteReader body) {
     if (tag == StorageTags.READ) {
@@ -61,7 +72,14 @@ final class ScriptedReplica implements Receiver {
       if (delayed && delayNanos > 0) {
         from.send(new SetAside(read.requestId(), resident));
       }
-      process.schedule(delayed ? delayNanos : 0, () -> from.send(answer(read)));
+      process.schedule(
+          delayed ? delayNanos : 0,
+          () -> {
+            if (busy) {
+              from.send(new Busy());
+            }
+            from.send(answer(read));
+          });
     }
   }
 

@@ -26,6 +26,7 @@ import keystone.directory.client.AdminClient;
 import keystone.directory.consensus.MemoryLogGroup;
 import keystone.directory.consensus.ReplicatedLog;
 import keystone.node.StorageNode;
+import keystone.node.read.CoreLoad;
 import keystone.node.replica.NodeSettings;
 import keystone.proxy.core.ProxyCore;
 import keystone.proxy.core.ProxyLoop;
@@ -269,6 +270,11 @@ public final class SimCluster {
         DirectoryCore.start(process, process, directory, log, position, shape)::handOver);
   }
 
+  /** The syncs of the logs of the storage nodes' latest processes. */
+  public long syncCount() {
+    return booted.values().stream().mapToLong(last -> last.node.syncCount()).sum();
+  }
+
   private boolean reachesAnotherMember(SimProcess member) {
     return member.isAlive()
         && !member.isPaused()
@@ -296,6 +302,7 @@ public final class SimCluster {
             process.newWorker(DISK_DELAY_NANOS, machine::syncNanos),
             reachable,
             store,
+            scenario.faults().isEmpty() ? CoreLoad.Meter.IDLE : busyAtTimes(process),
             _ -> restartLater(machine));
     NodeProfile profile =
         new NodeProfile(
@@ -313,6 +320,18 @@ public final class SimCluster {
     } catch (IOException _) {
       restartLater(machine);
     }
+  }
+
+  /** Full for one second in four, so that short reads move between a node's two addresses. */
+  private static CoreLoad.Meter busyAtTimes(Loop loop) {
+    long second = Duration.ofSeconds(1).toNanos();
+    return new CoreLoad.Meter(
+        () -> {
+          long nanos = loop.nowNanos();
+          return Math.floorDiv(nanos, 4 * second) * second
+              + Math.min(Math.floorMod(nanos, 4 * second), second);
+        },
+        () -> 0);
   }
 
   /** The scheduler and, in half of all starts, a tiny disk cache that the last stop has damaged. */

@@ -163,7 +163,7 @@ public final class Census {
     Latencies writes = new Latencies(startNanos, seconds);
     double gapNanos = 1e9 / (TRAVERSALS_A_NODE * (1 + WRITES_A_TRAVERSAL) * plan.nodes);
     int offered = 0;
-    countReads(-1);
+    countTotals(-1);
     while (simulation.nowNanos() - startNanos < nanos) {
       if (random.nextDouble(1 + WRITES_A_TRAVERSAL) < 1) {
         offered++;
@@ -173,7 +173,7 @@ public final class Census {
       }
       simulation.runFor(Duration.ofNanos((long) (random.nextExponential() * gapNanos)));
     }
-    countReads(1);
+    countTotals(1);
     SortedMap<String, Double> each = new TreeMap<>();
     for (Map.Entry<String, Double> count : counts.entrySet()) {
       each.put(count.getKey(), count.getValue() / offered);
@@ -199,7 +199,8 @@ public final class Census {
     });
   }
 
-  private void countReads(double sign) {
+  private void countTotals(double sign) {
+    counts.merge("syncs", sign * (double) cluster.syncCount(), Double::sum);
     for (Statements proxy : proxies) {
       ReadCounts reads = ((ProxyLoop) proxy.database()).readCounts();
       counts.merge("reads", sign * (double) reads.requests(), Double::sum);
@@ -209,7 +210,7 @@ public final class Census {
   }
 
   private void count(PacketQueues.Sent packet) {
-    String kind = packet.port() == SimCluster.READ_PORT ? ", reads" : "";
+    String kind = packet.port() == SimCluster.READ_PORT ? ", read address" : "";
     counts.merge("bytes from " + role(packet.from()), (double) packet.bytes(), Double::sum);
     sentBy.merge(packet.from(), 1L, Long::sum);
     counts.merge("packets", 1.0, Double::sum);

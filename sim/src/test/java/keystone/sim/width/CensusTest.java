@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** The clock is simulated, so counts and times are exact. */
 final class CensusTest {
-  private static final String READ_PACKETS = "packets: proxy to storage, reads";
+  private static final String REQUEST_PACKETS = "packets: proxy to storage";
   private static final Census.Plan RELAYED = new Census.Plan(1, 24, 96, 4, 55, Mode.ALWAYS, 300);
 
   @Test
@@ -19,10 +19,20 @@ final class CensusTest {
     Census.Result cheap = Census.of(new Census.Plan(1, 6, 24, 1, 0, Mode.AUTO, 200), Trouble.NONE);
     Census.Result dear = Census.of(new Census.Plan(1, 6, 24, 1, 300, Mode.AUTO, 200), Trouble.NONE);
 
-    assertThat(count(dear, READ_PACKETS)).isLessThan(0.8 * count(cheap, READ_PACKETS));
+    assertThat(count(dear, REQUEST_PACKETS)).isLessThan(0.8 * count(cheap, REQUEST_PACKETS));
     assertThat(dear.traversals().medianMillis()).isGreaterThan(cheap.traversals().medianMillis());
     assertThat(dear.traversals().failures() + dear.writes().failures()).isZero();
     assertThat(count(dear, "reads: relayed")).as("with too few nodes to gain").isZero();
+  }
+
+  @Test
+  void shortReadsShareTheConnectionOfTheWrites() {
+    Census.Result result =
+        Census.of(new Census.Plan(1, 6, 24, 1, 55, Mode.NEVER, 200), Trouble.NONE);
+
+    assertThat(result.counts())
+        .containsKey(REQUEST_PACKETS)
+        .doesNotContainKey(REQUEST_PACKETS + ", read address");
   }
 
   /** The first node relays for its zone, whose other nodes must not be blamed for it. */

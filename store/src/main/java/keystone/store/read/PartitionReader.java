@@ -49,7 +49,8 @@ public final class PartitionReader {
   private final Tiers tiers;
   private final ValueCache values;
   private final Shapes shapes;
-  private final ReadLimits limits;
+  private final ReadLimits usualLimits;
+  private final ReadLimits limitsBesideWrites;
   private final LongAdder readCount;
 
   private final Prefetcher prefetcher = new Prefetcher();
@@ -65,7 +66,8 @@ public final class PartitionReader {
     this.tiers = tiers;
     this.values = values;
     this.shapes = shapes;
-    this.limits = limits;
+    this.usualLimits = limits;
+    this.limitsBesideWrites = limits.besideWrites();
   }
 
   /**
@@ -108,6 +110,7 @@ public final class PartitionReader {
   /** It carries on from the task's partial reply, if there is one. */
   private ReadContext newContext(ReadTask task, Fetches fetches) {
     Read request = task.request;
+    ReadLimits limits = task.besideWrites ? limitsBesideWrites : usualLimits;
     int rowBudget =
         Math.clamp(
             limits.replyBytes() / Math.max(1, RowEmitter.fixedBytes(request.spec().projection())),
@@ -126,7 +129,7 @@ public final class PartitionReader {
         new Rows(
             request.spec().projection(),
             Math.min(rowBudget, Math.min(task.partitions.length, 512) * rowsPerTarget)),
-        task.isTimeUp == null ? limits : limits.besideOthers(),
+        task.besideTeams && !task.besideWrites ? limits.besideOthers() : limits,
         rowBudget,
         task.attempts);
   }

@@ -217,7 +217,7 @@ final class ReadAttempt {
   /** A later attempt is not cut short, since what was fetched for it would be dropped. */
   private boolean hasHadItsTurn(BooleanSupplier isTimeUp) {
     if (fetches.wantedCount() > 0) {
-      return fetches.wantedBytes() >= SHORT_FETCH_BYTES;
+      return task.besideTeams && fetches.wantedBytes() >= SHORT_FETCH_BYTES;
     }
     return progressed
         && context.attempt == 0

@@ -19,6 +19,15 @@ public record ReadLimits(int rows, long examinedRows, long fetchBytes, long repl
         rows, examinedRows, fetchBytes, Math.ceilDiv(replyBytes, SHARED_REPLY_DIVISOR));
   }
 
+  /** For the thread and the connection that writes need too. The rest is asked for elsewhere. */
+  ReadLimits besideWrites() {
+    return new ReadLimits(
+        Math.ceilDiv(rows, 4),
+        Math.ceilDiv(examinedRows, 16),
+        Math.ceilDiv(fetchBytes, SHARED_REPLY_DIVISOR),
+        Math.ceilDiv(replyBytes, SHARED_REPLY_DIVISOR));
+  }
+
   /** Allows a reply 512 bytes for each of its rows. */
   public ReadLimits(int rows, long examinedRows, long fetchBytes) {
     this(rows, examinedRows, fetchBytes, 512L * rows);

@@ -21,6 +21,8 @@ public final class ReadTask {
   int coldReads;
   long wantedBytes;
   @Nullable BooleanSupplier isTimeUp;
+  boolean besideTeams;
+  boolean besideWrites;
   @Nullable CompletableFuture<Void> loading;
 
   /** A reply that is whole but for the targets that missed. */
@@ -39,6 +41,13 @@ public final class ReadTask {
   /** Makes it answer in short chunks and fetch in small rounds, since others share the node. */
   public void keepShort(BooleanSupplier timeIsUp) {
     isTimeUp = timeIsUp;
+    besideTeams = true;
+  }
+
+  /** Makes it answer in one short chunk, since its thread also takes the node's writes. */
+  public void yieldToWrites(BooleanSupplier timeIsUp) {
+    isTimeUp = timeIsUp;
+    besideWrites = true;
   }
 
   /**

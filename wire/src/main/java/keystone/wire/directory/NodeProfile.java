@@ -9,8 +9,8 @@ import keystone.wire.Address;
  *
  * @param name identifies the node across restarts
  * @param zone its failure domain, or empty
- * @param coreAddress takes prepares, outcomes and replication
- * @param readAddress takes reads
+ * @param coreAddress takes prepares, outcomes, replication and short reads
+ * @param readAddress takes long reads, and all reads while the core loop is busy
  */
 public record NodeProfile(String name, String zone, Address coreAddress, Address readAddress) {
   public static NodeProfile read(ByteReader in) {

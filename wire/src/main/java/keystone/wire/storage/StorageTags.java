@@ -2,12 +2,13 @@ package keystone.wire.storage;
 
 /** The tags of the messages that storage nodes send and take. */
 public final class StorageTags {
-  // Between a proxy and a node's read address.
+  // Between a proxy and either address of a node.
   public static final int READ = 64;
   public static final int READ_REPLY = 65;
   public static final int CANCEL_READ = 66;
   public static final int WARMING = 67;
   public static final int SET_ASIDE = 68;
+  public static final int BUSY = 69;
 
   // Between a proxy and a primary.
   public static final int PREPARE = 72;

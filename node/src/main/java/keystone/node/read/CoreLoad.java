@@ -1,0 +1,79 @@
+package keystone.node.read;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.function.LongSupplier;
+import keystone.runtime.Loop;
+
+/**
+ * Whether a node's core loop has time for short reads (R13). While it has, they share its packets
+ * and wake-ups with the writes, and the read loops sleep. Only {@link #isBusy} may be called off
+ * the core loop.
+ */
+public final class CoreLoad {
+  /** Beyond this share of its time, a loop's queue grows quickly. */
+  private static final double FULL_SHARE = 0.75;
+
+  /** Reads come back only if all loops together take less than this of one. */
+  private static final double PACKED_SHARE = 0.6;
+
+  /** A message of this size takes milliseconds to apply, and more like it usually follow. */
+  private static final int BULK_BYTES = 256 << 10;
+
+  private static final long CALM_NANOS = SECONDS.toNanos(1);
+
+  private final Loop loop;
+  private final Meter meter;
+  private volatile boolean busy;
+  private long fullAtNanos;
+  private long reviewedAtNanos;
+  private long coreNanos;
+  private long readNanos;
+
+  /** For how long the core loop has worked since it started, and the read loops in all. */
+  public record Meter(LongSupplier coreNanos, LongSupplier readNanos) {
+    /** For loops whose work takes no time. */
+    public static final Meter IDLE = new Meter(() -> 0, () -> 0);
+  }
+
+  public CoreLoad(Loop loop, Meter meter) {
+    this.loop = loop;
+    this.meter = meter;
+    reviewedAtNanos = loop.nowNanos();
+    coreNanos = meter.coreNanos.getAsLong();
+    readNanos = meter.readNanos.getAsLong();
+  }
+
+  public boolean isBusy() {
+    return busy;
+  }
+
+  /** Notes the size of a request, a prepare or an append that the core loop must handle. */
+  public void received(int bytes) {
+    if (bytes >= BULK_BYTES) {
+      full();
+    }
+  }
+
+  public void tick() {
+    long nowNanos = loop.nowNanos();
+    long elapsedNanos = nowNanos - reviewedAtNanos;
+    long coreWorkNanos = meter.coreNanos.getAsLong() - coreNanos;
+    long readWorkNanos = meter.readNanos.getAsLong() - readNanos;
+    reviewedAtNanos = nowNanos;
+    coreNanos += coreWorkNanos;
+    readNanos += readWorkNanos;
+    if (busy
+        ? coreWorkNanos + readWorkNanos > PACKED_SHARE * (double) elapsedNanos
+        : coreWorkNanos > FULL_SHARE * (double) elapsedNanos) {
+      full();
+    } else if (busy && nowNanos - fullAtNanos >= CALM_NANOS) {
+      busy = false;
+    }
+  }
+
+  void full() {
+    busy = true;
+    fullAtNanos = loop.nowNanos();
+  }
+}

@@ -1,0 +1,93 @@
+package keystone.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import keystone.model.PropertyMap;
+import keystone.model.VertexId;
+import keystone.model.change.Change;
+import keystone.model.column.VertexColumn;
+import keystone.model.read.Projection;
+import keystone.model.read.ReadInput;
+import keystone.model.read.ReadSpec;
+import keystone.wire.Address;
+import keystone.wire.directory.CopyId;
+import keystone.wire.directory.NodeInfo;
+import keystone.wire.storage.Read;
+import keystone.wire.storage.ReadCursor;
+import keystone.wire.storage.ReadReply;
+import org.junit.jupiter.api.Test;
+
+/** Reads at a node's core address (R13). */
+class ShortReadTest {
+  private final SimCluster cluster = new SimCluster(1, 3, 1);
+  private final TestClient client = cluster.newClient();
+
+  @Test
+  void aReadThatTurnsOutLongIsCutShortThere() {
+    write(6000, 1);
+
+    ReadReply cut = read(NodeInfo::coreAddress, 6000);
+    assertThat(cut.rows().size()).isBetween(1000, 5000);
+    assertThat(cut.next()).isNotNull();
+    assertThat(read(NodeInfo::readAddress, 6000).rows().size()).isEqualTo(6000);
+  }
+
+  @Test
+  void aLargeWriteSendsReadsAwayFromEveryReplicasCoreLoopForAWhile() {
+    write(1, 100);
+    read(NodeInfo::coreAddress, 1);
+    assertThat(client.busyNotices).isZero();
+
+    write(1, 300 << 10);
+    assertThat(read(NodeInfo::coreAddress, 1).rows().size()).isOne();
+    read(NodeInfo::readAddress, 1);
+    assertThat(client.busyNotices).isEqualTo(2);
+
+    cluster.runFor(1_200);
+    read(NodeInfo::readAddress, 1);
+    assertThat(client.busyNotices).isEqualTo(2);
+  }
+
+  private void write(int vertices, int bytes) {
+    PropertyMap properties = PropertyMap.EMPTY.with(0, new byte[bytes]);
+    List<Change> changes =
+        IntStream.range(0, vertices)
+            .<Change>mapToObj(key -> new Change.PutVertex(VertexId.of(0, key), properties))
+            .toList();
+    assertThat(client.await(client.write(Map.of(0, changes)))).isPositive();
+    cluster.runFor(200);
+  }
+
+  /** Asks a backup for the first vertices. */
+  private ReadReply read(Function<NodeInfo, Address> address, int count) {
+    long version = client.await(client.version()).version();
+    CopyId copy = cluster.image().placement(0).inSync().getLast();
+    VertexColumn vertices = new VertexColumn(count);
+    IntStream.range(0, count).forEach(key -> vertices.add(0, key, null));
+    int[] serials = new int[count];
+    Arrays.fill(serials, copy.serial());
+    return client.await(
+        client.read(
+            address.apply(cluster.image().node(copy.node())),
+            id ->
+                new Read(
+                    id,
+                    version,
+                    0,
+                    1000,
+                    false,
+                    new ReadSpec.Fetch(List.of(), Projection.EVERYTHING),
+                    ReadInput.of(vertices),
+                    new int[0],
+                    cluster.image().process(copy),
+                    serials,
+                    Map.of(),
+                    List.of(),
+                    ReadCursor.START)));
+  }
+}

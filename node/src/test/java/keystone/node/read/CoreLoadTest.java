@@ -1,0 +1,44 @@
+package keystone.node.read;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import keystone.simkit.Simulation;
+import org.junit.jupiter.api.Test;
+
+class CoreLoadTest {
+  private final Simulation simulation = new Simulation(1);
+  private long coreNanos;
+  private long readNanos;
+  private final CoreLoad load =
+      new CoreLoad(
+          simulation.newProcess("node"), new CoreLoad.Meter(() -> coreNanos, () -> readNanos));
+
+  @Test
+  void longReadsOnTheReadLoopsLeaveShortOnesWhereTheyAre() {
+    work(20, 70, 400);
+    assertThat(load.isBusy()).isFalse();
+  }
+
+  @Test
+  void readsLeaveAFullCoreLoopAndComeBackOnlyOnceTheyWouldFit() {
+    work(1, 90, 0);
+    assertThat(load.isBusy()).isTrue();
+    work(50, 20, 600);
+    work(9, 20, 30);
+    assertThat(load.isBusy()).isTrue();
+    work(1, 20, 30);
+    assertThat(load.isBusy()).isFalse();
+  }
+
+  /** Passes tenths of a second, with these percentages of a loop. */
+  private void work(int tenths, int corePercent, int readPercent) {
+    for (int tenth = 0; tenth < tenths; tenth++) {
+      simulation.runFor(Duration.ofMillis(100));
+      coreNanos += MILLISECONDS.toNanos(corePercent);
+      readNanos += MILLISECONDS.toNanos(readPercent);
+      load.tick();
+    }
+  }
+}
