@@ -72,6 +72,8 @@ final class EndColumnsTest extends ImportFixture {
         "from,to,payer,payee",
         "employee,department,from,to",
         "customer,flight,origin,destination",
+        "id,employee,manager,start,end",
+        "customer,date,flight,origin,destination",
         "start_time,end_time,who,whom",
         "src_port,dst_port,src_ip,dst_ip",
         "Timestamp,From Bank,Account,To Bank,Account.1"

@@ -133,9 +133,11 @@ final class EndColumns {
     if (!pair.plain) {
       return firstTwo.containsAll(pair.fields());
     }
-    // In customer,flight,origin,destination, the first two may well be the ends.
-    return firstTwo.stream()
-            .anyMatch(field -> pair.has(field) || ColumnNames.isOfAnEdge(field.name()))
+    // In id,customer,flight,origin,destination, the two after the id may well be the ends.
+    return fields.stream()
+            .filter(field -> pair.has(field) || !ColumnNames.isOfAnEdge(field.name()))
+            .limit(2)
+            .anyMatch(pair::has)
         && fields.stream().noneMatch(f -> !pair.has(f) && (from.isNamedBy(f) || to.isNamedBy(f)));
   }
 
