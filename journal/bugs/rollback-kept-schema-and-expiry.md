@@ -33,8 +33,8 @@ the commit, and had only taught replays and error messages to live with the rest
 have been replayed for a client that had gone, which `AbandonedWorkTest` forbids. The termination now counts once the refusal has come.
 
 **Cost.** The directory's log has format 4. Two explicit transactions that race to `CREATE INDEX ... IF NOT EXISTS` no longer both succeed:
-the second was told that it had added an index, so it fails as retryable. A retention's fit is judged when it is called, so it does not cover
-edges that others write before its commit. Names of labels, types and properties are still made at once, as they are for writes.
+the second was told that it had added an index, so it fails as retryable. A retention is judged at its call and
+[again at its commit](second-look-at-the-fixes.md). Names of labels, types and properties are still made at once, as they are for writes.
 
 **Tests.** `CatalogCommitTest`, and in the simulator `Migrations` and expiries that are rolled back. The broken variants are C7a to C7d, U8a
 and U8b.

@@ -3,9 +3,12 @@ package keystone.proxy.catalog;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import keystone.directory.state.CatalogPreview;
 import keystone.model.ErrorCode;
@@ -29,6 +32,7 @@ public final class CatalogDraft {
   private final List<CatalogEdit> edits = new ArrayList<>();
   private final List<SessionCommand> changes = new ArrayList<>();
   private final Set<Integer> awaitedBuilds = new TreeSet<>();
+  private final Map<SessionCommand, Supplier<SessionCommand>> revisions = new HashMap<>();
   private Catalog catalog;
   private int lastId;
 
@@ -85,6 +89,7 @@ public final class CatalogDraft {
     }
     edit.changes().forEach(this::apply);
     edits.add(edit);
+    revisions.putAll(edit.revisions());
   }
 
   /** Has the commit wait for a constraint that another transaction has declared. */
@@ -112,6 +117,11 @@ public final class CatalogDraft {
   /** Whether every edit's precondition holds of a committed catalog. */
   public boolean suits(Catalog committed) {
     return edits.stream().allMatch(edit -> edit.precondition().test(committed));
+  }
+
+  /** What to commit for a change. Throws if what others have written since rules it out. */
+  public SessionCommand revised(SessionCommand change) {
+    return revisions.getOrDefault(change, () -> change).get();
   }
 
   private void apply(SessionCommand change) {

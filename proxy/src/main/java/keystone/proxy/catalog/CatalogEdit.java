@@ -1,9 +1,11 @@
 package keystone.proxy.catalog;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import keystone.model.catalog.Catalog;
 import keystone.wire.directory.SessionCommand;
 import org.jspecify.annotations.Nullable;
@@ -14,11 +16,16 @@ import org.jspecify.annotations.Nullable;
  * @param deed for the audit
  * @param precondition what must still be true of the committed catalog, beyond what the directory
  *     checks
+ * @param revisions for a change that may have gone out of date by the commit, what gives the one to
+ *     send in its place, or throws
  */
 public record CatalogEdit(
-    List<SessionCommand> changes, String deed, Predicate<Catalog> precondition) {
+    List<SessionCommand> changes,
+    String deed,
+    Predicate<Catalog> precondition,
+    Map<SessionCommand, Supplier<SessionCommand>> revisions) {
   public CatalogEdit(SessionCommand change, String deed) {
-    this(List.of(change), deed, _ -> true);
+    this(List.of(change), deed, _ -> true, Map.of());
   }
 
   /** An edit that a rival's change of the same part of the catalog rules out. */
@@ -28,6 +35,11 @@ public record CatalogEdit(
       List<SessionCommand> changes,
       String deed) {
     Object before = part.apply(seen);
-    return new CatalogEdit(changes, deed, catalog -> Objects.equals(part.apply(catalog), before));
+    return new CatalogEdit(
+        changes, deed, catalog -> Objects.equals(part.apply(catalog), before), Map.of());
+  }
+
+  public CatalogEdit revising(SessionCommand change, Supplier<SessionCommand> revision) {
+    return new CatalogEdit(changes, deed, precondition, Map.of(change, revision));
   }
 }

@@ -137,11 +137,12 @@ public final class CatalogCommit {
   }
 
   private List<SessionCommand> guarded(List<SessionCommand> changes) {
+    List<SessionCommand> revised = changes.stream().map(draft::revised).toList();
     if (!draft.suits(administration.latestCatalog())) {
       throw new StaleSnapshot(
           ErrorCode.CONFLICT, "Someone else has just changed the same part of the schema");
     }
-    return changes.stream().map(guard::around).toList();
+    return revised.stream().map(guard::around).toList();
   }
 
   /** The draft took these changes, so the catalog has changed since its snapshot. */

@@ -1,6 +1,7 @@
 package keystone.proxy.schema;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -9,6 +10,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -31,13 +33,17 @@ import org.jspecify.annotations.Nullable;
  * Plans changes of time properties, retentions and cutoffs. Expiry cannot be undone once it has
  * been committed, so it refuses what looks like a mistake.
  *
+ * @param atCommit opens another administration, once this one has been closed
  * @param reader reads the graph as the transaction sees it
+ * @param readsAsCommitted the transaction has changed nothing so far
  */
 public record ExpiryChanges(
     Administration administration,
+    Supplier<Administration> atCommit,
     Lifeline lifeline,
     CatalogDraft draft,
-    Administration.Reader reader) {
+    Administration.Reader reader,
+    boolean readsAsCommitted) {
   private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
   private static final int POLLS = 80;
   private static final int MAX_LAG_SECONDS = 3;
@@ -60,14 +66,13 @@ public record ExpiryChanges(
     int property = catalog.properties().token(change.property());
     TimeProperty time = catalog.timeToExpireBy(type, property);
     StoredTimes stored = new StoredTimes(reader, type, property);
-    List<SessionCommand> changes =
-        switch (change) {
-          case ExpiryChange.Retain retain -> retain(retain, stored, time);
-          case ExpiryChange.Stop _ ->
-              List.of(new SessionCommand.SetRetention(type, property, null));
-          case ExpiryChange.Before before -> List.of(expire(before, stored, time));
-        };
-    return edit(type, changes, "ran " + change);
+    String deed = "ran " + change;
+    return switch (change) {
+      case ExpiryChange.Retain retain -> retain(retain, stored, time, deed);
+      case ExpiryChange.Stop _ ->
+          edit(type, List.of(new SessionCommand.SetRetention(type, property, null)), deed);
+      case ExpiryChange.Before before -> edit(type, List.of(expire(before, stored, time)), deed);
+    };
   }
 
   private Catalog catalogNaming(String type, String property) {
@@ -127,9 +132,10 @@ public record ExpiryChanges(
   }
 
   /** The first cutoff comes with the retention, and the directory moves it from there. */
-  private List<SessionCommand> retain(
-      ExpiryChange.Retain retain, StoredTimes stored, TimeProperty time) {
+  private CatalogEdit retain(
+      ExpiryChange.Retain retain, StoredTimes stored, TimeProperty time, String deed) {
     ClusterTime now = administration.time();
+    long startNanos = administration.loop().nowNanos();
     if (now.doubtSeconds() > Retention.MAX_GAP_SECONDS) {
       // Putting them right would be a leap that the retention never makes up for.
       throw new KeystoneException(
@@ -141,12 +147,34 @@ public record ExpiryChanges(
             .with(Retention.Rules.of(retain.dropsLateEdges(), retain.allowsOtherTimes()));
     Expiry atMost =
         retention.movedAt(now.membersSeconds()).expiry(stored.type(), stored.property());
-    new ExpiryFit(stored, retain, time).requireFit(retention, atMost);
+    ExpiryFit fit = new ExpiryFit(stored, retain, time);
+    fit.requireFit(retention, atMost);
     requireNoSlowClocks(now, retention, stored);
-    return List.of(
-        new SessionCommand.SetRetention(stored.type(), stored.property(), retention),
+    int type = stored.type();
+    SessionCommand set = new SessionCommand.SetRetention(type, stored.property(), retention);
+    SessionCommand firstCutoff =
         new SessionCommand.Expire(
-            retention.movedAt(now.certainSeconds()).expiry(stored.type(), stored.property())));
+            retention.movedAt(now.certainSeconds()).expiry(type, stored.property()));
+    // The commit cannot see the transaction's own changes, which may be what makes the times fit.
+    boolean judgedAgain =
+        !retain.allowsOtherTimes()
+            && (readsAsCommitted || fit.committedMisfit(administration, retention).isEmpty());
+    return edit(type, List.of(set, firstCutoff), deed)
+        .revising(
+            set,
+            () -> {
+              try (Administration later = atCommit.get()) {
+                if (judgedAgain) {
+                  fit.requireStillFit(later, retention);
+                }
+                // The directory would take the time that has passed for a leap of the clocks.
+                long passedSeconds = NANOSECONDS.toSeconds(later.loop().nowNanos() - startNanos);
+                return new SessionCommand.SetRetention(
+                    type,
+                    stored.property(),
+                    retention.movedAt(retention.clockSeconds() + passedSeconds));
+              }
+            });
   }
 
   /**

@@ -2,6 +2,7 @@ package keystone.proxy.schema;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -11,6 +12,7 @@ import keystone.model.catalog.Retention.Unit;
 import keystone.model.catalog.TimeKind;
 import keystone.model.catalog.TimePoint;
 import keystone.model.catalog.TimeProperty;
+import keystone.proxy.system.Administration;
 import keystone.query.graph.ExpiryChange;
 
 /**
@@ -25,7 +27,8 @@ record ExpiryFit(StoredTimes stored, ExpiryChange change, TimeProperty declared)
   void requireFit(Retention retention, Expiry atMost) {
     List<Object> sample = stored.sample();
     if (!retention.rules().allowsOtherTimes()) {
-      requireNoMisfit(retention, sample);
+      requirePastCutoff(retention.unit());
+      refuse(misfit(retention, sample));
     }
     if (!sample.isEmpty() && !stored.hasTimeThatOutlasts(atMost)) {
       throw refusal(
@@ -34,13 +37,22 @@ record ExpiryFit(StoredTimes stored, ExpiryChange change, TimeProperty declared)
     }
   }
 
+  /** Nothing refuses other transactions' times until the retention has been committed. */
+  void requireStillFit(Administration administration, Retention retention) {
+    refuse(committedMisfit(administration, retention));
+  }
+
+  /** Why the latest committed times do not fit. */
+  Optional<String> committedMisfit(Administration administration, Retention retention) {
+    return administration.read(reader -> {
+      StoredTimes latest = new StoredTimes(reader, stored.type(), stored.property());
+      return new ExpiryFit(latest, change, declared).misfit(retention, latest.sample());
+    });
+  }
+
   /** A cutoff is raised every few seconds, so only the first and a leap read any edges. */
   void requireFit(TimeKind kind, TimePoint cutoff) {
-    Expiry current = declared.cutoffs().current();
-    TimePoint last =
-        current == null
-            ? TimePoint.NEVER
-            : current.cutoff(kind.isNumber() ? TimeKind.INTEGER : TimeKind.DATETIME);
+    TimePoint last = lastCutoff(kind.isNumber() ? TimeKind.INTEGER : TimeKind.DATETIME);
     boolean first = last.equals(TimePoint.NEVER);
     boolean leaps =
         kind.isNumber()
@@ -55,23 +67,41 @@ record ExpiryFit(StoredTimes stored, ExpiryChange change, TimeProperty declared)
     }
   }
 
-  private void requireNoMisfit(Retention retention, List<Object> sample) {
-    String otherwise = "If that is meant, set the retention with allowOtherTimes";
+  private TimePoint lastCutoff(TimeKind kind) {
+    Expiry current = declared.cutoffs().current();
+    return current == null ? TimePoint.NEVER : current.cutoff(kind);
+  }
+
+  /** A cutoff that a finer unit has left stays, and every number in this one would be late. */
+  private void requirePastCutoff(Unit unit) {
+    long cutoff = lastCutoff(TimeKind.INTEGER).whole();
+    if (cutoff > unit.lastApparent()) {
+      throw refusal(
+          "The cutoff of '%s' for numbers is %d and cannot fall, so every new time in %s would expire at once. Keep the finer unit, or use another type"
+              .formatted(change.type(), cutoff, unit.label()));
+    }
+  }
+
+  private static void refuse(Optional<String> misfit) {
+    if (misfit.isPresent()) {
+      throw refusal(misfit.get() + "If that is meant, set the retention with allowOtherTimes");
+    }
+  }
+
+  private Optional<String> misfit(Retention retention, List<Object> sample) {
     if (sample.isEmpty() && seemsMisspelt()) {
-      throw refusal(noEdgeHas("the property") + otherwise);
+      return Optional.of(noEdgeHas("the property"));
     }
     Stream<Object> times = sample.stream();
     if (sample.size() >= StoredTimes.SAMPLE_SIZE && !numbersIn(sample).isEmpty()) {
       times = Stream.concat(times, numbersInOtherUnits(retention.unit()));
     }
-    times.forEach(time -> {
-      String misfit = retention.misfit(time);
-      if (misfit != null) {
-        throw refusal(
-            "An edge of '%s' has a time in '%s' that %s. %s"
-                .formatted(change.type(), change.property(), misfit, otherwise));
-      }
-    });
+    return times
+        .flatMap(time -> Stream.ofNullable(retention.misfit(time)))
+        .map(misfit ->
+            "An edge of '%s' has a time in '%s' that %s. "
+                .formatted(change.type(), change.property(), misfit))
+        .findFirst();
   }
 
   /** These are sought beyond the sample, since an edge in a coarser unit would be lost. */

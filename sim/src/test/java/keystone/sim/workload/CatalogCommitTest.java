@@ -24,6 +24,10 @@ final class CatalogCommitTest {
   private static final String PAYMENTS = "MATCH ()-[e:PAID]->() RETURN count(e)";
   private static final String COUNT = "MATCH (p:Person {id: 1}) SET p.n = p.n + 1";
   private static final String COUNTED = "MATCH (p:Person {id: 1}) RETURN p.n";
+  private static final String RETAIN_MILLIS =
+      "CALL keystone.setRetention('SENT', 'ts', duration({days: 1}), 'milliseconds')";
+  private static final String SEND_SECONDS = "CREATE ()-[:SENT {ts: timestamp() / 1000}]->()";
+  private static final String SENT = "MATCH ()-[e:SENT]->() RETURN count(e)";
   private static final String PHONES =
       "CREATE CONSTRAINT phone FOR (p:Person) REQUIRE p.phone IS UNIQUE";
   private static final String SHOP_KEY =
@@ -99,6 +103,33 @@ final class CatalogCommitTest {
     assertThat(view(this::run)).isEqualTo(before);
     assertThatThrownBy(() -> run("CREATE (:Person {id: 9, mail: 1})"))
         .hasMessageContaining("already exists");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"RETURN 1", COUNT})
+  void aRetentionIsRefusedForATimeThatOthersWroteBeforeItsCommit(String first) {
+    OpenTransaction open = begin(first, RETAIN_MILLIS);
+    run(SEND_SECONDS);
+    assertThat(open.commit()).contains("looks like seconds");
+    assertThat(run(SENT) + run(COUNTED)).isEqualTo("[1][0]");
+  }
+
+  @Test
+  void aRetentionThatIsCommittedMinutesAfterItsCallDoesNotStayBehind() {
+    run("CREATE ()-[:SENT {ts: timestamp() / 1000}]->()");
+    OpenTransaction open = begin("CALL keystone.setRetention('SENT', 'ts', duration('PT100S'))");
+    cluster.simulation.runFor(Duration.ofMinutes(2));
+    assertThat(open.commit()).isEqualTo("ok");
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    assertThat(run(SENT)).isEqualTo("[0]");
+  }
+
+  @Test
+  void aTransactionMayCorrectTimesAndSetTheirRetention() {
+    run(SEND_SECONDS);
+    assertThat(begin("MATCH ()-[e:SENT]->() SET e.ts = e.ts * 1000", RETAIN_MILLIS).commit())
+        .isEqualTo("ok");
+    assertThat(run(SENT)).isEqualTo("[1]");
   }
 
   @Test

@@ -159,6 +159,14 @@ final class RetentionFitTest {
     expireBefore("timestamp() / 1000.0");
   }
 
+  @Test
+  void aCoarserUnitIsRefusedOnceAFinerOneHasMovedTheCutoff() {
+    retain("'milliseconds'");
+    assertThatThrownBy(() -> retain("{unit: 'seconds', dropLateEdges: true}"))
+        .hasMessageContaining("every new time in seconds would expire");
+    retain("'microseconds'");
+  }
+
   private void store(String times) {
     cluster.run(
         0,
