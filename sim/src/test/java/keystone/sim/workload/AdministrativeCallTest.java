@@ -188,7 +188,9 @@ final class AdministrativeCallTest {
   void aFailureAfterACallThatActedAtOnceSaysSo() {
     assertThatThrownBy(() ->
             run(ADD_ANA + " MATCH (c:Counter) CALL (c) { CREATE ({n: 1 / c.n}) } IN TRANSACTIONS"))
-        .hasMessageContainingAll("has taken effect", "zero");
+        .hasMessageContainingAll("has taken effect", "zero")
+        .cause()
+        .hasFieldOrPropertyWithValue("code", ErrorCode.PARTLY_APPLIED);
     assertThat(run(USERS)).isEqualTo("[ana][root]");
   }
 
