@@ -47,6 +47,29 @@ public final class ChunkEncoder {
     return exact;
   }
 
+  /** The same for rows that are held by column. */
+  public Shape measure(int tag, ColumnBuffer buffer, int[] order, int from, int to) {
+    Shape layout = buffer.layout();
+    rows = to - from;
+    exact.reset(tag);
+    heapCells.clear();
+    heapBytes = 0;
+    numbers = LongArrays.grow(numbers, layout.columns() * rows, 0);
+    for (int column = 0; column < layout.columns(); column++) {
+      long[] values = buffer.values(column);
+      long min = Long.MAX_VALUE;
+      long max = Long.MIN_VALUE;
+      for (int i = 0, at = column * rows; i < rows; i++) {
+        long number = values[order[from + i]];
+        numbers[at + i] = number;
+        min = Math.min(min, number);
+        max = Math.max(max, number);
+      }
+      exact.add(layout.token(column), layout.kind(column), min, max);
+    }
+    return exact;
+  }
+
   public int heapBytes() {
     return heapBytes;
   }

@@ -301,7 +301,7 @@ public final class RowBuffer {
     return (long) start << 32 | heap.size() - start;
   }
 
-  private void set(int token, int kind, long value) {
+  void set(int token, int kind, long value) {
     int end = starts[rows];
     int cell = end;
     while (cell > starts[rows - 1] && tokens[cell - 1] >= token) {

@@ -1,4 +1,5 @@
 package keystone.store.index;
+import keystone.store.column.ColumnBuffer;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -65,10 +66,11 @@ public final class IndexWriter {
 
   private final VertexKey copiedVertex = new VertexKey();
 
-  /** The run, while all of its entries are of that kind. */
-  private final IntegerEntries integers;
+  /** The run, while each of its entries is one integer for a vertex whose key is one too. */
+ private final ColumnBuffer integers = new ColumnBuffer();
 
-  private long rowCount;
+private final int valueColumn;
+ private long rowCount;
   private long entryCount;
   private long boxedBytes;
   private int runCount;
@@ -78,7 +80,13 @@ public final class IndexWriter {
     properties = index.properties().stream().mapToInt(Integer::intValue).toArray();
     columns = new int[properties.length];
     sources = new Chunk[properties.length];
-    integers = new IntegerEntries(index);
+    integers.addColumn(IndexObject.LABEL, Shape.LONG);
+    integers.addColumn(IndexObject.KEY, Shape.LONG);
+    if (index.onEdges()) {
+      integers.addColumn(Shape.EDGE_ID, Shape.LONG);
+    }
+    integers.addColumn(properties[0], Shape.LONG);
+    valueColumn = integers.layout().columns() - 1;
     pageEntries = Math.max(1, limits.chunkRows() / 2);
     runEntries = limits.groupRows() * 4;
     runBytes = limits.bufferBytes() * 2;
@@ -91,7 +99,18 @@ public final class IndexWriter {
       sources[i] = rows;
       columns[i] = rows.shape().find(properties[i]);
     }
-    for (int i = 0, count = selectWithFirstProperty(rows); i < count; i++) {
+    int count = selectWithFirstProperty(rows);
+    if (vertex.text() == null && takesIntegers()) {
+      int first = addIntegers(count);
+      Arrays.fill(integers.values(Chunk.FAR_LABEL_COLUMN), first, first + count, vertex.label());
+      Arrays.fill(integers.values(Chunk.FAR_KEY_COLUMN), first, first + count, vertex.key());
+      if (index.onEdges()) {
+        rows.gather(Chunk.ID_COLUMN, selection, count, integers.values(Chunk.ID_COLUMN), first);
+      }
+      endRunIfFull();
+      return;
+    }
+    for (int i = 0; i < count; i++) {
       add(vertex, selection[i]);
     }
   }
@@ -107,7 +126,16 @@ public final class IndexWriter {
       sources[i] = found == null ? keys : found;
       columns[i] = found == null ? -1 : 0;
     }
-    for (int i = 0, count = selectWithFirstProperty(sources[0]); i < count; i++) {
+    int count = selectWithFirstProperty(sources[0]);
+    if (!keys.shape().hasHeap() && takesIntegers()) {
+      int first = addIntegers(count);
+      for (int column = 0; column < valueColumn; column++) {
+        keys.gather(column, selection, count, integers.values(column), first);
+      }
+      endRunIfFull();
+      return;
+    }
+    for (int i = 0; i < count; i++) {
       add(IndexObject.vertexOf(keys, selection[i], copiedVertex), selection[i]);
     }
   }
@@ -121,7 +149,7 @@ public final class IndexWriter {
 
   public long memoryBytes() {
     return FIXED_BYTES
-        + integers.memoryBytes()
+        + 2 * integers.memoryBytes()
         + entries.memoryBytes()
         + bareEntries.memoryBytes()
         + boxedBytes
@@ -134,7 +162,7 @@ public final class IndexWriter {
    */
   public IndexFile finish() {
     boolean everyRowHasEntry = entryCount == rowCount;
-    if (integers.size() + entries.rows() > 0) {
+    if (integers.rows() + entries.rows() > 0) {
       endRun();
     }
     if (bareEntries.rows() > 0) {
@@ -159,19 +187,34 @@ public final class IndexWriter {
         : count;
   }
 
+  private boolean takesIntegers() {
+    return hasOneInteger() && properties[0] >= 0 && entries.rows() == 0;
+  }
+
+  private boolean hasOneInteger() {
+    return columns.length == 1 && columns[0] >= 0 && sources[0].shape().kind(columns[0]) == Shape.LONG;
+  }
+
+  /** Adds the selected values, and returns the first entry, from which the caller says whose they are. */
+  private int addIntegers(int count) {
+    int first = integers.addRows(count);
+    sources[0].gather(columns[0], selection, count, integers.values(valueColumn), first);
+    entryCount += count;
+    return first;
+  }
+
   private void add(VertexKey vertex, int row) {
-    entryCount++;
-    Chunk first = sources[0];
-    boolean isInteger = columns.length == 1 && first.shape().kind(columns[0]) == Shape.LONG;
-    if (isInteger && vertex.text() == null && entries.rows() == 0) {
-      long edgeId = index.onEdges() ? first.bits(Chunk.ID_COLUMN, row) : 0;
-      integers.add(vertex, edgeId, first.bits(columns[0], row));
-    } else {
-      integers.moveTo(entries);
-      addAny(vertex, row, isInteger);
+    for (int earlier = 0; earlier < integers.rows(); earlier++) {
+      integers.copyRow(earlier, entries);
     }
-    if (integers.size() + entries.rows() >= runEntries
-        || entries.memoryBytes() + boxedBytes > runBytes) {
+    integers.clear();
+    entryCount++;
+    addAny(vertex, row);
+    endRunIfFull();
+  }
+
+  private void endRunIfFull() {
+    if (integers.rows() + entries.rows() >= runEntries || entries.memoryBytes() + boxedBytes > runBytes) {
       endRun();
     }
     if (bareEntries.memoryBytes() > runBytes / 8) {
@@ -179,7 +222,7 @@ public final class IndexWriter {
     }
   }
 
-  private void addAny(VertexKey vertex, int row, boolean isInteger) {
+  private void addAny(VertexKey vertex, int row) {
     long valueBytes = 0;
     for (int i = 0; i < columns.length; i++) {
       valueBytes += columns[i] < 0 ? 0 : sources[i].heapBytes(columns[i], row);
@@ -198,32 +241,34 @@ public final class IndexWriter {
         entries.putFrom(sources[i], columns[i], row);
       }
     }
-    boxedBytes += isInteger ? 0 : (long) BOXED_BYTES * columns.length + 2 * valueBytes;
+    boxedBytes += hasOneInteger() ? 0 : (long) BOXED_BYTES * columns.length + 2 * valueBytes;
   }
 
-  /** Only a page's entries are ever laid out as rows. */
   private void endIntegerRun() {
-    int count = integers.size();
-    int[] order = sorter.sortedBy(integers.values(), count);
-    LongArrayList hashes = new LongArrayList();
+    int count = integers.rows();
+    long[] values = integers.values(valueColumn);
+    int[] order = sorter.sortedBy(values, count);
     ByteWriter listed = new ByteWriter();
-    int[] inOrder = new RowOrder().identity(pageEntries);
     for (int from = 0; from < count; from += pageEntries) {
-      entries.clear();
-      for (int i = from; i < Math.min(count, from + pageEntries); i++) {
-        integers.appendTo(entries, order[i]);
-        addUnlessRepeated(ValueHash.ofLong(integers.values()[order[i]]), hashes);
-      }
-      writePage(entries, inOrder, 0, entries.rows(), listed);
+      encoder.measure(0, integers, order, from, Math.min(count, from + pageEntries));
+      writeMeasured(listed);
+      ValueCodec.write(listed, values[order[from]]);
     }
-    writeFence(entries, entries.rows() - 1, listed);
-    listRun(Math.ceilDiv(count, pageEntries), listed, hashes);
-    entries.clear();
+    ValueCodec.write(listed, values[order[count - 1]]);
+    listRun(Math.ceilDiv(count, pageEntries), listed, hashesOf(values, order, count));
     integers.clear();
   }
 
+  private static LongArrayList hashesOf(long[] values, int[] order, int count) {
+    LongArrayList hashes = new LongArrayList();
+    for (int i = 0; i < count; i++) {
+      addUnlessRepeated(ValueHash.ofLong(values[order[i]]), hashes);
+    }
+    return hashes;
+  }
+
   private void endRun() {
-    if (integers.size() > 0) {
+    if (integers.rows() > 0) {
       endIntegerRun();
       return;
     }
@@ -233,9 +278,7 @@ public final class IndexWriter {
     long[] numbers = properties.length == 1 ? entries.longs(properties[0], 0, count) : null;
     if (numbers != null) {
       order = sorter.sortedBy(numbers, count);
-      for (int i = 0; i < count; i++) {
-        addUnlessRepeated(ValueHash.ofLong(numbers[order[i]]), hashes);
-      }
+      hashes = hashesOf(numbers, order, count);
     } else {
       @Nullable Object[][] values = new Object[properties.length][count];
       for (int column = 0; column < values.length; column++) {
@@ -264,20 +307,20 @@ public final class IndexWriter {
     int pageCount = 0;
     for (int from = 0, to; from < count; from = to, pageCount++) {
       to = ChunkCuts.end(rows, order, from, count, pageEntries);
-      writePage(rows, order, from, to, listed);
+      encoder.measure(0, rows, order, from, to);
+ writeMeasured(listed);
+ writeFence(rows, order[from], listed);
     }
     writeFence(rows, order[count - 1], listed);
     listRun(pageCount, listed, hashes);
     rows.clear();
   }
 
-  private void writePage(RowBuffer rows, int[] order, int from, int to, ByteWriter listed) {
-    encoder.measure(0, rows, order, from, to);
-    page.truncate(0);
+  private void writeMeasured(ByteWriter listed) {
+page.truncate(0);
     encoder.writeFramed(page);
     listed.writeVarLong(pages.append(page));
     listed.writeVarInt(page.size());
-    writeFence(rows, order[from], listed);
   }
 
   private void listRun(int pageCount, ByteWriter listed, LongArrayList hashes) {

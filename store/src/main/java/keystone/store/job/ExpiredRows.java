@@ -1,4 +1,5 @@
 package keystone.store.job;
+import org.jspecify.annotations.Nullable;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -77,8 +78,12 @@ public final class ExpiredRows {
     return contents.rows() > 0 && contents.tombstones() == 0 && countIn(segment) == contents.rows();
   }
 
-  boolean include(int tag, RowBuffer rows, int row) {
-    Expiry expiry = byType.isEmpty() ? null : byType.get(ListTag.type(tag));
+  @Nullable Expiry of(int type) {
+ return byType.isEmpty() ? null : byType.get(type);
+}
+
+ boolean include(int tag, RowBuffer rows, int row) {
+ Expiry expiry = of(ListTag.type(tag));
     return expiry != null && expiry.hasExpired(rows.value(row, expiry.property()));
   }
 

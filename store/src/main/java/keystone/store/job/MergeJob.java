@@ -30,6 +30,7 @@ public final class MergeJob implements ListMerge.Ends {
   private final MergePlan plan;
   private final ExpiredRows expired;
   private final ListMerge list;
+ private final ShortListMerge shortList = new ShortListMerge();
   private final Chunk chunk = new Chunk();
   private final IntArrayList tags = new IntArrayList();
   private RecentWindow window = RecentWindow.NONE;
@@ -136,9 +137,11 @@ public final class MergeJob implements ListMerge.Ends {
     begun.clear();
     mergeRow();
     tags.clear();
+ boolean hasTombstones = false;
     for (Input holder : holders) {
       for (holder.record().rewind(); holder.record().next(); ) {
         int tag = ListTag.listOf(holder.record().tag());
+ hasTombstones |= ListTag.isEdges(tag) && tag != holder.record().tag();
         if (ListTag.isEdges(tag) && !tags.contains(tag)) {
           tags.add(tag);
         }
@@ -147,9 +150,28 @@ public final class MergeJob implements ListMerge.Ends {
     // Outgoing lists are read most, so they go first, in the cache lines after the directory.
     tags.unstableSort((a, b) -> Integer.compare(placeOf(a), placeOf(b)));
     for (int i = 0; i < tags.size(); i++) {
-      list.run(tags.getInt(i), this, plan.includesOldest() ? null : writer(0));
+      if (hasTombstones || !mergeShort(tags.getInt(i))) {
+ list.run(tags.getInt(i), this, plan.includesOldest() ? null : writer(0));
+}
     }
     context.worked(4, holders.getFirst().record().sizeBytes());
+  }
+
+  /** Returns false, having written nothing, unless the list is one for {@link ShortListMerge}. */
+  private boolean mergeShort(int tag) {
+    shortList.begin();
+    for (int i = holders.size() - 1; i >= 0; i--) {
+      Input holder = holders.get(i);
+      if (holder.record().seek(tag) && !shortList.add(holder.record(), holder.output)) {
+        return false;
+      }
+    }
+    if (!shortList.route(tag, expired, window, top())) {
+      return false;
+    }
+    shortList.write(tag, this::writer);
+    context.worked(shortList.rows(), 0);
+    return true;
   }
 
   private static int placeOf(int tag) {

@@ -57,6 +57,15 @@ final class RecentWindow {
     return window;
   }
 
+  /** The time property of a type that has recent edges, or {@link Catalog#UNKNOWN}. */
+  int propertyOf(int type) {
+    return earliestByType.containsKey(type) ? catalog.timeProperty(type) : Catalog.UNKNOWN;
+  }
+
+  long earliestOf(int type) {
+    return earliestByType.get(type);
+  }
+
   boolean isRecent(int tag, RowBuffer rows, int row) {
     int type = ListTag.type(tag);
     return earliestByType.containsKey(type)

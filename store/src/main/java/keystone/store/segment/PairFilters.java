@@ -1,4 +1,5 @@
 package keystone.store.segment;
+import java.util.function.IntToLongFunction;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -57,7 +58,7 @@ public final class PairFilters {
     private final IntSet givenUp = new IntOpenHashSet();
     private long pairCount;
 
-    void add(long vertexHash, int tag, RowBuffer rows) {
+    void add(long vertexHash, int tag, int count, IntToLongFunction farHash) {
       if (!ListTag.isEdges(tag)
           || ListTag.isTombstones(tag)
           || ListTag.direction(tag) != Direction.OUT
@@ -65,10 +66,10 @@ public final class PairFilters {
         return;
       }
       LongArrayList pairs = pairsByTag.computeIfAbsent(tag, _ -> new LongArrayList());
-      for (int row = 0; row < rows.rows(); row++) {
-        pairs.add(hashOf(vertexHash, rows.farHash(row)));
+      for (int row = 0; row < count; row++) {
+        pairs.add(hashOf(vertexHash, farHash.applyAsLong(row)));
       }
-      pairCount += rows.rows();
+      pairCount += count;
       while (pairCount > MAX_PAIRS) {
         int commonest = rarestFirst().getLast();
         pairCount -= pairsByTag.remove(commonest).size();

@@ -1,4 +1,8 @@
 package keystone.store.segment;
+import static java.util.Objects.requireNonNull;
+import java.util.function.IntToLongFunction;
+import keystone.model.VertexHash;
+import keystone.store.column.ColumnBuffer;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
@@ -32,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentWriter {
   private static final int NO_LIST = -1;
+
+ /** A chunk's frame is smaller than so many rows of whole words. */
+ private static final int FRAME_ROWS = 4;
 
   private final Catalog catalog;
   private final SegmentLimits limits;
@@ -127,6 +134,39 @@ public final class SegmentWriter {
       @Nullable String farText,
       long edgeId) {
     nextRowOf(ListTag.of(type, direction)).addEdge(farLabel, farKey, farText, edgeId);
+  }
+
+  /** Writes some of a buffer's rows, in ascending order of id, as all of one list. */
+  public void edges(int listTag, ColumnBuffer source, int[] selection, int count) {
+    endRow();
+    endList();
+    int property = catalog.timeProperty(ListTag.type(listTag));
+    int timeColumn = property < 0 ? -1 : source.layout().find(property);
+    if (!fitsOneChunk(source, count) || (timeColumn >= 0 && source.layout().kind(timeColumn) != Shape.LONG)) {
+      for (int i = 0; i < count; i++) {
+        source.copyRow(selection[i], nextRowOf(listTag));
+      }
+      return;
+    }
+    startList(listTag);
+    rowCount += count;
+    if (timeColumn >= 0) {
+      times.add(ListTag.type(tag), source.values(timeColumn), selection, count);
+    }
+    long[] labels = source.values(Chunk.FAR_LABEL_COLUMN);
+    long[] keys = source.values(Chunk.FAR_KEY_COLUMN);
+    notePairs(count, i -> VertexHash.of((int) labels[selection[i]], keys[selection[i]]));
+    writeChunk(encoder.measure(tag, source, selection, 0, count), count);
+    if (isListenedTo()) {
+      tellMeasured();
+    }
+    tag = NO_LIST;
+  }
+
+  /** Whether the record surely has room for them, with a frame. */
+  private boolean fitsOneChunk(ColumnBuffer source, int count) {
+    long mostBytes = (count + FRAME_ROWS) * (long) Long.BYTES * source.layout().columns();
+    return count <= Math.min(limits.chunkRows(), limits.inlineRows()) && payloads.size() + mostBytes <= limits.recordBytes();
   }
 
   /** Hides one edge half that an older segment holds in the list with this tag. */
@@ -273,26 +313,37 @@ public final class SegmentWriter {
     if (count == 0) {
       return;
     }
-    // Only old segments are sure to be cold, which is what makes the filters worth their room.
-    if (age == SegmentRef.Age.OLD) {
-      pairs.add(vertex.hash(), tag, rows);
-    }
-    if (tag == ListTag.ROW && age != SegmentRef.Age.FRESH) {
+    notePairs(count, rows::farHash);
+if (tag == ListTag.ROW && age != SegmentRef.Age.FRESH) {
       copier.add(vertex, rows);
     }
-    if (listener != null && listener.wants(vertex.label(), tag)) {
+    if (isListenedTo()) {
       int[] order = sorter.identity(count);
       for (int from = 0, to; from < count; from = to) {
         to = ChunkCuts.end(rows, order, from, count, limits.chunkRows());
         encoder.measure(tag, rows, order, from, to);
-        encoder.writeFramed(told);
-        // Unpacking reads a word past the end.
-        told.writeLong(0);
-        listener.add(
-            vertex, tag, toldChunk.wrapFramed(new ByteReader(told.array(), 0, told.size())));
-        told.clear();
+        tellMeasured();
       }
     }
+  }
+
+  /** Only old segments are sure to be cold, which is what makes the filters worth their room. */
+  private void notePairs(int count, IntToLongFunction farHash) {
+    if (age == SegmentRef.Age.OLD) {
+      pairs.add(vertex.hash(), tag, count, farHash);
+    }
+  }
+
+  private boolean isListenedTo() {
+    return listener != null && listener.wants(vertex.label(), tag);
+  }
+
+  private void tellMeasured() {
+    encoder.writeFramed(told);
+    // Unpacking reads a word past the end.
+    told.writeLong(0);
+    requireNonNull(listener).add(vertex, tag, toldChunk.wrapFramed(new ByteReader(told.array(), 0, told.size())));
+    told.clear();
   }
 
   private void endGroup() {
@@ -309,10 +360,10 @@ public final class SegmentWriter {
     }
     int start = payloads.size();
     int directoryStart = directory.size();
-    boolean oneChunk =
-        ChunkCuts.end(rows, sorter.identity(count), 0, count, limits.chunkRows()) == count;
-    if (!oneChunk || !writeWithSharedShape(count)) {
-      writeFramed(count, oneChunk);
+    if (ChunkCuts.end(rows, sorter.identity(count), 0, count, limits.chunkRows()) == count) {
+      writeChunk(encoder.measure(tag, rows, sorter.identity(count), 0, count), count);
+    } else {
+      writeChunksByTime(count);
       addEntry(VertexRecord.FRAMED, count, start);
     }
     if (payloads.size() > limits.recordBytes() && ListTag.isEdges(tag)) {
@@ -323,27 +374,26 @@ public final class SegmentWriter {
     return true;
   }
 
-  private boolean writeWithSharedShape(int count) {
-    Shape exact = encoder.measure(tag, rows, sorter.identity(count), 0, count);
+  /** Writes what has just been measured as all of a list, with a shared shape if that pays. */
+  private void writeChunk(Shape exact, int count) {
+    blocks.summarise(vertex.label(), exact);
     int number = dictionary.choose(exact, count);
     if (number == ShapeDictionary.NONE) {
-      return false;
+      int start = payloads.size();
+      encoder.writeFramed(payloads);
+      addEntry(VertexRecord.FRAMED, count, start);
+      return;
     }
-    blocks.summarise(vertex.label(), exact);
     encoder.write(dictionary.shapes().get(number), payloads);
     directory.writeVarInt(VertexRecord.FIRST_SHAPE + number);
     directory.writeVarInt(count);
     if (exact.hasHeap()) {
       directory.writeVarInt(encoder.heapBytes());
     }
-    return true;
   }
 
-  private void writeFramed(int count, boolean oneChunk) {
-    int[] order =
-        oneChunk
-            ? sorter.identity(count)
-            : sorter.sortedBy(rows, TimeOrder.tokenOf(rows, 0, count, timeToken), 0, count);
+  private void writeChunksByTime(int count) {
+    int[] order = sorter.sortedBy(rows, TimeOrder.tokenOf(rows, 0, count, timeToken), 0, count);
     for (int from = 0, to; from < count; from = to) {
       to = ChunkCuts.end(rows, order, from, count, limits.chunkRows());
 

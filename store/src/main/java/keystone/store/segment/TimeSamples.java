@@ -31,16 +31,31 @@ public final class TimeSamples {
       }
       units = TimePoint.of(requireNonNull(value)).whole();
     }
+    TimeSample sample = sampleOf(type, kind);
+if (sample.add(units)) {
+      sample.widenTo(
+          TimePoint.of(requireNonNull(value != null ? value : rows.value(row, property))));
+    }
+  }
+
+  /** Takes some of an array of integers. */
+  void add(int type, long[] times, int[] selection, int count) {
+    TimeSample sample = sampleOf(type, TimeKind.INTEGER);
+    for (int i = 0; i < count; i++) {
+      if (sample.add(times[selection[i]])) {
+        sample.widenTo(new TimePoint(times[selection[i]], 0));
+      }
+    }
+  }
+
+  private TimeSample sampleOf(int type, TimeKind kind) {
     int key = type * KINDS + kind.ordinal();
     TimeSample sample = samples.get(key);
     if (sample == null) {
       sample = new TimeSample(type, kind);
       samples.put(key, sample);
     }
-    if (sample.add(units)) {
-      sample.widenTo(
-          TimePoint.of(requireNonNull(value != null ? value : rows.value(row, property))));
-    }
+    return sample;
   }
 
   /** The catalog is the one that said which times to add. */
