@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import keystone.blob.Priority;
 import keystone.directory.client.ReadVersion;
+import keystone.model.PropertyMap;
 import keystone.model.TransactionId;
 import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.change.Change;
 import keystone.node.SimCluster.Machine;
+import keystone.node.replica.NodeSettings;
 import keystone.store.manifest.BucketLayout;
 import keystone.store.manifest.Manifest;
 import keystone.store.page.BlobSink;
@@ -175,6 +178,23 @@ final class UpkeepTest {
     leader.holdSnapshot(Long.MAX_VALUE);
     cluster.runFor(20_000);
     assertThat(cluster.objects()).containsExactly(prefix + "0").isEqualTo(needed(cluster));
+  }
+
+  @Test
+  void aLoneWriteReachesTheBucketWithinFiveMinutesAndAnIdlePartitionIsLeftAlone() {
+    SimCluster cluster = new SimCluster(11, 3, 2, NodeSettings.withMemory(64 << 20));
+    TestClient client = cluster.newClient();
+    VertexId vertex = VertexId.of(1, 1);
+    Change put = new Change.PutVertex(vertex, PropertyMap.EMPTY);
+    long version = client.await(client.write(Map.of(vertex.partition(2), List.of(put))));
+
+    cluster.runFor(302_000);
+
+    assertThat(manifests(cluster))
+        .filteredOn(each -> each.version() > 0)
+        .singleElement()
+        .matches(each -> each.version() >= version);
+    assertThat(cluster.objects()).hasSize(1);
   }
 
   private static String prefixOf(TestClient client, SimCluster cluster, int partition) {

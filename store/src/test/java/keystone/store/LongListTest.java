@@ -66,7 +66,9 @@ class LongListTest {
   void manyChangesOfOneVertexAskForAFlush() {
     test.commit(newEdges(1, id -> VertexId.of(0, id)));
     assertThat(test.partition.hasCrowdedVertex()).isFalse();
-    test.commit(newEdges(2, _ -> HUB));
+    test.commit(newEdges(2, _ -> HUB).subList(0, 2_000));
+    assertThat(test.partition.hasCrowdedVertex()).isFalse();
+    test.commit(newEdges(3, _ -> HUB).subList(0, 600));
     assertThat(test.partition.hasCrowdedVertex()).isTrue();
     test.flush();
     assertThat(test.partition.hasCrowdedVertex()).isFalse();

@@ -140,12 +140,11 @@ public final class Jobs {
         boolean mayFlush = !term.flushing && term.failures(JobKind.FLUSH).mayStart(now);
         if (mayFlush && needsFlush(term, now)) {
           toFlush.add(term);
-        } else if (mayFlush && isAwaited(term)) {
+        } else if (mayFlush && (isAwaited(term) || (term.isFlushOverdue(now) && mayCutLog(term)))) {
           awaited.add(term);
         } else if (mayFlush
             && rehearses
-            // It could wait, and would cut from the log what a replica that is away has missed.
-            && agent.image().isSettled(term.primary.placement())
+            && mayCutLog(term)
             && (longest == null || logBytes(term) > logBytes(longest))) {
           longest = term;
         }
@@ -176,6 +175,11 @@ public final class Jobs {
 
   private static int logBytes(Term term) {
     return term.primary.copy().flushableBytes();
+  }
+
+  /** A flush that could wait must not cut from the log what a replica that is away has missed. */
+  private boolean mayCutLog(Term term) {
+    return agent.image().isSettled(term.primary.placement());
   }
 
   private boolean isAwaited(Term term) {

@@ -21,6 +21,9 @@ final class Term implements JobOwner {
   /** By now the partition's first target is not about to take the lead back. */
   private static final long STAND_IN_NANOS = TimeUnit.MINUTES.toNanos(5);
 
+  /** It bounds what exists only on nodes' disks, and the unflushed changes that reads walk. */
+  private static final long FLUSH_WITHIN_NANOS = TimeUnit.MINUTES.toNanos(5);
+
   final Primary primary;
   private final long startNanos;
   boolean hasRunJobs;
@@ -81,6 +84,16 @@ final class Term implements JobOwner {
   /** A job is planned on the installed manifest, so none starts while a later one is logged. */
   boolean mayStartJobs() {
     return primary.copy().uninstalled().isEmpty() && primary.isEstablished();
+  }
+
+  /** Whether it has commits that may have waited long enough for a flush. */
+  boolean isFlushOverdue(long nowNanos) {
+    if (nowNanos - flushedAtNanos < FLUSH_WITHIN_NANOS) {
+      return false;
+    }
+    boolean hasCommits = primary.hasCommitsThrough(Long.MAX_VALUE);
+    flushedAtNanos = hasCommits ? flushedAtNanos : nowNanos;
+    return hasCommits;
   }
 
   /** A stand-in has no old data on its disk, and would lose a long job with the lead. */

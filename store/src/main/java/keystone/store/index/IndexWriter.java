@@ -1,5 +1,4 @@
 package keystone.store.index;
-import keystone.store.column.ColumnBuffer;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -15,6 +14,7 @@ import keystone.model.value.ValueCodec;
 import keystone.store.column.Chunk;
 import keystone.store.column.ChunkCuts;
 import keystone.store.column.ChunkEncoder;
+import keystone.store.column.ColumnBuffer;
 import keystone.store.column.RowBuffer;
 import keystone.store.column.RowOrder;
 import keystone.store.column.Shape;
@@ -67,10 +67,10 @@ public final class IndexWriter {
   private final VertexKey copiedVertex = new VertexKey();
 
   /** The run, while each of its entries is one integer for a vertex whose key is one too. */
- private final ColumnBuffer integers = new ColumnBuffer();
+  private final ColumnBuffer integers = new ColumnBuffer();
 
-private final int valueColumn;
- private long rowCount;
+  private final int valueColumn;
+  private long rowCount;
   private long entryCount;
   private long boxedBytes;
   private int runCount;
@@ -192,10 +192,15 @@ private final int valueColumn;
   }
 
   private boolean hasOneInteger() {
-    return columns.length == 1 && columns[0] >= 0 && sources[0].shape().kind(columns[0]) == Shape.LONG;
+    return columns.length == 1
+        && columns[0] >= 0
+        && sources[0].shape().kind(columns[0]) == Shape.LONG;
   }
 
-  /** Adds the selected values, and returns the first entry, from which the caller says whose they are. */
+  /**
+   * Adds the selected values, and returns the first entry, from which the caller says whose they
+   * are.
+   */
   private int addIntegers(int count) {
     int first = integers.addRows(count);
     sources[0].gather(columns[0], selection, count, integers.values(valueColumn), first);
@@ -214,7 +219,8 @@ private final int valueColumn;
   }
 
   private void endRunIfFull() {
-    if (integers.rows() + entries.rows() >= runEntries || entries.memoryBytes() + boxedBytes > runBytes) {
+    if (integers.rows() + entries.rows() >= runEntries
+        || entries.memoryBytes() + boxedBytes > runBytes) {
       endRun();
     }
     if (bareEntries.memoryBytes() > runBytes / 8) {
@@ -308,8 +314,8 @@ private final int valueColumn;
     for (int from = 0, to; from < count; from = to, pageCount++) {
       to = ChunkCuts.end(rows, order, from, count, pageEntries);
       encoder.measure(0, rows, order, from, to);
- writeMeasured(listed);
- writeFence(rows, order[from], listed);
+      writeMeasured(listed);
+      writeFence(rows, order[from], listed);
     }
     writeFence(rows, order[count - 1], listed);
     listRun(pageCount, listed, hashes);
@@ -317,7 +323,7 @@ private final int valueColumn;
   }
 
   private void writeMeasured(ByteWriter listed) {
-page.truncate(0);
+    page.truncate(0);
     encoder.writeFramed(page);
     listed.writeVarLong(pages.append(page));
     listed.writeVarInt(page.size());

@@ -1,5 +1,4 @@
 package keystone.store.job;
-import org.jspecify.annotations.Nullable;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -15,6 +14,7 @@ import keystone.store.manifest.SegmentRef;
 import keystone.store.manifest.TimeNotes;
 import keystone.store.manifest.TimeSpread;
 import keystone.store.segment.ListTag;
+import org.jspecify.annotations.Nullable;
 
 /** The edges that no reader at or after some version can see, and that a merge may so drop (E3). */
 public final class ExpiredRows {
@@ -79,11 +79,11 @@ public final class ExpiredRows {
   }
 
   @Nullable Expiry of(int type) {
- return byType.isEmpty() ? null : byType.get(type);
-}
+    return byType.isEmpty() ? null : byType.get(type);
+  }
 
- boolean include(int tag, RowBuffer rows, int row) {
- Expiry expiry = of(ListTag.type(tag));
+  boolean include(int tag, RowBuffer rows, int row) {
+    Expiry expiry = of(ListTag.type(tag));
     return expiry != null && expiry.hasExpired(rows.value(row, expiry.property()));
   }
 

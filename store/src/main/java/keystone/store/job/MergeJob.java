@@ -30,7 +30,7 @@ public final class MergeJob implements ListMerge.Ends {
   private final MergePlan plan;
   private final ExpiredRows expired;
   private final ListMerge list;
- private final ShortListMerge shortList = new ShortListMerge();
+  private final ShortListMerge shortList = new ShortListMerge();
   private final Chunk chunk = new Chunk();
   private final IntArrayList tags = new IntArrayList();
   private RecentWindow window = RecentWindow.NONE;
@@ -137,11 +137,11 @@ public final class MergeJob implements ListMerge.Ends {
     begun.clear();
     mergeRow();
     tags.clear();
- boolean hasTombstones = false;
+    boolean hasTombstones = false;
     for (Input holder : holders) {
       for (holder.record().rewind(); holder.record().next(); ) {
         int tag = ListTag.listOf(holder.record().tag());
- hasTombstones |= ListTag.isEdges(tag) && tag != holder.record().tag();
+        hasTombstones |= ListTag.isEdges(tag) && tag != holder.record().tag();
         if (ListTag.isEdges(tag) && !tags.contains(tag)) {
           tags.add(tag);
         }
@@ -151,8 +151,8 @@ public final class MergeJob implements ListMerge.Ends {
     tags.unstableSort((a, b) -> Integer.compare(placeOf(a), placeOf(b)));
     for (int i = 0; i < tags.size(); i++) {
       if (hasTombstones || !mergeShort(tags.getInt(i))) {
- list.run(tags.getInt(i), this, plan.includesOldest() ? null : writer(0));
-}
+        list.run(tags.getInt(i), this, plan.includesOldest() ? null : writer(0));
+      }
     }
     context.worked(4, holders.getFirst().record().sizeBytes());
   }

@@ -29,7 +29,9 @@ final class ShortListMerge {
     rows.clear();
   }
 
-  /** Takes a record's current part, for an output. Returns false if the list is not of that kind. */
+  /**
+   * Takes a record's current part, for an output. Returns false if the list is not of that kind.
+   */
   boolean add(VertexRecord record, int output) {
     int from = rows.rows();
     boolean fits =

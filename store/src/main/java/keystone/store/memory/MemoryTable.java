@@ -37,11 +37,12 @@ public final class MemoryTable {
   private static final int EDGE_CHAINS = 1;
   private static final int HOLD_CHAIN = 3;
 
-  // Chains are counted only past this offset, so that ordinary tables pay nothing for it, and in
-  // shared buckets. A bucket this full almost always holds one long chain.
-  private static final int COUNT_CHAINS_FROM = 1 << 20;
-  private static final int CHAIN_BUCKETS = 256;
-  private static final int LONG_CHAIN_ENTRIES = 16_384;
+  private static final int LONG_CHAIN_ENTRIES = 2048;
+
+  /**
+   * One entry in so many has its chain measured. It is prime, so no pattern of writes dodges it.
+   */
+  private static final int MEASURED_ONE_IN = 509;
 
   // A slot is a chain's 32-bit name above its newest entry's offset, or 0.
   private volatile long[] slots = NO_SLOTS;
@@ -54,7 +55,7 @@ public final class MemoryTable {
   private int chains;
   private int tombstoneCount;
   private boolean hasVertexDeletes;
-  private int[] chainLengths = NO_OFFSETS;
+  private int entryCount;
   private boolean hasLongChain;
 
   public static int rowChain(long vertexHash) {
@@ -222,9 +223,7 @@ public final class MemoryTable {
       growSlots();
     }
     int chain = chainOf(entry);
-    if (offset >= COUNT_CHAINS_FROM) {
-      countEntryOf(chain);
-    }
+
     long[] table = slots;
     int index = indexOf(table, chain);
     chains += table[index] == 0 ? 1 : 0;
@@ -232,13 +231,16 @@ public final class MemoryTable {
     SLOT.setRelease(table, index, (long) chain << 32 | offset);
     // A release store: a full fence would wait for every cache miss of this append.
     END.lazySet(this, offset + size);
+    if (++entryCount % MEASURED_ONE_IN == 0 && !hasLongChain) {
+      hasLongChain = isLong(entry);
+    }
   }
 
-  private void countEntryOf(int chain) {
-    if (chainLengths.length == 0) {
-      chainLengths = new int[CHAIN_BUCKETS];
+  private static boolean isLong(Entry newest) {
+    for (int left = LONG_CHAIN_ENTRIES; left > 0 && newest.exists(); left--) {
+      newest.moveBack();
     }
-    hasLongChain |= ++chainLengths[chain & (CHAIN_BUCKETS - 1)] > LONG_CHAIN_ENTRIES;
+    return newest.exists();
   }
 
   private void decide(int from, int to, byte state, long version) {

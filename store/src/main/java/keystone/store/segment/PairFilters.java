@@ -1,5 +1,4 @@
 package keystone.store.segment;
-import java.util.function.IntToLongFunction;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -9,12 +8,12 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import keystone.model.BloomFilter;
 import keystone.model.Direction;
 import keystone.model.VertexHash;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
-import keystone.store.column.RowBuffer;
 
 /**
  * For some types of edge, a filter of the pairs of vertices that a segment's outgoing lists join. A

@@ -1,13 +1,13 @@
 package keystone.store.segment;
+
 import static java.util.Objects.requireNonNull;
-import java.util.function.IntToLongFunction;
-import keystone.model.VertexHash;
-import keystone.store.column.ColumnBuffer;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import keystone.model.Direction;
 import keystone.model.PropertyMap;
+import keystone.model.VertexHash;
 import keystone.model.catalog.Catalog;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
@@ -15,6 +15,7 @@ import keystone.model.value.RowLimit;
 import keystone.store.column.Chunk;
 import keystone.store.column.ChunkCuts;
 import keystone.store.column.ChunkEncoder;
+import keystone.store.column.ColumnBuffer;
 import keystone.store.column.RowBuffer;
 import keystone.store.column.RowOrder;
 import keystone.store.column.Shape;
@@ -37,8 +38,8 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentWriter {
   private static final int NO_LIST = -1;
 
- /** A chunk's frame is smaller than so many rows of whole words. */
- private static final int FRAME_ROWS = 4;
+  /** A chunk's frame is smaller than so many rows of whole words. */
+  private static final int FRAME_ROWS = 4;
 
   private final Catalog catalog;
   private final SegmentLimits limits;
@@ -142,7 +143,8 @@ public final class SegmentWriter {
     endList();
     int property = catalog.timeProperty(ListTag.type(listTag));
     int timeColumn = property < 0 ? -1 : source.layout().find(property);
-    if (!fitsOneChunk(source, count) || (timeColumn >= 0 && source.layout().kind(timeColumn) != Shape.LONG)) {
+    if (!fitsOneChunk(source, count)
+        || (timeColumn >= 0 && source.layout().kind(timeColumn) != Shape.LONG)) {
       for (int i = 0; i < count; i++) {
         source.copyRow(selection[i], nextRowOf(listTag));
       }
@@ -166,7 +168,8 @@ public final class SegmentWriter {
   /** Whether the record surely has room for them, with a frame. */
   private boolean fitsOneChunk(ColumnBuffer source, int count) {
     long mostBytes = (count + FRAME_ROWS) * (long) Long.BYTES * source.layout().columns();
-    return count <= Math.min(limits.chunkRows(), limits.inlineRows()) && payloads.size() + mostBytes <= limits.recordBytes();
+    return count <= Math.min(limits.chunkRows(), limits.inlineRows())
+        && payloads.size() + mostBytes <= limits.recordBytes();
   }
 
   /** Hides one edge half that an older segment holds in the list with this tag. */
@@ -314,7 +317,7 @@ public final class SegmentWriter {
       return;
     }
     notePairs(count, rows::farHash);
-if (tag == ListTag.ROW && age != SegmentRef.Age.FRESH) {
+    if (tag == ListTag.ROW && age != SegmentRef.Age.FRESH) {
       copier.add(vertex, rows);
     }
     if (isListenedTo()) {
@@ -342,7 +345,8 @@ if (tag == ListTag.ROW && age != SegmentRef.Age.FRESH) {
     encoder.writeFramed(told);
     // Unpacking reads a word past the end.
     told.writeLong(0);
-    requireNonNull(listener).add(vertex, tag, toldChunk.wrapFramed(new ByteReader(told.array(), 0, told.size())));
+    requireNonNull(listener)
+        .add(vertex, tag, toldChunk.wrapFramed(new ByteReader(told.array(), 0, told.size())));
     told.clear();
   }
 

@@ -32,7 +32,7 @@ public final class TimeSamples {
       units = TimePoint.of(requireNonNull(value)).whole();
     }
     TimeSample sample = sampleOf(type, kind);
-if (sample.add(units)) {
+    if (sample.add(units)) {
       sample.widenTo(
           TimePoint.of(requireNonNull(value != null ? value : rows.value(row, property))));
     }
