@@ -89,6 +89,8 @@ Without a time property, lists are in order of creation, which works as well if 
 
 Each job reserves the most heap that it can need. If the heap runs out anyway, the running jobs fail and the process survives.
 
+Purges, merges and index builds have since come to [run side by side](background-jobs.md).
+
 ## Jobs that fail, and writers that fill a node
 
 A job claims a bound on its heap before it starts, computed from its inputs' references, and a soft reference is the last defence. A failure that is not an
