@@ -92,7 +92,7 @@ final class ServerOptions {
       description = "With --attach, those of a cluster that uses TLS.")
   @Nullable Path certificates;
 
-  @Mixin SignIn signIn;
+  @Mixin SignIn signIn = new SignIn();
 
   @Option(names = "--port", paramLabel = "N", description = "Keystone's (default: a free one).")
   int port;
