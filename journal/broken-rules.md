@@ -361,5 +361,6 @@ from those files, and is not the result of one run. [A review](bugs/f-rules-judg
 | E2g | Time that was counted from wrong clocks outlives their correction | `AllClocksAheadTest` |
 | E3 | A merge drops what has expired by now, and not by its manifest's version | The simulator |
 | E3b | A flush drops what has expired by now, and not by its own version | `LateEdgesTest` |
-| L1 | A line that finds no room after a reply is not looked at again | The simulator |
+| L1 | A line that holds a lazy message back is not looked at again | The simulator |
+| L2 | A node does not follow its senders' period | `FlowControlTest` |
 | Sec1 | The far ends that a read is given are not checked | `LimitedUserTest` |

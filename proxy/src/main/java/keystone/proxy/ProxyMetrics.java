@@ -32,7 +32,15 @@ final class ProxyMetrics {
                 .gauge("proxy_active_threads", "Threads that run quick transactions.", activeLoops)
                 .gauge("proxy_connections", "Bolt connections that are open.", connections),
             ProxyMetrics::add)
+        .thenApply(out -> addPeriod(out, proxyLoops))
         .thenApplyAsync(out -> addTeams(out, core.teams().usage()));
+  }
+
+  private static Readings addPeriod(Readings out, List<ProxyLoop> loops) {
+    long nanos =
+        loops.stream().mapToLong(each -> each.loop().pacer().periodNanos()).max().orElse(0);
+    return out.gauge(
+        "proxy_period_seconds", "How long a busy thread lets work gather.", nanos / 1e9);
   }
 
   private static Readings addTeams(Readings out, List<TeamUsage> teams) {

@@ -113,7 +113,7 @@ public final class ProxyServer implements Server, Monitored {
       loads.add(() ->
           new ActiveLoops.Load(
               loop.busyNanos(),
-              proxyLoop.readCounts().workNanos(),
+              proxyLoop.readCounts().workNanos() / Math.max(1, core.nodeCount()),
               proxyLoop.queuedStatements(),
               proxyLoop.longSlices()));
     }

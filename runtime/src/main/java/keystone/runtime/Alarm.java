@@ -17,7 +17,7 @@ public final class Alarm {
     this.task = task;
   }
 
-  /** A time that has passed means the end of this turn. */
+  /** A time that has passed means the end of this turn. A paced loop takes its next turn. */
   public void setNoLaterThan(long atNanos) {
     if (timer != null) {
       if (END_OF_TURN.equals(timer) || dueNanos - atNanos <= 0) {
@@ -28,7 +28,7 @@ public final class Alarm {
     dueNanos = atNanos;
     long waitNanos = atNanos - loop.nowNanos();
     if (waitNanos > 0) {
-      timer = loop.schedule(waitNanos, ring);
+      timer = loop.schedule(waitNanos + loop.pacer().turnAtOrAfter(atNanos) - atNanos, ring);
     } else {
       timer = END_OF_TURN;
       loop.atEndOfTurn(ring);

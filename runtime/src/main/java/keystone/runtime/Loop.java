@@ -40,6 +40,9 @@ public interface Loop extends Executor {
    */
   void atEndOfTurn(Runnable task);
 
+  /** What decides how long this loop holds back its next turn. */
+  Pacer pacer();
+
   /** A scheduled task. */
   interface Timer {
     /** Keeps the task from running, if it has not yet. */

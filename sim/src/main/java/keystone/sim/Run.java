@@ -40,7 +40,13 @@ public final class Run {
   /** Seeds take these in turn. The longer a turn, the more events share the next. */
   private static final long[] MAX_TURN_NANOS = {0, 250_000, 1_000_000, 4_000_000};
 
+  /**
+   * Each of those meets each of these: how long a crowd of other clients idles, if there is one.
+   */
+  private static final long[] CROWD_IDLE_NANOS = {0, 6_000_000, 100_000_000};
+
   private final Simulation simulation;
+  private final long crowdIdleNanos;
   private final Scenario scenario;
   private final Consumer<String> trace;
   private final History history = new History();
@@ -68,6 +74,7 @@ public final class Run {
     simulation = new Simulation(seed);
     scenario = Scenario.draw(simulation.random());
     simulation.setMaxTurnNanos(MAX_TURN_NANOS[Math.floorMod(seed, MAX_TURN_NANOS.length)]);
+    crowdIdleNanos = CROWD_IDLE_NANOS[Math.floorMod(seed, CROWD_IDLE_NANOS.length)];
     this.trace = text -> trace.accept("%10.4f %s".formatted(simulation.nowNanos() / 1e9, text));
     cluster =
         new SimCluster(simulation, scenario, NodeSettings.tiny(), observer, this::proxyStarted);
@@ -201,6 +208,7 @@ public final class Run {
   private void proxyStarted(SimProcess process, Database database) {
     Proxy proxy = new Proxy(process, new Client(database, history, process.random()));
     proxies.put(process.name(), proxy);
+    process.imagineCrowd(crowdIdleNanos);
     startClients(proxy);
   }
 

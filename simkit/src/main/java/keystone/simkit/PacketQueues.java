@@ -74,6 +74,7 @@ public final class PacketQueues {
         return;
       }
       sentCount++;
+      from.pacer().paid(costNanos);
       List<Runnable> packet = gathered;
       gathered = new ArrayList<>();
       urgent = false;

@@ -277,7 +277,9 @@ public final class SimNetwork {
           tellBroken(listener == null ? process : listener.process);
           return;
         }
-        End accepted = new End(listener.process, new BatchReceiver(listener.receiver));
+        End accepted =
+            new End(
+                listener.process, new BatchReceiver(listener.process.pacer(), listener.receiver));
         accepted.join(this, address.port());
         join(accepted, address.port());
       }

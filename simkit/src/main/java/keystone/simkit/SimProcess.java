@@ -9,6 +9,7 @@ import java.util.random.RandomGenerator;
 import keystone.model.io.Levels;
 import keystone.runtime.ActiveLevel;
 import keystone.runtime.Loop;
+import keystone.runtime.Pacer;
 import keystone.wire.Address;
 import keystone.wire.Network;
 import keystone.wire.Receiver;
@@ -20,6 +21,10 @@ public final class SimProcess implements Loop, Network {
   /** Most turns are far shorter than the longest. */
   private static final int TURN_HALVINGS = 8;
 
+  private static final int CROWD_REQUESTS = 200;
+  private static final long CROWD_GAP_NANOS = 20_000_000;
+  private static final long NO_TURN = Long.MAX_VALUE;
+
   private final Simulation simulation;
   private final String name;
   private final RandomGenerator random;
@@ -30,7 +35,9 @@ public final class SimProcess implements Loop, Network {
   private final ArrayDeque<Runnable> readyTasks = new ArrayDeque<>();
   private final long maxTurnNanos;
   private final ActiveLevel level;
-  private boolean turnPlanned;
+  private final Pacer pacer;
+  private long turnAtNanos = NO_TURN;
+  private long heldUntilNanos;
   private long busyUntilNanos;
   private boolean alive = true;
   private boolean paused;
@@ -45,6 +52,7 @@ public final class SimProcess implements Loop, Network {
     this.name = name;
     this.random = random;
     this.clockOffsetNanos = random.nextLong(-(1L << 50), 1L << 50);
+    this.pacer = new Pacer(nowNanos());
   }
 
   public String name() {
@@ -102,6 +110,20 @@ public final class SimProcess implements Loop, Network {
     };
   }
 
+  /**
+   * Has its pacer hear, from now on, of clients that are not simulated, each of which idles this
+   * long between requests. Ten thousand requests a second are enough for any period.
+   */
+  public void imagineCrowd(long idleNanos) {
+    if (!alive || !takesTurns()) {
+      return;
+    }
+    for (int i = 0; i < CROWD_REQUESTS; i++) {
+      pacer.requested(1, 0, idleNanos);
+    }
+    simulation.schedule(CROWD_GAP_NANOS, () -> imagineCrowd(idleNanos));
+  }
+
   /** Makes a network for this process that batches under flow control, as a proxy's does. */
   public Network newBatchingNetwork() {
     return new BatchingNetwork(simulation.network(), this);
@@ -146,7 +168,7 @@ public final class SimProcess implements Loop, Network {
           }
         };
     // At least a nanosecond, so that a task that reschedules itself cannot stop the clock.
-    simulation.schedule(Math.max(1, delayNanos), () -> run(unlessCancelled));
+    simulation.schedule(Math.max(1, delayNanos), () -> ring(unlessCancelled, cancelled[0]));
     return () -> cancelled[0] = true;
   }
 
@@ -157,6 +179,12 @@ public final class SimProcess implements Loop, Network {
     }
     endOfTurn.add(task);
     planTurn();
+  }
+
+  /** Only a process that takes turns is ever held. */
+  @Override
+  public Pacer pacer() {
+    return pacer;
   }
 
   @Override
@@ -179,6 +207,11 @@ public final class SimProcess implements Loop, Network {
     run(delivery, readyInput);
   }
 
+  private void ring(Runnable timer, boolean cancelled) {
+    heldUntilNanos = cancelled ? heldUntilNanos : 0;
+    run(timer);
+  }
+
   private void run(Runnable task) {
     run(task, readyTasks);
   }
@@ -199,23 +232,34 @@ public final class SimProcess implements Loop, Network {
   }
 
   private void planTurn() {
-    if (takesTurns() && !turnPlanned) {
-      turnPlanned = true;
-      simulation.schedule(busyUntilNanos - simulation.nowNanos(), this::turn);
+    long atNanos = Math.max(simulation.nowNanos(), Math.max(busyUntilNanos, heldUntilNanos));
+    if (takesTurns() && atNanos < turnAtNanos) {
+      turnAtNanos = atNanos;
+      simulation.schedule(atNanos - simulation.nowNanos(), this::turn);
     }
   }
 
   /** As on a real loop, sockets come first, and whatever falls due meanwhile awaits the next. */
   private void turn() {
+    if (simulation.nowNanos() != turnAtNanos) {
+      // A timer has brought it forward.
+      return;
+    }
     if (paused) {
-      turnPlanned = false;
+      turnAtNanos = NO_TURN;
       return;
     }
     drain(readyInput);
     drain(readyTasks);
     endTurn();
-    busyUntilNanos = simulation.nowNanos() + (maxTurnNanos >> random.nextInt(TURN_HALVINGS));
-    turnPlanned = false;
+    long tookNanos = maxTurnNanos >> random.nextInt(TURN_HALVINGS);
+    pacer.paid(tookNanos);
+    busyUntilNanos = simulation.nowNanos() + tookNanos;
+    heldUntilNanos =
+        readyTasks.isEmpty()
+            ? busyUntilNanos + pacer.holdNanos(nowNanos(), nowNanos() + tookNanos)
+            : 0;
+    turnAtNanos = NO_TURN;
     if (alive && !readyTasks.isEmpty()) {
       planTurn();
     }

@@ -9,8 +9,7 @@ public interface Peer {
   long MAX_BACKLOG_BYTES = 128L << 20;
 
   /**
-   * Encodes the message now, and sends it at the end of the loop's turn with all the others. Flow
-   * control may hold it for a round trip more.
+   * Encodes the message now, and sends it at the end of the loop's turn with all the others.
    *
    * <p>Delivery is best effort: any message may be lost, and protocols must also survive duplicates
    * and reordering. Messages to a peer that has stopped reading are dropped beyond a bound.

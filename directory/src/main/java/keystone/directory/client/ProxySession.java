@@ -1,6 +1,5 @@
 package keystone.directory.client;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -48,15 +47,12 @@ public final class ProxySession {
   /** Several keep-alives, and less than the silence after which a session expires. */
   private static final long IN_TOUCH_NANOS = SECONDS.toNanos(1);
 
-  /** At 10,000 versions a second in all, the gap is 0.4 ms. */
   private static final TickLane.Pace VERSIONS =
-      new TickLane.Pace(
-          40, MICROSECONDS.toNanos(2_500), MILLISECONDS.toNanos(1), 2, MILLISECONDS.toNanos(3));
+      new TickLane.Pace(false, MILLISECONDS.toNanos(1), 2, MILLISECONDS.toNanos(3));
 
-  /** At 5,000 commits a second in all, the gap is 3 ms. A tick takes two round trips and a sync. */
+  /** A tick takes two round trips and a sync. */
   private static final TickLane.Pace WORK =
-      new TickLane.Pace(
-          600, MILLISECONDS.toNanos(4), MILLISECONDS.toNanos(2), 3, MILLISECONDS.toNanos(8));
+      new TickLane.Pace(true, MILLISECONDS.toNanos(2), 3, MILLISECONDS.toNanos(8));
 
   private record Reader(long tick, Consumer<ReadVersion> done) {}
 
@@ -139,13 +135,7 @@ public final class ProxySession {
 
   /** Gets a version that holds every write acknowledged, by any proxy, before this call. */
   public void nextVersion(Consumer<ReadVersion> done) {
-    nextVersion(1, done);
-  }
-
-  /** The same, on behalf of several queries, whose number paces the ticks. */
-  public void nextVersion(int callers, Consumer<ReadVersion> done) {
     readers.add(new Reader(versions.next(), done));
-    versions.count(callers);
     versions.plan();
   }
 
@@ -168,7 +158,6 @@ public final class ProxySession {
       return;
     }
     outbox.addCommit(work.next(), id, fenceVersion, done);
-    work.count(1);
     work.plan();
   }
 
@@ -249,7 +238,7 @@ public final class ProxySession {
         session,
         nonce,
         session == 0 ? boltAddress : null,
-        lane.take(image.proxyCount(), lane.equals(work) ? outbox.commandBytes() : 0),
+        lane.take(lane.equals(work) ? outbox.commandBytes() : 0),
         late,
         link.hearsTooFewFollowers(),
         image.version(),

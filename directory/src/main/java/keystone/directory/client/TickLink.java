@@ -22,6 +22,7 @@ import keystone.wire.directory.TermReply;
 import keystone.wire.directory.Tick;
 import keystone.wire.directory.TickReply;
 import keystone.wire.directory.WrongLevel;
+import keystone.wire.flow.Period;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -153,6 +154,7 @@ final class TickLink implements Receiver {
       followers = forVersion ? followersToAsk() : List.of();
     }
     if (leader != null) {
+      Period.announce(leader.peer, loop.pacer().periodNanos());
       leader.send(tick);
     }
     for (Member member : followers) {

@@ -7,7 +7,6 @@ import keystone.runtime.Loop;
 import keystone.wire.Message;
 import keystone.wire.Network;
 import keystone.wire.directory.LogPosition;
-import keystone.wire.flow.Window;
 import keystone.wire.health.PeerHealth;
 import keystone.wire.storage.Append;
 import keystone.wire.storage.AppendReply;
@@ -16,9 +15,6 @@ import keystone.wire.storage.Room;
 /**
  * Another storage process, as this node's primaries see it: the partitions that wait to send to it,
  * its health, and what it last said about its memory.
- *
- * <p>One batch at a time is in flight to it. So a quiet node holds nothing back, and the batches of
- * a busy one grow with the time that the peer's network, loop and disk take.
  */
 final class PeerNode {
   private static final int MAX_BATCH_BYTES = 4 << 20;
@@ -35,7 +31,6 @@ final class PeerNode {
   private final PeerHealth health;
   private final int incarnation;
   private final long process;
-  private final Window.Account credit;
   private final Runnable onWaiting;
   private final ArrayDeque<Turn> line = new ArrayDeque<>();
   private final List<Append.Entry> batch = new ArrayList<>();
@@ -61,7 +56,6 @@ final class PeerNode {
       Loop loop,
       Network.Link link,
       PeerHealth health,
-      Window.Account credit,
       int incarnation,
       long process,
       Runnable onWaiting) {
@@ -71,7 +65,6 @@ final class PeerNode {
     this.incarnation = incarnation;
     this.process = process;
     this.health = health;
-    this.credit = credit;
   }
 
   int incarnation() {
@@ -138,9 +131,9 @@ final class PeerNode {
     return wanted || !line.isEmpty();
   }
 
-  /** Sends all that waits, unless a batch is in flight. Returns whether a client waits for it. */
+  /** Sends all that waits, unless the link is congested. Returns whether a client waits for it. */
   boolean sendIfRoom() {
-    if (!hasWaiting() || !credit.hasRoom(loop.nowNanos()) || isCongested()) {
+    if (!hasWaiting() || isCongested()) {
       return false;
     }
     boolean wasUrgent = urgent;
@@ -186,9 +179,7 @@ final class PeerNode {
   void heard(AppendReply reply) {
     inTouch = true;
     unansweredPolls = 0;
-    long nowNanos = loop.nowNanos();
-    health.answered(reply.number(), nowNanos);
-    credit.taken(reply.number(), nowNanos);
+    health.answered(reply.number(), loop.nowNanos());
     flushAboveBytes = reply.flushAboveBytes();
     room = reply.room();
     logEnd = Math.max(logEnd, reply.logEnd());
@@ -218,7 +209,6 @@ final class PeerNode {
     // connection, or be ignored by a process that has yet to hear of its partitions.
     if (urgent && inTouch) {
       health.sent(lastNumber, loop.nowNanos());
-      credit.sent(lastNumber, loop.nowNanos());
       timedSincePoll = true;
     }
     if (urgent && !inTouch) {

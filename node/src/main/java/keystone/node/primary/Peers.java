@@ -11,7 +11,6 @@ import keystone.wire.Receiver;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.NodeInfo;
-import keystone.wire.flow.Window;
 import keystone.wire.health.HealthMonitor;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +20,6 @@ final class Peers {
   private final Network network;
   private final HealthMonitor monitor;
   private final Receiver replies;
-  private final Window window = new Window();
   private final List<PeerNode> byNode = new ArrayList<>();
   private final Long2IntMap byProcess = new Long2IntOpenHashMap();
 
@@ -90,7 +88,6 @@ final class Peers {
         loop,
         network.connect(node.coreAddress(), replies),
         monitor.add(node.profile().zone()),
-        window.new Account(),
         node.incarnation(),
         node.process(),
         () -> waiting.set(node.id()));

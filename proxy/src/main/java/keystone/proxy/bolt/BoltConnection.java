@@ -36,6 +36,7 @@ public final class BoltConnection extends ChannelInboundHandlerAdapter {
   private Service destination;
   private Fiber fiber;
   private KeepAlive keepAlive;
+  private long askedAtNanos;
 
   /**
    * What all of a loop's connections are served with.
@@ -57,6 +58,7 @@ public final class BoltConnection extends ChannelInboundHandlerAdapter {
     requests = new RequestQueue(channel.config(), memory);
     dechunker = new Dechunker(memory, requests::add);
     responses = new Responses(channel, service.loop, minorVersion, memory);
+    askedAtNanos = responses.sentAtNanos();
     client = new Conversation(requests, responses);
     String id = "bolt-" + channel.id().asShortText();
     session = new BoltSession(client, service, member, memory, id, minorVersion);
@@ -79,6 +81,7 @@ public final class BoltConnection extends ChannelInboundHandlerAdapter {
         if (session.isSignedIn()) {
           dechunker.trust();
         }
+        noteRequest();
         dechunker.feed(bytes);
         keepAlive.heard();
       }
@@ -110,6 +113,20 @@ public final class BoltConnection extends ChannelInboundHandlerAdapter {
           RedactedFailure.of(cause));
     }
     context.close();
+  }
+
+  /** Whatever a client sends between two answers is one request to the pacer. */
+  private void noteRequest() {
+    long answeredAtNanos = responses.sentAtNanos();
+    if (answeredAtNanos - askedAtNanos >= 0) {
+      long nowNanos = service.loop.nowNanos();
+      service
+          .loop
+          .pacer()
+          .requested(
+              member.sharingLoops(), answeredAtNanos - askedAtNanos, nowNanos - answeredAtNanos);
+      askedAtNanos = nowNanos;
+    }
   }
 
   private void serve() {

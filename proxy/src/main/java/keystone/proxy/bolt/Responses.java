@@ -42,6 +42,7 @@ final class Responses {
   private Loop loop;
   private int completeBytes;
   private boolean flushScheduled;
+  private long sentAtNanos;
 
   Responses(Channel channel, Loop loop, int minorVersion, MemoryBudget.Account memory) {
     this.memory = memory;
@@ -50,6 +51,7 @@ final class Responses {
     this.channel = channel;
     this.loop = loop;
     this.minorVersion = minorVersion;
+    this.sentAtNanos = loop.nowNanos();
   }
 
   /** Starts a SUCCESS. The caller writes its entries, and then calls {@link #end}. */
@@ -124,6 +126,11 @@ final class Responses {
         && unsent.totalPendingWriteBytes() == 0;
   }
 
+  /** When the client was last sent anything. */
+  long sentAtNanos() {
+    return sentAtNanos;
+  }
+
   Channel channel() {
     return channel;
   }
@@ -179,6 +186,7 @@ final class Responses {
       buffer.capacity(KEPT_BUFFER_BYTES);
     }
     completeBytes = 0;
+    sentAtNanos = loop.nowNanos();
     if (chargedBytes == 0) {
       channel.writeAndFlush(out, channel.voidPromise());
     } else {

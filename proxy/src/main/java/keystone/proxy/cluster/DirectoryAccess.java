@@ -151,12 +151,10 @@ public final class DirectoryAccess {
   public void refresh() {
     if (!refreshing) {
       refreshing = true;
-      nextSnapshot(
-          1,
-          snapshot -> {
-            refreshing = false;
-            snapshot.release();
-          });
+      nextSnapshot(snapshot -> {
+        refreshing = false;
+        snapshot.release();
+      });
     }
   }
 
@@ -227,11 +225,11 @@ public final class DirectoryAccess {
 
   private void request(Waiters waiters) {
     gathering = null;
-    nextSnapshot(waiters.lifelines.size(), waiters::deliver);
+    nextSnapshot(waiters::deliver);
   }
 
-  private void nextSnapshot(int queries, Consumer<Snapshot> done) {
-    toHome.send(() -> hub.nextSnapshot(queries, snapshot -> answer(done, snapshot)));
+  private void nextSnapshot(Consumer<Snapshot> done) {
+    toHome.send(() -> hub.nextSnapshot(snapshot -> answer(done, snapshot)));
   }
 
   private <T> void answer(Consumer<T> done, T value) {

@@ -107,8 +107,8 @@ public final class DirectoryHub {
     return session;
   }
 
-  void nextSnapshot(int queries, Consumer<Snapshot> done) {
-    session.nextVersion(queries, version -> done.accept(register(version)));
+  void nextSnapshot(Consumer<Snapshot> done) {
+    session.nextVersion(version -> done.accept(register(version)));
   }
 
   /**

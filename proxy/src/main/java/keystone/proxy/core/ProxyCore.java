@@ -98,6 +98,11 @@ public final class ProxyCore {
     return new TeamLedger.Settings(image.catalog(), image.proxyCount());
   }
 
+  /** How many storage nodes the cluster has. Any thread may call. */
+  public int nodeCount() {
+    return shared.hub().latestImage().nodes().size();
+  }
+
   public OutlierFilters outliers() {
     return shared.outliers();
   }

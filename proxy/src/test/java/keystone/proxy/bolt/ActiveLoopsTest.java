@@ -32,33 +32,45 @@ class ActiveLoopsTest {
 
   @Test
   void aLightLoadStaysOnTheFirstLoop() {
-    offer(0.7, 5000);
+    offer(0.65, 5000);
     assertThat(membersByLoop()).containsExactly(72, 0, 0, 0, 0, 0);
   }
 
   @Test
-  void aSurgeReachesEveryLoopInThreeReviews() {
-    offer(LOOPS, 60);
+  void aSurgeReachesEveryLoopInFourReviews() {
+    offer(LOOPS, 80);
     assertThat(membersByLoop()).containsOnly(12);
   }
 
   @Test
   void theLoopsThatRemainAfterASurgeShareTheLoadEvenly() {
-    offer(LOOPS, 100);
-    offer(2.4, 900);
+    offer(LOOPS, 400);
+    offer(2, 900);
     assertThat(active.count()).isEqualTo(LOOPS);
+    offer(2, 700);
     for (int i = 0; i < 50; i++) {
-      offer(2.4, 200);
+      offer(2, 200);
       assertThat(membersByLoop()).containsExactly(24, 24, 24, 0, 0, 0);
     }
-    offer(0.1, 2000);
+    offer(0.1, 3000);
+    assertThat(active.count()).isOne();
+  }
+
+  @Test
+  void oneCollectionActivatesNone() {
+    offer(0.5, 1000);
+    offer(1, 20);
+    offer(0.5, 20);
+
     assertThat(active.count()).isOne();
   }
 
   @Test
   void aLoopIsFullIfItsReadsFillAStorageThread() {
-    storageNanos[0] += 20 * MILLI;
-    offer(0.1, 20);
+    for (int review = 0; review < 5; review++) {
+      storageNanos[0] += 20 * MILLI;
+      offer(0.1, 20);
+    }
     assertThat(active.count()).isEqualTo(2);
   }
 

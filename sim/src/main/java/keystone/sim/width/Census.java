@@ -39,7 +39,8 @@ import keystone.wire.directory.AdminCommand;
 
 /**
  * Offers a cluster 400 traversals and 300 writes a second for each storage node while partitions
- * move, and counts its packets. Only packets and syncs take time, and every answer is checked.
+ * move, and counts its packets. Only packets, syncs and holds take much time, and every answer is
+ * checked.
  */
 public final class Census {
   private static final int TRAVERSALS_A_NODE = 400;
@@ -49,6 +50,7 @@ public final class Census {
   private static final int MOVING_PERCENT = 2;
   private static final long UNFLUSHED_BYTES = 256 << 20;
   private static final long WARM_UP_NANOS = MILLISECONDS.toNanos(600);
+  private static final long MAX_TURN_NANOS = MICROSECONDS.toNanos(50);
   private static final Duration LIMIT = Duration.ofSeconds(90);
 
   /** A round trip of about 2 ms. */
@@ -93,6 +95,7 @@ public final class Census {
   private Census(Plan plan) {
     this.plan = plan;
     simulation = new Simulation(plan.seed);
+    simulation.setMaxTurnNanos(MAX_TURN_NANOS);
     payments = new Payments(ACCOUNTS_A_NODE * plan.nodes, simulation.random());
     cluster =
         new SimCluster(
@@ -188,6 +191,8 @@ public final class Census {
     Statements proxy = proxies.get(simulation.random().nextInt(proxies.size()));
     long beganNanos = simulation.nowNanos();
     running++;
+    // No client waits for an answer, so each has idled for long.
+    proxy.process().pacer().requested(1, 0, LIMIT.toNanos());
     proxy.start(() -> {
       try {
         request.accept(proxy, simulation.random());

@@ -16,6 +16,7 @@ import keystone.proxy.transaction.TransactionLimits;
 import keystone.proxy.transaction.TransactionOptions;
 import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
+import keystone.runtime.Pacer;
 import keystone.simkit.SimProcess;
 import org.junit.jupiter.api.Test;
 
@@ -86,6 +87,11 @@ final class LateHandOffTest {
     @Override
     public long nowNanos() {
       return home.nowNanos();
+    }
+
+    @Override
+    public Pacer pacer() {
+      return home.pacer();
     }
 
     @Override

@@ -8,22 +8,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import keystone.model.io.ByteWriter;
-import keystone.simkit.SimNetwork;
+import keystone.simkit.PacketQueues;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
 import keystone.wire.Address;
 import keystone.wire.Message;
 import keystone.wire.Network;
+import keystone.wire.Peer;
 import org.junit.jupiter.api.Test;
 
 /** It is here, and not beside its subject, because it needs the simulated network. */
 class FlowControlTest {
-  private final Simulation simulation = new Simulation(1);
+  private final Simulation simulation = takingTurns();
   private final SimProcess proxy = simulation.newProcess("proxy");
   private final Network network = new FlowControl(proxy, proxy).networkOf(proxy);
   private final List<Network.Link> links = new ArrayList<>();
   private final List<Long> heldNanos = new ArrayList<>();
-  private long lastArrivalNanos;
+  private final List<SimProcess> nodes = new ArrayList<>();
   private int batches;
   private int answers;
 
@@ -40,68 +41,103 @@ class FlowControlTest {
   }
 
   @Test
-  void aQuietSenderHoldsBackOnlyWhatFollowsAnUnansweredBatch() {
-    connect(200, 3);
-    offer(2000, 1);
-    forget();
+  void aSenderWithFewClientsHoldsNothingBack() {
+    connect(200, 5);
 
     offer(1000, 2);
 
-    assertThat(heldNanos).hasSize(2000).allMatch(nanos -> nanos < MILLISECONDS.toNanos(4));
-    // Each peer gets a message every 100 ms, so 3% find another on its way.
-    assertThat(heldNanos).filteredOn(nanos -> nanos >= 300_000).hasSizeLessThan(100);
+    assertThat(heldNanos).hasSize(2000).allMatch(nanos -> nanos < 300_000);
+    assertThat(nodes).allMatch(node -> node.pacer().periodNanos() == 0);
   }
 
   @Test
-  void aBusySenderSendsEachOfManyPeersOneBatchForEachRoundTrip() {
-    connect(48, 3);
-    offer(200, 100);
-    forget();
+  void aPacedSenderSendsEachOfManyPeersOneBatchForEachPeriod() {
+    crowd(25);
 
     offer(1000, 100);
 
     assertThat(answers).isEqualTo(100_000);
     assertThat(batches).isBetween(48 * 250, 48 * 340);
-    assertThat(heldNanos).allMatch(nanos -> nanos < MILLISECONDS.toNanos(4));
+    // The sender's period, the packets' queue and the peer's period.
+    assertThat(heldNanos).allMatch(nanos -> nanos < MILLISECONDS.toNanos(7));
   }
 
   @Test
-  void batchesGrowWithTheRoundTrip() {
-    connect(48, 8);
-    offer(200, 100);
-    forget();
+  void cheaperPacketsAreHeldLess() {
+    crowd(2);
 
     offer(1000, 100);
 
-    assertThat(batches).isBetween(48 * 100, 48 * 130);
+    assertThat(batches).isBetween(48 * 500, 48 * 700);
   }
 
   @Test
-  void aPeerThatGivesNoCreditIsStillSentEverythingAndHoldsNoOtherUp() {
-    connect(48, 3);
-    offer(200, 100);
+  void aPeerThatNeverAnswersIsStillSentEverythingAndHoldsNoOtherUp() {
+    crowd(25);
     simulation.network().cut("node0", "proxy");
-    forget();
 
     offer(1000, 100);
 
-    assertThat(heldNanos).hasSize(100_000).allMatch(nanos -> nanos < MILLISECONDS.toNanos(9));
+    assertThat(heldNanos).hasSize(100_000).allMatch(nanos -> nanos < MILLISECONDS.toNanos(7));
   }
 
-  private void connect(int peers, int tripMillis) {
+  @Test
+  void peersFollowThePeriodAndATimerEndsAHold() {
+    crowd(25);
+    keepSending(50, 100);
+    List<Long> lateNanos = new ArrayList<>();
+
+    assertThat(nodes).allMatch(node -> node.pacer().periodNanos() >= 1_500_000);
+    for (long delay = 100_000; delay < 8_000_000; delay += 100_000) {
+      long dueNanos = proxy.nowNanos() + delay;
+      proxy.schedule(delay, () -> lateNanos.add(proxy.nowNanos() - dueNanos));
+    }
+    simulation.runFor(ofMillis(10));
+
+    assertThat(lateNanos).hasSize(79).allMatch(nanos -> nanos <= 10_000);
+  }
+
+  @Test
+  void aLazyMessageOfAPacedSenderWaitsForCompanyButLeaves() {
+    crowd(25);
+
+    proxy.execute(() -> links.getFirst().sendLazily(new Stamp(simulation.nowNanos())));
+    simulation.runFor(ofMillis(50));
+
+    assertThat(heldNanos).hasSize(1);
+    assertThat(heldNanos.getFirst()).isBetween(Peer.LAZY_NANOS, MILLISECONDS.toNanos(30));
+  }
+
+  private void crowd(int packetMicros) {
+    connect(48, packetMicros);
+    proxy.imagineCrowd(MILLISECONDS.toNanos(100));
+    offer(500, 100);
+    forget();
+  }
+
+  private static Simulation takingTurns() {
+    Simulation simulation = new Simulation(1);
+    simulation.setMaxTurnNanos(10_000);
+    return simulation;
+  }
+
+  private void connect(int peers, int packetMicros) {
+    simulation
+        .network()
+        .setPackets(
+            new PacketQueues(
+                simulation,
+                packetMicros * 1000L,
+                packet -> batches += packet.from().equals("proxy") ? 1 : 0));
     for (int peer = 0; peer < peers; peer++) {
       SimProcess node = simulation.newProcess("node" + peer);
+      nodes.add(node);
       Address address = Address.loopback(100 + peer);
-      simulation
-          .network()
-          .setUplink(node.name(), new SimNetwork.Uplink(MILLISECONDS.toNanos(tripMillis), 0));
       node.listen(
           address,
           (from, _, body) -> {
             Stamp stamp = new Stamp(body.readLong());
             heldNanos.add(simulation.nowNanos() - stamp.sentAtNanos());
-            batches += simulation.nowNanos() == lastArrivalNanos ? 0 : 1;
-            lastArrivalNanos = simulation.nowNanos();
             from.send(stamp);
           });
       links.add(network.connect(address, (_, _, _) -> answers++));
@@ -110,11 +146,17 @@ class FlowControlTest {
 
   /** Sends to peers at random, and waits until all has arrived. */
   private void offer(int millis, int perMillisecond) {
+    keepSending(millis, perMillisecond);
+    simulation.runFor(ofMillis(50));
+  }
+
+  private void keepSending(int millis, int perMillisecond) {
     for (int sent = 0; sent < millis * perMillisecond; sent++) {
-      links.get(simulation.random().nextInt(links.size())).send(new Stamp(simulation.nowNanos()));
+      Network.Link link = links.get(simulation.random().nextInt(links.size()));
+      Stamp stamp = new Stamp(simulation.nowNanos());
+      proxy.execute(() -> link.send(stamp));
       simulation.runFor(ofNanos(1_000_000 / perMillisecond));
     }
-    simulation.runFor(ofMillis(50));
   }
 
   private void forget() {

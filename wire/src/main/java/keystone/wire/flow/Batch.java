@@ -8,13 +8,13 @@ import keystone.wire.Message;
  * Messages of any of the links that share a connection.
  *
  * <pre>
- * batch = number:varlong (length:int32 link:varint {@link Envelope})*   (the length counts all after it)
+ * batch = (length:int32 link:varint {@link Envelope})*   (the length counts all after it)
  * </pre>
  */
-public record Batch(long number, ByteWriter frames) implements Message {
+public record Batch(ByteWriter frames) implements Message {
   static final int TAG = 254;
 
-  /** Room for the number, and for small messages that came before a large one. */
+  /** Room for small messages that came before a large one. */
   private static final int MAX_MESSAGE_BYTES = Message.MAX_BYTES - 2 * Line.FULL_BATCH_BYTES;
 
   /** Appends a whole frame or, if the message throws or is too large, nothing. */
@@ -34,7 +34,6 @@ public record Batch(long number, ByteWriter frames) implements Message {
 
   @Override
   public void write(ByteWriter out) {
-    out.writeVarLong(number);
     out.writeRaw(frames.array(), 0, frames.size());
   }
 }

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import keystone.model.io.ByteReader;
 import keystone.model.io.FormatException;
+import keystone.runtime.Pacer;
 import keystone.wire.Envelope;
 import keystone.wire.Message;
 import keystone.wire.Peer;
@@ -11,26 +12,31 @@ import keystone.wire.Receiver;
 
 /**
  * The far end of one connection from a {@link FlowControl}. It shows the receiver each link that
- * shares the connection as a peer of its own, and passes other messages on as they are.
+ * shares the connection as a peer of its own, has the loop follow the sender's {@link Period}, and
+ * passes other messages on as they are.
  */
 public final class BatchReceiver implements Receiver {
   private static final int MAX_LINKS = 1 << 16;
 
+  private final Pacer pacer;
   private final Receiver receiver;
   private final Map<Integer, Peer> links = new LinkedHashMap<>();
-  private long takenBatch;
 
-  public BatchReceiver(Receiver receiver) {
+  public BatchReceiver(Pacer pacer, Receiver receiver) {
+    this.pacer = pacer;
     this.receiver = receiver;
   }
 
   @Override
   public void receive(Peer from, int tag, ByteReader body) {
+    if (tag == Period.TAG) {
+      pacer.follow(body.readVarLong());
+      return;
+    }
     if (tag != Batch.TAG) {
       receiver.receive(from, tag, body);
       return;
     }
-    takenBatch = Math.max(takenBatch, body.readVarLong());
     while (body.remaining() > 0) {
       if (links.size() > MAX_LINKS) {
         throw new FormatException("too many links share a connection");
@@ -51,7 +57,7 @@ public final class BatchReceiver implements Receiver {
     receiver.disconnected(peer);
   }
 
-  private final class FarLink implements Peer {
+  private static final class FarLink implements Peer {
     private final Peer connection;
     private final int number;
 
@@ -62,12 +68,12 @@ public final class BatchReceiver implements Receiver {
 
     @Override
     public void send(Message message) {
-      connection.send(new Reply(takenBatch, number, message));
+      connection.send(new Reply(number, message));
     }
 
     @Override
     public void sendLazily(Message message) {
-      connection.sendLazily(new Reply(takenBatch, number, message));
+      connection.sendLazily(new Reply(number, message));
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import keystone.model.io.ByteReader;
 import keystone.model.io.FormatException;
+import keystone.runtime.Alarm;
 import keystone.runtime.Loop;
 import keystone.wire.Address;
 import keystone.wire.Message;
@@ -19,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Gathers the messages of one loop, or of several, into batches on one connection to each address,
- * and sends them as the {@link Window} allows.
+ * one for each turn. A paced loop's turns, and so its batches, are large.
  *
  * <p>Other loops than its own pay a hand-off each way. In return a process's packets follow its
  * number of peers, and not peers times loops.
@@ -30,16 +31,16 @@ public final class FlowControl {
 
   private final Loop loop;
   private final Network network;
-  private final Window window = new Window();
   private final Map<Address, Line> lines = new ConcurrentHashMap<>();
   private final AtomicInteger lastLink = new AtomicInteger();
   private final List<Line> waiting = new ArrayList<>();
-  private final Runnable sweep = this::sweep;
+  private final Alarm sweep;
 
   /** The network is that of the loop. Its {@code connect} must be safe on any thread. */
   public FlowControl(Loop loop, Network network) {
     this.loop = loop;
     this.network = network;
+    this.sweep = new Alarm(loop, this::sweep);
   }
 
   /** Makes a network for a loop, which may be the flow control's own. It cannot listen. */
@@ -47,14 +48,14 @@ public final class FlowControl {
     return new UserNetwork(user);
   }
 
-  private void offer(List<Line> ready) {
+  private void offer(List<Line> ready, long periodNanos) {
     long nowNanos = loop.nowNanos();
     for (Line line : ready) {
-      if (line.sendIfRoom(nowNanos) && !line.listed) {
+      if (line.sendIfRoom(nowNanos, periodNanos) && !line.listed) {
         line.listed = true;
         waiting.add(line);
         if (waiting.size() == 1) {
-          loop.schedule(SWEEP_NANOS, sweep);
+          sweep.setNoLaterThan(nowNanos + SWEEP_NANOS);
         }
       }
     }
@@ -63,11 +64,11 @@ public final class FlowControl {
   private void sweep() {
     long nowNanos = loop.nowNanos();
     for (Line line : waiting) {
-      line.listed = line.sendIfRoom(nowNanos);
+      line.listed = line.sendIfRoom(nowNanos, loop.pacer().periodNanos());
     }
     waiting.removeIf(line -> !line.listed);
     if (!waiting.isEmpty()) {
-      loop.schedule(SWEEP_NANOS, sweep);
+      sweep.setNoLaterThan(nowNanos + SWEEP_NANOS);
     }
   }
 
@@ -100,15 +101,19 @@ public final class FlowControl {
       List<Line> ready = new ArrayList<>(usedThisTurn.size());
       for (SharedLink link : usedThisTurn) {
         link.used = false;
-        if (!link.line.isBlocked()) {
-          ready.add(link.line);
-        }
+        ready.add(link.line);
       }
       usedThisTurn.clear();
+      long periodNanos = user.pacer().periodNanos();
       if (isLocal) {
-        offer(ready);
-      } else if (!ready.isEmpty()) {
-        loop.execute(() -> offer(ready));
+        offer(ready, periodNanos);
+      } else {
+        // That loop pays for the packets, which only this one can make fewer.
+        user.pacer().paid(loop.pacer().turnCostNanos());
+        loop.execute(() -> {
+          loop.pacer().follow(periodNanos);
+          offer(ready, periodNanos);
+        });
       }
     }
 
@@ -136,10 +141,7 @@ public final class FlowControl {
       SharedLink(Address address, Receiver receiver) {
         this.address = address;
         this.receiver = receiver;
-        line =
-            lines.computeIfAbsent(
-                address,
-                _ -> new Line(loop, network, window, address, ready -> offer(List.of(ready))));
+        line = lines.computeIfAbsent(address, _ -> new Line(loop, network, address));
       }
 
       @Override

@@ -3,7 +3,6 @@ package keystone.wire.flow;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
@@ -32,22 +31,13 @@ final class Line implements Receiver {
   private static final int KEPT_BUFFER_BYTES = 64 << 10;
 
   private final Loop loop;
-  private final Window window;
-  private final Window.Account account;
   private final Network.Link connection;
 
-  /** Sends what there is room for, and has the line looked at again if anything is left. */
-  private final Consumer<Line> offer;
-
   private final Map<Integer, End> ends = new ConcurrentHashMap<>();
-  private long lastBatch;
   private long gatheringSinceNanos;
 
   /** Whether it is on its flow control's list of lines to look at again. */
   boolean listed;
-
-  /** An urgent message is waiting for room, so nobody need announce another. */
-  private volatile boolean blocked;
 
   private volatile long unsentBytes;
 
@@ -64,11 +54,8 @@ final class Line implements Receiver {
     void broke();
   }
 
-  Line(Loop loop, Network network, Window window, Address address, Consumer<Line> offer) {
-    this.offer = offer;
+  Line(Loop loop, Network network, Address address) {
     this.loop = loop;
-    this.window = window;
-    this.account = window.new Account();
     this.connection = network.connect(address, this);
   }
 
@@ -97,10 +84,6 @@ final class Line implements Receiver {
     }
   }
 
-  boolean isBlocked() {
-    return blocked;
-  }
-
   synchronized long backlogBytes() {
     return gathering.size() + fullBytes + unsentBytes;
   }
@@ -108,7 +91,7 @@ final class Line implements Receiver {
   /**
    * Sends what there is room for. If it returns true the caller must look again: nobody else will.
    */
-  synchronized boolean sendIfRoom(long nowNanos) {
+  synchronized boolean sendIfRoom(long nowNanos, long periodNanos) {
     if (fullBytes > Peer.MAX_BACKLOG_BYTES && full.size() > 1) {
       LOG.warn("Dropping the connection to {}, which is too far behind", connection.address());
       connection.close();
@@ -117,20 +100,17 @@ final class Line implements Receiver {
     }
     while (!full.isEmpty() && connection.backlogBytes() < MAX_UNSENT_BYTES) {
       fullBytes -= full.getFirst().size();
-      connection.send(new Batch(++lastBatch, full.remove()));
+      connection.send(new Batch(full.remove()));
     }
     if (!listed) {
       gatheringSinceNanos = nowNanos;
     }
-    if (gathering.size() > 0 && full.isEmpty() && hasRoom(nowNanos)) {
-      connection.send(new Batch(++lastBatch, gathering));
-      if (urgent) {
-        account.sent(lastBatch, nowNanos);
-      }
+    if (gathering.size() > 0 && full.isEmpty() && hasRoom(nowNanos, periodNanos)) {
+      Period.announce(connection, periodNanos);
+      connection.send(new Batch(gathering));
       startBatch();
       gatheringSinceNanos = nowNanos;
     }
-    blocked = urgent || !full.isEmpty();
     long heldBytes = connection.backlogBytes();
     // What was sent just now leaves at the end of this turn, and is not worth another look.
     unsentBytes = heldBytes > FULL_BATCH_BYTES ? heldBytes : 0;
@@ -141,13 +121,6 @@ final class Line implements Receiver {
   public void receive(Peer from, int tag, ByteReader body) {
     if (tag != Reply.TAG) {
       throw new FormatException("a shared connection takes no message with the tag " + tag);
-    }
-    long takenBatch = body.readVarLong();
-    if (account.isNews(takenBatch)) {
-      account.taken(takenBatch, loop.nowNanos());
-      if (blocked) {
-        loop.atEndOfTurn(() -> offer.accept(this));
-      }
     }
     End end = ends.get(body.readVarInt());
     if (end != null) {
@@ -161,19 +134,16 @@ final class Line implements Receiver {
     ends.values().forEach(End::broke);
   }
 
-  /** A message that no client waits for is worth a packet of its own only to an idle sender. */
-  private boolean hasRoom(long nowNanos) {
+  /** A message that no client waits for is worth a packet of its own only to an unpaced sender. */
+  private boolean hasRoom(long nowNanos, long periodNanos) {
     return connection.backlogBytes() < MAX_UNSENT_BYTES
-        && (urgent
-            ? account.hasRoom(nowNanos)
-            : window.isQuiet(nowNanos) || nowNanos - gatheringSinceNanos >= Peer.LAZY_NANOS);
+        && (urgent || periodNanos == 0 || nowNanos - gatheringSinceNanos >= Peer.LAZY_NANOS);
   }
 
   private synchronized void discard() {
     full.clear();
     fullBytes = 0;
     startBatch();
-    blocked = false;
   }
 
   /** One burst must not leave a large buffer on each of a thousand quiet lines. */

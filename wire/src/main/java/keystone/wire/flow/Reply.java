@@ -3,12 +3,8 @@ package keystone.wire.flow;
 import keystone.model.io.ByteWriter;
 import keystone.wire.Message;
 
-/**
- * A message back to one of the links that share a connection.
- *
- * @param takenBatch the latest {@link Batch} that the receiver has taken up, which is its credit
- */
-public record Reply(long takenBatch, int link, Message message) implements Message {
+/** A message back to one of the links that share a connection. */
+public record Reply(int link, Message message) implements Message {
   static final int TAG = 255;
 
   @Override
@@ -23,7 +19,6 @@ public record Reply(long takenBatch, int link, Message message) implements Messa
 
   @Override
   public void write(ByteWriter out) {
-    out.writeVarLong(takenBatch);
     out.writeVarInt(link);
     out.writeByte(message.tag());
     message.write(out);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import keystone.runtime.Loop;
+import keystone.runtime.Pacer;
 
 /**
  * Judges a group of peers that do the same work, each beside the others. For one loop.
@@ -91,7 +92,9 @@ public final class HealthMonitor {
   }
 
   boolean isTooLong(long delayNanos) {
-    return delayNanos > marginNanos && delayNanos > marginNanos + 2 * usualDelayNanos();
+    // An answer may have lain unread while this loop slept.
+    long excessNanos = delayNanos - marginNanos - loop.pacer().periodNanos();
+    return excessNanos > 0 && excessNanos > 2 * usualDelayNanos();
   }
 
   /**
@@ -100,7 +103,8 @@ public final class HealthMonitor {
    */
   long attentiveNanos(long nowNanos) {
     if (nowNanos - seenAtNanos > 0) {
-      attentiveNanos += Math.min(nowNanos - seenAtNanos, 2 * reviewNanos);
+      attentiveNanos +=
+          Math.min(nowNanos - seenAtNanos, 2 * reviewNanos + loop.pacer().periodNanos());
       seenAtNanos = nowNanos;
     }
     return attentiveNanos;
@@ -133,7 +137,11 @@ public final class HealthMonitor {
     if (!reviewScheduled) {
       reviewScheduled = true;
       reviewedAtAttentiveNanos = attentiveNanos;
-      loop.schedule(reviewNanos, review);
+      long nowNanos = loop.nowNanos();
+      Pacer pacer = loop.pacer();
+      // In the last turn of a paced loop that is soon enough, or else in its next.
+      long waitNanos = Math.max(1, reviewNanos - pacer.periodNanos());
+      loop.schedule(pacer.turnAtOrAfter(nowNanos + waitNanos) - nowNanos, review);
     }
   }
 

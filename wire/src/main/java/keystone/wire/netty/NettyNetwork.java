@@ -39,7 +39,7 @@ public final class NettyNetwork implements Network {
   /** A connection that the other side made. Once it breaks, what is sent to it is dropped. */
   private static final class Accepted extends Connection {
     Accepted(NettyLoop loop, Receiver receiver, Channel channel) {
-      super(loop, new BatchReceiver(receiver));
+      super(loop, new BatchReceiver(loop.pacer(), receiver));
       attach(channel);
     }
 

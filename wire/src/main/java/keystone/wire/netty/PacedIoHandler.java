@@ -5,14 +5,22 @@ import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import keystone.runtime.Pacer;
 
-/** Adds up the time that a loop spends on anything but waiting for its sockets and timers. */
-final class TimedIoHandler implements IoHandler {
+/**
+ * Holds a loop back between turns as its {@link Pacer} says, and adds up the time that it spends on
+ * anything but waiting.
+ */
+final class PacedIoHandler implements IoHandler {
   private final IoHandler handler;
+  private final Pacer pacer;
   private final AtomicLong busyNanos;
+  private long activeNanos;
   private long lastRunEndNanos = System.nanoTime();
 
-  TimedIoHandler(IoHandler handler, AtomicLong busyNanos) {
+  PacedIoHandler(IoHandler handler, Pacer pacer, AtomicLong busyNanos) {
+    this.pacer = pacer;
     this.handler = handler;
     this.busyNanos = busyNanos;
   }
@@ -20,7 +28,12 @@ final class TimedIoHandler implements IoHandler {
   @Override
   public int run(IoHandlerContext context) {
     // The loop has run its tasks since then.
-    add(System.nanoTime() - lastRunEndNanos);
+    long nowNanos = System.nanoTime();
+    add(nowNanos - lastRunEndNanos);
+    if (context.canBlock()) {
+      hold(context, nowNanos);
+    }
+    activeNanos = 0;
     int handled = handler.run(new Reporting(context));
     lastRunEndNanos = System.nanoTime();
     return handled;
@@ -57,6 +70,21 @@ final class TimedIoHandler implements IoHandler {
     return handler.isCompatible(handleType);
   }
 
+  /**
+   * Neither sockets nor other threads' tasks wake the loop, so nobody pays for that. Sockets are
+   * polled before any timer runs, so an answer that came meanwhile is never found missing.
+   */
+  private void hold(IoHandlerContext context, long nowNanos) {
+    long holdNanos = pacer.holdNanos(lastRunEndNanos - activeNanos, nowNanos);
+    if (holdNanos > 0) {
+      // Without a timer the delay is a second.
+      holdNanos = Math.min(holdNanos, context.delayNanos(nowNanos));
+      LockSupport.parkNanos(holdNanos);
+      // Oversleeping is the part of a wake-up that can be seen from here.
+      pacer.paid(Math.clamp(System.nanoTime() - nowNanos - holdNanos, 0, holdNanos));
+    }
+  }
+
   /** Only the loop writes. */
   private void add(long nanos) {
     busyNanos.lazySet(busyNanos.getPlain() + nanos);
@@ -91,6 +119,7 @@ final class TimedIoHandler implements IoHandler {
 
     @Override
     public void reportActiveIoTime(long nanos) {
+      activeNanos = nanos;
       add(nanos);
     }
   }

@@ -1,0 +1,90 @@
+# Pacing
+
+Figures are measured, on 32-core virtual machines. Each is one step of 6 to 8 s in a running cluster unless it says otherwise, so compare only within a table.
+CPU is that of every server process, for a traversal and its 0.75 writes.
+
+## The problem
+
+`churn` took over 1,000 µs a traversal at 6,000 a second, and about half of that at its peak. A skeleton with the same processes, messages, replicas and syncs
+took 261 µs unpaced and 82 when each loop ran once in 2 ms. A packet costs 3 to 5 µs, but about 50 if it wakes a thread, and what follows runs on cold caches.
+Four mechanisms each held something back by a rule of its own: a budget of syncs, a window of one batch for each peer, gaps between ticks and a gap between the
+leader's rounds. None of them stopped a loop from waking for every packet.
+
+Holding a loop back had been tried twice. It [gave nothing](turn-pacing.md) at the peak with gaps of up to 1 ms, and it
+[was dropped](active-loops.md#resting-between-turns) at light loads because nothing could tell a lone client from a light load.
+
+## Who may be kept waiting
+
+Sixteen clients that wait for each answer send more requests than an open load that pacing should slow down. These rules were thought through, and only the last was built:
+
+| A period that follows | Why not |
+|---|---|
+| The rate | 16 such clients make 18,000 reads a second here. A period of 2 ms would leave them about 2,500 |
+| The requests in flight, or the messages in a turn | By Little's law it caps every closed loop at the same rate at which it begins to pace an open one |
+| Trials of a longer period, to see whether the rate falls | Arrivals in 50 ms vary by 6%, and every loop would be trying at once |
+| **How long connections idle between requests** | Kept. Idle time times the rate is the number of clients that are not waiting, and only they can add to a batch |
+
+So a period is half of the mean idle time and a sixteenth of the mean wait, less the time in which six requests arrive. For clients that come straight back it is
+zero up to about a hundred of them. Only a proxy sees clients, so it tells the nodes and the leader its period, in the packet of each batch, and they take half.
+
+The period is also no longer than the geometric mean of 32 ms and a turn's overhead, which is the time in writes to other servers plus the time overslept. The cost of a
+sync is not measured: one sync runs at a time, so a slow disk spaces them by itself.
+
+**A pool that reuses its warmest connections** hides its idle ones, and the benchmark's does. The first version counted each loop's clients alone, with a quarter of the idle
+time. It had two stable states: the same 6,000 a second took 5.5 cores in one step and 4.0 in the next, because a longer period brings more connections into use. Each
+request now stands for as many as there are active loops.
+
+## What each part gives
+
+`churn --size 2 --nodes 4` on 8 cores, with the period forced. [pacing-switches.patch](pacing-switches.patch), against d29b6d82, has the switches. "Unpaced" lacks the old four mechanisms too.
+
+| At 6,000 a second | Cores | Traversals' p50, p99, ms | Writes' |
+|---|---|---|---|
+| Unpaced | 6.8 | 5.6, 29 | 15, 41 |
+| 1 ms | 6.1 | 4.8, 15 | 12, 25 |
+| 2 ms | 4.9 | 7.6, 23 | 18, 32 |
+| 3 ms | 4.4 | 10, 25 | 23, 38 |
+| 2 ms, and nodes take a quarter of it | 5.1 | 7.5, 17 | 16, 28 |
+| 2 ms, and nodes take all of it | 4.4 | 9.7, 21 | 24, 37 |
+| 2 ms, and other threads' tasks end a hold | 5.0 | 7.7, 17 | 18, 28 |
+| 2 ms on all four of the proxy's loops | 5.0 | 6.9, 14 | 17, 28 |
+| 2 ms on one | 3.7 | 12, 72 | 22, 72 |
+
+The same with 12 nodes on 16 cores:
+
+| At 4,800 a second | Cores | Traversals | Writes |
+|---|---|---|---|
+| Unpaced, twice | 11.3, 10.9 | 4.6, 15 and 3.3, 10 | 10, 26 and 8.4, 18 |
+| 2 ms | 8.0 | 8.7, 20 | 19, 31 |
+| 3 ms | 6.8 | 12, 27 | 24, 39 |
+| 4 ms | 6.5 | 15, 33 | 31, 48 |
+| 3 ms, and nodes take all of it | 6.0 | 21, 51 | 31, 54 |
+| 3 ms, and tasks end a hold | 7.2 | 9.9, 21 | 18, 31 |
+| 3 ms on eight loops, and on one | 7.4, 6.4 | 11, 23 and 15, 31 | 22, 33 and 27, 44 |
+
+A write's median is about eight periods, so 4 ms, or nodes at the full period, leave no room under 50 ms. Letting tasks end a hold only moves along the same curve as a
+shorter period, so it was not kept.
+
+**In those two tables no timer ended a hold.** I had given Netty a time from its own ticker where it wants `System.nanoTime`, and found that only by reading its
+bytecode. `PacedIoHandlerTest` now covers it. Holds end on a fixed grid, and frequent timers are set for a point of it, so that they need no wake-up of their own.
+
+**Packing connections onto few loops stays.** The plan was to delete it, but at 2 ms one loop takes 1.3 cores less than four, and at 12,000 a second two took 5.3 cores
+where four took 6.6. It had nearly stopped working: any full 20 ms doubled the loops for a second, and the work of all nodes together counted as one thread's. It now
+keeps the loops 70% busy on average.
+
+## Clients that wait for each answer
+
+A two-hop read and one new edge, on three nodes with 6 cores, against release 22c4b910. There were two runs of each, in turns, of 4 s for each row.
+
+| | Before: a second | Median, µs | After | Median |
+|---|---|---|---|---|
+| 1 reader | 1,781, 1,752 | 506, 521 | 1,605, 1,915 | 560, 460 |
+| 16 | 17,872, 18,008 | 815, 818 | 20,250, 21,699 | 716, 680 |
+| 64 | 37,908, 36,297 | 1,612, 1,623 | 40,767, 42,171 | 1,487, 1,449 |
+| 256 | 71,849, 48,436 | 3,245, 4,863 | 61,370, 56,719 | 3,920, 4,274 |
+| 1 writer | 309, 291 | 2,769, 3,173 | 278, 420 | 3,226, 2,144 |
+| 16 | 2,410, 2,477 | 6,339, 6,262 | 3,304, 3,543 | 4,589, 4,122 |
+| 64 | 6,414, 6,883 | 9,357, 8,477 | 11,880, 12,174 | 5,148, 5,043 |
+| 256 | 12,997, 16,787 | 19,083, 14,362 | 18,751, 27,584 | 12,909, 8,872 |
+
+The old gaps had cost such writers more than they saved. With 16 clients an edge takes 790 to 870 µs of CPU where it took 910 to 1,010, and a read 180 to 200 where it took 150 to 160.
