@@ -64,6 +64,10 @@ record DirectoryMetrics(long version, long takeovers, @Nullable ClusterStatus st
             .add(node.name(), 1);
       }
     }
+    out.gauge(
+        "nodes_in_maintenance",
+        "Storage nodes whose copies are not repaired.",
+        (double) nodes.stream().filter(NodeInfo::inMaintenance).count());
     out.gauge("proxies", "Proxies with a live session.", status.image().proxyCount());
   }
 

@@ -21,6 +21,8 @@ import keystone.directory.client.AdminClient;
 import keystone.directory.client.ProxySession;
 import keystone.directory.consensus.MemoryLogGroup;
 import keystone.directory.consensus.ReplicatedLog;
+import keystone.model.io.Level;
+import keystone.model.io.Levels;
 import keystone.runtime.Loop;
 import keystone.simkit.SimDisk;
 import keystone.simkit.SimProcess;
@@ -47,8 +49,16 @@ final class SimulatedCluster {
   private final Map<Integer, DirectoryCore> cores = new TreeMap<>();
   private final AdminClient admin;
 
+  /** That of the processes which start from now on. */
+  Levels build;
+
   /** Starts one node, named n0, n1 and so on, for each zone given, and waits until all serve. */
   SimulatedCluster(long seed, int partitions, String... zones) {
+    this(Levels.OF_THIS_BUILD, seed, partitions, zones);
+  }
+
+  SimulatedCluster(Levels build, long seed, int partitions, String... zones) {
+    this.build = build;
     simulation = new Simulation(seed);
     shape = new ClusterShape(partitions, zones.length);
     for (int position = 0; position < 3; position++) {
@@ -57,7 +67,7 @@ final class SimulatedCluster {
     for (int i = 0; i < zones.length; i++) {
       startNode("n" + i, zones[i]);
     }
-    SimProcess process = simulation.newProcess("admin");
+    SimProcess process = simulation.newProcess("admin", new Levels(build.oldest(), Level.NEWEST));
     admin = new AdminClient(process, process, members);
     await(ClusterStatus::isServing);
   }
@@ -103,7 +113,7 @@ final class SimulatedCluster {
 
   /** Starts a process, and kills any earlier one of its name. */
   SimProcess spawn(String name) {
-    SimProcess process = simulation.newProcess(name);
+    SimProcess process = simulation.newProcess(name, build);
     SimProcess old = processes.put(name, process);
     if (old != null) {
       old.kill();

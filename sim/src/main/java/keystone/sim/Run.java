@@ -11,6 +11,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import keystone.model.catalog.Unique;
+import keystone.model.io.Level;
 import keystone.node.replica.NodeSettings;
 import keystone.proxy.transaction.Database;
 import keystone.runtime.Fiber;
@@ -18,6 +19,7 @@ import keystone.sim.check.HistoryCheck;
 import keystone.sim.check.Observer;
 import keystone.sim.cluster.Machine;
 import keystone.sim.cluster.SimCluster;
+import keystone.sim.fault.Fault;
 import keystone.sim.fault.Nemesis;
 import keystone.sim.fault.Slowness;
 import keystone.sim.workload.Client;
@@ -26,6 +28,7 @@ import keystone.sim.workload.Migrations;
 import keystone.sim.workload.Seating;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
+import keystone.wire.directory.AdminCommand;
 
 /** One seed: clients work through a storm of faults, and then the healed cluster must recover. */
 public final class Run {
@@ -112,6 +115,9 @@ public final class Run {
 
     cluster.calm();
     recover();
+    if (scenario.faults().contains(Fault.UPGRADE)) {
+      finishUpgrade();
+    }
     workBesideASlowNode();
     rollGracefully();
     rollHastily();
@@ -136,6 +142,36 @@ public final class Run {
         nemesis.faultCount(),
         observer.commits().size(),
         history.answers().size());
+  }
+
+  /**
+   * Every process must come to write the new level, and the old build must then end in any role.
+   */
+  private void finishUpgrade() {
+    cluster.machines().stream()
+        .filter(machine -> machine.build().equals(SimCluster.OLD_BUILD))
+        .forEach(machine -> machine.restartAs(SimCluster.NEW_BUILD));
+    recover();
+    demand(
+        "the upgrade is finalized",
+        () -> {
+          cluster.orderIfIdle(new AdminCommand.Finalize(Level.NEWEST));
+          return observer.image().level() == Level.NEWEST;
+        });
+    demand(
+        "every process writes the new level",
+        () ->
+            cluster.machines().stream()
+                .allMatch(machine ->
+                    machine.level().filter(own -> own.number() == Level.NEWEST).isPresent()));
+    for (List<Machine> role :
+        List.of(cluster.membersFromLeader(), cluster.storage(), cluster.proxies())) {
+      Machine machine = role.getLast();
+      machine.restartAs(SimCluster.OLD_BUILD);
+      demand("the old build is refused on " + machine, () -> !machine.isRunning());
+      machine.restartAs(SimCluster.NEW_BUILD);
+    }
+    recover();
   }
 
   /** Writes and reads must succeed while a node is slow, and it must be back in its sets after. */

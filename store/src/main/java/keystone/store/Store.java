@@ -330,7 +330,7 @@ public final class Store {
         worker,
         tiers,
         shapes,
-        settings.segmentLimits(),
+        settings.segmentLimits().at(worker.level()),
         settings.mergePolicy(),
         partition,
         namePrefix,

@@ -19,6 +19,7 @@ import keystone.verify.fault.Folders;
 import keystone.verify.fault.Importer;
 import keystone.verify.fault.LocalCluster;
 import keystone.verify.fault.Nemesis;
+import keystone.verify.fault.Upgrade;
 import keystone.verify.load.Access;
 import keystone.verify.load.Proxies;
 import keystone.verify.load.Workload;
@@ -64,6 +65,13 @@ public final class Main implements Callable<Integer> {
       names = "--planned",
       description = "Only restart gracefully and move, route as neo4j:// does, and allow no error.")
   boolean planned;
+
+  @Option(
+      names = "--upgrade-to",
+      paramLabel = "FOLDER",
+      description =
+          "Also roll to the later build in this folder, back, and forward again, and finalize.")
+  @Nullable Path later;
 
   @Option(
       names = "--calm-every",
@@ -171,6 +179,10 @@ public final class Main implements Callable<Integer> {
     } else if ((copies || teams > 0) && !attach.isEmpty()) {
       throw new IllegalArgumentException(
           "--copies and --teams need a cluster of their own, not --attach");
+    } else if (later != null
+        && !(attach.isEmpty() && Files.isExecutable(later.resolve("keystone")))) {
+      throw new IllegalArgumentException(
+          "--upgrade-to needs a folder with a built keystone command, and no --attach");
     } else if (access.isGiven() && attach.isEmpty()) {
       throw new IllegalArgumentException("--user and --trust need --attach");
     } else if (importFlags.isEmpty() == (imports && !attach.isEmpty())) {
@@ -226,7 +238,7 @@ public final class Main implements Callable<Integer> {
             }
             startImports(workload, cluster.commands(), data.resolveSibling("import"));
             new Nemesis(cluster, workload, recorder, oldDisks, patience())
-                .run(faults(), seed, calmEvery, end);
+                .run(faults(), upgrade(), seed, calmEvery, end);
           });
     }
     if (verdict.broken().isEmpty()) {
@@ -240,6 +252,10 @@ public final class Main implements Callable<Integer> {
     if (imports) {
       workload.startImports(new Importer(commands, folder));
     }
+  }
+
+  private Upgrade upgrade() {
+    return later == null ? Upgrade.NONE : Upgrade.between(home, later.toAbsolutePath(), planned);
   }
 
   private List<Fault> faults() {

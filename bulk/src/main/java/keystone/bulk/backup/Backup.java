@@ -57,6 +57,11 @@ public final class Backup {
           public boolean includes(Mark mark) {
             return session.includes(mark);
           }
+
+          @Override
+          public int level() {
+            return session.level();
+          }
         };
     return run(source, cluster, blobs, path, keep, now, progress);
   }
@@ -67,6 +72,9 @@ public final class Backup {
     BackupFile pinned(BiFunction<PinnedGraph, Mark, BackupFile> work);
 
     boolean includes(Mark mark);
+
+    /** The active format level. */
+    int level();
   }
 
   static BackupSummary run(
@@ -87,7 +95,8 @@ public final class Backup {
           cluster.pinned((graph, mark) -> {
             earlier.requireBefore(source, graph.version());
             earlier.requireAncestorsOf(source, cluster::includes);
-            return new BackupFile(now, source, graph, backup.copy(graph, earlier), mark);
+            return new BackupFile(
+                now, source, graph, backup.copy(graph, earlier), mark, cluster.level());
           });
       Path file = backup.folder.add(taken);
       backup.prune(source, keep);

@@ -10,6 +10,7 @@ import keystone.bulk.BulkException;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
+import keystone.model.io.Level;
 import keystone.runtime.Checked;
 import keystone.runtime.Disk;
 import keystone.wire.directory.Mark;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * after all the copies are durable, so a backup that has no file does not exist.
  *
  * <pre>
- * byte format, int64 when it was taken in epoch milliseconds,
+ * byte format, byte format level (from format 4), int64 when it was taken in epoch milliseconds,
  * int64 cluster id, varint owner epoch of its bucket (these two from format 2),
  * int64 office, varint version: a mark of the directory's history (from format 3),
  * varint version, varint next id, catalog, list of manifests,
@@ -28,10 +29,16 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * @param mark at or after the graph's version. Two copies of a cluster may have one owner epoch
+ * @param level the format level of its cluster, which none of its objects is past
  */
 record BackupFile(
-    Instant taken, Source source, PinnedGraph graph, List<Copy> copies, @Nullable Mark mark) {
-  private static final int FORMAT_VERSION = 3;
+    Instant taken,
+    Source source,
+    PinnedGraph graph,
+    List<Copy> copies,
+    @Nullable Mark mark,
+    int level) {
+  private static final int FORMAT_VERSION = 4;
 
   /** Another program's {@code .backup} may be of any size, and is not read in to be checked. */
   private static final long MAX_UNFRAMED_BYTES = 64 << 20;
@@ -61,6 +68,8 @@ record BackupFile(
     try {
       ByteReader in = new ByteReader(payload);
       int format = in.readFormat("the backup", FORMAT_VERSION);
+      in.setLevel(Level.FIRST.number());
+      int level = format < 4 ? in.level() : in.readLevel("the backup");
       Instant taken = Instant.ofEpochMilli(in.readLong());
       Source stated = format == 1 ? null : new Source(in.readLong(), in.readVarInt());
       Mark mark = format < 3 ? null : Mark.read(in);
@@ -68,7 +77,7 @@ record BackupFile(
       List<Copy> copies =
           in.readList(from -> new Copy(from.readString(), from.readVarLong(), from.readInt()));
       Source source = stated == null ? Source.namedBy(copies) : stated;
-      return new BackupFile(taken, source, graph, copies, mark);
+      return new BackupFile(taken, source, graph, copies, mark, level);
     } catch (FormatException e) {
       throw new BulkException("cannot read " + file + ": " + e.getMessage(), e);
     }
@@ -77,6 +86,11 @@ record BackupFile(
   void write(Disk folder, String name) throws IOException {
     ByteWriter out = new ByteWriter();
     out.writeByte(mark == null ? 2 : FORMAT_VERSION);
+    if (mark == null) {
+      out.setLevel(Level.FIRST.number());
+    } else {
+      out.writeLevel(level);
+    }
     out.writeLong(taken.toEpochMilli());
     out.writeLong(source.clusterId);
     out.writeVarInt(source.ownerEpoch);

@@ -116,6 +116,12 @@ public final class Restore {
 
   /** Saves an upload that would be in vain. The directory has the last word. */
   private void requireFit(ClusterSession session) {
+    int active = session.level();
+    if (backup.level() > active) {
+      throw new BulkException(
+          "the backup is at format level %d, and the cluster at %d. Make the cluster with this release, or run 'keystone admin finalize'."
+              .formatted(backup.level(), active));
+    }
     int wanted = backup.graph().manifests().size();
     int found = session.call(Administration::partitionCount);
     if (found != wanted) {

@@ -57,6 +57,11 @@ public final class ClusterSession implements AutoCloseable {
     return ask(new AdminCommand.Status()).mark();
   }
 
+  /** The active format level, as of now. */
+  public int level() {
+    return ask(new AdminCommand.Status()).image().level();
+  }
+
   /** Whether the history passed through a point, as that of a copy or a rewind need not have. */
   public boolean includes(Mark mark) {
     try {

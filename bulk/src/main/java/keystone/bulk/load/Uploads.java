@@ -19,6 +19,7 @@ import keystone.model.change.Change;
 import keystone.model.change.ChangeCodec;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
+import keystone.runtime.ActiveLevel;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.page.BlobSink;
 import keystone.store.segment.SegmentLimits;
@@ -63,7 +64,9 @@ public final class Uploads {
     crew.checkAlive();
     BlobSink sink = new BlobSink(blobs, newName(anyVertex), Priority.BACKGROUND, this::track);
     try {
-      SegmentWriter writer = new SegmentWriter(sink, catalog, SegmentLimits.DEFAULT, age);
+      SegmentWriter writer =
+          new SegmentWriter(
+              sink, catalog, SegmentLimits.DEFAULT.at(ActiveLevel.OF_THIS_PROCESS), age);
       contents.accept(writer);
       SegmentRef segment = writer.finish();
       storedBytes.addAndGet(segment.sizeBytes());
@@ -86,12 +89,17 @@ public final class Uploads {
     throwIfFailed();
     target.requireStored(blobs, attachments);
     ByteWriter own = new ByteWriter();
+    own.writeLevel(ActiveLevel.OF_THIS_PROCESS.number());
     ChangeCodec.writeAll(own, attachments);
     crew.conclude(
         own.toArray(),
         contributions -> {
           List<Change> all = new ArrayList<>();
-          contributions.forEach(part -> all.addAll(ChangeCodec.readAll(new ByteReader(part))));
+          for (byte[] part : contributions) {
+            ByteReader in = new ByteReader(part);
+            in.readLevel("another part of the import");
+            all.addAll(ChangeCodec.readAll(in));
+          }
           first.run();
           target.attach(all, crew.sessions());
         });

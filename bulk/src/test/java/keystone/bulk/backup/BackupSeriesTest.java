@@ -21,6 +21,7 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CommonValue;
 import keystone.model.catalog.Index;
 import keystone.model.catalog.Tokens;
+import keystone.model.io.Level;
 import keystone.store.manifest.Manifest;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.page.MemorySink;
@@ -197,6 +198,11 @@ final class BackupSeriesTest {
     Backup.Cluster cluster =
         new Backup.Cluster() {
           @Override
+          public int level() {
+            return Level.NEWEST;
+          }
+
+          @Override
           public BackupFile pinned(BiFunction<PinnedGraph, Mark, BackupFile> work) {
             return work.apply(graphOf(object), new Mark(office, version));
           }
@@ -216,7 +222,9 @@ final class BackupSeriesTest {
     CRC32C checksum = new CRC32C();
     checksum.update(object.bytes);
     Copy copy = new Copy(object.ref.name(), object.bytes.length, (int) checksum.getValue());
-    return series.add(new BackupFile(Instant.EPOCH, CLUSTER, graphOf(object), List.of(copy), null));
+    return series.add(
+        new BackupFile(
+            Instant.EPOCH, CLUSTER, graphOf(object), List.of(copy), null, Level.FIRST.number()));
   }
 
   private static Path check(Path path) throws IOException {

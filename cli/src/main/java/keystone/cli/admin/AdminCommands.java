@@ -23,7 +23,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "admin",
     description =
-        "Move or pin partitions, finish an upgrade, erase deleted data, or hand the bucket over.",
+        "Move or pin partitions, maintain a zone, finish an upgrade, erase deleted data, or hand the bucket over.",
     subcommands = {
       AdminCommands.Move.class,
       AdminCommands.Drain.class,
@@ -32,6 +32,7 @@ import picocli.CommandLine.Parameters;
       AdminCommands.Churn.class,
       AdminCommands.Pin.class,
       AdminCommands.Unpin.class,
+      MaintainCommand.class,
       AdminCommands.Finalize.class,
       EraseCommand.class,
       TakeBucketCommand.class

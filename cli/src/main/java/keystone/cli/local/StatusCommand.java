@@ -124,6 +124,11 @@ public final class StatusCommand implements Callable<Integer> {
           .filter(node -> node.slow() != null)
           .forEach(node -> out.printf("%s is slow, and benched: %s.%n", node.name(), node.slow()));
       cluster.stalledJobs().forEach(job -> out.println(job + "."));
+      if (cluster.maintainedZone() != null) {
+        out.println(
+            cluster.maintainedZone()
+                + " is in maintenance, and is not repaired until 'keystone admin maintain --end'.");
+      }
       out.println(describe(cluster.formatLevel()));
       out.printf(
           "Version %d. %s stored in %d partitions: %d take writes, %d are under-replicated, %d are moving.%n",

@@ -54,6 +54,7 @@ record StatusReport(
       long storedBytes,
       List<String> stalledJobs,
       LevelSupport formatLevel,
+      @Nullable String maintainedZone,
       List<Node> nodes) {}
 
   /**
@@ -141,6 +142,7 @@ record StatusReport(
         status.partitionBytes().stream().mapToLong(Long::longValue).sum(),
         status.stalledJobs(),
         status.levels(),
+        status.maintainedZone().orElse(null),
         status.image().nodes().stream()
             .map(node -> node(node, status, details.get(node.id())))
             .sorted(Comparator.comparing(Node::name))

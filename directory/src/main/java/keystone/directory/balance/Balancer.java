@@ -68,10 +68,11 @@ public final class Balancer {
   private static final long BURST_NANOS = MILLISECONDS.toNanos(300);
 
   /**
-   * A node's latest process, whether it is alive, how long a repair would wait for it, and since
-   * when.
+   * A node's latest process, whether it is alive or in maintenance, how long a repair would wait
+   * for it, and since when.
    */
-  private record Spell(int incarnation, boolean alive, long waitNanos, long sinceNanos) {}
+  private record Spell(
+      int incarnation, boolean alive, boolean maintained, long waitNanos, long sinceNanos) {}
 
   /** A node's restarts since it last ran for as long as a repair waits. */
   private record Restarts(int incarnation, int count, long firstNanos, long lastNanos) {}
@@ -126,7 +127,11 @@ public final class Balancer {
         (_, spell) ->
             spell.alive && spell.waitNanos == REPAIR_AFTER_NANOS
                 ? new Spell(
-                    spell.incarnation, true, REPAIR_AFTER_NANOS, loop.nowNanos() + DISTRUST_NANOS)
+                    spell.incarnation,
+                    true,
+                    spell.maintained,
+                    REPAIR_AFTER_NANOS,
+                    loop.nowNanos() + DISTRUST_NANOS)
                 : spell);
   }
 
@@ -286,9 +291,14 @@ public final class Balancer {
     if (spell == null
         || spell.incarnation != node.incarnation()
         || spell.alive != node.alive()
+        || spell.maintained != node.inMaintenance()
         || spell.waitNanos != waitNanos) {
-      spell = new Spell(node.incarnation(), node.alive(), waitNanos, now);
+      spell = new Spell(node.incarnation(), node.alive(), node.inMaintenance(), waitNanos, now);
       spells.put(node.id(), spell);
+    }
+    if (node.inMaintenance() && !node.draining()) {
+      restarts.remove(node.id());
+      return Planner.Standing.MAINTAINED;
     }
     long ageNanos = now - spell.sinceNanos;
 

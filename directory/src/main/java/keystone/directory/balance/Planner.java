@@ -48,6 +48,10 @@ public final class Planner {
     SLOW,
     /** Down only lately: it keeps its targets, unless a partition cannot do without them. */
     DOWN,
+    /**
+     * In maintenance: it keeps its targets as one that is down does, and gives up its primaries.
+     */
+    MAINTAINED,
     /** Draining, down or benched for too long, or restarting again and again. */
     LEAVING
   }
@@ -157,7 +161,9 @@ public final class Planner {
     for (int node : targets) {
       Standing standing = standings.get(node);
       boolean away =
-          standing == Standing.DOWN || (standing == Standing.SLOW && !holds(node, placement));
+          standing == Standing.DOWN
+              || ((standing == Standing.SLOW || standing == Standing.MAINTAINED)
+                  && !holds(node, placement));
       if (standing == Standing.LEAVING || (away && cannotWait(placement))) {
         relocate(placement, node, replacementFor(node, placement));
         return;
@@ -208,7 +214,9 @@ public final class Planner {
    */
   private void evenOutLoad(boolean near) {
     List<NodeLoads.Tally> sources = new ArrayList<>(loads.heaviestFirst());
-    if (sources.isEmpty() || standings.contains(Standing.DOWN)) {
+    if (sources.isEmpty()
+        || standings.contains(Standing.DOWN)
+        || standings.contains(Standing.MAINTAINED)) {
       return;
     }
     double lightest = sources.getLast().load;
@@ -310,7 +318,8 @@ public final class Planner {
       NodeLoads.Tally chosen = first;
       for (int node : placement.targets()) {
         if (standings.get(node) == Standing.STEADY
-            && isWorthMoving(1, chosen.primaries, loads.of(node).primaries)) {
+            && (standings.get(chosen.node) == Standing.MAINTAINED
+                || isWorthMoving(1, chosen.primaries, loads.of(node).primaries))) {
           chosen = loads.of(node);
         }
       }

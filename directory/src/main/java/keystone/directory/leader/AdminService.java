@@ -17,6 +17,7 @@ import keystone.wire.Peer;
 import keystone.wire.directory.AdminCommand;
 import keystone.wire.directory.AdminReply;
 import keystone.wire.directory.AdminRequest;
+import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.ClusterStatus;
 import keystone.wire.directory.LevelSupport;
 import keystone.wire.directory.Mark;
@@ -123,6 +124,7 @@ final class AdminService {
           return state.includes(mark) ? "" : "the cluster's history has gone another way";
         }
         case AdminCommand.Move move -> move(move);
+        case AdminCommand.Maintain(String zone) -> maintain(zone);
         case AdminCommand.Finalize(int level) -> finalizeAt(level);
         case AdminCommand.Drain(String name, boolean draining) -> drain(named(name), draining);
         case AdminCommand.Pin(int partition, boolean pinned) ->
@@ -155,6 +157,29 @@ final class AdminService {
             + ", and this command's build does not. Run it from the new release");
     require(support.lacking() == 0, support.explain());
     rounds.propose(new Command.RaiseLevel(level));
+  }
+
+  private void maintain(String zone) {
+    ClusterImage image = state.image();
+    require(
+        zone.isEmpty()
+            || image.nodes().stream().anyMatch(node -> node.failureDomain().equals(zone)),
+        "there is no zone '" + zone + "'. A node that has no zone is named by itself");
+    long exposed =
+        image.placements().stream()
+            .filter(placement ->
+                placement.targets().stream()
+                        .filter(node -> image.node(node).failureDomain().equals(zone))
+                        .count()
+                    > 1)
+            .count();
+    require(
+        exposed == 0,
+        exposed
+            + " partitions have several copies in "
+            + zone
+            + ", so restart its nodes one at a time");
+    rounds.propose(new Command.Maintain(zone.isEmpty() ? null : zone));
   }
 
   private void move(AdminCommand.Move move) {

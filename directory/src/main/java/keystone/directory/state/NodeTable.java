@@ -71,7 +71,9 @@ public final class NodeTable {
             old != null && old.draining(),
             Slowness.NONE,
             request.levels(),
-            old != null && old.inMaintenance());
+            old != null
+                && old.inMaintenance()
+                && old.profile().zone().equals(request.profile().zone()));
     Folder folder = new Folder(request.diskId(), lastIncarnation);
     if (old == null) {
       nodes.add(node);

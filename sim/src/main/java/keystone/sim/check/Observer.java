@@ -2,7 +2,9 @@ package keystone.sim.check;
 
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import keystone.directory.state.DirectoryState;
+import keystone.runtime.ActiveLevel;
 import keystone.wire.Message;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.storage.Append;
@@ -21,6 +23,7 @@ public final class Observer {
   private final DurableBeforeAnswer durableFirst = new DurableBeforeAnswer(nodes);
   private final SoundLogs logs = new SoundLogs(nodes);
   private Supplier<List<String>> objects = List::of;
+  private Supplier<Stream<ActiveLevel>> levels = Stream::empty;
   private boolean checks = true;
 
   /** Makes one that only follows the log, since the checks are too slow for a wide cluster. */
@@ -38,6 +41,11 @@ public final class Observer {
   /** Sets where to list the blob store's objects. */
   public void watchObjects(Supplier<List<String>> names) {
     objects = names;
+  }
+
+  /** Sets where to find the format level of each running process. */
+  public void watchLevels(Supplier<Stream<ActiveLevel>> running) {
+    levels = running;
   }
 
   /** The version of the latest committed entry. Whatever begins now must read at or after it. */
@@ -66,6 +74,7 @@ public final class Observer {
         return;
       }
       logs.onEntry(truth);
+      SoundLevels.check(truth, levels.get());
       completeCopies.onEntry(before, truth);
       order.onCatalog(before.catalog(), truth.image().catalog());
       placements.onEntry(truth.image());

@@ -1,8 +1,11 @@
 package keystone.sim.cluster;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import keystone.model.io.Levels;
+import keystone.runtime.ActiveLevel;
 import keystone.simkit.SimDisk;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
@@ -15,6 +18,7 @@ public final class Machine {
   private final String zone;
   private final BiConsumer<Machine, SimProcess> boot;
   private SimDisk disk;
+  private Levels build = Levels.OF_THIS_BUILD;
   private @Nullable SimProcess process;
   private Supplier<CompletableFuture<Boolean>> handOver = Machine::nothingToHandOver;
   private boolean stopping;
@@ -50,13 +54,33 @@ public final class Machine {
   /** Starts the process, unless it runs. */
   public void start() {
     if (!isRunning()) {
-      SimProcess started = simulation.newProcess(name);
+      SimProcess started = simulation.newProcess(name, build);
       process = started;
       handOver = Machine::nothingToHandOver;
       stopping = false;
       handedOver = false;
       started.execute(() -> boot.accept(this, started));
     }
+  }
+
+  public Levels build() {
+    return build;
+  }
+
+  /** Sets the build of the processes that start from now on. */
+  void install(Levels next) {
+    build = next;
+  }
+
+  public void restartAs(Levels next) {
+    kill();
+    install(next);
+    start();
+  }
+
+  /** The running process's, if there is one. */
+  public Optional<ActiveLevel> level() {
+    return Optional.ofNullable(process).filter(SimProcess::isAlive).map(SimProcess::level);
   }
 
   /** Sets what the running process does when it is told to end. */

@@ -25,6 +25,8 @@ import keystone.directory.DirectoryCore;
 import keystone.directory.client.AdminClient;
 import keystone.directory.consensus.MemoryLogGroup;
 import keystone.directory.consensus.ReplicatedLog;
+import keystone.model.io.Level;
+import keystone.model.io.Levels;
 import keystone.node.StorageNode;
 import keystone.node.read.CoreLoad;
 import keystone.node.replica.NodeSettings;
@@ -36,6 +38,7 @@ import keystone.proxy.transaction.TransactionLimits;
 import keystone.runtime.Loop;
 import keystone.sim.Scenario;
 import keystone.sim.check.Observer;
+import keystone.sim.fault.Fault;
 import keystone.simkit.SimDisk;
 import keystone.simkit.SimNetwork;
 import keystone.simkit.SimProcess;
@@ -55,6 +58,11 @@ import keystone.wire.directory.NodeProfile;
 /** The real directory, storage and proxy cores on simulated machines. Only Raft is a model. */
 public final class SimCluster {
   public static final int READ_PORT = 2;
+
+  /** The two builds of an upgrade. They run this same code, and differ only in their levels. */
+  public static final Levels OLD_BUILD = new Levels(Level.NEWEST - 1, Level.NEWEST - 1);
+
+  public static final Levels NEW_BUILD = new Levels(Level.NEWEST - 1, Level.NEWEST);
 
   private static final int MEMBERS = 3;
   private static final long DISK_DELAY_NANOS = MILLISECONDS.toNanos(3);
@@ -110,7 +118,7 @@ public final class SimCluster {
     consensus = new MemoryLogGroup(MEMBERS, (entry, version) -> observer.onEntry(version, entry));
     consensus.setLossShares(
         at -> simulation.network().uplink(directory.get(at).host()).packetLoss());
-    SimProcess outside = simulation.newProcess("operator");
+    SimProcess outside = simulation.newProcess("operator", NEW_BUILD);
     blobs = new MemoryBlobStore(outside, outside::epochMillis);
     observer.watchObjects(blobs::names);
     operator = new AdminClient(outside, outside, directory);
@@ -135,6 +143,10 @@ public final class SimCluster {
               "",
               (machine, process) -> bootProxy(machine, process, onProxy)));
     }
+    if (scenario.faults().contains(Fault.UPGRADE)) {
+      machines.forEach(machine -> machine.install(OLD_BUILD));
+    }
+    observer.watchLevels(() -> machines.stream().flatMap(machine -> machine.level().stream()));
   }
 
   public List<Machine> machines() {
@@ -213,12 +225,20 @@ public final class SimCluster {
         lastOrder.handle((_, _) -> true).thenCompose(_ -> operator.call(command, ORDER_TIMEOUT));
   }
 
+  /** The same, unless it has yet to answer the one before. */
+  public void orderIfIdle(AdminCommand command) {
+    if (lastOrder.isDone()) {
+      order(command);
+    }
+  }
+
   /** Ends whatever faults that overlapped have left behind. */
   public void calm() {
     simulation.network().healCuts();
     simulation.network().setWeather(SimNetwork.Weather.CALM);
     blobErrorRate = 0;
     order(new AdminCommand.Churn(0));
+    order(new AdminCommand.Maintain(""));
     storage.forEach(node -> order(new AdminCommand.Drain(node.name(), false)));
     machines.forEach(Machine::resume);
     machines.forEach(Machine::start);

@@ -27,5 +27,7 @@ public enum Fault {
   STUTTER,
   ZONE_CUT,
   WRONG_BUCKET,
-  LEADER_CUT
+  LEADER_CUT,
+  UPGRADE,
+  MAINTENANCE
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import keystone.model.io.Level;
 import keystone.sim.cluster.Machine;
 import keystone.sim.cluster.SimCluster;
 import keystone.simkit.SimDisk;
@@ -73,6 +74,15 @@ public final class Nemesis {
       case ISOLATE -> cutOff(fault, List.of(any));
       case ZONE_CUT -> cutOff(fault, cluster.zoneOf(node));
       case LEADER_CUT -> cutLeader(fault);
+      case UPGRADE -> upgrade(fault);
+      case MAINTENANCE ->
+          during(
+              fault,
+              node,
+              () ->
+                  cluster.order(
+                      new AdminCommand.Maintain(node.zone().isEmpty() ? node.name() : node.zone())),
+              () -> cluster.order(new AdminCommand.Maintain("")));
       case LATE -> slow(fault, Slowness.LATE, any);
       case LOSSY -> slow(fault, Slowness.LOSSY, any);
       case SLOW_DISK -> slow(fault, Slowness.SLOW_DISK, node);
@@ -207,6 +217,43 @@ public final class Nemesis {
           }
         },
         simulation.network()::healCuts);
+  }
+
+  /** Each machine gets the new build at a time of its own, and the operator is too hasty. */
+  private void upgrade(Fault fault) {
+    List<Machine> old = oldMachines();
+    if (old.isEmpty()) {
+      finalizeAmidRollBack(fault);
+    }
+    for (Machine machine : old) {
+      during(
+          fault,
+          machine,
+          () -> {},
+          () -> {
+            machine.restartAs(SimCluster.NEW_BUILD);
+            cluster.order(new AdminCommand.Finalize(Level.NEWEST));
+            if (oldMachines().isEmpty()) {
+              during(fault, "the wait to finalize", () -> {}, () -> finalizeAmidRollBack(fault));
+            }
+          });
+    }
+  }
+
+  private void finalizeAmidRollBack(Fault fault) {
+    Machine any = pick(cluster.machines());
+    cluster.order(new AdminCommand.Finalize(Level.NEWEST));
+    during(
+        fault,
+        "the old build on " + any,
+        () -> any.restartAs(SimCluster.OLD_BUILD),
+        () -> any.restartAs(SimCluster.NEW_BUILD));
+  }
+
+  private List<Machine> oldMachines() {
+    return cluster.machines().stream()
+        .filter(machine -> machine.build().equals(SimCluster.OLD_BUILD))
+        .toList();
   }
 
   private void cut(Machine from, Machine to) {

@@ -1,19 +1,23 @@
 package keystone.store.segment;
 
 import keystone.blob.cache.CachingBlobStore;
+import keystone.model.io.Level;
+import keystone.model.io.Levels;
+import keystone.runtime.ActiveLevel;
 import keystone.store.column.Chunk;
 
 /**
- * Where a writer cuts. Readers need not know: tests use tiny limits to reach every form of list
- * with little data.
+ * Where a writer cuts, and at which format level it writes. Readers need not know: tests use tiny
+ * limits to reach every form of list with little data.
  *
  * @param blockBytes only a block of one record crosses a multiple of this, so most cold lookups
  *     read one page of the disk cache
  * @param inlineRows a list with more rows than this gets pages of its own
  * @param recordBytes so does one that would take its record past this size
+ * @param level the active one when the object was begun
  */
 public record SegmentLimits(
-    int blockBytes, int chunkRows, int inlineRows, int recordBytes, int groupChunks) {
+    int blockBytes, int chunkRows, int inlineRows, int recordBytes, int groupChunks, int level) {
   public static final SegmentLimits DEFAULT =
       new SegmentLimits(
           CachingBlobStore.PAGE_BYTES, Chunk.MAX_ROWS, 4096, 128 * 1024, GroupDirectory.MAX_CHUNKS);
@@ -22,6 +26,23 @@ public record SegmentLimits(
     if (chunkRows > Chunk.MAX_ROWS || groupChunks > GroupDirectory.MAX_CHUNKS) {
       throw new IllegalArgumentException("the format allows 512 rows a chunk, 256 chunks a group");
     }
+  }
+
+  /** At the build's oldest level, which is safe in any cluster that the build can join. */
+  public SegmentLimits(
+      int blockBytes, int chunkRows, int inlineRows, int recordBytes, int groupChunks) {
+    this(
+        blockBytes, chunkRows, inlineRows, recordBytes, groupChunks, Levels.OF_THIS_BUILD.oldest());
+  }
+
+  public SegmentLimits at(ActiveLevel active) {
+    return new SegmentLimits(
+        blockBytes, chunkRows, inlineRows, recordBytes, groupChunks, active.number());
+  }
+
+  /** Whether the object may have the changes that a level brought. */
+  public boolean has(Level gate) {
+    return gate.isIn(level);
   }
 
   /** A flush rewrites the segment before it, rather than add another, up to this size. */

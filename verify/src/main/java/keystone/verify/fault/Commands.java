@@ -15,7 +15,7 @@ public final class Commands {
   /** Whether a command succeeded, and what it printed. */
   record Result(boolean ok, String output) {}
 
-  private final Path launcher;
+  private volatile Path launcher;
   private final Path scratch;
   private final List<String> target;
 
@@ -26,6 +26,11 @@ public final class Commands {
     this.launcher = home.resolve("keystone");
     this.scratch = scratch;
     this.target = target;
+  }
+
+  /** Runs another build from now on. */
+  void switchTo(Path home) {
+    launcher = home.resolve("keystone");
   }
 
   /** Builds the command if a source has changed. Nothing else here does. */

@@ -14,7 +14,7 @@ import keystone.verify.fault.Status.Member;
 
 /** A cluster on this machine, known only through the keystone command and signals. */
 public final class LocalCluster implements Closeable {
-  private final Path home;
+  private volatile Path home;
   private final Path folder;
   private final Commands keystone;
   private final Thread onExit = new Thread(this::stop);
@@ -33,6 +33,12 @@ public final class LocalCluster implements Closeable {
   /** Returns a way to run commands that start no process of the cluster. */
   public Commands commands() {
     return keystone;
+  }
+
+  /** Commands, and the processes that they start, are of this build from now on. */
+  void switchTo(Path build) {
+    home = build;
+    keystone.switchTo(build);
   }
 
   HttpPorts httpPorts() {

@@ -39,11 +39,12 @@ public final class Nemesis {
   }
 
   /**
-   * Runs rounds until the end, or until the cluster fails to recover from one. The waits for calm
-   * spells put the end off, so that they take no faults away. The other rounds follow at once, so
-   * that their faults meet a cluster that is still settling.
+   * Runs rounds until the end and the upgrade's, or until the cluster fails to recover from one.
+   * The waits for calm spells put the end off, so that they take no faults away. The other rounds
+   * follow at once, so that their faults meet a cluster that is still settling.
    */
-  public void run(List<Fault> faults, long seed, int roundsPerCalmSpell, Instant plannedEnd)
+  public void run(
+      List<Fault> faults, Upgrade upgrade, long seed, int roundsPerCalmSpell, Instant plannedEnd)
       throws IOException, InterruptedException {
     Random schedule = new Random(seed);
     Deque<Fault> deck = new ArrayDeque<>();
@@ -53,6 +54,7 @@ public final class Nemesis {
       recorder.note("round " + number + ", after " + workload.acknowledgedWrites() + " writes");
       Round round =
           new Round(cluster, status, recorder, new SplittableRandom(schedule.nextLong()), oldDisks);
+      upgrade.step(cluster, round, schedule, recorder, patience);
       for (int left = schedule.nextInt(1, 4); left > 0; left--) {
         if (deck.isEmpty()) {
           // Dealing from a deck gives even a short run most kinds of fault.
@@ -74,7 +76,7 @@ public final class Nemesis {
           return;
         }
         Instant recovered = Instant.now();
-        if (!recovered.isBefore(end)) {
+        if (!recovered.isBefore(end) && upgrade.isDone()) {
           demandCaughtUp(status, status.figure("version"));
           demandMerge(status);
           calm.awaitJudgement();

@@ -62,6 +62,10 @@ final class Round {
     this.slowFaults = new SlowFaults(recorder);
   }
 
+  List<Member> members() {
+    return status.members();
+  }
+
   void inflict(Fault fault) throws IOException, InterruptedException {
     List<Member> storage = status.members("storage");
     switch (fault) {
@@ -94,8 +98,8 @@ final class Round {
       }
       case GROW -> grow = storage.size() < MOST_STORAGE_NODES;
       case STOP -> stop(any(status.members()));
-      case ROLL -> roll(any(status.members()).role());
-      case RESTART -> roll(any(List.of("directory", "storage", "proxy")));
+      case ROLL -> roll(status.members(any(status.members()).role()));
+      case RESTART -> roll(status.members(any(List.of("directory", "storage", "proxy"))));
       case BLOB_TROUBLE -> troubleBlobs();
       case LATE, LOSSY, SLOW_DISK, STALL -> {
         Member victim = oftenTheLeader();
@@ -165,9 +169,9 @@ final class Round {
   }
 
   /** Its first restart also wakes and starts whatever the round has paused or killed. */
-  private void roll(String role) throws IOException, InterruptedException {
-    for (int i = 0; i < status.members(role).size(); i++) {
-      stop(status.members(role).get(i));
+  void roll(List<Member> members) throws IOException, InterruptedException {
+    for (Member member : members) {
+      stop(status.named(member.name()));
       Commands.Result up = revive(status.members("storage").size());
       recorder.observe(Promise.PROGRESS, up.ok(), "up said: " + up.output());
       status = cluster.status();
@@ -193,7 +197,7 @@ final class Round {
     }
   }
 
-  private void kill(List<Member> members) throws IOException, InterruptedException {
+  void kill(List<Member> members) throws IOException, InterruptedException {
     List<Member> victims = members.stream().filter(killed::add).toList();
     recorder.note("kill " + victims.stream().map(Member::name).toList());
     LocalCluster.signal("KILL", victims);

@@ -48,11 +48,19 @@ record Status(JsonNode json) {
     return members().stream().filter(member -> member.role().equals(role)).toList();
   }
 
+  Member named(String name) {
+    return members().stream().filter(member -> member.name().equals(name)).findAny().orElseThrow();
+  }
+
   /** Tells whether every process runs, and every partition serves with all its copies. */
   boolean whole() {
     return json.path("serving").asBoolean()
         && json.at("/cluster/underReplicated").asInt(-1) == 0
         && members().stream().allMatch(member -> member.pid() != 0);
+  }
+
+  long formatLevel() {
+    return json.at("/cluster/formatLevel/active").asLong();
   }
 
   long figure(String name) {

@@ -92,6 +92,15 @@ public sealed interface AdminCommand {
     }
   }
 
+  /** Readies one zone's nodes for restarts, and ends any other's maintenance. Empty names none. */
+  record Maintain(String zone) implements AdminCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(61);
+      out.writeString(zone);
+    }
+  }
+
   static AdminCommand read(ByteReader in) {
     int kind = in.readByte();
     return switch (kind) {
@@ -102,6 +111,7 @@ public sealed interface AdminCommand {
       case 4 -> new Churn(in.readDouble());
       case 5 -> new Pin(in.readVarInt(), in.readBoolean());
       case 30 -> new TakeBucket(in.readVarInt(), in.readLong());
+      case 61 -> new Maintain(in.readString());
       case 60 -> new Finalize(in.readByte());
       case 40 -> new RequireHistory(Mark.read(in));
       default -> throw new FormatException("unknown admin command: " + kind);

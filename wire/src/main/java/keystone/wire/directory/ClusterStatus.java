@@ -1,6 +1,7 @@
 package keystone.wire.directory;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import keystone.model.io.ByteReader;
@@ -77,6 +78,28 @@ public record ClusterStatus(
   /** Partitions that a node holds or is to hold. */
   public int copiesOn(int node) {
     return count(placement -> placement.involves(node));
+  }
+
+  /** Partitions that would notice if every node in maintenance stopped now (V7). */
+  public int dependingOnMaintained() {
+    return count(placement ->
+        isMaintained(placement.primary())
+            || placement.inSync().stream()
+                    .filter(copy -> image.isAlive(copy) && !isMaintained(copy))
+                    .count()
+                < 2);
+  }
+
+  private boolean isMaintained(CopyId copy) {
+    return image.node(copy.node()).inMaintenance();
+  }
+
+  /** The zone that is in maintenance, if any is. */
+  public Optional<String> maintainedZone() {
+    return image.nodes().stream()
+        .filter(NodeInfo::inMaintenance)
+        .map(NodeInfo::failureDomain)
+        .findAny();
   }
 
   public int primariesOn(int node) {
