@@ -71,6 +71,7 @@ final class StartOfExpiryTest {
     load(origin, time -> time < CUTOFF ? (Object) (double) time : (Object) time);
     List<String> loaded = objects();
     expire();
+    assertThat(isPurged()).isFalse();
 
     test.store.hurryPurges(test.version);
     test.mergeWhileDue();
