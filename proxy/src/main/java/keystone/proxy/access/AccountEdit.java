@@ -8,9 +8,9 @@ import keystone.wire.directory.SessionCommand;
 /**
  * A change of a user or a team, which waits for its transaction's commit.
  *
- * @param deed for the audit
+ * @param action for the audit
  */
-public record AccountEdit(SessionCommand.AccountChange change, String deed) {
+public record AccountEdit(SessionCommand.AccountChange change, String action) {
   /** Where a transaction keeps its edits. */
   public interface Holder {
     /** The users and teams, with the edits so far. */

@@ -13,23 +13,23 @@ public final class Audit {
 
   private Audit() {}
 
-  public static void record(Identity actor, String deed) {
+  public static void record(Identity actor, String action) {
     LOG.atInfo()
         .addKeyValue("user", actor)
         .addKeyValue("team", actor.team())
-        .log("{}", oneLine(actor + " " + deed));
+        .log("{}", oneLine(actor + " " + action));
   }
 
-  /** Makes a change, and records its deeds if it was made, or may have been. */
-  public static <T> T recording(Identity actor, List<String> deeds, Supplier<T> change) {
+  /** Makes a change, and records its actions if it was made, or may have been. */
+  public static <T> T recording(Identity actor, List<String> actions, Supplier<T> change) {
 
     try {
       T result = change.get();
-      deeds.forEach(deed -> record(actor, deed));
+      actions.forEach(action -> record(actor, action));
       return result;
     } catch (KeystoneException e) {
       if (e.code() == ErrorCode.OUTCOME_UNKNOWN) {
-        deeds.forEach(deed -> record(actor, deed + ", with an unknown outcome"));
+        actions.forEach(action -> record(actor, action + ", with an unknown outcome"));
       }
       throw e;
     }

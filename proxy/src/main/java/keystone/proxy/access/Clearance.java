@@ -27,13 +27,13 @@ public final class Clearance {
   private final BitSet labels = new BitSet();
   private final BitSet types = new BitSet();
   private User.Role role = User.Role.READ;
-  private String deed = "";
+  private String action = "";
   private Rights rights = Rights.ALL;
 
   /** Takes these rights in place of the former, or throws if they do not cover what was needed. */
   public void renew(Rights current, Catalog catalog) {
     if (!current.equals(rights)) {
-      current.require(role, deed);
+      current.require(role, action);
       labels.stream().forEach(label -> current.checkLabel(label + FIRST, catalog));
       types.stream().forEach(type -> current.checkType(type + FIRST, catalog));
       rights = current;
@@ -44,7 +44,7 @@ public final class Clearance {
     rights.require(needed, what);
     if (needed.compareTo(role) > 0) {
       role = needed;
-      deed = what;
+      action = what;
     }
   }
 

@@ -110,8 +110,8 @@ public final class CatalogDraft {
     return awaitedBuilds;
   }
 
-  public List<String> deeds() {
-    return edits.stream().map(CatalogEdit::deed).toList();
+  public List<String> actions() {
+    return edits.stream().map(CatalogEdit::action).toList();
   }
 
   /** Whether every edit's precondition holds of a committed catalog. */

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one schema command or administrative call does to the catalog.
  *
- * @param deed for the audit
+ * @param action for the audit
  * @param precondition what must still be true of the committed catalog, beyond what the directory
  *     checks
  * @param revisions for a change that may have gone out of date by the commit, what gives the one to
@@ -21,11 +21,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record CatalogEdit(
     List<SessionCommand> changes,
-    String deed,
+    String action,
     Predicate<Catalog> precondition,
     Map<SessionCommand, Supplier<SessionCommand>> revisions) {
-  public CatalogEdit(SessionCommand change, String deed) {
-    this(List.of(change), deed, _ -> true, Map.of());
+  public CatalogEdit(SessionCommand change, String action) {
+    this(List.of(change), action, _ -> true, Map.of());
   }
 
   /** An edit that a rival's change of the same part of the catalog rules out. */
@@ -33,13 +33,13 @@ public record CatalogEdit(
       Function<Catalog, ? extends @Nullable Object> part,
       Catalog seen,
       List<SessionCommand> changes,
-      String deed) {
+      String action) {
     Object before = part.apply(seen);
     return new CatalogEdit(
-        changes, deed, catalog -> Objects.equals(part.apply(catalog), before), Map.of());
+        changes, action, catalog -> Objects.equals(part.apply(catalog), before), Map.of());
   }
 
   public CatalogEdit revising(SessionCommand change, Supplier<SessionCommand> revision) {
-    return new CatalogEdit(changes, deed, precondition, Map.of(change, revision));
+    return new CatalogEdit(changes, action, precondition, Map.of(change, revision));
   }
 }

@@ -38,7 +38,7 @@ public record ClientContext(
 
   /** Runs a draft's commit, with its audit lines, and returns the version. */
   public long publish(CatalogDraft draft, Supplier<Long> commit) {
-    long version = Audit.recording(identity, draft.deeds(), commit);
+    long version = Audit.recording(identity, draft.actions(), commit);
     for (SessionCommand change : draft.changes()) {
       if (change instanceof SessionCommand.ReplaceUser user) {
         rights.excuse(user);

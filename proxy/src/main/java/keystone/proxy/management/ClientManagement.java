@@ -139,7 +139,7 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
         call,
         _ -> {
           AccountEdit edit = plan.get();
-          return new CatalogEdit(edit.change(), edit.deed());
+          return new CatalogEdit(edit.change(), edit.action());
         });
   }
 

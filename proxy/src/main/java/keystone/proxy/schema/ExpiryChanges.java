@@ -66,12 +66,12 @@ public record ExpiryChanges(
     int property = catalog.properties().token(change.property());
     TimeProperty time = catalog.timeToExpireBy(type, property);
     StoredTimes stored = new StoredTimes(reader, type, property);
-    String deed = "ran " + change;
+    String action = "ran " + change;
     return switch (change) {
-      case ExpiryChange.Retain retain -> retain(retain, stored, time, deed);
+      case ExpiryChange.Retain retain -> retain(retain, stored, time, action);
       case ExpiryChange.Stop _ ->
-          edit(type, List.of(new SessionCommand.SetRetention(type, property, null)), deed);
-      case ExpiryChange.Before before -> edit(type, List.of(expire(before, stored, time)), deed);
+          edit(type, List.of(new SessionCommand.SetRetention(type, property, null)), action);
+      case ExpiryChange.Before before -> edit(type, List.of(expire(before, stored, time)), action);
     };
   }
 
@@ -80,9 +80,9 @@ public record ExpiryChanges(
         administration.createTokens(List.of(), List.of(type), List.of(property)));
   }
 
-  private CatalogEdit edit(int type, List<SessionCommand> changes, String deed) {
+  private CatalogEdit edit(int type, List<SessionCommand> changes, String action) {
     return CatalogEdit.replacing(
-        catalog -> settingsOf(catalog.time(type)), draft.base(), changes, deed);
+        catalog -> settingsOf(catalog.time(type)), draft.base(), changes, action);
   }
 
   /** What a change may overwrite. Cutoffs only rise, so their order does not matter. */
@@ -133,7 +133,7 @@ public record ExpiryChanges(
 
   /** The first cutoff comes with the retention, and the directory moves it from there. */
   private CatalogEdit retain(
-      ExpiryChange.Retain retain, StoredTimes stored, TimeProperty time, String deed) {
+      ExpiryChange.Retain retain, StoredTimes stored, TimeProperty time, String action) {
     ClusterTime now = administration.time();
     long startNanos = administration.loop().nowNanos();
     if (now.doubtSeconds() > Retention.MAX_GAP_SECONDS) {
@@ -159,7 +159,7 @@ public record ExpiryChanges(
     boolean judgedAgain =
         !retain.allowsOtherTimes()
             && (readsAsCommitted || fit.committedMisfit(administration, retention).isEmpty());
-    return edit(type, List.of(set, firstCutoff), deed)
+    return edit(type, List.of(set, firstCutoff), action)
         .revising(
             set,
             () -> {
