@@ -41,7 +41,10 @@ final class NextBuild {
         Keystone.HOME.resolve("keystone"),
         home.resolve("keystone"),
         StandardCopyOption.COPY_ATTRIBUTES);
-    Files.createSymbolicLink(home.resolve("jvm"), Keystone.HOME.resolve("jvm"));
+    Path options = Files.createDirectory(home.resolve("jvm"));
+    for (Path file : filesUnder(Keystone.HOME.resolve("jvm"))) {
+      Files.copy(file, options.resolve(file.getFileName()));
+    }
     List<Path> built = new ArrayList<>(filesUnder(Keystone.HOME.resolve("cli/target/lib")));
     built.add(Keystone.HOME.resolve("cli/target/keystone-cli.jar"));
     for (Path jar : built) {

@@ -169,14 +169,20 @@ final class Round {
   }
 
   /** Its first restart also wakes and starts whatever the round has paused or killed. */
-  void roll(List<Member> members) throws IOException, InterruptedException {
+  private void roll(List<Member> members) throws IOException, InterruptedException {
     for (Member member : members) {
-      stop(status.named(member.name()));
-      Commands.Result up = revive(status.members("storage").size());
-      recorder.observe(Promise.PROGRESS, up.ok(), "up said: " + up.output());
-      status = cluster.status();
-      killed.clear();
+      restart(List.of(member));
     }
+  }
+
+  void restart(List<Member> together) throws IOException, InterruptedException {
+    for (Member member : together) {
+      stop(status.named(member.name()));
+    }
+    Commands.Result up = revive(status.members("storage").size());
+    recorder.observe(Promise.PROGRESS, up.ok(), "up said: " + up.output());
+    status = cluster.status();
+    killed.clear();
   }
 
   private void troubleBlobs() throws IOException {

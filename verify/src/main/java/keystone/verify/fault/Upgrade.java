@@ -38,7 +38,7 @@ public final class Upgrade {
     done = builds.isEmpty();
   }
 
-  /** A planned one restarts each process gracefully. Otherwise about half are killed at a time. */
+  /** A planned one restarts one of each role at a time. Otherwise half are killed at a time. */
   public static Upgrade between(Path home, Path later, boolean planned) {
     return new Upgrade(List.of(later, home, later), planned);
   }
@@ -68,7 +68,13 @@ public final class Upgrade {
     members.removeIf(member -> !stale.contains(member.pid()));
     Collections.shuffle(members, random);
     if (planned) {
-      round.roll(members);
+      while (!members.isEmpty()) {
+        Set<String> roles = new HashSet<>();
+        List<Member> oneOfEach =
+            members.stream().filter(member -> roles.add(member.role())).toList();
+        round.restart(oneOfEach);
+        members.removeAll(oneOfEach);
+      }
     } else {
       round.kill(members.subList(0, Math.min(half, members.size())));
     }
