@@ -31,6 +31,7 @@ import keystone.model.KeystoneException;
 import keystone.model.io.FormatException;
 import keystone.runtime.ActiveLevel;
 import keystone.runtime.Build;
+import keystone.wire.netty.HostNames;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -77,6 +78,7 @@ public final class Main {
 
   public static void main(String[] args) {
     ActiveLevel.OF_THIS_PROCESS.onRefusal(Main::endAsRefused);
+    HostNames.shortenCaching();
     Main main = new Main();
     CommandLine commandLine = new CommandLine(main);
     commandLine

@@ -6,8 +6,12 @@ import java.net.InetSocketAddress;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 
-/** Where a process listens. */
+/** Where a process listens. An IPv6 host is kept in brackets, as URIs and drivers need it. */
 public record Address(String host, int port) {
+  public Address {
+    host = host.contains(":") && !host.startsWith("[") ? "[" + host + "]" : host;
+  }
+
   public static Address loopback(int port) {
     return new Address("127.0.0.1", port);
   }

@@ -21,6 +21,7 @@ import javax.net.SocketFactory;
 import keystone.acceptance.Keystone;
 import keystone.acceptance.TestCluster;
 import keystone.acceptance.monitor.Http;
+import keystone.acceptance.monitor.Patience;
 import keystone.wire.Address;
 import keystone.wire.netty.Security;
 import org.junit.jupiter.api.AutoClose;
@@ -117,12 +118,22 @@ final class MutualTlsTest {
   }
 
   @Test
-  void soDoesEveryPortForMonitoring() {
+  void portsForMonitoringGiveOthersOnlyTheVerdictsOfProbes() throws IOException {
+    SocketFactory member = sockets(own, Security.CERTIFICATE_FILE, Security.KEY_FILE);
+    SocketFactory anonymous = sockets(client());
+    List<SocketFactory> strangers = strangers();
     assertThat(cluster.status().findValuesAsText("monitor"))
         .hasSize(8)
-        .allSatisfy(address ->
-            answersOnlyMembers(
-                Address.parse(address).port(), "GET /metrics HTTP/1.1\r\n\r\n", 'H'));
+        .allSatisfy(address -> {
+          int port = Address.parse(address).port();
+          assertThat(new Http(member, port).get("/metrics").body()).contains("keystone_");
+          Patience.await(() -> new Http(anonymous, port).get("/ready").status() == 200);
+          assertThat(new Http(anonymous, port).get("/health").body().strip()).isEqualTo("OK");
+          assertThat(strangers)
+              .allSatisfy(stranger ->
+                  assertThat(new Http(stranger, port).get("/metrics").status())
+                      .isIn(403, Http.Response.NONE));
+        });
   }
 
   @Test
@@ -211,13 +222,16 @@ final class MutualTlsTest {
       throws IOException {
     SocketFactory member = sockets(own, Security.CERTIFICATE_FILE, Security.KEY_FILE);
     assertThat(firstByte(port, member, request)).isEqualTo(answerStart);
-    assertThat(
-            List.of(
-                sockets(foreign, Security.CERTIFICATE_FILE, Security.KEY_FILE),
-                sockets(own, Security.BOLT_CERTIFICATE_FILE, Security.BOLT_KEY_FILE),
-                sockets(client()),
-                SocketFactory.getDefault()))
+    assertThat(strangers())
         .noneMatch(stranger -> firstByte(port, stranger, request) == answerStart);
+  }
+
+  private static List<SocketFactory> strangers() throws IOException {
+    return List.of(
+        sockets(foreign, Security.CERTIFICATE_FILE, Security.KEY_FILE),
+        sockets(own, Security.BOLT_CERTIFICATE_FILE, Security.BOLT_KEY_FILE),
+        sockets(client()),
+        SocketFactory.getDefault());
   }
 
   private static SslContextBuilder client() {

@@ -7,10 +7,10 @@ import java.time.Instant;
 import java.util.function.BooleanSupplier;
 
 /** Waits for what a process does in its own time. */
-final class Patience {
+public final class Patience {
   private Patience() {}
 
-  static void await(BooleanSupplier condition) throws InterruptedException {
+  public static void await(BooleanSupplier condition) throws InterruptedException {
     Instant deadline = Instant.now().plus(Duration.ofMinutes(3));
     while (!condition.getAsBoolean()) {
       assertThat(Instant.now()).as("the time, while waiting").isBefore(deadline);

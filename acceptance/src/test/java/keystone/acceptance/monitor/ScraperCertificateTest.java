@@ -50,7 +50,8 @@ final class ScraperCertificateTest {
       assertThat(new Http(showing(scrapers, members), data).get("/_stats").status())
           .isEqualTo(Http.Response.NONE);
       assertThat(new Http(showing(members, members), monitor).get("/metrics").status())
-          .isEqualTo(Http.Response.NONE);
+          .isIn(403, Http.Response.NONE);
+      assertThat(scraper.get("/metrics").status()).isEqualTo(200);
       assertThat(new Http(monitor).get("/metrics").status()).isEqualTo(Http.Response.NONE);
     } finally {
       service.destroyForcibly().waitFor();

@@ -19,11 +19,13 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -103,6 +105,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
             context.channel().remoteAddress() instanceof InetSocketAddress far
                 ? far.getHostString()
                 : "",
+            isAnonymous(context.pipeline().get(SslHandler.class)),
             message.method(),
             new QueryStringDecoder(message.uri()).rawPath(),
             message.headers(),
@@ -114,6 +117,14 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
         .thenCompose(site::answer)
         .exceptionally(HttpConnection::internalError)
         .thenAcceptAsync(reply -> send(context, reply, keepAlive), context.executor());
+  }
+
+  private static boolean isAnonymous(@Nullable SslHandler tls) {
+    try {
+      return tls != null && tls.engine().getSession().getPeerCertificates().length == 0;
+    } catch (SSLPeerUnverifiedException _) {
+      return true;
+    }
   }
 
   private static Reply internalError(Throwable failure) {

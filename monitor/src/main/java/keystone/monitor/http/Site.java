@@ -9,10 +9,12 @@ public interface Site {
   /**
    * A whole request.
    *
+   * @param anonymous whether it came over TLS from a client that showed no certificate
    * @param abandoned completes if the client goes away before it is answered
    */
   record Request(
       String clientHost,
+      boolean anonymous,
       HttpMethod method,
       String path,
       HttpHeaders headers,

@@ -1,5 +1,6 @@
 package keystone.monitor.metrics;
 
+import static io.netty.handler.codec.http.HttpResponseStatus.FORBIDDEN;
 import static io.netty.handler.codec.http.HttpResponseStatus.METHOD_NOT_ALLOWED;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
@@ -10,6 +11,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.ssl.SslContext;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -31,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MonitorPort implements Site, AutoCloseable {
   private static final long ANSWER_SECONDS = 5;
+  private static final Set<String> PROBES = Set.of("/health", "/ready");
   private static final Reply HEALTHY = Reply.text(OK, "healthy");
   private static final Reply READY = Reply.text(OK, "ready");
 
@@ -41,12 +44,13 @@ public final class MonitorPort implements Site, AutoCloseable {
   private MonitorPort() {}
 
   /**
-   * Listens under the same protection as the ports between processes.
+   * Listens. Under TLS, a client with no certificate learns only the verdicts, since a supervisor's
+   * probes have none.
    *
    * @param scrapers an authority whose certificates it takes in place of members', or null
    */
   public static MonitorPort open(Address address, @Nullable Path scrapers) {
-    SslContext tls = scrapers == null ? null : Security.acceptingFrom(scrapers);
+    SslContext tls = scrapers == null && !Security.isOn() ? null : Security.askingFor(scrapers);
     MonitorPort port = new MonitorPort();
     Predicate<String> hosts = KnownHosts.of(address);
     try {
@@ -55,9 +59,7 @@ public final class MonitorPort implements Site, AutoCloseable {
           Security.isOn(),
           List.of(port.loop),
           (channel, _) -> {
-            if (tls == null) {
-              Security.encrypt(channel);
-            } else {
+            if (tls != null) {
               channel.pipeline().addLast(tls.newHandler(channel.alloc()));
             }
             HttpConnection.serve(channel, port, hosts);
@@ -83,7 +85,18 @@ public final class MonitorPort implements Site, AutoCloseable {
     if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
       return completedFuture(Reply.text(METHOD_NOT_ALLOWED, "Use GET"));
     }
-    return switch (request.path()) {
+    if (!request.anonymous()) {
+      return answer(request.path());
+    }
+    if (!PROBES.contains(request.path())) {
+      return completedFuture(Reply.text(FORBIDDEN, "Only /health and /ready need no certificate"));
+    }
+    return answer(request.path())
+        .thenApply(full -> Reply.text(full.status(), full.status().reasonPhrase()));
+  }
+
+  private CompletableFuture<Reply> answer(String path) {
+    return switch (path) {
       case "/metrics" ->
           inTime(
               readings()

@@ -15,7 +15,7 @@ import java.util.concurrent.Executors;
  * at most one lookup under way, on a thread of its own, so a slow name delays no other.
  * Thread-safe.
  */
-final class HostNames {
+public final class HostNames {
   static final HostNames SYSTEM = new HostNames(InetAddress::getByName);
 
   private static final Executor THREADS =
@@ -31,6 +31,16 @@ final class HostNames {
 
   HostNames(Resolver resolver) {
     this.resolver = resolver;
+  }
+
+  /**
+   * The JVM keeps an address for 30 s, and the lack of one for 10 s, so a process that returned at
+   * a new address would be out of reach for as long. One second still spares the name server fifty
+   * lookups of each peer that is down. Call it before the process's first lookup.
+   */
+  public static void shortenCaching() {
+    java.security.Security.setProperty("networkaddress.cache.ttl", "1");
+    java.security.Security.setProperty("networkaddress.cache.negative.ttl", "1");
   }
 
   /** The result is already complete for an IP address. */

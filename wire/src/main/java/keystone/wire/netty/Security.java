@@ -68,16 +68,23 @@ public final class Security {
     }
   }
 
-  /** For a port that takes the certificates of another authority in place of members'. */
-  public static SslContext acceptingFrom(Path authority) {
+  /**
+   * For a port that also answers clients which show no certificate, and so must itself check who
+   * has.
+   *
+   * @param authority whose certificates it takes in place of members', or null
+   */
+  public static SslContext askingFor(@Nullable Path authority) {
     PeerIdentity member =
         membership()
             .orElseThrow(
                 () -> new IllegalArgumentException("trusting " + authority + " needs --tls"));
     try {
-      return SslContextBuilder.forServer(member.keys())
-          .trustManager(authority.toFile())
-          .clientAuth(ClientAuth.REQUIRE)
+      SslContextBuilder server = SslContextBuilder.forServer(member.keys());
+      return (authority == null
+              ? server.trustManager(member.trust())
+              : server.trustManager(authority.toFile()))
+          .clientAuth(ClientAuth.OPTIONAL)
           .protocols(PROTOCOL)
           .build();
     } catch (IOException e) {

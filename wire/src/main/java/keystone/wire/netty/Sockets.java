@@ -45,6 +45,14 @@ public final class Sockets {
   private static final int DATA_SEGS_OUT = 156;
   private static final int DSACK_DUPS = 216;
 
+  static {
+    if (!Epoll.isAvailable() && System.getProperty("os.name").equals("Linux")) {
+      LOG.warn(
+          "Using NIO, under which a dead connection can hang for 15 minutes, since epoll is unavailable: {}",
+          Epoll.unavailabilityCause().toString());
+    }
+  }
+
   private Sockets() {}
 
   /**
