@@ -254,12 +254,12 @@ final class EndpointCheck {
 
   private void passed(Depth depth, long startNanos, long reads) {
     goodAtNanos = startNanos;
+    long restNanos = (long) (reads * terms.stepNanos() * loop.random().nextDouble(1.05, 1.3));
+    // A reading that came early, or was of the marker alone, is paid for by later rests.
+    long owedNanos = Math.clamp(paidAtNanos - startNanos, 0, terms.durationNanos()) + restNanos;
+    paidAtNanos = startNanos + owedNanos;
     if (depth != Depth.MARKER) {
       rechecks.reset();
-      long restNanos = (long) (reads * terms.stepNanos() * loop.random().nextDouble(1.05, 1.3));
-      // An inspection that came early is paid for by later rests.
-      long owedNanos = Math.clamp(paidAtNanos - startNanos, 0, terms.durationNanos()) + restNanos;
-      paidAtNanos = startNanos + owedNanos;
       restedAtNanos = startNanos + Math.min(owedNanos, MAX_REST_STEPS * terms.stepNanos());
       renewed.accept(startNanos);
     }
