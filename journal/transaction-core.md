@@ -48,7 +48,7 @@ background jobs start in their old order. The simulator runs no batches and few 
 them. A minute of `verify` passed too. The speed of `churn` was not measured for this change.
 
 Two things differ on purpose. A statement in batches is no longer replayed once a row has left. A speculative write that hits an
-unexpected exception runs again at its version before that is reported, as any other failure of one already did. 
+unexpected exception runs again at its version before that is reported, as any other failure of one already did.
 
 ## Allocation
 
