@@ -50,6 +50,10 @@ them. A minute of `verify` passed too. The speed of `churn` was not measured for
 Two things differ on purpose. A statement in batches is no longer replayed once a row has left. A speculative write that hits an
 unexpected exception runs again at its version before that is reported, as any other failure of one already did.
 
+Of the broken variants that had to be rewritten, T7g first went uncaught. It had replaced the validation before a second statement, but
+`ResultBuffer` now also validates before that statement's rows leave, if an answer has changed. The variant now leaves out the recheck
+itself, and is caught.
+
 ## Allocation
 
 The figures are all that one auto-commit statement allocates in a simulated cluster, the directory and the nodes included, so only the
