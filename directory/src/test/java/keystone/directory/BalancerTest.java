@@ -169,6 +169,33 @@ final class BalancerTest {
   }
 
   @Test
+  void anElectionMovesNothingThoughTheNewLeaderHasYetToHearWhatIsHot() {
+    SimulatedCluster cluster = SimulatedCluster.ofNodes(120, 6);
+    Runnable reportLoads =
+        () -> {
+          cluster.runMillis(3_000);
+          for (Placement placement : cluster.image().placements()) {
+            long heat = placement.partition() == 0 ? 10_000 : 10;
+            cluster
+                .node("n0")
+                .agent
+                .send(
+                    new PartitionRequest.ReportLoad(
+                        placement.partition(), placement.epoch(), 1, heat));
+          }
+        };
+    IntStream.range(0, 20).forEach(_ -> reportLoads.run());
+    ClusterStatus before = cluster.await(ClusterStatus::balanced);
+    assertThat(before.movesCompleted()).as("moves away from the hot partition").isPositive();
+
+    cluster.process("d" + before.leader()).kill();
+    IntStream.range(0, 5).forEach(_ -> reportLoads.run());
+
+    assertThat(cluster.await(ClusterStatus::balanced).image().placements())
+        .isEqualTo(before.image().placements());
+  }
+
+  @Test
   void aBusyClusterFillsANewNodeTwoPercentAtATime() {
     SimulatedCluster cluster = SimulatedCluster.ofNodes(1_000, 3);
     cluster.runMillis(6_000);

@@ -97,6 +97,10 @@ public final class Balancer {
 
   private final Moves moves = new Moves();
   private final HandOvers handOvers = new HandOvers();
+
+  /** From then on every primary has told this leader what its partitions weigh, twice over. */
+  private final long weighedAtNanos;
+
   private long plannedImageVersion = -1;
   private long plannedAtNanos;
   private double allowance;
@@ -109,6 +113,8 @@ public final class Balancer {
     this.loop = loop;
     this.state = state;
     plannedAtNanos = loop.nowNanos() - IDLE_PLAN_NANOS;
+    weighedAtNanos =
+        loop.nowNanos() + (state.image().partitionCount() == 0 ? 0 : REPAIR_AFTER_NANOS);
   }
 
   public void reportLoad(PartitionRequest.ReportLoad load) {
@@ -182,7 +188,7 @@ public final class Balancer {
     List<Planner.Standing> standings =
         image.nodes().stream().map(node -> standing(node, zonesDown, zonesSlow, now)).toList();
     Orders orders = Orders.of(state);
-    PartitionWeights copied = weights.copy(image.partitionCount());
+    PartitionWeights copied = weights.copy(image.partitionCount(), now - weighedAtNanos >= 0);
     RandomGenerator random = new SplittableRandom(loop.random().nextLong());
     BitSet offered = handOvers.offered(image);
     int changes = (int) allowance;

@@ -20,6 +20,8 @@ final class PartitionWeights {
   /** The share of each report in a partition's heat, so that a brief hot spot counts for little. */
   private static final double HEAT_SMOOTHING = 0.1;
 
+  private boolean complete;
+  private int[] reports = new int[0];
   private long[] sizesBytes = new long[0];
   private double[] heats = new double[0];
   private double unitBytes = NEGLIGIBLE_BYTES;
@@ -29,19 +31,27 @@ final class PartitionWeights {
     setCount(partitions);
     int partition = load.partition();
     sizesBytes[partition] = load.sizeBytes();
-    heats[partition] += HEAT_SMOOTHING * (load.heat() - heats[partition]);
+    // The first reports are averaged, or a new leader would find everything cool for a minute.
+    double share = Math.max(HEAT_SMOOTHING, 1.0 / ++reports[partition]);
+    heats[partition] += share * (load.heat() - heats[partition]);
   }
 
   private void setCount(int partitions) {
     if (heats.length != partitions) {
+      reports = new int[partitions];
       sizesBytes = new long[partitions];
       heats = new double[partitions];
     }
   }
 
-  /** Makes a copy that later reports leave alone. */
-  PartitionWeights copy(int partitions) {
+  /**
+   * Makes a copy that later reports leave alone.
+   *
+   * @param complete whether the nodes have had time to report
+   */
+  PartitionWeights copy(int partitions, boolean complete) {
     PartitionWeights copy = new PartitionWeights();
+    copy.complete = complete;
     copy.sizesBytes = Arrays.copyOf(sizesBytes, partitions);
     copy.heats = Arrays.copyOf(heats, partitions);
     return copy;
@@ -57,6 +67,11 @@ final class PartitionWeights {
         Math.max(
             NEGLIGIBLE_HEAT,
             HOT_FACTOR * Arrays.stream(heats).filter(heat -> heat > 0).average().orElse(0));
+  }
+
+  /** Until then, a node that was rightly given few partitions, but heavy ones, looks idle. */
+  boolean areComplete() {
+    return complete;
   }
 
   /** Whether the clients of this many nodes would feel hasty moves in their p99. */

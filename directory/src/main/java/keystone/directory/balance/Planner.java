@@ -71,6 +71,7 @@ public final class Planner {
   private final int allowance;
 
   private int moving;
+  private boolean awaitsWeights;
 
   /** Made when first needed, which most looks never do. */
   private @Nullable PeerGraph peers;
@@ -120,7 +121,8 @@ public final class Planner {
 
   /** Whether every partition is where it ought to be, under the primary that it ought to have. */
   boolean isSettled() {
-    return !standings.contains(Standing.DISTRUSTED)
+    return !awaitsWeights
+        && !standings.contains(Standing.DISTRUSTED)
         && resting.cardinality() == image.partitionCount()
         && image.placements().stream()
             .allMatch(placement -> placement.primary().node() == placement.targets().getFirst());
@@ -221,7 +223,8 @@ public final class Planner {
     }
     double lightest = sources.getLast().load;
     sources.removeIf(source -> !isWorthMoving(1, source.load, lightest));
-    if (sources.isEmpty()) {
+    awaitsWeights = !sources.isEmpty() && !weights.areComplete();
+    if (sources.isEmpty() || awaitsWeights) {
       return;
     }
     Map<Integer, ArrayDeque<Placement>> candidates = new HashMap<>();

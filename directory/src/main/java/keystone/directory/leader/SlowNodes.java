@@ -3,7 +3,6 @@ package keystone.directory.leader;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -163,6 +162,9 @@ final class SlowNodes {
   /** The median node's noise, as of the last check. */
   private double usualWeight;
 
+  /** As of the last check too. */
+  private int liveNodes;
+
   SlowNodes(
       Loop loop,
       DirectoryState state,
@@ -262,7 +264,7 @@ final class SlowNodes {
     Case known = caseOf(node);
     return known.accusedAtNanos - known.firstNanos < PERSISTING_NANOS
         && !isInFailingZone(node)
-        && lapses.areWidespread(loop.nowNanos());
+        && lapses.areWidespread(liveNodes, loop.nowNanos());
   }
 
   /** Reads follow the primary, and a cold one would cost more than a single stall does. */
@@ -274,10 +276,18 @@ final class SlowNodes {
         .anyMatch(next -> next != null && isWarming.test(image.node(next.node())));
   }
 
-  /** Whether two nodes of its zone are benched, which bears out a complaint of a third. */
+  /** Whether so many nodes of its zone are benched that they bear out a complaint of another. */
   private boolean isInFailingZone(NodeInfo node) {
     String zone = node.profile().zone();
-    return !zone.isEmpty() && Collections.frequency(zonesOfBenched(), zone) >= 2;
+    int benched = 0;
+    int all = 0;
+    for (NodeInfo other : state.image().nodes()) {
+      if (other.profile().zone().equals(zone)) {
+        all++;
+        benched += caseOf(other).isBenched() ? 1 : 0;
+      }
+    }
+    return !zone.isEmpty() && benched >= Math.max(2, all / NODES_PER_ACCUSED_ONE);
   }
 
   private boolean standsOut(Case known) {
@@ -320,6 +330,7 @@ final class SlowNodes {
             .mapToDouble(known -> known.noise * known.fading(now))
             .sorted()
             .toArray();
+    liveNodes = weights.length;
     usualWeight = weights.length == 0 ? 0 : weights[(weights.length - 1) / 2];
   }
 

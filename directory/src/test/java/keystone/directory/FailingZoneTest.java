@@ -1,0 +1,34 @@
+package keystone.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import keystone.directory.client.NodeAgent;
+import keystone.wire.directory.Slowness;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One node's word is enough in a failing zone, and a large zone always has a few benched (P10). */
+final class FailingZoneTest {
+  @ParameterizedTest
+  @CsvSource({"16, 2, true", "32, 2, false", "32, 4, true"})
+  void aZoneFailsByTheShareOfItsNodesThatAreBenched(int nodes, int slowDisks, boolean failing) {
+    SimulatedCluster cluster =
+        new SimulatedCluster(1, nodes, Collections.nCopies(nodes, "zone").toArray(String[]::new));
+    cluster.runMillis(1_000);
+    for (int i = 0; i < slowDisks; i++) {
+      complain(cluster, "n" + i, "n" + i, Slowness.DISK);
+    }
+    complain(cluster, "n10", "n11", Slowness.LATE);
+
+    assertThat(cluster.image().node(cluster.id("n11")).isBenched()).isEqualTo(failing);
+  }
+
+  private static void complain(
+      SimulatedCluster cluster, String witness, String about, Slowness slowness) {
+    NodeAgent agent = cluster.node(witness).agent;
+    agent.complain(cluster.image().node(cluster.id(about)), slowness);
+    agent.beatSoon();
+    cluster.runMillis(30);
+  }
+}
