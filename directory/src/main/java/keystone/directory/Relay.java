@@ -30,8 +30,9 @@ final class Relay implements Receiver {
   Relay(Loop sockets, Loop core, Receiver receiver) {
 
     this.receiver = receiver;
-    inward = new Crossing(sockets, core);
-    outward = new Crossing(core, sockets);
+    // Only the sockets' loop hears its clients' periods.
+    inward = new Crossing(sockets, core, () -> core.pacer().follow(sockets.pacer().periodNanos()));
+    outward = new Crossing(core, sockets, () -> {});
   }
 
   @Override
@@ -86,9 +87,11 @@ final class Relay implements Receiver {
   private static final class Crossing {
     private final Loop from;
     private final Loop to;
+    private final Runnable arrived;
     private List<Runnable> tasks = new ArrayList<>();
 
-    Crossing(Loop from, Loop to) {
+    Crossing(Loop from, Loop to, Runnable arrived) {
+      this.arrived = arrived;
       this.from = from;
       this.to = to;
     }
@@ -98,7 +101,10 @@ final class Relay implements Receiver {
         from.atEndOfTurn(() -> {
           List<Runnable> batch = tasks;
           tasks = new ArrayList<>();
-          to.execute(() -> batch.forEach(Runnable::run));
+          to.execute(() -> {
+            arrived.run();
+            batch.forEach(Runnable::run);
+          });
         });
       }
       tasks.add(task);

@@ -83,6 +83,8 @@ final class StandInProxy {
         nextArrivalNanos - now <= 0;
         nextArrivalNanos += (long) (loop.random().nextExponential() * 1e9 / rate)) {
       long startNanos = nextArrivalNanos;
+      // As from a large pool, whose connections are mostly idle.
+      loop.pacer().requested(1, 0, Long.MAX_VALUE);
       boolean writes = loop.random().nextDouble() * rate < writesPerSecond;
       session.nextVersion(version -> begin(version, mustSee, startNanos, writes));
     }
@@ -96,7 +98,7 @@ final class StandInProxy {
       passOnPositions(write);
       session.finished(write.id);
     }
-    loop.schedule(STEP_NANOS, this::step);
+    loop.schedule(loop.pacer().turnAtOrAfter(now + STEP_NANOS) - loop.nowNanos(), this::step);
   }
 
   private void passOnPositions(Waiting write) {
