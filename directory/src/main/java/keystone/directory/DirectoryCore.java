@@ -197,7 +197,7 @@ public final class DirectoryCore implements Receiver {
     }
   }
 
-  private void tick(Peer from, Tick tick) {
+  void tick(Peer from, Tick tick) {
     if (leader != null && log.leadingTerm() != 0) {
       leader.tick(from, tick);
     } else if (log.term() == 0) {

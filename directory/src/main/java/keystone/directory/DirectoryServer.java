@@ -80,7 +80,7 @@ public final class DirectoryServer implements Server, Monitored {
               settings.position(),
               settings.shape());
       CompletableFuture.runAsync(core::begin, loop).join();
-      listen(settings.listen(), loops.subList(0, settings.threads()), new Switch(log, core));
+      listen(settings.listen(), loops.subList(0, settings.threads()), log, core);
       return new DirectoryServer(loops, log, core, lock);
     } catch (IOException e) {
       release(loops, lock);
@@ -126,7 +126,9 @@ public final class DirectoryServer implements Server, Monitored {
     release(loops, lock);
   }
 
-  private static void listen(Address address, List<NettyLoop> loops, Receiver receiver) {
+  private static void listen(
+      Address address, List<NettyLoop> loops, RaftLog log, DirectoryCore core) {
+    Receiver receiver = new Switch(log, core);
     List<NettyLoop> others = loops.subList(1, loops.size());
     if (others.isEmpty()) {
       NettyNetwork.listen(address, loops, List.of(receiver));
@@ -134,7 +136,9 @@ public final class DirectoryServer implements Server, Monitored {
       NettyNetwork.listen(
           address,
           others,
-          others.stream().map(other -> new Relay(other, loops.getFirst(), receiver)).toList());
+          others.stream()
+              .map(other -> new Relay(other, loops.getFirst(), receiver, core::tick))
+              .toList());
     }
   }
 

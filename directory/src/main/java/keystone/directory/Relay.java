@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import keystone.model.io.ByteReader;
 import keystone.model.io.FormatException;
 import keystone.runtime.Loop;
@@ -11,6 +12,7 @@ import keystone.wire.Message;
 import keystone.wire.Packets;
 import keystone.wire.Peer;
 import keystone.wire.Receiver;
+import keystone.wire.directory.Tick;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,11 +25,14 @@ final class Relay implements Receiver {
   private static final Logger LOG = LoggerFactory.getLogger(Relay.class);
 
   private final Receiver receiver;
+  private final BiConsumer<Peer, Tick> ticks;
   private final Crossing inward;
   private final Crossing outward;
   private final Map<Peer, RelayedPeer> relayed = new HashMap<>();
 
-  Relay(Loop sockets, Loop core, Receiver receiver) {
+  /** Ticks, which are most of the messages, are decoded here and given to a taker of their own. */
+  Relay(Loop sockets, Loop core, Receiver receiver, BiConsumer<Peer, Tick> ticks) {
+    this.ticks = ticks;
 
     this.receiver = receiver;
     // Only the sockets' loop hears its clients' periods.
@@ -39,6 +44,11 @@ final class Relay implements Receiver {
   public void receive(Peer from, int tag, ByteReader body) {
     RelayedPeer peer = relayed.computeIfAbsent(from, RelayedPeer::new);
     peer.backlogBytes = from.backlogBytes();
+    if (tag == Tick.TAG) {
+      Tick tick = Tick.read(body);
+      inward.add(() -> ticks.accept(peer, tick));
+      return;
+    }
     ByteReader copy = body.copyOfRest();
     inward.add(() -> {
       try {

@@ -24,7 +24,7 @@ final class BackloggedClientTest implements Peer {
   void itGetsNoRepeatUntilTheFirstHasLeft() {
     int leader = cluster.group.leader();
     Loop loop = cluster.process("d" + leader);
-    Relay relay = new Relay(loop, loop, cluster.core(leader));
+    Relay relay = new Relay(loop, loop, cluster.core(leader), cluster.core(leader)::tick);
     byte[] tick = tickForAVersion();
 
     loop.execute(() -> relay.receive(this, Tick.TAG, new ByteReader(tick)));

@@ -9,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import keystone.model.TransactionId;
 import keystone.model.io.ByteReader;
@@ -31,7 +30,9 @@ public final class SessionTable {
   /** Of two, one is not the proxy that asks whether it has had a peer. */
   private static final int GONE_PROXIES_NAMED = 2;
 
-  private final TreeMap<Long, Session> current = new TreeMap<>();
+  /** Ids are handed out in rising order, so this is in their order. */
+  private final Map<Long, Session> current = new LinkedHashMap<>();
+
   private final Map<Long, Session> retired = new LinkedHashMap<>();
   private long lastId;
   private boolean changed;

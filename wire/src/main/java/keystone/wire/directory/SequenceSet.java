@@ -66,7 +66,11 @@ public final class SequenceSet {
     long[] theirs = other.bounds;
     long[] result = new long[bounds.length + theirs.length];
     int size = 0;
-    for (int i = 0, j = 0; i < bounds.length || j < theirs.length; ) {
+    int j = 0;
+    while (!add && j + 1 < theirs.length && theirs[j + 1] <= bounds[0]) {
+      j += 2;
+    }
+    for (int i = 0; i < bounds.length || (add && j < theirs.length); ) {
       long next =
           Math.min(
               i < bounds.length ? bounds[i] : Long.MAX_VALUE,
