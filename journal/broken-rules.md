@@ -241,6 +241,9 @@ from those files, and is not the result of one run. [A review](bugs/f-rules-judg
 | R2b | A replica answers below its flush | The simulator |
 | R4 | The proxy ignores pending transactions | The simulator |
 | R5 | A proxy that is sent only the new decisions forgets the others | The simulator |
+| R5b | A proxy forgets the oldest unfinished decisions too | The simulator |
+| R5c | A proxy that has missed decisions which the leader no longer keeps is sent only the later ones | `RecentDecisionsTest` |
+| R5d | A new leader takes it that it has encoded every decision | `RecentDecisionsTest` |
 | R11a | A commit does not list its outliers | The simulator |
 | R11b | A write planned before a value was declared may commit | `OutlierTest` |
 | R11c | A filter answers for versions before its own | `IndexOutliersTest` |
@@ -278,6 +281,8 @@ from those files, and is not the result of one run. [A review](bugs/f-rules-judg
 | P10b1 | A late link between two nodes is left in their sets | `BenchingTest` |
 | P10b2 | Links are blamed though many nodes are complained of | `BenchingTest` |
 | P10c | Nodes are benched in turn though lapses are widespread | `BusyCoresTest` |
+| P10c2 | Six lapses are widespread among any number of nodes | `WideStallsTest` |
+| P10z | Two benched nodes make a zone of any size a failing one | `FailingZoneTest` |
 | P10d | A node that is short of cores blames others as soon as any would | `ShortOfCoresTest` |
 | P10d2 | So does a member of the directory | `SlowLeaderTest` |
 | P11a | Benching may leave one member | The simulator |
@@ -286,6 +291,7 @@ from those files, and is not the result of one run. [A review](bugs/f-rules-judg
 | P13 | A node that was benched is added on what it had acknowledged while nobody waited for it | The simulator |
 | P14a | A join asks on an acknowledgement from an earlier epoch | `RaceTest` |
 | P14b | A join that has asked outlives its epoch | The simulator |
+| P15a | A new leader evens out load before it knows what partitions weigh | `BalancerTest` |
 | P16 | A primary that cannot flush keeps the lead | `UnfitPrimaryTest` |
 | P16a | A node whose uploads fail counts as usable | `HangingUploadsTest` |
 | F1 | A flush passes a pending transaction's snapshot | The simulator |

@@ -3,6 +3,8 @@
 Figures are from `keystone bench directory`, which runs three real members against stand-in nodes and proxies, unless they are said to have
 come with the design. Those of release 0.1.0 are [at the end](#measurements-of-release-010).
 
+[wide-directory.md](wide-directory.md) has the later work on 1,000 nodes. The figures here predate log positions, which its stand-ins now send.
+
 ## A reply carries every unfinished decision
 
 The design had each proxy follow the log, keep a table of decisions, and forget one only when its oldest snapshot had passed the entry that
