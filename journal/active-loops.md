@@ -1,5 +1,7 @@
 # As few loops as the load needs
 
+[Pacing](pacing.md) has since brought the rest between turns back, and changed how many loops are active.
+
 All figures are measured, on a 32-core virtual machine that was busy with other work. Runs in turn meant nothing there, so the variants ran at the same time, as
 proxies of one cluster with an equal share of `fraud`. Compare only within a row.
 

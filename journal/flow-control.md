@@ -1,5 +1,7 @@
 # One flow control
 
+The windows, the budget of syncs and the gaps between ticks have since been replaced by [pacing](pacing.md).
+
 Figures are measured unless marked.
 
 ## The problem

@@ -88,3 +88,43 @@ A two-hop read and one new edge, on three nodes with 6 cores, against release 22
 | 256 | 12,997, 16,787 | 19,083, 14,362 | 18,751, 27,584 | 12,909, 8,872 |
 
 The old gaps had cost such writers more than they saved. With 16 clients an edge takes 790 to 870 µs of CPU where it took 910 to 1,010, and a read 180 to 200 where it took 150 to 160.
+
+That was before each request stood for all active loops, and with a third of the idle time.
+
+## What ends a search
+
+At its peak the small cluster leaves 1.2 to 1.7 of 8 cores idle. A write crosses about ten threads, and each waits for a core: 120 to 250 µs a turn on average at 12,000 a second.
+Writes' p99 then passes 50 ms while traversals' is still under 40. I expected background threads to be in the way, and changed the scheduling of a running cluster:
+
+| At 12,000 a second | Cores | Traversals | Writes | A proxy's loop waits for a core, µs |
+|---|---|---|---|---|
+| As it is, first step | 6.9 | 15, 48 | 28, 61 | 253 |
+| Loops ask for time slices of 0.3 ms | 6.6 | 13, 31 | 25, 43 | 192 |
+| Compilers and the store's thread at nice 10 | 6.4 | 12, 33 | 25, 47 | 179 |
+| Those at `SCHED_IDLE` | 6.3 | 11, 27 | 23, 41 | 158 |
+| Short slices and nice 10 | 6.5 | 13, 44 | 25, 59 | 211 |
+
+None stands out of the drift from step to step, and none held 14,000, so none was kept. The loops mostly wait for each other. Overlapping syncs were not tried.
+
+A step also fails in its first second if it finds the proxy packed onto one loop. So the loops still double once all have been full for two reviews.
+
+## The compiler and the collector
+
+Two clusters ran side by side, on 8 cores each. One had no compiler flags and the parallel collector.
+
+| | The servers' own | Neither flags nor G1 |
+|---|---|---|
+| CPU at 10,000 a second, µs | 640 | 598 |
+| The proxy's loops at 12,000, µs | 191 to 209 | 165 to 170 |
+| The highest step of 8 s that held | 12,000 | 16,000, at 6.3 cores |
+| Median of the first 15 s, at 1,500 a second, ms | 5 | 88 |
+
+That is the largest gain left, and it was not taken. A run to tell the flags from the collector was spoilt by a host that withheld 545 s of CPU. It showed only that without
+the flags a start is far slower again. The parallel collector also stops everybody for a full collection, which [was the reason against it](collector.md#the-flags-reviewed) before,
+and no run had a fault or a large transaction in it.
+
+## The roofline
+
+The skeleton's 82 µs at 2 ms has no conflicts, cold data or background work. At 12,000 a second Keystone takes about 540: 200 in the proxy's loops, 110 in read loops, 100 in
+core loops, 45 in the directory, 20 in the log's threads and 60 in the background. Raising the period from 2 to 3 ms saves only a tenth, so most of that is now paid for each
+request and not for each turn. The aims of three times the old peak at 280 µs, and of 600 µs at 400 a second for each node, are missed: the second took 1,420 µs at 3 ms, against 2,300 unpaced.

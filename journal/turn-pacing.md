@@ -1,5 +1,7 @@
 # Holding busy loops back: no gain
 
+Longer periods did gain later: see [pacing.md](pacing.md).
+
 ## The problem
 
 A profile of `fraud` at 9,000 traversals a second showed the event loops mostly in the kernel. Sending, `epoll_wait`, receiving and
