@@ -108,7 +108,7 @@ final class LongReadTest {
         });
     cluster.machines().forEach(Machine::start);
     simulation.runUntil(cluster::isFullyReplicated, LIMIT);
-    SimProcess reader = simulation.newProcess("reader");
+    SimProcess reader = simulation.newProcess("reader", SimCluster.NEW_BUILD);
     Database database = proxyOn(reader);
     Client first = new Client(database, history, reader.random());
     assertThat(simulation.await(Fiber.submit(reader, first::setUp), LIMIT)).isTrue();
