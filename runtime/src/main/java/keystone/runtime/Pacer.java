@@ -125,6 +125,18 @@ public final class Pacer {
     return period == 0 ? atNanos : atNanos + Math.floorMod(originNanos - atNanos, period);
   }
 
+  /**
+   * The delay to give a timer. One that is no shorter than the longest period waits for a turn,
+   * since a wake-up of its own would also send a packet to every peer.
+   */
+  public long timerDelayNanos(long delayNanos, long nowNanos) {
+    if (delayNanos < MAX_PERIOD_NANOS) {
+      return delayNanos;
+    }
+    // A caller that aimed at a turn read the clock a moment ago, and must not miss that turn.
+    return Math.max(delayNanos, turnAtOrAfter(nowNanos + delayNanos - STEP_NANOS / 4) - nowNanos);
+  }
+
   /** The earliest time for a sync, here or at a peer, after one that began at this time. */
   public long syncAfter(long lastNanos) {
     long period = periodNanos;

@@ -70,6 +70,17 @@ final class PacerTest {
   }
 
   @Test
+  void onlyAShortTimerCutsAHoldShort() {
+    assertThat(pacer.timerDelayNanos(5 * MILLI, nowNanos)).isEqualTo(5 * MILLI);
+    follow(4000);
+
+    assertThat(pacer.timerDelayNanos(5 * MILLI, nowNanos)).isEqualTo(6 * MILLI);
+    assertThat(pacer.timerDelayNanos(6 * MILLI, nowNanos + MICRO)).isEqualTo(6 * MILLI);
+    assertThat(pacer.timerDelayNanos(3 * MILLI, nowNanos)).isEqualTo(3 * MILLI);
+    assertThat(pacer.timerDelayNanos(Long.MAX_VALUE, nowNanos)).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
   void theFirstRequestAfterALoadHasEndedIsNotHeld() {
     serve(1000, 12000, 80000, 130);
     follow(4000);

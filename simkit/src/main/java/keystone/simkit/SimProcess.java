@@ -168,7 +168,9 @@ public final class SimProcess implements Loop, Network {
           }
         };
     // At least a nanosecond, so that a task that reschedules itself cannot stop the clock.
-    simulation.schedule(Math.max(1, delayNanos), () -> ring(unlessCancelled, cancelled[0]));
+    simulation.schedule(
+        Math.max(1, pacer.timerDelayNanos(delayNanos, nowNanos())),
+        () -> ring(unlessCancelled, cancelled[0]));
     return () -> cancelled[0] = true;
   }
 

@@ -155,6 +155,7 @@ public final class SlowMembers implements RollCall.Listener {
     long number = rollCall.ask();
     rollCall.others().forEach(other -> health.get(other.position).sent(number, now));
     long gapNanos = ROUND_NANOS / 2 + loop.random().nextLong(ROUND_NANOS / 2);
-    loop.schedule(gapNanos, () -> round(now + gapNanos));
+    long nextNanos = now + loop.pacer().timerDelayNanos(gapNanos, now);
+    loop.schedule(gapNanos, () -> round(nextNanos));
   }
 }

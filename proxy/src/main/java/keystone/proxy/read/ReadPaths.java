@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.function.Supplier;
 import keystone.proxy.cluster.Routing;
 import keystone.runtime.Loop;
+import keystone.runtime.Pacer;
 import keystone.wire.Message;
 import keystone.wire.Network;
 import keystone.wire.health.HealthMonitor;
@@ -30,6 +31,7 @@ final class ReadPaths {
 
   private final Supplier<Routing> routing;
   private final HealthMonitor nodes;
+  private final Pacer pacer;
   private final RelayChoice choice;
   private final Relays relays;
   private long reportedAtNanos;
@@ -47,6 +49,7 @@ final class ReadPaths {
       Runnable onRelayFailure) {
     this.routing = routing;
     this.nodes = nodes;
+    pacer = loop.pacer();
     this.choice = choice;
     relays = new Relays(loop, network, onRelayFailure);
     reportedAtNanos = loop.nowNanos();
@@ -56,7 +59,9 @@ final class ReadPaths {
   void send(Part part, Read request, long nowNanos) {
     if (nowNanos - reportedAtNanos >= RelayChoice.PERIOD_NANOS) {
       int groups = relays.groupCount(routing.get().image().nodes());
-      choice.report(nodes.usualDelayNanos(), nodes.owing() / groups, nowNanos);
+      // A relay cannot shorten the loop's own hold.
+      long delayNanos = Math.max(0, nodes.usualDelayNanos() - pacer.periodNanos());
+      choice.report(delayNanos, nodes.owing() / groups, nowNanos);
       reportedAtNanos = nowNanos;
     }
     ReadLink link = part.share.link;

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import keystone.model.io.ByteWriter;
+import keystone.runtime.Pacer;
 import keystone.simkit.PacketQueues;
 import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
@@ -82,19 +83,35 @@ class FlowControlTest {
   }
 
   @Test
-  void peersFollowThePeriodAndATimerEndsAHold() {
+  void peersFollowThePeriodAndAShortTimerEndsAHold() {
     crowd(25);
     keepSending(50, 100);
     List<Long> lateNanos = new ArrayList<>();
 
     assertThat(nodes).allMatch(node -> node.pacer().periodNanos() >= 1_500_000);
-    for (long delay = 100_000; delay < 8_000_000; delay += 100_000) {
+    for (long delay = 100_000; delay < 4_000_000; delay += 100_000) {
       long dueNanos = proxy.nowNanos() + delay;
       proxy.schedule(delay, () -> lateNanos.add(proxy.nowNanos() - dueNanos));
     }
     simulation.runFor(ofMillis(10));
 
-    assertThat(lateNanos).hasSize(79).allMatch(nanos -> nanos <= 10_000);
+    assertThat(lateNanos).hasSize(39).allMatch(nanos -> nanos <= 10_000);
+  }
+
+  @Test
+  void longerTimersWaitForATurnAndSoSendNoBatchesOfTheirOwn() {
+    crowd(25);
+    List<Long> lateNanos = new ArrayList<>();
+    for (int millis = 4; millis < 10; millis++) {
+      repeat(MILLISECONDS.toNanos(millis), lateNanos);
+    }
+
+    offer(1000, 100);
+
+    assertThat(batches).isBetween(48 * 250, 48 * 340);
+    assertThat(lateNanos)
+        .isNotEmpty()
+        .allMatch(nanos -> nanos >= 0 && nanos <= Pacer.MAX_PERIOD_NANOS);
   }
 
   @Test
@@ -106,6 +123,16 @@ class FlowControlTest {
 
     assertThat(heldNanos).hasSize(1);
     assertThat(heldNanos.getFirst()).isBetween(Peer.LAZY_NANOS, MILLISECONDS.toNanos(30));
+  }
+
+  private void repeat(long delayNanos, List<Long> lateNanos) {
+    long dueNanos = proxy.nowNanos() + delayNanos;
+    proxy.schedule(
+        delayNanos,
+        () -> {
+          lateNanos.add(proxy.nowNanos() - dueNanos);
+          repeat(delayNanos, lateNanos);
+        });
   }
 
   private void crowd(int packetMicros) {
