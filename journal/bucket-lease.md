@@ -85,3 +85,17 @@ quarters the pause on a success. Those three were not measured one by one. Halvi
 A flush still uploads its barrier after its data, so the known issue about uploads of over 10 s stays.
 
 A command's confirmation now takes a new barrier if its first has been swept. By reading, an import whose objects took over 30 s to read back could fail on that before.
+
+## The backoff made a short outage longer
+
+`FullRoomTest` failed once pacing had shifted its timing: 440 writers still waited three seconds after an outage of four. A reading that had
+failed was repeated after up to 2.5 s, and no flush starts before one passes. Such a reading costs a single request, so its pause now ends at
+about 1.2 s. These are ten seeds of that test, with the bound tried for every repeated reading:
+
+| Longest pause | The first writes resume after, s | The backlog is gone after, s | Seeds past the test's 3 s |
+|---|---|---|---|
+| 2.5 s | 0.6 to 1.9 | 2.1 to 3.8 | 5 |
+| 1.2 s | 0.6 to 1.1 | 2.1 to 3.5 | 2 |
+
+So the test's own seed passes, but the system does not keep its limit on every seed, and nor did 22c4b910. What is left is the rate at which
+flushes make room for a backlog, which was not looked into.

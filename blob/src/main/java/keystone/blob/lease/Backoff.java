@@ -21,8 +21,13 @@ public final class Backoff {
 
   /** Begins a pause of twice the last. Failures of requests that ran side by side count once. */
   public void pause() {
+    pauseAtMost(maxPauseNanos);
+  }
+
+  /** The same, but of no more than this. */
+  void pauseAtMost(long mostNanos) {
     if (isOver()) {
-      pauseNanos = Math.min(maxPauseNanos, Math.max(FIRST_PAUSE_NANOS, 2 * pauseNanos));
+      pauseNanos = Math.min(mostNanos, Math.max(FIRST_PAUSE_NANOS, 2 * pauseNanos));
       endNanos = loop.nowNanos() + loop.random().nextLong(pauseNanos * 3 / 4, pauseNanos);
     }
   }

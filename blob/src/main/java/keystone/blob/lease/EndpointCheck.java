@@ -129,7 +129,8 @@ final class EndpointCheck {
   void tick() {
     dispute.tick();
     if (!reading && (!isSound() || unanswered) && rechecks.isOver()) {
-      rechecks.pause();
+      // A reading that gets no answer costs one request, and writers may be waiting for it.
+      rechecks.pauseAtMost(unanswered ? terms.stepNanos() * 6 / 5 : terms.maxPauseNanos());
       read(Depth.RENEWAL);
     }
   }
