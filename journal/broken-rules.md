@@ -250,6 +250,10 @@ from those files, and is not the result of one run. [A review](bugs/f-rules-judg
 | R11d | A filter outlives its declaration | The simulator |
 | R12a | The nodes behind a late relay are blamed for it | `CensusTest` |
 | R12b | A node that its relay cannot reach is asked through that relay again | `CensusTest` |
+| R13a | An answer from one address settles what the other owes | `ReadRouterTest` |
+| R13b | A busy node's core loop is still sent reads | `ReadRouterTest` |
+| R13c | Reads take the core loop for as long as they like | `TeamTurnsTest` |
+| R13d | The core loop answers a long read whole | `ShortReadTest` |
 | P1a | A backup accepts appends of an older epoch | The simulator |
 | P1b | A placement change is not a compare-and-set | `RaceTest` |
 | P2 | A primary stops waiting for a slow backup by itself | The simulator |
