@@ -4,7 +4,7 @@ Each entry records one design decision: the problem, the options that were tried
 describe the code as it was when they were written, and also keep past measurements. [The manual](../README.md#documentation) describes the
 product as it is now.
 
-[bugs/](bugs/README.md) has an entry for each bug that was found in release 0.2.0.
+[bugs/](bugs/README.md) has an entry for each bug that was found in releases 0.2.0 and 0.2.1.
 
 ## Background
 
@@ -24,6 +24,7 @@ product as it is now.
 | [short-writes](short-writes.md) | Writes in fewer round trips, and `MERGE`s that wait for each other |
 | [early-reads](early-reads.md) | Reads that start before their version arrives |
 | [pins](pins.md) | How a long read keeps its version |
+| [transaction-core](transaction-core.md) | One owner for each policy of the proxy's transactions |
 
 ## Replication and slow machines
 
@@ -47,6 +48,7 @@ product as it is now.
 | [directory](directory.md) | Ticks, commit decisions and the balancer at 1,000 nodes |
 | [directory-restarts](directory-restarts.md) | Readmitting a member whose disk may be old |
 | [slow-leader](slow-leader.md) | Replacing a slow or lossy leader, what an election and the directory cost, and getting a version in one round trip |
+| [wide-directory](wide-directory.md) | The leader's loop at 1,000 nodes and 200 proxies, thresholds that were counts, and why an election moved partitions |
 
 ## Storage
 
@@ -61,12 +63,15 @@ product as it is now.
 | [cold-collapse](cold-collapse.md) | A collapse under sustained writes with most data cold |
 | [value-cache](value-cache.md) | A cache of single properties |
 | [indexes](indexes.md) | Index files for each segment, so that a build has nothing to race |
+| [column-copies](column-copies.md) | What an index build reads |
+| [background-jobs](background-jobs.md) | Jobs that run beside each other, and stop |
 | [unique-constraints](unique-constraints.md) | Entries partitioned by value, kept exact, and built beside writes |
 | [supernodes](supernodes.md) | A vertex with 50 million edges, end to end |
 | [expiry](expiry.md) | Expiring edges without a write for each |
 | [erasure](erasure.md) | Bounding how long deleted data survives |
 | [blob-client](blob-client.md) | A small S3 client beside the AWS SDK |
 | [bucket-claim](bucket-claim.md) | Proving that a bucket belongs to the cluster |
+| [bucket-lease](bucket-lease.md) | One lease on the bucket, and what its checks cost |
 
 ## Cypher
 
@@ -92,6 +97,8 @@ product as it is now.
 | [flow-control](flow-control.md) | One batch in flight to each peer, one fair queue, and the heuristics that remain |
 | [active-loops](active-loops.md) | Running a proxy on as few loops as its load needs |
 | [turn-pacing](turn-pacing.md) | Holding busy loops back, which gained nothing |
+| [pacing](pacing.md) | One period for each loop, from its clients' idle time: what each part gave, and what is left |
+| [one-connection](one-connection.md) | Reads and writes on one connection and one loop, and the packets that are left |
 | [collector](collector.md) | The garbage collector, and what limited the peak |
 | [latency-spikes](latency-spikes.md) | Where spikes of latency came from |
 | [start-up](start-up.md) | Restarting eight JVMs on two cores |
@@ -105,6 +112,7 @@ product as it is now.
 | [shared-import](shared-import.md) | One import from several machines |
 | [backup](backup.md) | Backing up objects instead of rows |
 | [monitoring](monitoring.md) | Metrics, logs and the status page |
+| [format-levels](format-levels.md) | Upgrades without stopping, how two levels are tested, and a zone's maintenance |
 
 ## Testing and measuring
 
@@ -112,12 +120,14 @@ product as it is now.
 |---|---|
 | [broken-rules](broken-rules.md) | Breaking protocol rules to show that the simulator notices |
 | [verification](verification.md) | Checking clients' histories from outside |
+| [check-after-pacing](check-after-pacing.md) | An independent check of pacing, the bucket's lease, the directory's decisions and format levels |
 | [benchmark](benchmark.md) | Building a fair benchmark, and tuning the peers |
 | [baseline](baseline.md) | The first complete version, and later ones measured against it |
 | [wide-workloads](wide-workloads.md) | What three more workloads found |
 | [scaling-out](scaling-out.md) | Why packets limit a wide cluster |
 | [relays](relays.md) | Reads through one node of each group, against direct connections |
 | [width](width.md) | What grows from 6 nodes to 48 and 192, and what broke there |
+| [many-machines](many-machines.md) | Making a run on many machines cheap, and the questions for the next |
 | [reference-cluster](reference-cluster.md) | The main job and its faults on twelve storage machines, beside release 0.1.0 |
 | [large-graph](large-graph.md) | What broke at two billion vertices |
 | [capacity](capacity.md) | The estimate for 1,000 nodes, from release 0.1.0's costs |
@@ -138,6 +148,7 @@ To run one, check out its commit and `git apply` the patch. Its entry has the fl
 | [flow-variants.patch](flow-variants.patch) | `9357c51` | Other limits on batches in flight, with a switch between them | [flow-control](flow-control.md) |
 | [batching-switches.patch](batching-switches.patch) | `43cb958` | Shorter waits for batches, syncs and ticks | [long-turns](long-turns.md) |
 | [rest-between-turns.patch](rest-between-turns.patch) | `0de5c14` | A pause between a loop's turns | [active-loops](active-loops.md) |
+| [pacing-switches.patch](pacing-switches.patch) | `d29b6d82` | Pacing with a forced period, and a switch for each of its parts | [pacing](pacing.md) |
 
 Others run from today's code, as commands of `keystone bench`: `tier-designs`, `merge-policies`, `list-encoding`, `off-heap`, `waiting`
 and `blob-client --sdk`.

@@ -29,3 +29,15 @@ made on 96 machines, so it flatters the network and not the product.
 
 Five network namespaces on a bridge, with four storage nodes and 200,000 accounts, went through every step at the first attempt, with no wrong
 answer in 5,331. The machine was overloaded by other work, so its latencies say nothing.
+
+## What only 96 machines can answer
+
+On one machine a packet costs 5 µs and a wake-up about 50, and 96 nodes do not fit. The simulator counts packets but gives work no time. So:
+
+1. Does pacing lift the wide shape from no rate at all to 38,400 a second? Run the floor first, at 19,200 and 38,400 with holds of 0 and 4 ms.
+2. The simulator counts about 22 packets for a traversal and 0.9 syncs for a write, where real machines sent 42 and took 4.7. What do they now?
+3. Which period do the proxies settle on, and how long does the ramp from idle take? A write's median is about eight periods, so at 4 ms its
+   p99 has no room.
+4. Does the leader's machine keep up, with about 500 ticks a second from each proxy and 10 heartbeats from each node?
+5. Are healthy nodes still benched, or leaders replaced, when no fault is injected?
+6. Do read relays win anywhere? If not, they go.

@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug of release 0.2.0, or of a fix to it: who found it, how it showed, its cause, the fix, what that cost, and its tests.
+One entry for each bug of releases 0.2.0 and 0.2.1, or of a fix to them: who found it, how it showed, its cause, the fix, what that cost, and its tests.
 All finders were models. What is still open is in the [known issues](../../docs/known-issues.md).
 
 ## Lost, misplaced or repeated writes
@@ -93,7 +93,7 @@ All finders were models. What is still open is in the [known issues](../../docs/
 - [A copy's proxy sent its drivers to the original cluster](found-copy-routes-drivers-to-the-original.md)
 - [A copy that took the bucket's place just after a flush left neither whole](found-copy-swapped-in-just-after-a-flush.md)
 - [An export that was cut short or damaged imported as if whole](found-cut-export-imports-as-whole.md)
-- [`expireBefore` drops a datetime's fraction of a second](found-cutoff-drops-its-fraction.md)
+- [`expireBefore` dropped a datetime's fraction of a second](found-cutoff-drops-its-fraction.md)
 - [A date silently moved its day](found-date-moves-its-day.md)
 - [Dates and times were built and truncated unlike Neo4j's](found-dates-built-from-fields.md)
 - [Reading what an earlier batch had deleted failed](found-deleted-in-an-earlier-batch.md)
@@ -184,3 +184,27 @@ All finders were models. What is still open is in the [known issues](../../docs/
 - [`verify` fails where a local cluster makes its own certificates](found-verify-needs-plain-http.md)
 - [A wide update starved, and kept its rivals waiting in vain](found-wide-update-starves-and-stalls.md)
 - [A node whose clock was 15 minutes off exited at every start](found-wrong-clock-stops-node.md)
+
+## Found in release 0.2.1
+
+- [What would have broken in a container](containers-broke-quietly.md)
+- [An empty property name was stored](empty-property-name.md)
+- [`erase` said that nothing was left in a store that keeps deleted objects](erase-claimed-too-much.md)
+- [Escapes outside quotes, variables before SHOW, query types and EXPLAIN](escapes-show-and-explain.md)
+- [An export dropped the schema without a word, and failed whole on an odd name](export-drops-the-schema.md)
+- [The first expiry rewrote every segment, and index builds waited behind it](first-expiry-rewrote-everything.md)
+- [A GQL status gave only its class](gql-status-gave-only-its-class.md)
+- [Twenty idle transactions took the nodes' caches](idle-transactions-took-the-caches.md)
+- [Import took the first line for a header, and the first columns for keys and ends](import-takes-columns-on-trust.md)
+- [Import turned columns of numbers into text](import-turns-numbers-into-text.md)
+- [An edge written before the cutoff was acknowledged, and vanished](late-edges-vanished.md)
+- [Three kinds of long pattern listed every path](long-patterns-listed-every-path.md)
+- [A MATCH dropped a vertex that the statement had deleted](match-drops-a-deleted-vertex.md)
+- [A duration of nulls was zero, and other nulls were let through](null-taken-for-zero.md)
+- [Pages taken by SKIP and LIMIT missed rows](pages-missed-rows.md)
+- [Parquet dates changed on import](parquet-dates-change.md)
+- [A retention that could never expire anything was accepted](retention-that-never-expires.md)
+- [A rollback kept changes of the schema and of expiry](rollback-kept-schema-and-expiry.md)
+- [Four faults were left by the fixes of transactions, retentions and import](second-look-at-the-fixes.md)
+- [A throttled bucket made the nodes ask faster](throttled-bucket-stayed-throttled.md)
+- [The upgrade served a cluster that had lost its newest log files](upgrade-misses-lost-log-files.md)

@@ -3,12 +3,14 @@ package keystone.sim.workload;
 import static keystone.sim.workload.CalmCluster.step;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import keystone.runtime.Fiber;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -130,6 +132,32 @@ final class LateWriteTest {
     cluster.await(committed);
     assertThat(cluster.run(0, "MATCH (a:A {id: 1}) RETURN a.n")).isEqualTo("[11]");
     assertThat(cluster.run(0, COUNT)).isEqualTo("[1]");
+  }
+
+  @Test
+  @Tag("known-issue")
+  void aRetentionThatIsSetBeforeTheCommitRefusesToo() {
+    CompletableFuture<Boolean> written = new CompletableFuture<>();
+    CompletableFuture<Boolean> retained = new CompletableFuture<>();
+    CompletableFuture<Boolean> committed =
+        cluster.start(
+            1,
+            transaction -> {
+              step(transaction, "CREATE ()-[:T {ts: " + OLD + "}]->()", Map.of());
+              written.complete(true);
+              Fiber.await(retained);
+              transaction.commit();
+              return true;
+            });
+    cluster.await(written);
+    cluster.run(0, RETAIN.formatted("PT1H", false));
+    retained.complete(true);
+    cluster.runUntil(committed::isDone);
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.run(0, COUNT)).isEqualTo("[1]");
+    assumeTrue(
+        committed.isCompletedExceptionally(), "Known issue: it is acknowledged, and expires");
   }
 
   private long lateEdges(String write) {
