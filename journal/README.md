@@ -148,6 +148,7 @@ To run one, check out its commit and `git apply` the patch. Its entry has the fl
 | [flow-variants.patch](flow-variants.patch) | `9357c51` | Other limits on batches in flight, with a switch between them | [flow-control](flow-control.md) |
 | [batching-switches.patch](batching-switches.patch) | `43cb958` | Shorter waits for batches, syncs and ticks | [long-turns](long-turns.md) |
 | [rest-between-turns.patch](rest-between-turns.patch) | `0de5c14` | A pause between a loop's turns | [active-loops](active-loops.md) |
+| [one-connection-in-step.patch](one-connection-in-step.patch) | See its entry | A common beat for a proxy's loops | [one-connection](one-connection.md) |
 | [pacing-switches.patch](pacing-switches.patch) | `d29b6d82` | Pacing with a forced period, and a switch for each of its parts | [pacing](pacing.md) |
 
 Others run from today's code, as commands of `keystone bench`: `tier-designs`, `merge-policies`, `list-encoding`, `off-heap`, `waiting`
