@@ -33,7 +33,7 @@ record ExportedSchema(List<Key> keys, List<Rule> rules, List<Time> times) {
 
   enum Kind {
     UNIQUE("unique"),
-    NODE_INDEX("node-index"),
+    VERTEX_INDEX("node-index"),
     EDGE_INDEX("edge-index");
 
     private final String word;
@@ -73,7 +73,7 @@ record ExportedSchema(List<Key> keys, List<Rule> rules, List<Time> times) {
 
   static Rule ruleOf(Index index, Catalog catalog) {
     return new Rule(
-        index.onEdges() ? Kind.EDGE_INDEX : Kind.NODE_INDEX,
+        index.onEdges() ? Kind.EDGE_INDEX : Kind.VERTEX_INDEX,
         index.name(),
         (index.onEdges() ? catalog.types() : catalog.labels()).name(index.labelOrType()),
         index.properties().stream().map(catalog.properties()::name).toList());
