@@ -128,6 +128,7 @@ product as it is now.
 | [relays](relays.md) | Reads through one node of each group, against direct connections |
 | [width](width.md) | What grows from 6 nodes to 48 and 192, and what broke there |
 | [many-machines](many-machines.md) | Making a run on many machines cheap, and the questions for the next |
+| [first-paced-wide-run](first-paced-wide-run.md) | Pacing on 96 machines: no rate held, and what to look at next |
 | [reference-cluster](reference-cluster.md) | The main job and its faults on twelve storage machines, beside release 0.1.0 |
 | [large-graph](large-graph.md) | What broke at two billion vertices |
 | [capacity](capacity.md) | The estimate for 1,000 nodes, from release 0.1.0's costs |

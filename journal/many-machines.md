@@ -41,3 +41,5 @@ On one machine a packet costs 5 µs and a wake-up about 50, and 96 nodes do not 
 4. Does the leader's machine keep up, with about 500 ticks a second from each proxy and 10 heartbeats from each node?
 5. Are healthy nodes still benched, or leaders replaced, when no fault is injected?
 6. Do read relays win anywhere? If not, they go.
+
+[The run](first-paced-wide-run.md) answers most of them.
