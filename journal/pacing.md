@@ -128,3 +128,70 @@ and no run had a fault or a large transaction in it.
 The skeleton's 82 µs at 2 ms has no conflicts, cold data or background work. At 12,000 a second Keystone takes about 540: 200 in the proxy's loops, 110 in read loops, 100 in
 core loops, 45 in the directory, 20 in the log's threads and 60 in the background. Raising the period from 2 to 3 ms saves only a tenth, so most of that is now paid for each
 request and not for each turn. The aims of three times the old peak at 280 µs, and of 600 µs at 400 a second for each node, are missed: the second took 1,420 µs at 3 ms, against 2,300 unpaced.
+
+## Against the last two releases
+
+These runs compare whole builds, so they do not say what pacing gave by itself. Old and new took turns on a 32-core AMD EPYC virtual machine that ran
+nothing else, on a shared host, with a freshly loaded cluster each time. The newer build's benchmark drove both, with a seed that nobody had tuned on.
+"Withheld" is the time that the machine's cores waited for the host's during a whole invocation, its loading included. Latencies are in ms.
+
+```sh
+export KEYSTONE_JAVA_OPTIONS=-Xmx16g KEYSTONE_NO_BUILD=1
+run="$NEW/keystone bench churn --keystone=$SERVERS/keystone --size 4 --nodes 4 --up=--disk-cache=4g --server-cores 0-7 --load-cores 8-11 --seed 70913 --warmup 25"
+$run --rate 6000 --seconds 40 --probe 12 --sweep 9000,12000,15000   # the fixed rate, on both
+$run --peak --probe 0 --seconds 60 --rate 12000                     # the new peak
+$run --peak --probe 0 --seconds 60 --rate 7000 --no-expiry          # 22c4b910's
+```
+
+### At 6,000 a second, against 271d43c0
+
+Both had expiry on. No answer was wrong, of 3,095,772.
+
+| In order | Withheld, s | Held | Traversals' p50, p99 | Writes' p99 | CPU, µs | Errors | Index builds: count, mean and longest, s | Highest step of 12 s held |
+|---|---|---|---|---|---|---|---|---|
+| 271d43c0 | 149 | No | 7.3, 86.0 | 114.2 | 1,087 | 0 | 9, 11.3, 20.8 | None |
+| a33230ce | 1 | Yes | 8.3, 17.4 | 28.3 | 614 | 0 | 14, 8.6, 9.9 | 12,000 |
+| 271d43c0 | 170 | No | 13.7, 417.8 | 481.3 | 970 | 3,504 | 8, 11.1, 15.9 | None |
+| a33230ce | 125 | No | 11.6, 42.8 | 69.1 | 853 | 0 | 10, 8.9, 11.3 | None |
+| 271d43c0 | 78 | No | 6.2, 67.1 | 96.3 | 1,049 | 0 | 10, 10.4, 12.1 | 9,000 |
+| a33230ce | 2 | Yes | 8.3, 17.7 | 28.0 | 603 | 0 | 14, 8.5, 10.3 | 12,000 |
+
+**The host favoured the new build**: it disturbed all three old runs, and one new one. So the medians' 41% less CPU is not a fair figure. Among the disturbed
+runs the new one took 12 to 22% less, and had the lowest p99s. The runs show that `churn` is no slower than on 271d43c0, except at the median, and little more.
+The errors were refusals for overload. Warm-ups had 53,664 more in the first old run, and 103 in the second new one.
+
+### The peak, against 22c4b910
+
+The old servers ran without expiry, and 11f2db04 with everything on. Each row is one step, of 60 s unless it was stopped as hopeless.
+
+| Search, in order | Withheld, s | Rate | Result | Traversals' p50, p99 | Writes' p50, p99 | Cores | CPU, µs |
+|---|---|---|---|---|---|---|---|
+| 22c4b910 | 2 | **7,000** | Held | 2.4, 13.6 | 9.7, 25.9 | 6.5 | 930 |
+| | | 7,490 | Stopped at 34 s; 32 refused, 655 unsent | 4.9, 133.1 | 14.1, 116.7 | 6.9 | |
+| 11f2db04 | 7 | 12,000 | Not held | 13.3, 38.1 | 24.8, 54.8 | 5.7 | |
+| | | **11,215** | Held | 10.2, 22.5 | 20.1, 33.3 | 4.4 | 397 |
+| 22c4b910 | 1 | 7,000 | Held | 2.4, 12.7 | 9.6, 24.1 | 6.6 | |
+| | | **7,490** | Held; the search was cut off | 2.4, 15.8 | 9.8, 28.9 | 6.5 | |
+| 11f2db04 | 102 | 12,000 | Stopped at 29 s; 1,499 unsent | 12.2, 111.6 | 23.3, 128.0 | 5.5 | |
+| | | 11,215 | Stopped at 2 s; 15,741 unsent | 806.9, miss | 839.7, miss | 5.6 | |
+| | | 10,481 | Stopped at 2 s; 6,081 unsent | 276.5, miss | 309.2, miss | 5.5 | |
+| | | 9,796 | Stopped at 2 s; 3,056 unsent | 53.2, miss | 82.4, miss | 5.6 | |
+| | | 9,155 | Stopped at 23 s; 7 unsent | 17.9, 54.5 | 33.5, 77.8 | 5.5 | |
+| | | **8,556** | Held | 10.0, 24.7 | 19.7, 40.2 | 4.0 | 465 |
+| 22c4b910 | 1 | 7,000 | Held | 2.1, 12.4 | 9.2, 23.3 | 6.4 | |
+| | | 7,490 | Held | 2.8, 18.4 | 10.3, 30.1 | 6.5 | |
+| | | **8,014** | Held; the search was cut off | 2.5, 13.4 | 9.9, 23.6 | 6.6 | |
+| 11f2db04 | 1 | **12,000** | Held | 11.7, 28.8 | 22.9, 43.3 | 5.5 | 457 |
+| | | 12,840 | Stopped at 34 s; 3,034 unsent | 12.1, 128.5 | 23.2, 108.5 | 5.6 | |
+
+**Two old searches never found a rate that failed.** I had limited each invocation to 295 s and started them too low, so their peaks are lower bounds, and the
+ratio of the medians, 1.5, is an upper one. The aim was 3. They printed no summary either, so their CPU is known only from the cores: about 870 and 820 µs.
+One Java process was still there as the last of them ended. The new search that came next was the best of its three.
+
+- No finished step had a wrong answer or a stall, and no step that held in a finished search had an error. The new searches checked 4,240,525 answers.
+- The new searches built 17, 19 and 15 indexes, in 9.2 to 9.3 s on average and 11.5 at most. The first old one built 12, in 10.4 s and 14.4 at most.
+- The new medians are four times the old for traversals and twice for writes, each at its own peak. At 6,000 a second a traversal still takes 8.3 ms.
+- The new build misses with over two of its eight cores idle. Why 12,840 broke down after 34 s on a quiet host was not examined.
+- A cold new cluster refused 4,058, 3,478 and 2,613 requests in its first 9 s, at 1,800 a second. The old one refused none, but was offered 1,050.
+
+The light shape, uniform starts, a 12% window and 04c3f01 were not measured in this comparison.
