@@ -48,7 +48,7 @@ public final class BoltConnection extends ChannelInboundHandlerAdapter {
       Loop loop, EventLoop sockets, Database database, MemoryBudget budget, int silenceSeconds) {}
 
   private BoltConnection(
-      Channel channel, List<Service> services, ActiveLoops.Member member, int minorVersion) {
+      Channel channel, List<Service> services, ActiveLoops.Member member, BoltVersion version) {
     this.channel = channel;
     this.services = services;
     this.member = member;
@@ -57,11 +57,11 @@ public final class BoltConnection extends ChannelInboundHandlerAdapter {
     MemoryBudget.Account memory = service.budget.open();
     requests = new RequestQueue(channel.config(), memory);
     dechunker = new Dechunker(memory, requests::add);
-    responses = new Responses(channel, service.loop, minorVersion, memory);
+    responses = new Responses(channel, service.loop, version, memory);
     askedAtNanos = responses.sentAtNanos();
     client = new Conversation(requests, responses);
     String id = "bolt-" + channel.id().asShortText();
-    session = new BoltSession(client, service, member, memory, id, minorVersion);
+    session = new BoltSession(client, service, member, memory, id, version);
     keepAlive = newKeepAlive();
     fiber = Fiber.start(service.loop, this::serve);
   }

@@ -1,5 +1,7 @@
 package keystone.proxy.bolt;
 
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -10,6 +12,7 @@ import keystone.proxy.access.Identity;
 import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.admission.TeamAccount;
 import keystone.proxy.bolt.TransactionBlock.Mode;
+import keystone.proxy.packstream.Dialect;
 import keystone.proxy.transaction.Database;
 import keystone.proxy.transaction.TransactionOptions;
 import keystone.runtime.Build;
@@ -48,7 +51,7 @@ final class BoltSession {
 
   private final MemoryBudget.Account setAsideMemory;
   private final String connectionId;
-  private final int minorVersion;
+  private final BoltVersion version;
   private Database database;
   private Loop loop;
   private State state = State.AWAITING_HELLO;
@@ -67,7 +70,7 @@ final class BoltSession {
       ActiveLoops.Member member,
       MemoryBudget.Account memory,
       String connectionId,
-      int minorVersion) {
+      BoltVersion version) {
     this.client = client;
     this.member = member;
     this.database = service.database();
@@ -76,8 +79,8 @@ final class BoltSession {
     this.memory = memory;
     this.setAsideMemory = service.budget().open();
     this.connectionId = connectionId;
-    this.minorVersion = minorVersion;
-    this.warnings = Warnings.of(minorVersion);
+    this.version = version;
+    this.warnings = Warnings.of(version);
     this.signInDeadline = loop.schedule(SIGN_IN_NANOS, client::hangUp);
   }
 
@@ -200,24 +203,7 @@ final class BoltSession {
 
   private void signIn(Request request) {
     if (state == State.AWAITING_HELLO && request instanceof Request.Hello hello) {
-      if (LocalName.meansAnotherProcess(hello.extra().get("user_agent"))) {
-        throw Request.invalid("This port now belongs to the proxy of another cluster");
-      }
-      if (minorVersion == 0) {
-        signInWith(hello.extra());
-      }
-      warnings = warnings.with(hello.extra());
-      routingTable.greet(database, hello);
-      // Bolt 5.0 has no LOGON. Without the hint, a driver asks for a route before every query.
-      state = minorVersion == 0 ? State.READY : State.AWAITING_LOGON;
-      client.success(
-          Map.of(
-              "server",
-              AGENT,
-              "connection_id",
-              connectionId,
-              "hints",
-              Map.of("ssr.enabled", true, "connection.recv_timeout_seconds", silenceSeconds)));
+      greet(hello);
     } else if (state == State.AWAITING_LOGON && request instanceof Request.Logon logon) {
       signInWith(logon.credentials());
       state = State.READY;
@@ -225,6 +211,30 @@ final class BoltSession {
     } else {
       throw Request.invalid("A connection must begin with HELLO and LOGON");
     }
+  }
+
+  private void greet(Request.Hello hello) {
+    if (LocalName.meansAnotherProcess(hello.extra().get("user_agent"))) {
+      throw Request.invalid("This port now belongs to the proxy of another cluster");
+    }
+    if (!version.hasLogon()) {
+      signInWith(hello.extra());
+    }
+    warnings = warnings.with(hello.extra());
+    routingTable.greet(database, hello);
+    state = version.hasLogon() ? State.AWAITING_LOGON : State.READY;
+    Map<String, Object> greeting = new HashMap<>();
+    greeting.put("server", AGENT);
+    greeting.put("connection_id", connectionId);
+    // Without the first hint, a driver asks for a route before every query.
+    greeting.put(
+        "hints", Map.of("ssr.enabled", true, "connection.recv_timeout_seconds", silenceSeconds));
+    Dialect dialect = version.dialect(hello);
+    if (dialect == Dialect.BOLT_4_UTC) {
+      greeting.put("patch_bolt", List.of("utc"));
+    }
+    client.speak(dialect);
+    client.success(greeting);
   }
 
   private void signInWith(Map<String, @Nullable Object> credentials) {

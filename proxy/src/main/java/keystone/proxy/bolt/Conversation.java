@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.proxy.packstream.Dialect;
 import keystone.proxy.packstream.PackStreamWriter;
 import keystone.proxy.transaction.Transaction;
 import keystone.runtime.Fiber;
@@ -86,6 +87,10 @@ final class Conversation {
     }
     failIfInterrupted();
     responses.record(row);
+  }
+
+  void speak(Dialect dialect) {
+    responses.speak(dialect);
   }
 
   /** Starts a SUCCESS. The caller writes its entries, and then calls {@link #endSuccess}. */

@@ -11,15 +11,13 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Agrees on a version from Bolt 5.0 to 5.8, then gives its place to the connection's handler. */
+/** Agrees on a version of Bolt, then gives its place to the connection's handler. */
 final class Handshake extends ByteToMessageDecoder {
   private static final int MAGIC = 0x6060B017;
   private static final int PROPOSALS = 4;
-  private static final int MAJOR = 5;
-  private static final int MAX_MINOR = 8;
   private static final int TIMEOUT_SECONDS = 30;
   private static final int HTTP_GET = 0x47455420;
   private static final String HTTP_REPLY =
@@ -30,11 +28,11 @@ final class Handshake extends ByteToMessageDecoder {
       This is Keystone's Bolt port. Use a Neo4j driver or `keystone shell`.
       """;
 
-  private final IntFunction<ChannelHandler> handlerForMinor;
+  private final Function<BoltVersion, ChannelHandler> handlers;
   private @Nullable Future<?> timeout;
 
-  Handshake(IntFunction<ChannelHandler> handlerForMinor) {
-    this.handlerForMinor = handlerForMinor;
+  Handshake(Function<BoltVersion, ChannelHandler> handlers) {
+    this.handlers = handlers;
   }
 
   @Override
@@ -62,13 +60,13 @@ final class Handshake extends ByteToMessageDecoder {
     if (in.readableBytes() < (1 + PROPOSALS) * Integer.BYTES) {
       return;
     }
-    int minor = choose(in.skipBytes(Integer.BYTES).readSlice(PROPOSALS * Integer.BYTES));
-    if (minor < 0) {
+    BoltVersion version = choose(in.skipBytes(Integer.BYTES).readSlice(PROPOSALS * Integer.BYTES));
+    if (version == null) {
       refuse(context, in, Unpooled.copyInt(0));
       return;
     }
-    context.writeAndFlush(Unpooled.copyInt(minor << 8 | MAJOR));
-    context.pipeline().replace(this, "bolt", handlerForMinor.apply(minor));
+    context.writeAndFlush(Unpooled.copyInt(version.minor() << 8 | version.major()));
+    context.pipeline().replace(this, "bolt", handlers.apply(version));
   }
 
   @Override
@@ -76,16 +74,16 @@ final class Handshake extends ByteToMessageDecoder {
     context.close();
   }
 
-  /** Each proposal is a version and how many minor versions below it will also do. */
-  private static int choose(ByteBuf proposals) {
+  private static @Nullable BoltVersion choose(ByteBuf proposals) {
     while (proposals.isReadable()) {
       int range = proposals.skipBytes(1).readUnsignedByte();
       int minor = proposals.readUnsignedByte();
-      if (proposals.readUnsignedByte() == MAJOR && minor - range <= MAX_MINOR) {
-        return Math.min(minor, MAX_MINOR);
+      BoltVersion version = BoltVersion.within(proposals.readUnsignedByte(), minor, range);
+      if (version != null) {
+        return version;
       }
     }
-    return -1;
+    return null;
   }
 
   private static void refuse(ChannelHandlerContext context, ByteBuf in, ByteBuf reply) {

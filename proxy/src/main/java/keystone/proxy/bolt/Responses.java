@@ -10,6 +10,7 @@ import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
 import keystone.model.Strings;
 import keystone.proxy.admission.MemoryBudget;
+import keystone.proxy.packstream.Dialect;
 import keystone.proxy.packstream.PackStreamWriter;
 import keystone.runtime.Loop;
 import org.jspecify.annotations.Nullable;
@@ -31,10 +32,8 @@ final class Responses {
   /** Room for the rows that gather between flushes. */
   private static final int UNCHARGED_BYTES = 2 * FLUSH_BYTES;
 
-  private static final int FIRST_MINOR_WITH_GQL = 7;
-
   private final Channel channel;
-  private final int minorVersion;
+  private final BoltVersion version;
   private final Runnable flush = this::flush;
   private final MemoryBudget.Account memory;
   private final MeteredBuffer buffer;
@@ -44,14 +43,18 @@ final class Responses {
   private boolean flushScheduled;
   private long sentAtNanos;
 
-  Responses(Channel channel, Loop loop, int minorVersion, MemoryBudget.Account memory) {
+  Responses(Channel channel, Loop loop, BoltVersion version, MemoryBudget.Account memory) {
     this.memory = memory;
     this.buffer = new MeteredBuffer(memory, UNCHARGED_BYTES);
     this.writer = new PackStreamWriter(buffer);
     this.channel = channel;
     this.loop = loop;
-    this.minorVersion = minorVersion;
+    this.version = version;
     this.sentAtNanos = loop.nowNanos();
+  }
+
+  void speak(Dialect dialect) {
+    writer.speak(dialect);
   }
 
   /** Starts a SUCCESS. The caller writes its entries, and then calls {@link #end}. */
@@ -79,7 +82,7 @@ final class Responses {
   }
 
   void failure(KeystoneException failure) {
-    boolean gql = minorVersion >= FIRST_MINOR_WITH_GQL;
+    boolean gql = version.hasGqlErrors();
     start(FAILURE, 1).writeMapHeader(gql ? 5 : 2);
     writer.writeEntry(gql ? "neo4j_code" : "code", failure.code().status());
     String whole = failure.getMessage();

@@ -15,15 +15,14 @@ import org.jspecify.annotations.Nullable;
  * @param asStatuses from Bolt 5.6 they are GQL statuses, and before that notifications
  */
 record Warnings(boolean asStatuses, boolean severityWanted, List<?> disabledCategories) {
-  private static final int FIRST_MINOR_WITH_STATUSES = 6;
   private static final String SEVERITY = "WARNING";
   private static final String UNRECOGNIZED = "UNRECOGNIZED";
   private static final String GENERIC = "GENERIC";
 
   private record Warning(String status, String code, String category, String title, String text) {}
 
-  static Warnings of(int minorVersion) {
-    return new Warnings(minorVersion >= FIRST_MINOR_WITH_STATUSES, true, List.of());
+  static Warnings of(BoltVersion version) {
+    return new Warnings(version.hasStatuses(), true, List.of());
   }
 
   /** These, with the settings of a HELLO, a BEGIN or a RUN. */

@@ -10,7 +10,7 @@ import keystone.query.result.ResultNode;
 import keystone.query.result.ResultPath;
 import keystone.query.result.ResultRelationship;
 
-/** Bolt 5's structures for nodes, relationships and paths. They are only ever sent to clients. */
+/** Bolt's structures for nodes, relationships and paths. They are only ever sent to clients. */
 final class GraphStructures {
   private static final int NODE = 'N';
   private static final int RELATIONSHIP = 'R';
@@ -20,21 +20,21 @@ final class GraphStructures {
   private GraphStructures() {}
 
   static void write(PackStreamWriter out, ResultNode node) {
-    out.writeStructureHeader(NODE, 4);
+    out.writeStructureHeader(NODE, hasElementIds(out) ? 4 : 3);
     out.writeInteger(node.id());
     out.writeValue(node.labels());
     out.writeValue(node.properties());
-    out.writeString(node.elementId());
+    writeElementId(out, node.elementId());
   }
 
   static void write(PackStreamWriter out, ResultRelationship relationship) {
-    out.writeStructureHeader(RELATIONSHIP, 8);
+    out.writeStructureHeader(RELATIONSHIP, hasElementIds(out) ? 8 : 5);
     out.writeInteger(relationship.id());
     out.writeInteger(relationship.startId());
     out.writeInteger(relationship.endId());
     writeTypeAndContent(out, relationship);
-    out.writeString(relationship.startElementId());
-    out.writeString(relationship.endElementId());
+    writeElementId(out, relationship.startElementId());
+    writeElementId(out, relationship.endElementId());
   }
 
   /**
@@ -50,7 +50,7 @@ final class GraphStructures {
     nodes.values().forEach(node -> write(out, node.element()));
     out.writeListHeader(relationships.size());
     for (Numbered<ResultRelationship> relationship : relationships.values()) {
-      out.writeStructureHeader(UNBOUND_RELATIONSHIP, 4);
+      out.writeStructureHeader(UNBOUND_RELATIONSHIP, hasElementIds(out) ? 4 : 3);
       out.writeInteger(relationship.element().id());
       writeTypeAndContent(out, relationship.element());
     }
@@ -81,6 +81,16 @@ final class GraphStructures {
   private static void writeTypeAndContent(PackStreamWriter out, ResultRelationship relationship) {
     out.writeString(relationship.type());
     out.writeValue(relationship.properties());
-    out.writeString(relationship.elementId());
+    writeElementId(out, relationship.elementId());
+  }
+
+  private static void writeElementId(PackStreamWriter out, String id) {
+    if (hasElementIds(out)) {
+      out.writeString(id);
+    }
+  }
+
+  private static boolean hasElementIds(PackStreamWriter out) {
+    return out.dialect() == Dialect.BOLT_5;
   }
 }

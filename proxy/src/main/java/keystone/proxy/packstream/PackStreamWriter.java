@@ -12,9 +12,18 @@ import org.jspecify.annotations.Nullable;
 /** Encodes Cypher values onto the end of a buffer, each in its shortest form. */
 public final class PackStreamWriter {
   private final ByteBuf out;
+  private Dialect dialect = Dialect.BOLT_5;
 
   public PackStreamWriter(ByteBuf out) {
     this.out = out;
+  }
+
+  public void speak(Dialect other) {
+    dialect = other;
+  }
+
+  Dialect dialect() {
+    return dialect;
   }
 
   public void writeValue(@Nullable Object value) {

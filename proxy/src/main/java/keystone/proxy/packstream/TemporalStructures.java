@@ -13,7 +13,10 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.value.CypherDuration;
 
-/** Bolt 5's structures for dates, times and durations. Zoned instants count seconds in UTC. */
+/**
+ * Bolt's structures for dates, times and durations. Zoned instants count seconds in UTC, but for
+ * the legacy forms of Bolt 4, which count them in local time.
+ */
 final class TemporalStructures {
   private static final int DATE = 'D';
   private static final int TIME = 'T';
@@ -21,6 +24,8 @@ final class TemporalStructures {
   private static final int LOCAL_DATE_TIME = 'd';
   private static final int DATE_TIME_WITH_OFFSET = 'I';
   private static final int DATE_TIME_WITH_ZONE = 'i';
+  private static final int LEGACY_WITH_OFFSET = 'F';
+  private static final int LEGACY_WITH_ZONE = 'f';
   private static final int DURATION = 'E';
   private static final int POINT_2D = 'X';
   private static final int POINT_3D = 'Y';
@@ -37,7 +42,9 @@ final class TemporalStructures {
         case DATE -> LocalDate.ofEpochDay(in.readInteger());
         case LOCAL_TIME -> LocalTime.ofNanoOfDay(in.readInteger());
         case TIME -> OffsetTime.of(LocalTime.ofNanoOfDay(in.readInteger()), readOffset(in));
-        case LOCAL_DATE_TIME -> LocalDateTime.ofInstant(readInstant(in), ZoneOffset.UTC);
+        case LOCAL_DATE_TIME -> readLocal(in);
+        case LEGACY_WITH_OFFSET -> readLocal(in).atZone(readOffset(in));
+        case LEGACY_WITH_ZONE -> readLocal(in).atZone(ZoneId.of(in.readString()));
         case DATE_TIME_WITH_OFFSET -> readInstant(in).atZone(readOffset(in));
         case DATE_TIME_WITH_ZONE -> readInstant(in).atZone(ZoneId.of(in.readString()));
         default ->
@@ -59,20 +66,23 @@ final class TemporalStructures {
         Instant asUtc = time.toInstant(ZoneOffset.UTC);
         write(out, LOCAL_DATE_TIME, asUtc.getEpochSecond(), asUtc.getNano());
       }
-      case ZonedDateTime time when time.getZone() instanceof ZoneOffset offset ->
-          write(
-              out,
-              DATE_TIME_WITH_OFFSET,
-              time.toEpochSecond(),
-              time.getNano(),
-              offset.getTotalSeconds());
-      case ZonedDateTime time -> {
-        write(out, DATE_TIME_WITH_ZONE, time.toEpochSecond(), time.getNano());
-        out.writeString(time.getZone().getId());
-      }
+      case ZonedDateTime time -> writeZoned(out, time);
       case CypherDuration span ->
           write(out, DURATION, span.months(), span.days(), span.seconds(), span.nanos());
       default -> throw new IllegalArgumentException("not a Cypher value: " + value.getClass());
+    }
+  }
+
+  private static void writeZoned(PackStreamWriter out, ZonedDateTime time) {
+    boolean legacy = out.dialect() == Dialect.BOLT_4;
+    int offsetSeconds = time.getOffset().getTotalSeconds();
+    long seconds = time.toEpochSecond() + (legacy ? offsetSeconds : 0);
+    if (time.getZone() instanceof ZoneOffset) {
+      write(out, legacy ? LEGACY_WITH_OFFSET : DATE_TIME_WITH_OFFSET, seconds, time.getNano());
+      out.writeInteger(offsetSeconds);
+    } else {
+      write(out, legacy ? LEGACY_WITH_ZONE : DATE_TIME_WITH_ZONE, seconds, time.getNano());
+      out.writeString(time.getZone().getId());
     }
   }
 
@@ -87,7 +97,7 @@ final class TemporalStructures {
     return switch (tag) {
       case DATE, LOCAL_TIME -> 1;
       case TIME, LOCAL_DATE_TIME -> 2;
-      case DATE_TIME_WITH_OFFSET, DATE_TIME_WITH_ZONE -> 3;
+      case DATE_TIME_WITH_OFFSET, DATE_TIME_WITH_ZONE, LEGACY_WITH_OFFSET, LEGACY_WITH_ZONE -> 3;
       case DURATION -> 4;
       case POINT_2D, POINT_3D -> throw KeystoneException.unsupported("A point value");
       default ->
@@ -95,6 +105,10 @@ final class TemporalStructures {
               ErrorCode.TYPE,
               "A structure with tag 0x" + Integer.toHexString(tag) + " cannot be a parameter");
     };
+  }
+
+  private static LocalDateTime readLocal(PackStreamReader in) {
+    return LocalDateTime.ofInstant(readInstant(in), ZoneOffset.UTC);
   }
 
   private static Instant readInstant(PackStreamReader in) {

@@ -25,7 +25,7 @@ class BoltSessionTest {
         .isEqualTo("00000805");
     assertThat(new RawClient().handshake("00020405" + "00".repeat(12))).isEqualTo("00000405");
     RawClient old = new RawClient();
-    assertThat(old.handshake("00000404" + "00".repeat(12))).isEqualTo("00000000");
+    assertThat(old.handshake("00030304" + "00".repeat(12))).isEqualTo("00000000");
     assertThat(old.channel.isOpen()).isFalse();
   }
 

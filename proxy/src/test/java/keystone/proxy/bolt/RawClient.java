@@ -55,7 +55,9 @@ final class RawClient {
         case 0x70 -> metadata.containsKey("has_more") ? "more" : "ok";
         case 0x71 -> String.valueOf(content);
         case 0x7E -> "ignored";
-        default -> String.valueOf(metadata.get("neo4j_code")).replaceAll(".*\\.", "");
+        default ->
+            String.valueOf(metadata.get(metadata.containsKey("code") ? "code" : "neo4j_code"))
+                .replaceAll(".*\\.", "");
       };
     }
   }
