@@ -3,6 +3,7 @@ package keystone.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,8 @@ import keystone.store.StoreSettings;
 import keystone.store.manifest.BucketLayout;
 import keystone.store.manifest.Manifest;
 import keystone.store.page.BlobSink;
+import keystone.store.read.ReadLimits;
+import keystone.store.segment.SegmentLimits;
 import keystone.store.segment.SegmentWriter;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +37,7 @@ final class LargeMergeTest {
 
   private final SimCluster cluster = new SimCluster(1, 3, 1);
   private final TestClient client = cluster.newClient();
+  private SegmentLimits limits = SegmentLimits.DEFAULT;
   private int uploadsBegun;
   private int uploadsEnded;
 
@@ -96,10 +100,36 @@ final class LargeMergeTest {
     assertThat(manifest().objectNames()).containsAll(imported);
   }
 
+  /** Reading the segment takes twice as long as any term lasts. */
+  @Test
+  void aPurgeEndsWhileItsPrimaryKeepsChanging() {
+    limits = new SegmentLimits(4096, 8, 64, 128 << 10, 4).withJobBytes(2 << 20);
+    cluster.storeSettings =
+        new StoreSettings(1 << 20, limits, ReadLimits.DEFAULT)
+            .withEraseWithin(Duration.ofSeconds(4));
+    cluster.machines.forEach(Machine::restart);
+    cluster.settle();
+    List<String> imported = importSome(1);
+    cluster.simulation.runUntil(() -> !manifest().segments().isEmpty(), SimCluster.PATIENCE);
+    write(List.of(new Change.DeleteEdge(HUB, Direction.OUT, 0, VertexId.of(1, 0), 0)));
+
+    int terms = 0;
+    for (; terms < 20 && manifest().objectNames().containsAll(imported); terms++) {
+      cluster.primaryOf(0).restart();
+      cluster.runFor(4_000);
+    }
+
+    assertThat(terms).isBetween(3, 19);
+  }
+
   private List<String> importThree() {
+    return importSome(3);
+  }
+
+  private List<String> importSome(int count) {
     long session = client.await(client.version()).session();
     String prefix = new BucketLayout(cluster.image().clusterId(), 0).importPrefix(session, 0);
-    List<String> names = IntStream.range(0, 3).mapToObj(number -> prefix + number).toList();
+    List<String> names = IntStream.range(0, count).mapToObj(number -> prefix + number).toList();
     write(names.stream().map(name -> segment(name, names.indexOf(name) * 100_000L)).toList());
     return names;
   }
@@ -108,7 +138,8 @@ final class LargeMergeTest {
     SegmentWriter writer =
         new SegmentWriter(
             new BlobSink(cluster.blobs, name, Priority.BACKGROUND, CompletableFuture::join),
-            Catalog.EMPTY);
+            Catalog.EMPTY,
+            limits);
     writer.vertex(HUB.label(), HUB.key(), null);
     String padding = "x".repeat(10_000);
     for (long id = firstId; id < firstId + 2_300; id++) {

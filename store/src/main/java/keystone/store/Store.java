@@ -38,6 +38,7 @@ import keystone.store.job.MergeJob;
 import keystone.store.job.MergePlan;
 import keystone.store.job.PurgeSchedule;
 import keystone.store.job.RowSizes;
+import keystone.store.job.Run;
 import keystone.store.job.SurveyJob;
 import keystone.store.manifest.Manifest;
 import keystone.store.manifest.ManifestEdit;
@@ -95,7 +96,8 @@ public final class Store {
     indexRoom =
         new IndexRoom(settings.memoryBytes() / 2 + settings.workingBytes() / 4, tiers::tenantBytes);
     purges = new PurgeSchedule(settings.eraseWithin());
-    planner = new JobPlanner(settings.mergePolicy(), purges, memory);
+    planner =
+        new JobPlanner(settings.mergePolicy(), purges, memory, settings.segmentLimits().jobBytes());
     tools = new Partition.Tools(tiers, new EntryEncoder(shapes), new Conflicts(shapes));
   }
 
@@ -217,7 +219,7 @@ public final class Store {
    */
   public boolean wantsFlushForExpiry(Partition partition, Catalog catalog) {
     ExpiredRows expired = new ExpiredRows(catalog, Long.MAX_VALUE);
-    return MergePlan.forExpiry(partition.view().layers(), expired, _ -> false) != null;
+    return MergePlan.forExpiry(Run.of(partition.view().layers()), expired, _ -> false) != null;
   }
 
   /** Runs a job that has just been planned. */
@@ -240,12 +242,7 @@ public final class Store {
     }
     return run(
         context,
-        () ->
-            memory.merge(
-                context,
-                layers,
-                merge.keptSlices(),
-                () -> new MergeJob(context, merge, expired).run()));
+        () -> memory.merge(context, merge, () -> new MergeJob(context, merge, expired).run()));
   }
 
   /** The time within which what is deleted must have left the bucket and the node's disk. */

@@ -139,7 +139,8 @@ final class ColdFetchTest {
   @Test
   void onlyABlockOfOneRecordCrossesAPageOfTheDiskCache() {
     TestStore test = loaded(300_000);
-    SegmentFooter footer = requireNonNull(test.partition.view().segments()[0].footer());
+    SegmentFooter footer =
+        requireNonNull(test.partition.view().layers().getLast().segment().footer());
 
     long crossings =
         LongStream.range(0, VERTICES)

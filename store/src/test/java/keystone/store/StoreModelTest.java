@@ -99,10 +99,11 @@ class StoreModelTest {
       this.data = data;
       SegmentLimits segments =
           data.pick(
-              List.of(
-                  SegmentLimits.DEFAULT,
-                  new SegmentLimits(64, 2, 4, 200, 3),
-                  new SegmentLimits(300, 4, 12, 2000, 4)));
+                  List.of(
+                      SegmentLimits.DEFAULT,
+                      new SegmentLimits(64, 2, 4, 200, 3),
+                      new SegmentLimits(300, 4, 12, 2000, 4)))
+              .withJobBytes(data.pick(List.of(200L, 2000L, 1L << 30)));
       ReadLimits reads =
           data.pick(
               List.of(

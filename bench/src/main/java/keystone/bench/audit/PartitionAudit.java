@@ -20,6 +20,7 @@ import keystone.model.catalog.UniqueEntries;
 import keystone.store.column.Chunk;
 import keystone.store.column.Shape;
 import keystone.store.job.StoredRows;
+import keystone.store.manifest.HashRange;
 import keystone.store.manifest.Manifest;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.manifest.SegmentRef.IndexFile;
@@ -195,6 +196,7 @@ public final class PartitionAudit {
   }
 
   private void checkIndexes(SegmentRef segment) {
+    HashRange live = segment.live();
     for (Index index : catalog.indexes()) {
       if (index.ready() && !segment.isIndexedBy(index)) {
         tally.report(segment.name() + " has no file for the index " + index.name());
@@ -207,9 +209,12 @@ public final class PartitionAudit {
           partition,
           file,
           entries -> {
-            tally.indexEntries += entries.rows();
             for (int row = 0; row < entries.rows(); row++) {
-              found[0] += entryDigest(file, farHash(entries, row), entries, row);
+              long hash = farHash(entries, row);
+              if (live != null && live.contains(hash)) {
+                tally.indexEntries++;
+                found[0] += entryDigest(file, hash, entries, row);
+              }
             }
           });
       if (found[0] != expectedDigests[i]) {

@@ -1,6 +1,7 @@
 package keystone.bench.direct;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongIterator;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import keystone.bench.graph.FraudGraph;
@@ -17,6 +18,7 @@ import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.TimeProperty;
 import keystone.store.manifest.SegmentRef.Age;
+import keystone.store.segment.SegmentLimits;
 
 /**
  * Loads a generated graph with no files and no shuffle: each member of a crew computes a range of
@@ -100,18 +102,27 @@ public final class GraphLoader {
     VertexId any = stored.idOf(members.getLong(0));
     long window =
         catalog.timeProperties().stream().mapToLong(TimeProperty::recentWindow).max().orElse(0);
-    if (window == 0) {
-      uploads.write(any, catalog, segment -> writer.write(members, segment));
-    } else {
-      // The old segment ends first, and so lies below. Unsplit, the nodes would rewrite it all.
-      long from = Period.END_SECONDS - window;
-      uploads.write(
-          any,
-          catalog,
-          Age.RECENT,
-          recent ->
-              uploads.write(
-                  any, catalog, Age.OLD, old -> writer.write(members, old, recent, from)));
+    long from = Period.END_SECONDS - window;
+    long mostBytes = SegmentLimits.DEFAULT.jobBytes();
+    for (LongIterator left = writer.inOrder(members); left.hasNext(); ) {
+      if (window == 0) {
+        uploads.write(
+            any, catalog, Age.ANY, 1, all -> writer.write(left, all, all, from, mostBytes));
+      } else {
+        // Unsplit, the nodes would rewrite it all.
+        uploads.write(
+            any,
+            catalog,
+            Age.RECENT,
+            2,
+            recent ->
+                uploads.write(
+                    any,
+                    catalog,
+                    Age.OLD,
+                    1,
+                    old -> writer.write(left, old, recent, from, mostBytes)));
+      }
     }
     vertices.add(members.size());
     edges.add(writer.edgeCount());

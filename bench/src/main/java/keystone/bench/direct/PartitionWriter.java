@@ -3,6 +3,8 @@ package keystone.bench.direct;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongIterators;
 import java.util.Arrays;
 import keystone.bench.graph.EdgeList;
 import keystone.bench.graph.FraudGraph;
@@ -49,30 +51,36 @@ public final class PartitionWriter {
 
   /** Writes the vertices as one segment. */
   public void write(LongArrayList vertices, SegmentWriter segment) {
-    Split none = new Split(segment, segment, Long.MAX_VALUE);
-    for (long vertex : inOrder(vertices)) {
-      segment.vertex(stored.label(vertex), stored.key(vertex), null);
-      write(vertex, none);
-    }
+    write(inOrder(vertices), segment, segment, Long.MAX_VALUE, Long.MAX_VALUE);
   }
 
-  /** Writes them as a merge would leave them: the recent edges and their vertices' rows apart. */
+  /**
+   * Writes the next vertices until the segments have reached a size. If they are two, it leaves
+   * them as a merge would: the recent edges and their vertices' rows apart.
+   */
   void write(
-      LongArrayList vertices, SegmentWriter old, SegmentWriter recent, long recentFromSeconds) {
+      LongIterator vertices,
+      SegmentWriter old,
+      SegmentWriter recent,
+      long recentFromSeconds,
+      long mostBytes) {
     Split split = new Split(old, recent, recentFromSeconds);
-    for (long vertex : inOrder(vertices)) {
+    while (vertices.hasNext() && Math.max(old.sizeBytes(), recent.sizeBytes()) < mostBytes) {
+      long vertex = vertices.nextLong();
       old.vertex(stored.label(vertex), stored.key(vertex), null);
-      recent.vertex(stored.label(vertex), stored.key(vertex), null);
+      if (!recent.equals(old)) {
+        recent.vertex(stored.label(vertex), stored.key(vertex), null);
+      }
       write(vertex, split);
     }
   }
 
   /** Keys are 40 bits and the labels' offsets are further apart, so no two hashes are equal. */
-  private long[] inOrder(LongArrayList members) {
+  LongIterator inOrder(LongArrayList members) {
     long[] vertices = members.toLongArray();
     long[] hashes = Arrays.stream(vertices).map(v -> stored.hash(v) + Long.MIN_VALUE).toArray();
     LongArrays.radixSort(hashes, vertices);
-    return vertices;
+    return LongIterators.wrap(vertices);
   }
 
   private void write(long vertex, Split split) {

@@ -20,7 +20,10 @@ final class Buckets implements AutoCloseable {
   private static final int SLICES_PER_WORKER = 16;
 
   private static final int MIN_SLICE_BYTES = 16 << 10;
-  private static final int MAX_SLICE_BYTES = 256 << 20;
+
+  /** A segment is made of up to three, and should be no larger than a merge would write it. */
+  private static final int MAX_SLICE_BYTES = 96 << 20;
+
   private static final int MAX_BUCKETS = 1 << 20;
   private static final int RUNS_PER_WORKER = 64;
 

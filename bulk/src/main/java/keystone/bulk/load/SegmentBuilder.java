@@ -12,6 +12,7 @@ import keystone.model.catalog.Catalog;
 import keystone.model.column.VertexColumn;
 import keystone.model.column.VertexSet;
 import keystone.model.io.ByteReader;
+import keystone.store.manifest.SegmentRef.Age;
 import keystone.store.segment.SegmentWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +44,12 @@ record SegmentBuilder(Buckets buckets, EdgeIds edgeIds, Catalog catalog, Uploads
       Contents contents = new Contents(slice == 0 ? rows : Records.none(), starts, ends, dropped);
       VertexColumn vertices = contents.vertices();
       if (vertices.size() > 0) {
-        uploads.write(vertices.get(0), catalog, segment -> contents.write(vertices, segment));
+        uploads.write(
+            vertices.get(0),
+            catalog,
+            Age.ANY,
+            1 + slice,
+            segment -> contents.write(vertices, segment));
       }
     }
   }

@@ -1,6 +1,7 @@
 package keystone.bulk.load;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -21,6 +22,7 @@ import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.runtime.ActiveLevel;
 import keystone.store.manifest.SegmentRef;
+import keystone.store.manifest.Span;
 import keystone.store.page.BlobSink;
 import keystone.store.segment.SegmentLimits;
 import keystone.store.segment.SegmentWriter;
@@ -52,14 +54,18 @@ public final class Uploads {
     this.requests = new Semaphore(maxRequests);
   }
 
-  /** Writes and uploads one segment, of the partition of the given vertex. Any worker may call. */
-  public void write(VertexId anyVertex, Catalog catalog, Consumer<SegmentWriter> contents) {
-    write(anyVertex, catalog, SegmentRef.Age.ANY, contents);
-  }
-
-  /** The same, for edges of a known age. Segments are attached in the order that they end. */
+  /**
+   * Writes and uploads one segment, of the partition of the given vertex. Any worker may call.
+   *
+   * @param run counts from 1. A partition's segments of one run share no range of hashes, and lie
+   *     above those of the runs before
+   */
   public void write(
-      VertexId anyVertex, Catalog catalog, SegmentRef.Age age, Consumer<SegmentWriter> contents) {
+      VertexId anyVertex,
+      Catalog catalog,
+      SegmentRef.Age age,
+      int run,
+      Consumer<SegmentWriter> contents) {
     throwIfFailed();
     crew.checkAlive();
     BlobSink sink = new BlobSink(blobs, newName(anyVertex), Priority.BACKGROUND, this::track);
@@ -68,7 +74,7 @@ public final class Uploads {
           new SegmentWriter(
               sink, catalog, SegmentLimits.DEFAULT.at(ActiveLevel.OF_THIS_PROCESS), age);
       contents.accept(writer);
-      SegmentRef segment = writer.finish();
+      SegmentRef segment = writer.finish().with(new Span(run, writer.hashes(), null));
       storedBytes.addAndGet(segment.sizeBytes());
       synchronized (this) {
         attachments.add(segment.attachment(anyVertex));
@@ -100,6 +106,9 @@ public final class Uploads {
             in.readLevel("another part of the import");
             all.addAll(ChangeCodec.readAll(in));
           }
+          all.sort(
+              Comparator.comparingLong(
+                  change -> SegmentRef.of((Change.AttachSegment) change).span().run()));
           first.run();
           target.attach(all, crew.sessions());
         });

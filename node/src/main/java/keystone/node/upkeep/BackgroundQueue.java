@@ -74,9 +74,7 @@ final class BackgroundQueue {
         JobPlan plan = node.store().plan(kind, term.data(), catalog, term.running.values());
         if (plan == null) {
           settle(term, catalog);
-        } else if (plan.merge() == null
-            || !plan.isLarge()
-            || !term.isStandIn(node.loop().nowNanos())) {
+        } else if (!plan.beginsLargeMerge() || !term.isStandIn(node.loop().nowNanos())) {
           start(term, plan);
         }
       }

@@ -367,11 +367,15 @@ public final class SimCluster {
         scheduled, disk, DISK_CACHE_BYTES, process, process.newWorker(DISK_DELAY_NANOS));
   }
 
-  /** Limits so small that a few edges make long lists, chunked replies and evictions. */
+  /**
+   * Limits so small that a few edges make long lists, chunked replies, evictions and merges of many
+   * jobs.
+   */
   private StoreSettings storeSettings() {
     return new StoreSettings(
             scenario.cold() ? 4 << 10 : 64 << 20,
-            new SegmentLimits(128, 4, 6, 256, 2),
+            new SegmentLimits(128, 4, 6, 256, 2)
+                .withJobBytes(scenario.partitions() % 3 == 0 ? 1 << 20 : 512),
             new ReadLimits(16, 256, 4 << 10))
         .withEraseWithin(
             scenario.partitions() % 2 == 1

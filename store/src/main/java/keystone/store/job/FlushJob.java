@@ -128,7 +128,11 @@ public final class FlushJob {
           new Layer(ref, context.tiers.scratchSegment(ref, sink.slabs()), List.of(), null);
       MergePlan plan =
           new MergePlan(
-              List.of(absorbable, changes), layersBefore == 1, false, 0, SegmentRef.Age.FRESH);
+              Run.of(List.of(absorbable, changes)),
+              layersBefore == 1,
+              false,
+              0,
+              SegmentRef.Age.FRESH);
       List<SegmentRef> added = new MergeJob(context, plan, expired).run().added();
       return new ManifestEdit.Append(
           afterVersion,

@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import keystone.blob.BlobException;
 import keystone.blob.Priority;
+import keystone.model.VertexHash;
 import keystone.model.catalog.Catalog;
 import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
@@ -227,6 +228,11 @@ public final class JobContext {
     if (!owner.wantsResult() || (amended != null && !data.has(amended))) {
       throw new CancellationException();
     }
+  }
+
+  /** A number that no other job has. */
+  long nonce() {
+    return VertexHash.ofText(namePrefix);
   }
 
   List<String> writtenNames() {

@@ -12,7 +12,7 @@ public enum JobKind {
   PURGE("a purge"),
   /** Joins segments so that reads meet fewer. */
   MERGE("a merge"),
-  /** The same, for a {@linkplain JobPlan#isLarge large} input. */
+  /** The same, for inputs of over 64 MiB. */
   LARGE_MERGE("a merge"),
   /** Notes the times in segments, and rewrites nothing. */
   SURVEY("a survey of the times"),
@@ -25,6 +25,11 @@ public enum JobKind {
 
   JobKind(String phrase) {
     this.phrase = phrase;
+  }
+
+  /** Whether its work may be cut into several jobs. */
+  boolean takesSteps() {
+    return this == PURGE || this == LARGE_MERGE;
   }
 
   /** What an operator is told that such a job is. */

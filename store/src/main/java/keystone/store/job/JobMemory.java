@@ -72,36 +72,34 @@ public final class JobMemory {
 
   /** Whether a merge can have an output for each slice that it would keep. */
   public boolean affords(MergePlan plan) {
-    return slicesBytes(plan.inputs(), plan.keptSlices()) <= mostBytes / 3;
+    return slicesBytes(plan) <= mostBytes / 3;
   }
 
-  private static long slicesBytes(List<Layer> inputs, int keptSlices) {
-    return inputs.stream()
-        .limit(keptSlices)
-        .mapToLong(slice -> Math.min(MOST_BUFFER_BYTES / 2, slice.ref().sizeBytes() * UNPACKING))
+  private static long slicesBytes(MergePlan plan) {
+    return plan.inputs().stream()
+        .limit(plan.keptSlices())
+        .mapToLong(slice -> Math.min(MOST_BUFFER_BYTES / 2, slice.sizeBytes() * UNPACKING))
         .sum();
   }
 
-  /** Runs a job that reads some segments from end to end, and rewrites the first few in place. */
-  public <T> T merge(JobContext context, List<Layer> inputs, int keptSlices, Supplier<T> job) {
+  /** Runs a job that reads some runs side by side, and rewrites the first few in place. */
+  public <T> T merge(JobContext context, MergePlan plan, Supplier<T> job) {
     LongSummaryStatistics pages =
-        inputs.stream().mapToLong(layer -> largestPage(context, layer)).summaryStatistics();
-    long inputBytes = inputs.stream().mapToLong(layer -> layer.ref().sizeBytes()).sum();
+        plan.inputs().stream()
+            .mapToLong(run -> largestPage(context, run.layers()))
+            .summaryStatistics();
     return run(
         context,
-        inputBytes,
-        pages.getSum()
-            + COPIES_OF_A_ROW * Math.max(0, pages.getMax())
-            + slicesBytes(inputs, keptSlices),
+        Run.bytesOf(plan.inputs()),
+        pages.getSum() + COPIES_OF_A_ROW * Math.max(0, pages.getMax()) + slicesBytes(plan),
         job);
   }
 
   /** Runs a job that reads some segments from end to end, one after another. */
   public <T> T read(JobContext context, List<Layer> inputs, Supplier<T> job) {
     long inputBytes = inputs.stream().mapToLong(layer -> layer.ref().sizeBytes()).max().orElse(0);
-    long pageBytes =
-        inputs.stream().mapToLong(layer -> largestPage(context, layer)).max().orElse(0);
-    return run(context, inputBytes, (1 + COPIES_OF_A_ROW) * pageBytes, job);
+
+    return run(context, inputBytes, (1 + COPIES_OF_A_ROW) * largestPage(context, inputs), job);
   }
 
   /**
@@ -127,6 +125,10 @@ public final class JobMemory {
         (tableBytes + absorbedBytes + rows * storedRowBytes) / 2,
         fetchedBytes + COPIES_OF_A_ROW * rowBytes,
         job);
+  }
+
+  private static long largestPage(JobContext context, List<Layer> layers) {
+    return layers.stream().mapToLong(layer -> largestPage(context, layer)).max().orElse(0);
   }
 
   private static long largestPage(JobContext context, Layer layer) {

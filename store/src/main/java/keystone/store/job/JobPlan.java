@@ -11,11 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param merge how it replaces them, or null if it only amends their references
  */
 public record JobPlan(JobKind kind, List<Layer> inputs, @Nullable MergePlan merge) {
-  /** Merging this much takes a second or two. */
-  static final long LARGE_BYTES = 64 << 20;
-
-  public boolean isLarge() {
-    return inputBytes() > LARGE_BYTES;
+  /** Whether it would begin a large merge that only spares reads some segments, and so can wait. */
+  public boolean beginsLargeMerge() {
+    return kind == JobKind.LARGE_MERGE && merge != null && merge.progress() == null;
   }
 
   public long inputBytes() {

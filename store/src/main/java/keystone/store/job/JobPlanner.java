@@ -19,7 +19,14 @@ public final class JobPlanner {
   private final PurgeSchedule purges;
   private final JobMemory memory;
 
-  public JobPlanner(MergePolicy policy, PurgeSchedule purges, JobMemory memory) {
+  /** 64 MiB, which take a second or two to merge. */
+  private final long largeBytes;
+
+  private final long leastSegmentBytes;
+
+  public JobPlanner(MergePolicy policy, PurgeSchedule purges, JobMemory memory, long jobBytes) {
+    largeBytes = jobBytes / 3;
+    leastSegmentBytes = jobBytes / 32;
     this.policy = policy;
     this.purges = purges;
     this.memory = memory;
@@ -32,27 +39,36 @@ public final class JobPlanner {
       Catalog catalog,
       Collection<JobPlan> running,
       long epochMillis) {
-    Predicate<Layer> isTaken = layer -> running.stream().anyMatch(job -> job.replaces(layer));
+    Predicate<Layer> isTaken =
+        layer ->
+            layer.ref().span().role() != null
+                || running.stream().anyMatch(job -> job.replaces(layer));
     List<Layer> all = partition.view().layers();
-    List<Layer> mergeable = partition.mergeableLayers();
+    List<Run> mergeable = Run.of(partition.mergeableLayers());
+    MergePlan begun =
+        kind.takesSteps() ? MergePlan.unfinished(mergeable, kind == JobKind.PURGE) : null;
+    if (begun != null) {
+      return new JobPlan(kind, begun.layers(), begun);
+    }
     return switch (kind) {
       case FLUSH -> throw new IllegalArgumentException("the log decides when to flush");
       case PURGE -> {
         MergePlan plan = purge(partition, mergeable, catalog, epochMillis);
-        yield plan != null && plan.inputs().stream().anyMatch(isTaken)
+        yield plan != null && plan.layers().stream().anyMatch(isTaken)
             ? null
             : replacing(kind, plan);
       }
       case LARGE_MERGE -> {
-        JobPlan plan = merge(kind, partition, above(isTaken, mergeable), catalog);
-        yield plan != null && plan.isLarge() ? plan : null;
+        MergePlan plan = merge(partition, mergeable, above(isTaken, mergeable), catalog);
+        yield plan != null && isLarge(plan) ? replacing(kind, plan) : null;
       }
       case MERGE -> {
-        JobPlan plan = merge(kind, partition, above(isTaken, mergeable), catalog);
-        while (plan != null && plan.isLarge()) {
-          plan = merge(kind, partition, mergeable.indexOf(plan.inputs().getFirst()) + 1, catalog);
+        MergePlan plan = merge(partition, mergeable, above(isTaken, mergeable), catalog);
+        while (plan != null && isLarge(plan)) {
+          plan =
+              merge(partition, mergeable, mergeable.indexOf(plan.inputs().getFirst()) + 1, catalog);
         }
-        yield plan;
+        yield replacing(kind, plan);
       }
       case SURVEY -> amending(kind, all, SurveyJob.isDue(catalog).and(isTaken.negate()));
       // A build does not wait for a merge, which may take minutes.
@@ -60,25 +76,35 @@ public final class JobPlanner {
     };
   }
 
-  private static int above(Predicate<Layer> isTaken, List<Layer> layers) {
-    return layers.size() - (int) layers.reversed().stream().takeWhile(isTaken.negate()).count();
+  private static int above(Predicate<Layer> isTaken, List<Run> runs) {
+    return runs.size()
+        - (int)
+            runs.reversed().stream()
+                .takeWhile(run -> run.layers().stream().noneMatch(isTaken))
+                .count();
   }
 
-  private @Nullable JobPlan merge(JobKind kind, Partition partition, int first, Catalog catalog) {
-    ExpiredRows expired = purges.expiredIn(partition, catalog);
-    return replacing(
-        kind, MergePlan.forReads(partition.mergeableLayers(), first, catalog, policy, expired));
+  private boolean isLarge(MergePlan plan) {
+    return Run.bytesOf(plan.inputs()) > largeBytes;
+  }
+
+  private @Nullable MergePlan merge(
+      Partition partition, List<Run> runs, int first, Catalog catalog) {
+    MergePlan plan =
+        MergePlan.forReads(runs, first, catalog, policy, purges.expiredIn(partition, catalog));
+    return plan != null ? plan : MergePlan.forFewerSegments(runs, first, leastSegmentBytes);
   }
 
   private @Nullable MergePlan purge(
-      Partition partition, List<Layer> layers, Catalog catalog, long epochMillis) {
+      Partition partition, List<Run> runs, Catalog catalog, long epochMillis) {
+    List<Layer> layers = Run.layersOf(runs);
     if (DeadRows.of(layers).isWorthMerging(0, partition.hiddenRowsRead())
         || purges.isDue(partition, layers.size(), epochMillis)
         || layers.stream().anyMatch(layer -> MergePlan.isStale(layer.ref(), catalog))) {
-      return MergePlan.whole(layers, catalog);
+      return MergePlan.whole(runs, catalog);
     }
     return MergePlan.forExpiry(
-        layers,
+        runs,
         purges.expiredIn(partition, catalog),
         purges.mustLoseExpiredEdges(partition, catalog, epochMillis));
   }
@@ -86,18 +112,17 @@ public final class JobPlanner {
   private @Nullable JobPlan replacing(JobKind kind, @Nullable MergePlan plan) {
     return plan == null
         ? null
-        : new JobPlan(kind, plan.inputs(), memory.affords(plan) ? plan : plan.joiningSlices());
+        : new JobPlan(kind, plan.layers(), memory.affords(plan) ? plan : plan.joiningSlices());
   }
 
   /**
-   * A job ends with its first large segment, so that a new primary does not read again what is
-   * done.
+   * A large segment gets a job of its own, so that a new primary does not read again what is done.
    */
-  private static @Nullable JobPlan amending(JobKind kind, List<Layer> all, Predicate<Layer> isDue) {
+  private @Nullable JobPlan amending(JobKind kind, List<Layer> all, Predicate<Layer> isDue) {
     List<Layer> due = new ArrayList<>();
     long bytes = 0;
     for (Layer layer : all) {
-      if (bytes <= JobPlan.LARGE_BYTES && isDue.test(layer)) {
+      if ((due.isEmpty() || bytes + layer.ref().sizeBytes() <= largeBytes) && isDue.test(layer)) {
         due.add(layer);
         bytes += layer.ref().sizeBytes();
       }

@@ -38,36 +38,48 @@ final class ListMerge {
      * of id.
      */
     void write(int tag, RowBuffer rows, int row, int layer);
+
+    /** Whether to leave the rest of the list for another job. */
+    default boolean isFull() {
+      return false;
+    }
   }
 
   ListMerge(JobContext context) {
     this.context = context;
   }
 
+  /** Folds a whole list, for ends that are never full. */
+  void run(int tag, Ends ends, SegmentWriter tombstoneWriter) {
+    run(tag, Long.MIN_VALUE, ends, tombstoneWriter);
+  }
+
   /**
-   * Folds a whole list.
+   * Folds a list from an id on.
    *
    * @param tombstoneWriter takes the surviving tombstones, unless it is null
+   * @return the last id that it has folded, which is the highest possible unless the ends are full
    */
-  void run(int tag, Ends ends, @Nullable SegmentWriter tombstoneWriter) {
+  long run(int tag, long firstId, Ends ends, @Nullable SegmentWriter tombstoneWriter) {
     boolean tombstonesSurvive = false;
     int ranges = 0;
     do {
-      fold(tag, ends, ranges++ == 0);
+      fold(tag, ends, ranges++ == 0 ? firstId : to + 1, Long.MAX_VALUE);
       int[] order = sorter.sortedBy(rows, Shape.EDGE_ID, 0, rows.rows());
       for (int i = 0; i < rows.rows(); i++) {
         ends.write(tag, rows, order[i], layers.getInt(order[i]));
       }
       tombstonesSurvive |= !tombstones.isEmpty();
-    } while (to != Long.MAX_VALUE);
+    } while (to != Long.MAX_VALUE && !ends.isFull());
+    long lastId = to;
     if (tombstoneWriter == null || !tombstonesSurvive) {
-      return;
+      return lastId;
     }
     // A list's tombstones follow all its rows, and may be too many to hold, so fold it again.
     boolean first = true;
     do {
       if (ranges > 1) {
-        fold(tag, ends, first);
+        fold(tag, ends, first ? firstId : to + 1, lastId);
       }
       first = false;
       long[] ids = tombstones.toLongArray();
@@ -75,7 +87,8 @@ final class ListMerge {
       for (long id : ids) {
         tombstoneWriter.edgeTombstone(tag, id);
       }
-    } while (to != Long.MAX_VALUE);
+    } while (to != lastId);
+    return lastId;
   }
 
   /** The first id of the range in hand. */
@@ -122,9 +135,9 @@ final class ListMerge {
     }
   }
 
-  private void fold(int tag, Ends ends, boolean first) {
-    from = first ? Long.MIN_VALUE : to + 1;
-    to = Long.MAX_VALUE;
+  private void fold(int tag, Ends ends, long firstId, long lastId) {
+    from = firstId;
+    to = lastId;
     rows.clear();
     layers.clear();
     if (!tombstones.isEmpty()) {

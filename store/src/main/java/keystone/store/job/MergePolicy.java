@@ -3,8 +3,6 @@ package keystone.store.job;
 import java.util.List;
 import keystone.model.VertexHash;
 import keystone.model.catalog.Catalog;
-import keystone.store.manifest.SegmentRef;
-import keystone.store.partition.Layer;
 
 /**
  * Trades rewriting against the number of segments that a read looks into, for a partition that is
@@ -33,13 +31,13 @@ public record MergePolicy(
       new MergePolicy(Tiering.byFanIn(7), 0.75, Tiering.byFanIn(7), 0);
 
   /**
-   * A run of segments is merged once its oldest is small enough beside the rest.
+   * Adjacent runs are merged once the oldest is small enough beside the rest.
    *
-   * @param leastRun the fewest segments that are worth a merge
+   * @param leastInputs the fewest runs that are worth a merge
    * @param ratio the most that the oldest may be of the rest together
    * @param cheapBytes up to this size, even two segments are worth merging
    */
-  public record Tiering(int leastRun, double ratio, long cheapBytes) {
+  public record Tiering(int leastInputs, double ratio, long cheapBytes) {
     /** Below this size a segment costs less to rewrite than to keep looking into. */
     static final long SMALL_BYTES = 16 * 1024;
 
@@ -48,17 +46,17 @@ public record MergePolicy(
       return new Tiering(fanIn, 1.4 / (fanIn - 1), 4 * SMALL_BYTES);
     }
 
-    /** The start of the longest run up to the last of these that is due, or their count. */
-    int startOfRun(List<Layer> layers, ExpiredRows expired) {
-      int start = layers.size();
+    /** The start of the widest merge up to the last of these that is due, or their count. */
+    int startOfMerge(List<Run> runs, ExpiredRows expired) {
+      int start = runs.size();
       long restBytes = 0;
-      for (int oldest = layers.size() - 1; oldest >= 0; oldest--) {
-        if (expired.partsWays(layers.get(oldest).ref(), layers.getLast().ref())) {
+      for (int oldest = runs.size() - 1; oldest >= 0; oldest--) {
+        if (expired.partsWays(runs.get(oldest).largest(), runs.getLast().largest())) {
           break;
         }
-        long bytes = layers.get(oldest).ref().sizeBytes();
-        int least = bytes + restBytes <= cheapBytes ? 2 : leastRun;
-        if (layers.size() - oldest >= least
+        long bytes = runs.get(oldest).sizeBytes();
+        int least = bytes + restBytes <= cheapBytes ? 2 : leastInputs;
+        if (runs.size() - oldest >= least
             && bytes <= Math.max(SMALL_BYTES, ratio * (double) restBytes)) {
           start = oldest;
         }
@@ -73,8 +71,8 @@ public record MergePolicy(
    * share for all they would be at their largest together, and then all merge at once. A window's
    * name is new each time, and serves as a random number that every replica knows.
    */
-  double refillBytes(SegmentRef window) {
-    double draw = (double) VertexHash.ofText(window.name()) / Long.MAX_VALUE;
+  double refillBytes(Run window) {
+    double draw = (double) VertexHash.ofText(window.largest().name()) / Long.MAX_VALUE;
     return refillShare * (1 + REFILL_SPREAD * draw) * (double) window.sizeBytes();
   }
 

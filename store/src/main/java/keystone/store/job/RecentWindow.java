@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.TimeProperty;
@@ -13,6 +14,7 @@ import keystone.model.value.ValueCodec;
 import keystone.store.column.Chunk;
 import keystone.store.column.RowBuffer;
 import keystone.store.column.Shape;
+import keystone.store.manifest.HashRange;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.partition.Layer;
 import keystone.store.segment.ListTag;
@@ -28,6 +30,8 @@ final class RecentWindow {
 
   private final Catalog catalog;
   private final Int2LongMap earliestByType = new Int2LongOpenHashMap();
+  private long lastHash = HashRange.LAST_HASH;
+  private long readBytes;
 
   private RecentWindow(Catalog catalog) {
     this.catalog = catalog;
@@ -37,8 +41,11 @@ final class RecentWindow {
     return catalog.timeProperties().stream().anyMatch(time -> time.recentWindow() > 0);
   }
 
-  /** Reads the times in a merge's inputs, but for those that have left the window already. */
-  static RecentWindow of(JobContext context, List<Layer> inputs) {
+  /**
+   * Reads the times in a merge's inputs, but for those that have left the window already. It goes
+   * about twice as far as a job of so many bytes will, but takes no more than half of them.
+   */
+  static RecentWindow of(JobContext context, List<Run> inputs, long jobBytes) {
     RecentWindow window = new RecentWindow(context.catalog);
     Int2ObjectMap<LatestTime> latest = new Int2ObjectOpenHashMap<>();
     for (TimeProperty time : context.catalog.timeProperties()) {
@@ -46,15 +53,27 @@ final class RecentWindow {
         latest.put(time.type(), new LatestTime(time.recentWindow()));
       }
     }
-    for (Layer input : inputs) {
-      if (input.ref().age() != SegmentRef.Age.OLD
-          || !MergePlan.isLaidOut(input.ref(), context.catalog)) {
-        window.addTimes(context, new SegmentCursor(input.segment(), context.tiers), latest);
-      }
-    }
+    List<Layer> young =
+        Run.layersOf(inputs).stream()
+            .filter(layer ->
+                layer.ref().age() != SegmentRef.Age.OLD
+                    || !MergePlan.isLaidOut(layer.ref(), context.catalog))
+            .toList();
+    double share = (double) new Run(young).sizeBytes() / (double) Run.bytesOf(inputs);
+    window.addTimes(
+        context, young, (long) (Math.clamp(2 * share, 0.1, 0.5) * (double) jobBytes), latest);
     latest.forEach((type, times) ->
         times.startOfWindow().ifPresent(start -> window.earliestByType.put((int) type, start)));
     return window;
+  }
+
+  /** It has seen the times through this hash, and is of no use beyond. */
+  long lastHash() {
+    return lastHash;
+  }
+
+  long readBytes() {
+    return readBytes;
   }
 
   /** The time property of a type that has recent edges, or {@link Catalog#UNKNOWN}. */
@@ -91,22 +110,31 @@ final class RecentWindow {
   }
 
   private void addTimes(
-      JobContext context, SegmentCursor cursor, Int2ObjectMap<LatestTime> latest) {
-    VertexRecord record = cursor.record;
-    while (cursor.next()) {
-      while (record.next()) {
-        int type = ListTag.type(record.tag());
-        LatestTime times = isEdges(record.tag()) ? latest.get(type) : null;
-        if (times != null) {
-          cursor.forEachChunk(
-              Long.MIN_VALUE,
-              Long.MAX_VALUE,
-              chunk -> {
-                forEachTime(type, chunk, times::add);
-                context.worked(1 + chunk.rows() / 8, 0);
-              });
+      JobContext context, List<Layer> layers, long mostBytes, Int2ObjectMap<LatestTime> latest) {
+    MergedCursor inputs = new MergedCursor(layers, context.tiers);
+    BooleanSupplier hasRoom = () -> inputs.readBytes() < mostBytes;
+    for (long hash = 0; inputs.next(); hash = inputs.vertex().hash()) {
+      if (readBytes >= mostBytes && inputs.vertex().hash() != hash) {
+        lastHash = hash;
+        return;
+      }
+      for (MergedCursor.Holder holder : inputs.holders) {
+        while (holder.record().next()) {
+          int type = ListTag.type(holder.record().tag());
+          LatestTime times = isEdges(holder.record().tag()) ? latest.get(type) : null;
+          if (times != null) {
+            holder
+                .cursor()
+                .forLastChunks(
+                    hasRoom,
+                    chunk -> {
+                      forEachTime(type, chunk, times::add);
+                      context.worked(1 + chunk.rows() / 8, 0);
+                    });
+          }
         }
       }
+      readBytes = inputs.readBytes();
     }
   }
 

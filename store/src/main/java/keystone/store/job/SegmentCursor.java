@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import keystone.blob.Urgency;
 import keystone.blob.cache.CachingBlobStore;
@@ -53,6 +54,7 @@ final class SegmentCursor implements Pages {
   private byte[] blockData = {};
   private int position;
   private int blockEnd;
+  private long longListBytes;
 
   SegmentCursor(Segment segment, Tiers tiers) {
     this(segment, footerOf(segment, tiers), tiers);
@@ -105,7 +107,13 @@ final class SegmentCursor implements Pages {
     }
     position = record.wrap(blockData, position, footer.shapes()).end();
     record.readKey(vertex);
+    longListBytes = 0;
     return true;
+  }
+
+  /** How much of the vertex in hand has been read. A group counts once, however it is divided. */
+  long bytesOfVertex() {
+    return record.sizeBytes() + longListBytes;
   }
 
   /** Visits the chunks of the record's current part that may have ids in a range. */
@@ -116,12 +124,39 @@ final class SegmentCursor implements Pages {
     }
     for (LongList.Group group : record.longList().groups()) {
       if (group.maxId() >= fromId && group.minId() <= toId) {
-        GroupDirectory directory = Objects.requireNonNull(GroupDirectory.open(group, this));
-        for (int i = 0; i < directory.chunkCount(); i++) {
-          visitor.accept(chunk.wrapFramed(Objects.requireNonNull(directory.chunk(i))));
-        }
+        long bytes = forEachChunk(group, visitor);
+        longListBytes += group.minId() >= fromId ? bytes : 0;
       }
     }
+  }
+
+  /**
+   * Visits the current part's last group of chunks, and those before it for as long as more are
+   * wanted.
+   */
+  void forLastChunks(BooleanSupplier wantsMore, Consumer<Chunk> visitor) {
+    if (!record.isLong()) {
+      record.forEachChunk(chunk, visitor);
+      return;
+    }
+    for (LongList.Group group : record.longList().groups().reversed()) {
+      longListBytes += forEachChunk(group, visitor);
+      if (!wantsMore.getAsBoolean()) {
+        return;
+      }
+    }
+  }
+
+  /** Returns the size of the group, with its index of far ends. */
+  private long forEachChunk(LongList.Group group, Consumer<Chunk> visitor) {
+    GroupDirectory directory = Objects.requireNonNull(GroupDirectory.open(group, this));
+    long bytes = (long) Integer.BYTES * group.rows();
+    for (int i = 0; i < directory.chunkCount(); i++) {
+      ByteReader page = Objects.requireNonNull(directory.chunk(i));
+      bytes += page.remaining();
+      visitor.accept(chunk.wrapFramed(page));
+    }
+    return bytes;
   }
 
   @Override

@@ -11,6 +11,7 @@ import keystone.store.column.Chunk;
 import keystone.store.column.Shapes;
 import keystone.store.index.IndexObject;
 import keystone.store.index.IndexRun;
+import keystone.store.manifest.HashRange;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.page.Page;
 import keystone.store.segment.ListTag;
@@ -38,10 +39,17 @@ public final class StoredRows {
     this.tiers = new Tiers(blobs, new Shapes(), 0, loop);
   }
 
+  /** Visits the vertices in the segment's live range. */
   public void forEachPart(int partition, SegmentRef segment, Visitor visitor) {
+    HashRange live = segment.live();
+    if (live == null) {
+      return;
+    }
     SegmentCursor cursor = new SegmentCursor(tiers.segment(partition, segment), tiers);
     Consumer<Chunk> ofPart = rows -> visitor.visit(cursor.vertex, cursor.record.tag(), rows);
-    while (cursor.next()) {
+    for (boolean more = cursor.seek(live.from());
+        more && live.contains(cursor.vertex.hash());
+        more = cursor.next()) {
       for (cursor.record.rewind(); cursor.record.next(); ) {
         if (cursor.record.tag() == ListTag.ROW_TOMBSTONE) {
           ofPart.accept(NO_ROWS);

@@ -2,6 +2,7 @@ package keystone.store.manifest;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -108,7 +109,10 @@ public sealed interface ManifestEdit {
     }
   }
 
-  /** Replaces a run of adjacent segments with others that mean the same. */
+  /**
+   * Replaces adjacent segments with others that mean the same. One that is among both only changes
+   * its span and what it hides.
+   */
   record Replace(List<SegmentRef> removed, List<SegmentRef> added, List<String> objectNames)
       implements ManifestEdit {
     @Override
@@ -123,8 +127,23 @@ public sealed interface ManifestEdit {
         return null;
       }
       List<SegmentRef> segments = new ArrayList<>(current.segments());
-      segments.subList(first, first + removed.size()).clear();
-      segments.addAll(first, added);
+      Map<String, SegmentRef> amended = new HashMap<>();
+      for (SegmentRef planned : removed) {
+        SegmentRef found = segments.remove(first);
+        if (!found.span().equals(planned.span())) {
+          return null;
+        }
+        amended.put(found.name(), found);
+      }
+      segments.addAll(
+          first,
+          added.stream()
+              .map(ref ->
+                  amended
+                      .getOrDefault(ref.name(), ref)
+                      .with(ref.span())
+                      .with(ref.contents().hiding()))
+              .toList());
       return current.followedBy(current.version(), segments, current.pinned());
     }
   }

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *     that it may have something for
  * @param subjects the labels and edge types that it has, or null until an index has asked. Absent
  *     from versions 1 and 2, which have an empty file for each of the other indexes
+ * @param span absent before version 5
  */
 public record SegmentRef(
     String name,
@@ -34,14 +35,15 @@ public record SegmentRef(
     int earlierLayout,
     Contents contents,
     List<IndexFile> indexFiles,
-    @Nullable Subjects subjects) {
+    @Nullable Subjects subjects,
+    Span span) {
   /** About what a replica holds for each index file, beside its contents. */
   public static final int INDEX_FILE_BYTES = 800;
 
   /** About what a replica holds for a reference, or an index file's, that has no handle. */
   private static final int UNOPENED_BYTES = 300;
 
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
   private static final Age[] AGES = Age.values();
 
   /** An inline file is in the manifest and in the log, and its footer is decoded. */
@@ -235,7 +237,17 @@ public record SegmentRef(
       int earlierLayout,
       Contents contents,
       List<IndexFile> indexFiles) {
-    this(name, sizeBytes, footerBytes, version, age, earlierLayout, contents, indexFiles, null);
+    this(
+        name,
+        sizeBytes,
+        footerBytes,
+        version,
+        age,
+        earlierLayout,
+        contents,
+        indexFiles,
+        null,
+        Span.WHOLE);
   }
 
   public static SegmentRef read(ByteReader in) {
@@ -249,7 +261,8 @@ public record SegmentRef(
         in.readInt(),
         format == 1 ? Contents.UNKNOWN : Contents.read(in, format),
         in.readList(IndexFile::read),
-        format < 3 ? null : in.readOptional(Subjects::read));
+        format < 3 ? null : in.readOptional(Subjects::read),
+        format < 5 ? Span.WHOLE : Span.read(in));
   }
 
   public static SegmentRef of(Change.AttachSegment attach) {
@@ -267,6 +280,7 @@ public record SegmentRef(
     contents.write(out);
     out.writeList(indexFiles, IndexFile::write);
     out.writeOptional(subjects, Subjects::write);
+    span.write(out);
   }
 
   /** The change that adds this segment to the partition of one of its vertices. */
@@ -309,12 +323,53 @@ public record SegmentRef(
 
   private SegmentRef with(long newVersion, Contents other) {
     return new SegmentRef(
-        name, sizeBytes, footerBytes, newVersion, age, earlierLayout, other, indexFiles, subjects);
+        name,
+        sizeBytes,
+        footerBytes,
+        newVersion,
+        age,
+        earlierLayout,
+        other,
+        indexFiles,
+        subjects,
+        span);
   }
 
   public SegmentRef with(@Nullable Subjects found) {
     return new SegmentRef(
-        name, sizeBytes, footerBytes, version, age, earlierLayout, contents, indexFiles, found);
+        name,
+        sizeBytes,
+        footerBytes,
+        version,
+        age,
+        earlierLayout,
+        contents,
+        indexFiles,
+        found,
+        span);
+  }
+
+  public SegmentRef with(Span other) {
+    return new SegmentRef(
+        name,
+        sizeBytes,
+        footerBytes,
+        version,
+        age,
+        earlierLayout,
+        contents,
+        indexFiles,
+        subjects,
+        other);
+  }
+
+  public SegmentRef with(Hiding hiding) {
+    return with(version, contents.with(hiding, contents.writtenMillis));
+  }
+
+  /** The hashes that are read from it, or null if there is none. Its other rows do not count. */
+  public @Nullable HashRange live() {
+    return span.live();
   }
 
   public SegmentRef withIndexFiles(List<IndexFile> files) {
@@ -327,7 +382,8 @@ public record SegmentRef(
         earlierLayout,
         contents,
         List.copyOf(files),
-        subjects);
+        subjects,
+        span);
   }
 
   /** Whether it is known to have nothing of a label, or no outgoing edge of a type. */
@@ -383,7 +439,8 @@ public record SegmentRef(
         earlierLayout,
         contents,
         files,
-        subjects);
+        subjects,
+        span);
   }
 
   public @Nullable IndexFile indexFile(long indexId) {

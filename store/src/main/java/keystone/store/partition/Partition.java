@@ -10,6 +10,7 @@ import keystone.model.change.Change;
 import keystone.model.change.ReadSetEntry;
 import keystone.store.manifest.Manifest;
 import keystone.store.manifest.SegmentRef;
+import keystone.store.manifest.Span;
 import keystone.store.memory.Conflicts;
 import keystone.store.memory.EntryEncoder;
 import keystone.store.memory.FlushedChanges;
@@ -88,12 +89,15 @@ public final class Partition implements AutoCloseable {
   }
 
   /**
-   * The newest segment, for a flush to fold into its own; or null if a merge may be about to
-   * replace it, which would void one of the two.
+   * The newest segment, for a flush to fold into its own; or null if it is part of a run, or a
+   * merge may be about to replace it, which would void one of the two.
    */
   public @Nullable Layer claimNewestForFlush() {
     List<Layer> layers = view.layers();
-    boolean free = !layers.isEmpty() && !layers.getLast().segment().equals(claimedByMerge);
+    boolean free =
+        !layers.isEmpty()
+            && !layers.getLast().segment().equals(claimedByMerge)
+            && layers.getLast().ref().span().equals(Span.WHOLE);
     claimedByFlush = free ? layers.getLast().segment() : null;
     return free ? layers.getLast() : null;
   }

@@ -32,7 +32,7 @@ public final class PartitionView {
   private final long stamp = STAMPS.incrementAndGet();
   private final MemoryTable memory;
   private final long snapshotVersion;
-  private final Segment[] segments;
+  private final Stacks stacks;
   private final List<Layer> layers;
   private final List<Layer> imports;
   private final boolean hasImports;
@@ -60,7 +60,7 @@ public final class PartitionView {
             .max()
             .orElse(0);
     indexMemoryBytes = layers.stream().mapToLong(layer -> layer.ref().indexMemoryBytes()).sum();
-    segments = layers.reversed().stream().map(Layer::segment).toArray(Segment[]::new);
+    stacks = new Stacks(layers);
   }
 
   /** This view, with the imports that a read sees among its segments. */
@@ -99,17 +99,17 @@ public final class PartitionView {
     return snapshotVersion;
   }
 
-  /** Newest first. The caller must not change the array. */
-  public Segment[] segments() {
-    return segments;
+  /** Those that answer for a vertex, newest first. The caller must not change the array. */
+  public Segment[] segmentsOf(long vertexHash) {
+    return stacks.segmentsOf(vertexHash);
   }
 
-  /** The layer of the segment at a position in {@link #segments}. */
-  public Layer layer(int position) {
-    return layers.get(layers.size() - 1 - position);
+  /** Their layers, in the same order. */
+  public List<Layer> layersOf(long vertexHash) {
+    return stacks.layersOf(vertexHash);
   }
 
-  /** Oldest first. */
+  /** Oldest first. Each counts only within its {@linkplain SegmentRef#live live range}. */
   public List<Layer> layers() {
     return layers;
   }
@@ -186,7 +186,7 @@ public final class PartitionView {
   /** The same for one vertex's row, as far as the footers that are in memory can tell. */
   public long storedRowBytesAtMost(long vertexHash) {
     long most = 0;
-    for (List<Layer> some : List.of(layers, imports)) {
+    for (List<Layer> some : List.of(layersOf(vertexHash), imports)) {
       for (Layer layer : some) {
         SegmentFooter footer = layer.segment().footer();
         if (footer == null || footer.mayContain(vertexHash)) {

@@ -23,12 +23,12 @@ import keystone.store.filter.ExpiryFilter;
 import keystone.store.filter.RowFilter;
 import keystone.store.index.IndexObject;
 import keystone.store.index.Sought;
+import keystone.store.manifest.HashRange;
 import keystone.store.memory.Entry;
 import keystone.store.memory.MemoryTable;
 import keystone.store.partition.Partition;
 import keystone.store.partition.PartitionView;
 import keystone.store.scan.BestSoFar;
-import keystone.store.scan.HashRange;
 import keystone.store.scan.IndexCutoff;
 import keystone.store.scan.Source;
 import keystone.store.scan.SourcePlanner;
@@ -99,13 +99,12 @@ final class EdgeScanReader implements TargetReader {
     IndexCutoff cutoff =
         best.cutoff((owner, entries, row, value) ->
             stillHas(partition, view, owner.toId(), entries.bits(Chunk.ID_COLUMN, row), value));
-    SourcePlanner.Plan plan = planner.plan(view, cutoff);
+    long fromHash = from == null ? 0 : from.hash();
+    SourcePlanner.Plan plan = planner.plan(view, fromHash, cutoff);
     if (context.fetches.wantedCount() > wantedBefore) {
       return null;
     }
-    range =
-        plan.rangeFrom(
-            from == null ? 0 : from.hash(), ScanReader.rowsPerStep(context, anyOrderLimit, from));
+    range = plan.rangeFrom(fromHash, ScanReader.rowsPerStep(context, anyOrderLimit, from));
     ahead = ScanReader.following(plan, range, anyOrderLimit, from);
     candidates.clear();
     plan.sources().forEach(source -> propose(source, cutoff));
@@ -199,13 +198,15 @@ final class EdgeScanReader implements TargetReader {
     switch (source) {
       case Source.Blocks blocks -> blocks.forEachRecord(range, this::propose);
       case Source.Entries index ->
-          index.forEachEntry((entries, row) -> {
-            context.examinedRows++;
-            if (range.contains(IndexObject.vertexOf(entries, row, vertex).hash())
-                && (cutoff == null || !cutoff.excludes(index, entries, row))) {
-              matchesOf(vertex.toId()).ids.add(entries.bits(Chunk.ID_COLUMN, row));
-            }
-          });
+          index.forEachEntry(
+              range,
+              (entries, row) -> {
+                context.examinedRows++;
+                if (range.contains(IndexObject.vertexOf(entries, row, vertex).hash())
+                    && (cutoff == null || !cutoff.excludes(index, entries, row))) {
+                  matchesOf(vertex.toId()).ids.add(entries.bits(Chunk.ID_COLUMN, row));
+                }
+              });
     }
   }
 

@@ -222,7 +222,7 @@ final class ExpandReader implements TargetReader, EdgeSink {
       return layer.record.longList().groups().stream()
           .allMatch(each -> hasFarLabel(each.summary()));
     }
-    SegmentFooter footer = context.fetches.footer(view.segments()[layer.position]);
+    SegmentFooter footer = context.fetches.footer(view.segmentsOf(vertex.hash())[layer.position]);
     return footer != null && hasFarLabel(footer.summary(tag));
   }
 

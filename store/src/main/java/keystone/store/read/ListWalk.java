@@ -182,6 +182,6 @@ final class ListWalk {
   }
 
   private Pages pagesOf(PartitionView view, VertexLayers.Found layer) {
-    return context.fetches.pages(view.segments()[layer.position], true);
+    return context.fetches.pages(view.segmentsOf(vertex.hash())[layer.position], true);
   }
 }

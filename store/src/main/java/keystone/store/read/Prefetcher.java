@@ -81,7 +81,7 @@ final class Prefetcher {
     for (; wanted != 0; wanted &= wanted - 1) {
       int i = Long.numberOfTrailingZeros(wanted);
       PartitionView view = views[i];
-      Segment[] ofView = view == null ? NO_SEGMENTS : view.segments();
+      Segment[] ofView = view == null ? NO_SEGMENTS : view.segmentsOf(hashes[i]);
       mostSegments = Math.max(mostSegments, ofView.length);
       for (int s = 0; s < ofView.length && lookups < segments.length; s++) {
         lookupHashes[lookups] = hashes[i];

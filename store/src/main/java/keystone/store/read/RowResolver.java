@@ -63,7 +63,8 @@ public final class RowResolver {
     }
     storedVersion = BEFORE_ALL;
     // Only an import can be newer than a change in memory.
-    long newestStored = view.segments().length == 0 ? BEFORE_ALL : view.layer(0).ref().version();
+    long newestStored =
+        view.layers().isEmpty() ? BEFORE_ALL : view.layers().getLast().ref().version();
     boolean replaced = own.replacesRowAfter(BEFORE_ALL) || committed.replacesRowAfter(newestStored);
     PropertyMap stored = !replaced && findStored(view, vertex) ? chunk.properties(0) : null;
     unpacked = own.applyTo(committed.applyTo(stored, storedVersion), BEFORE_ALL);
@@ -96,13 +97,13 @@ public final class RowResolver {
 
   /** Finds the row in the segments alone, and returns whether the vertex exists there. */
   boolean findStored(PartitionView view, VertexKey vertex) {
-    Segment[] segments = view.segments();
+    Segment[] segments = view.segmentsOf(vertex.hash());
     // Going on past a segment that missed asks for the older ones in the same round.
     for (int position = 0; position < segments.length; position++) {
       int tag = rowIn(segments[position], vertex);
       if (tag != NO_ROW) {
         if (changed) {
-          storedVersion = view.layer(position).ref().version();
+          storedVersion = view.layersOf(vertex.hash()).get(position).ref().version();
         }
         return tag == ListTag.ROW;
       }

@@ -21,11 +21,11 @@ import keystone.store.filter.Condition;
 import keystone.store.filter.RowFilter;
 import keystone.store.index.IndexObject;
 import keystone.store.index.Sought;
+import keystone.store.manifest.HashRange;
 import keystone.store.memory.Entry;
 import keystone.store.partition.Partition;
 import keystone.store.partition.PartitionView;
 import keystone.store.scan.BestSoFar;
-import keystone.store.scan.HashRange;
 import keystone.store.scan.IndexCutoff;
 import keystone.store.scan.Source;
 import keystone.store.scan.SourcePlanner;
@@ -120,7 +120,8 @@ final class ScanReader implements TargetReader {
     ahead = null;
     IndexCutoff cutoff = withinCutoff == null ? null : findCutoff(view, withinCutoff);
     int wantedBefore = context.fetches.wantedCount();
-    SourcePlanner.Plan plan = planner.plan(view, cutoff);
+    long fromHash = start == null ? 0 : start.hash();
+    SourcePlanner.Plan plan = planner.plan(view, fromHash, cutoff);
     if (context.fetches.wantedCount() > wantedBefore) {
       return null;
     }
@@ -128,9 +129,7 @@ final class ScanReader implements TargetReader {
       return null;
     }
     long before = start == null ? 0 : start.emitted();
-    range =
-        plan.rangeFrom(
-            start == null ? 0 : start.hash(), rowsPerStep(context, anyOrderLimit, start));
+    range = plan.rangeFrom(fromHash, rowsPerStep(context, anyOrderLimit, start));
     ahead = following(plan, range, anyOrderLimit, start);
     wanted = anyOrderLimit - before;
     emitted = 0;
@@ -232,13 +231,15 @@ final class ScanReader implements TargetReader {
                 }
               });
       case Source.Entries index -> {
-        index.forEachEntry((entries, row) -> {
-          context.examinedRows++;
-          if (range.contains(IndexObject.vertexOf(entries, row, vertex).hash())
-              && (cutoff == null || !cutoff.excludes(index, entries, row))) {
-            candidates.add(vertex.label(), vertex.key(), vertex.text());
-          }
-        });
+        index.forEachEntry(
+            range,
+            (entries, row) -> {
+              context.examinedRows++;
+              if (range.contains(IndexObject.vertexOf(entries, row, vertex).hash())
+                  && (cutoff == null || !cutoff.excludes(index, entries, row))) {
+                candidates.add(vertex.label(), vertex.key(), vertex.text());
+              }
+            });
       }
     }
   }

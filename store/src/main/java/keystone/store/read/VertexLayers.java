@@ -41,7 +41,7 @@ final class VertexLayers {
    * @param filter if given, a cold segment is passed over when none of its rows can pass
    */
   void locate(PartitionView view, VertexKey vertex, @Nullable EdgeFilter filter) {
-    Segment[] segments = view.segments();
+    Segment[] segments = view.segmentsOf(vertex.hash());
     count = 0;
     // Below the oldest segment that may have a row to give, tombstones have nothing to hide.
     int end = segments.length;

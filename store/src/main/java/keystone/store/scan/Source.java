@@ -8,26 +8,34 @@ import keystone.model.io.ByteReader;
 import keystone.store.column.Chunk;
 import keystone.store.index.IndexProbe;
 import keystone.store.index.IndexRun;
+import keystone.store.manifest.HashRange;
 import keystone.store.page.Pages;
 import keystone.store.segment.BlockIndex;
 import keystone.store.segment.SegmentFooter;
+import keystone.store.segment.VertexKey;
 import keystone.store.segment.VertexRecord;
 
 /** How a scan gets at the rows of one segment. */
 public sealed interface Source {
-  /** The last hash of a range from this one that holds about so many of the segment's rows. */
-  long endOfRange(long from, int rows);
+  /** The hashes that the scan has yet to read, and that the segment answers for. */
+  HashRange live();
+
+  /**
+   * The last hash of a range from the first of those that holds about so many of the segment's
+   * rows.
+   */
+  long endOfRange(int rows);
 
   /** By reading its blocks. */
-  record Blocks(SegmentFooter footer, Pages pages) implements Source {
+  record Blocks(HashRange live, SegmentFooter footer, Pages pages) implements Source {
     private static final int ROWS_PER_BLOCK = 128;
     private static final int MAX_BLOCKS = 128;
     private static final int MAX_BYTES = 1 << 20;
 
     @Override
-    public long endOfRange(long from, int rows) {
+    public long endOfRange(int rows) {
       BlockIndex blocks = footer.blocks();
-      BlockIndex.Block first = blocks.find(from);
+      BlockIndex.Block first = blocks.find(live.from());
       int most = first.number() + Math.clamp(rows / ROWS_PER_BLOCK, 1, MAX_BLOCKS);
       long bytes = first.sizeBytes();
       for (int number = first.number() + 1; number < blocks.count(); number++) {
@@ -37,21 +45,31 @@ public sealed interface Source {
           return next.firstHash() - 1;
         }
       }
-      return HashRange.LAST_HASH;
+      return live.to();
     }
 
-    /** Visits the records of the blocks that a range touches, so also some outside it. */
-    public void forEachRecord(HashRange range, Consumer<VertexRecord> visitor) {
+    /** Visits the live records in a range. */
+    public void forEachRecord(HashRange wanted, Consumer<VertexRecord> visitor) {
+      HashRange range = live.and(wanted);
+      if (range == null) {
+        return;
+      }
+      VertexKey vertex = new VertexKey();
       VertexRecord record = new VertexRecord();
       BlockIndex blocks = footer.blocks();
       int last = blocks.find(range.to()).number();
-      for (int number = blocks.find(range.from()).number(); number <= last; number++) {
+      int first = blocks.find(range.from()).number();
+      for (int number = first; number <= last; number++) {
         BlockIndex.Block block = blocks.get(number);
         ByteReader page = pages.page(block.offset(), block.sizeBytes());
         if (page != null) {
           int end = page.position() + page.remaining();
           for (int at = page.position(); at < end; at = record.end()) {
-            visitor.accept(record.wrap(page.array(), at, footer.shapes()));
+            record.wrap(page.array(), at, footer.shapes());
+            if ((number > first && number < last)
+                || range.contains(record.readKey(vertex).hash())) {
+              visitor.accept(record);
+            }
           }
         }
       }
@@ -61,9 +79,16 @@ public sealed interface Source {
   /**
    * By reading some pages of an index file.
    *
+   * @param written the hashes that the entries are spread over
    * @param chosen for each run, the pages to read
    */
-  record Entries(IndexProbe probe, List<IndexRun> runs, List<BitSet> chosen, Pages pages)
+  record Entries(
+      HashRange live,
+      HashRange written,
+      IndexProbe probe,
+      List<IndexRun> runs,
+      List<BitSet> chosen,
+      Pages pages)
       implements Source {
     private static final int ENTRIES_PER_PAGE = 256;
 
@@ -84,15 +109,26 @@ public sealed interface Source {
     }
 
     @Override
-    public long endOfRange(long from, int rows) {
+    public long endOfRange(int rows) {
       long steps =
           (long) (chosenPages() - 1) * ENTRIES_PER_PAGE / Math.max(rows, ENTRIES_PER_PAGE) + 1;
-      long end = steps <= 1 ? HashRange.LAST_HASH : from + Long.divideUnsigned(-1L, steps);
-      return Long.compareUnsigned(end, from) < 0 ? HashRange.LAST_HASH : end;
+      long width = Long.divideUnsigned(written.to() - written.from(), steps);
+      // A lookup reads all of a run's files in one round.
+      return steps <= 1
+          ? HashRange.LAST_HASH
+          : Long.compareUnsigned(width, live.to() - live.from()) < 0
+              ? live.from() + width
+              : live.to();
     }
 
-    /** Visits the entries that pass the filters on the indexed properties. */
-    public void forEachEntry(ObjIntConsumer<Chunk> visitor) {
+    /**
+     * Visits the entries that pass the filters on the indexed properties, unless it has none in a
+     * range. Some may be outside it.
+     */
+    public void forEachEntry(HashRange range, ObjIntConsumer<Chunk> visitor) {
+      if (live.and(range) == null) {
+        return;
+      }
       for (int run = 0; run < runs.size(); run++) {
         BitSet marked = chosen.get(run);
         for (int page = marked.nextSetBit(0); page >= 0; page = marked.nextSetBit(page + 1)) {

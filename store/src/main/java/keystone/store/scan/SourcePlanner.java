@@ -12,6 +12,7 @@ import keystone.store.index.IndexObject;
 import keystone.store.index.IndexProbe;
 import keystone.store.index.IndexRun;
 import keystone.store.index.Sought;
+import keystone.store.manifest.HashRange;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.manifest.SegmentRef.IndexFile;
 import keystone.store.partition.Layer;
@@ -66,7 +67,7 @@ public final class SourcePlanner {
     public HashRange rangeFrom(long from, int rows) {
       long to = HashRange.LAST_HASH;
       for (Source source : sources) {
-        long end = source.endOfRange(from, rows);
+        long end = source.endOfRange(rows);
         to = Long.compareUnsigned(end, to) < 0 ? end : to;
       }
       return new HashRange(from, to);
@@ -92,11 +93,11 @@ public final class SourcePlanner {
   }
 
   /**
-   * Plans one partition. The plan is incomplete if this adds to the read's wants.
+   * Plans one partition from a hash on. The plan is incomplete if this adds to the read's wants.
    *
    * @param cutoff if the scan has an ordered limit, learns it from the indexes and applies it
    */
-  public Plan plan(PartitionView view, @Nullable IndexCutoff cutoff) {
+  public Plan plan(PartitionView view, long fromHash, @Nullable IndexCutoff cutoff) {
     IndexFilters filters = soughtHashes == null ? null : filtersIn(view);
     if (filters != null && soughtHashes != null && !filters.mayContainAny(soughtHashes)) {
       return NO_MATCH;
@@ -107,15 +108,15 @@ public final class SourcePlanner {
     long scannedBytes = 0;
     // The oldest is the largest, so it gives the best cutoff.
     for (Layer layer : layers) {
-      if (addIndexed(layer, cutoff, sources)) {
+      if (addIndexed(layer, fromHash, cutoff, sources)) {
         indexedBytes += layer.ref().sizeBytes();
-      } else if (addScanned(layer, sources)) {
+      } else if (addScanned(layer, fromHash, sources)) {
         scannedBytes += layer.ref().sizeBytes();
       }
     }
     if (indexedBytes > 0 && indexedBytes < scannedBytes) {
       sources.clear();
-      layers.forEach(layer -> addScanned(layer, sources));
+      layers.forEach(layer -> addScanned(layer, fromHash, sources));
     }
     return new Plan(sources.reversed(), indexedBytes > 0 && indexedBytes >= scannedBytes);
   }
@@ -154,15 +155,28 @@ public final class SourcePlanner {
     return view.indexFilters(soughtIndex, onEdges, labelOrType, soughtFirstProperty);
   }
 
-  private boolean addScanned(Layer layer, List<Source> sources) {
-    boolean hasNothing = labelOrType >= 0 && layer.ref().lacks(onEdges, labelOrType);
-    SegmentFooter footer = hasNothing ? null : fetches.footer(layer.segment());
+  private boolean addScanned(Layer layer, long fromHash, List<Source> sources) {
+    HashRange live = leftOf(layer, fromHash);
+    if (live == null || (labelOrType >= 0 && layer.ref().lacks(onEdges, labelOrType))) {
+      return false;
+    }
+    SegmentFooter footer = fetches.footer(layer.segment());
     return footer != null
         && hasRows.test(footer)
-        && sources.add(new Source.Blocks(footer, fetches.pages(layer.segment(), false)));
+        && sources.add(new Source.Blocks(live, footer, fetches.pages(layer.segment(), false)));
   }
 
-  private boolean addIndexed(Layer layer, @Nullable IndexCutoff cutoff, List<Source> sources) {
+  private static @Nullable HashRange leftOf(Layer layer, long fromHash) {
+    HashRange live = layer.ref().live();
+    return live == null ? null : live.startingAt(fromHash);
+  }
+
+  private boolean addIndexed(
+      Layer layer, long fromHash, @Nullable IndexCutoff cutoff, List<Source> sources) {
+    HashRange live = leftOf(layer, fromHash);
+    if (live == null) {
+      return false;
+    }
     if (lacksNeededProperty(layer.ref(), cutoff)) {
       return true;
     }
@@ -190,7 +204,13 @@ public final class SourcePlanner {
       allPages += run.pageCount();
     }
     Source.Entries source =
-        new Source.Entries(probe, footer.runs(), chosen, fetches.pages(object, true));
+        new Source.Entries(
+            live,
+            layer.ref().span().written(),
+            probe,
+            footer.runs(),
+            chosen,
+            fetches.pages(object, true));
     boolean hasAllRows = probe.needsFirstProperty() || footer.everyRowHasEntry();
     if (cutoff != null && probe.firstProperty() == cutoff.property()) {
       int wantedBefore = fetches.wantedCount();

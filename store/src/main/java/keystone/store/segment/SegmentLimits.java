@@ -14,10 +14,20 @@ import keystone.store.column.Chunk;
  *     read one page of the disk cache
  * @param inlineRows a list with more rows than this gets pages of its own
  * @param recordBytes so does one that would take its record past this size
+ * @param jobBytes a merge is cut into jobs that each read this much of their inputs' records and
+ *     lists. With the pages between those, a job reads under 256 MiB
  * @param level the active one when the object was begun
  */
 public record SegmentLimits(
-    int blockBytes, int chunkRows, int inlineRows, int recordBytes, int groupChunks, int level) {
+    int blockBytes,
+    int chunkRows,
+    int inlineRows,
+    int recordBytes,
+    int groupChunks,
+    long jobBytes,
+    int level) {
+  private static final long JOB_BYTES = 192 << 20;
+
   public static final SegmentLimits DEFAULT =
       new SegmentLimits(
           CachingBlobStore.PAGE_BYTES, Chunk.MAX_ROWS, 4096, 128 * 1024, GroupDirectory.MAX_CHUNKS);
@@ -32,12 +42,23 @@ public record SegmentLimits(
   public SegmentLimits(
       int blockBytes, int chunkRows, int inlineRows, int recordBytes, int groupChunks) {
     this(
-        blockBytes, chunkRows, inlineRows, recordBytes, groupChunks, Levels.OF_THIS_BUILD.oldest());
+        blockBytes,
+        chunkRows,
+        inlineRows,
+        recordBytes,
+        groupChunks,
+        JOB_BYTES,
+        Levels.OF_THIS_BUILD.oldest());
   }
 
   public SegmentLimits at(ActiveLevel active) {
     return new SegmentLimits(
-        blockBytes, chunkRows, inlineRows, recordBytes, groupChunks, active.number());
+        blockBytes, chunkRows, inlineRows, recordBytes, groupChunks, jobBytes, active.number());
+  }
+
+  public SegmentLimits withJobBytes(long bytes) {
+    return new SegmentLimits(
+        blockBytes, chunkRows, inlineRows, recordBytes, groupChunks, bytes, level);
   }
 
   /** Whether the object may have the changes that a level brought. */

@@ -19,6 +19,7 @@ import keystone.store.column.ColumnBuffer;
 import keystone.store.column.RowBuffer;
 import keystone.store.column.RowOrder;
 import keystone.store.column.Shape;
+import keystone.store.manifest.HashRange;
 import keystone.store.manifest.Hiding;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.manifest.Subjects;
@@ -63,6 +64,7 @@ public final class SegmentWriter {
   private VertexKey vertex = new VertexKey();
   private VertexKey previous = new VertexKey();
   private boolean started;
+  private long firstHash;
   private int tag = NO_LIST;
   private int timeToken;
   private int largestRowBytes;
@@ -111,6 +113,7 @@ public final class SegmentWriter {
     if (started && next.hash() != vertex.hash()) {
       copier.between(vertex.hash(), next.hash());
     }
+    firstHash = started ? firstHash : next.hash();
     previous = vertex;
     vertex = next;
     started = true;
@@ -224,6 +227,16 @@ public final class SegmentWriter {
   /** Whether nothing has been given that would be stored. */
   public boolean isEmpty() {
     return blocks.recordCount() == 0 && tagsOfVertex.isEmpty();
+  }
+
+  /** About how much has been written. */
+  public long sizeBytes() {
+    return pages.sizeBytes();
+  }
+
+  /** From its first vertex to its last. */
+  public HashRange hashes() {
+    return new HashRange(firstHash, vertex.hash());
   }
 
   /** Ends the segment, and returns once it is durable. */
