@@ -1,6 +1,8 @@
 package keystone.bench.machines;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -58,6 +60,18 @@ final class Machine {
         throw new IllegalArgumentException("the plan has no host named " + name);
       }
     }
+  }
+
+  /** The one through which the other machines reach this one. */
+  NetworkInterface networkInterface() throws IOException {
+    InetAddress address = InetAddress.getByName(Plan.expand(names.getFirst()).toList().getFirst());
+    NetworkInterface found =
+        NetworkInterface.getByInetAddress(
+            address.isLoopbackAddress() ? InetAddress.getLoopbackAddress() : address);
+    if (found == null) {
+      throw new IOException("this machine does not have the address " + address);
+    }
+    return found;
   }
 
   static String name(Role role, String host) {

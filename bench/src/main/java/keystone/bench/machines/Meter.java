@@ -27,10 +27,16 @@ final class Meter {
   private static final Pattern COUNTER =
       Pattern.compile("^keystone_(\\w+)_total(?:\\{.*\\})? (\\S+)$", Pattern.MULTILINE);
 
+  private static final int SENT_PACKETS_COLUMN = 10;
+
   private final Machine machine;
 
-  Meter(Machine machine) {
+  /** Only its packets count, since the kernel's totals have those of a tunnel twice. */
+  private final String interfaceName;
+
+  Meter(Machine machine) throws IOException {
     this.machine = machine;
+    this.interfaceName = machine.networkInterface().getName();
   }
 
   void run() throws IOException, InterruptedException {
@@ -62,9 +68,10 @@ final class Meter {
     counters.put(Sample.STOLEN_TICKS, ticks[7]);
     counters.put(Sample.ALL_TICKS, busy + ticks[3] + ticks[4] + ticks[7]);
     List<String[]> tcp = table("/proc/net/snmp", "Tcp:");
-    for (String name : List.of(Sample.PACKETS, Sample.RESENT_PACKETS)) {
-      counters.put(name, Double.parseDouble(tcp.getLast()[List.of(tcp.getFirst()).indexOf(name)]));
-    }
+    int resent = List.of(tcp.getFirst()).indexOf(Sample.RESENT_PACKETS);
+    counters.put(Sample.RESENT_PACKETS, Double.parseDouble(tcp.getLast()[resent]));
+    String[] device = table("/proc/net/dev", interfaceName + ":").getFirst();
+    counters.put(Sample.PACKETS, Double.parseDouble(device[SENT_PACKETS_COLUMN]));
     for (Role role : Role.SERVERS) {
       for (String host : machine.hosts(role)) {
         ofServer(role, host)
@@ -99,6 +106,7 @@ final class Meter {
 
   private static List<String[]> table(String file, String rowStart) throws IOException {
     return Files.readAllLines(Path.of(file)).stream()
+        .map(String::strip)
         .filter(line -> line.startsWith(rowStart))
         .map(line -> line.split(" +"))
         .toList();

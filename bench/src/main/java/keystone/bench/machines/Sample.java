@@ -16,7 +16,7 @@ record Sample(long epochMillis, String roles, Map<String, Double> counters) {
   static final String BUSY_TICKS = "busy_ticks";
   static final String STOLEN_TICKS = "stolen_ticks";
   static final String ALL_TICKS = "all_ticks";
-  static final String PACKETS = "OutSegs";
+  static final String PACKETS = "sent_packets";
   static final String RESENT_PACKETS = "RetransSegs";
 
   /**
