@@ -54,3 +54,24 @@ that counts the rows under a name that is not listed is still the key, unless an
 FinBench's files need nothing.
 
 **Tests.** `EndColumnsTest` and `FirstLineTest`. On the old code, 83 of their 103 cases fail.
+
+## Only the key's cell can show a header
+
+`Ana,unknown` above `Bo,40` still lost its first row, since a word above numbers in *any* column counted. No statistic can mend that: the file
+has the same shape as `land,size` above `Peru,40`, and a list of placeholders such as "unknown" has no end. But a row can have a placeholder
+anywhere except in its key. So the question is now whether the first line's cell in the key's column can be a key.
+
+| That cell | The line is |
+|---|---|
+| Is named by a flag, or is exactly the label's declared key | A header, since the user said so |
+| Is a word, above only numbers or dates | A header. A word above codes or e-mail addresses no longer counts, as `admin` and `root` are keys |
+| Is a name for keys, such as `id`, `name`, `country` or the label's | A header. If it may also be a key, another cell must agree: `ID` above `IA` and `TX`, or `Dr. No` |
+| Anything else | Asked about |
+
+For edges, `a,b` needs numbers under it, and ends whose headings recur as keys, as in `start,end,3` above `start,a,1`, are asked about.
+
+`user_id,friend_id` had been questioned for its direction, and not as a header. It loads now: the first column only says what a vertex is, the
+second is the only other id, and that one is not named like a start, as `follower_id` is. So does `parent,child`.
+
+Requiring a flag for every file would be the only rule with no list of names in it. It would break every documented command, to save the row
+of a vertex whose key is literally `id`. **Cost:** a text key under an unlisted name, as in `kunde,ort` above `K100,Ulm`, now needs `--nodes A.kunde=`.

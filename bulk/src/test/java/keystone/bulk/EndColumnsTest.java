@@ -45,6 +45,10 @@ final class EndColumnsTest extends ImportFixture {
         "from_bank,<from_account,to_bank,>to_account",
         "<src,>dst,src_port,dst_port",
         "<src_ip,>dst_ip",
+        "<user_id,>friend_id",
+        "<user,>friend",
+        "<account_id,>counterparty_id,txn_id,amount",
+        "<parent,>child",
         "<investorId,>accountId,ratio",
         "<node1,>node2,weight"
       })
@@ -64,6 +68,11 @@ final class EndColumnsTest extends ImportFixture {
         "收款人,付款人",
         "b,a",
         "manager,employee",
+        "child,parent",
+        "friend_id,user_id",
+        "user_id,follower_id",
+        "user_id,amount",
+        "user_id,group_id,friend_id",
         "id,left,right",
         "a,b,c",
         "_c0,_c1,_c2",

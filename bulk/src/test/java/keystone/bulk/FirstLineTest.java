@@ -19,6 +19,15 @@ final class FirstLineTest extends ImportFixture {
         "ann,2024-01-02\nbo,2024-01-03\n",
         "ann,true\nbo,false\n",
         "ann,N/A\nbo,3\n",
+        "Ana,unknown\nBo,40\n",
+        "Ana,unknown,never\nBo,40,2024-01-03\n",
+        "Ana,none\nBo,bo@example.com\n",
+        "admin,Ann\nu100,Bo\nu200,Cy\n",
+        "root,Ann\nbo@example.com,Bo\n",
+        "ID,Idaho\nIA,Iowa\n",
+        "Idaho,ID\nIowa,IA\n",
+        "no,Norwegian\nde,German\n",
+        "Dr. No,Young\nGoldfinger,Hamilton\n",
         "ann,London\nbo,Paris\n",
         "david,Madrid\nbo,Paris\n",
         "ann\nbo\n",
@@ -42,6 +51,8 @@ final class FirstLineTest extends ImportFixture {
         "a,b\nann,a\n",
         "a,b,2024-01-02\nann,bo,2024-01-03\n",
         "ann,bo\nbo,ann\n",
+        "a,b,unknown\nc,d,5\n",
+        "start,end,3\nstart,a,1\n",
         "node1,node2\nnode2,C1\n"
       })
   void edgesWithoutAHeaderAreRefused(String csv) throws IOException {
@@ -55,7 +66,11 @@ final class FirstLineTest extends ImportFixture {
       strings = {
         "id,2023,2024\nx,1,2\ny,3,4\n",
         "name,city\nann,London\nbo,Paris\n",
-        "kunde,ort\nK100,Ulm\nK200,Kiel\n",
+        "kunde,ort\n100,Ulm\n200,Kiel\n",
+        "ID,Name\nIA,Iowa\nTX,Texas\n",
+        "Order No,Customer\nA-1,Ann\nA-2,Bo\n",
+        "iata,airport,country\nLHR,Heathrow,UK\nORY,Orly,FR\n",
+        "country,2019,2020\nPeru,1,2\nChile,3,4\n",
         "region,sales\nnorth,1\nsouth,2\n",
         "nodeid,risk\n0,1\n1,2\n",
         "no,name\n4711,Ann\n815,Bo\n",

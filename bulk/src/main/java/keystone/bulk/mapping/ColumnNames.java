@@ -10,6 +10,9 @@ final class ColumnNames {
   /** Words that say only that a column identifies something. */
   private static final String ID = "id|key|uuid|guid|no|nr|num|number|nummer|code|node|vertex";
 
+  private static final String THING =
+      "user|account|acct|customer|client|person|member|product|item|device|card|company|node|country|city|region|airport|iata|icao|symbol|ticker";
+
   private static final Pattern ROW_NUMBER =
       Pattern.compile(
           "(unnamed|level|indexlevel)[0-9]+|index|idx|row(id|no|nr|num|number|index|names?)?|rn");
@@ -24,9 +27,9 @@ final class ColumnNames {
       Pattern.compile("(?i:(.*[^\\p{L}\\p{N}])?(%s))|.*\\p{Ll}(Id|ID|Key|No|Code)".formatted(ID));
   private static final Pattern USUAL_KEY =
       Pattern.compile(
-          "(user|account|acct|customer|client|person|member|product|item|device|card|company|node)?"
-              + "(name|%s)*|e?mail(address)?|login|iban|sku|isbn|url|uri|ip|phone|title|word|label"
-                  .formatted(ID));
+          "(%s)?(name|%s)*|e?mail(address)?|login|iban|sku|isbn|url|uri|ip|phone|title|word|label"
+                  .formatted(THING, ID)
+              + "|hash|md5|sha(1|256|512)");
   private static final String TIME = "date|time|timestamp|ts|day|month|year|valid|created|since";
   private static final Pattern TIME_WORD = Pattern.compile(".*(%s)(at|on)?|at".formatted(TIME));
   private static final Pattern OF_AN_EDGE =
@@ -62,6 +65,16 @@ final class ColumnNames {
   /** A name that the keys of many labels have. */
   static boolean isUsualKey(String name) {
     return endsInId(name) || (!fold(name).isEmpty() && USUAL_KEY.matcher(fold(name)).matches());
+  }
+
+  /** Several words, of which only the last is usual for a key, as in "Morse Code". */
+  static boolean mayBeATitle(String name) {
+    return name.contains(" ") && !USUAL_KEY.matcher(fold(name)).matches();
+  }
+
+  /** Whether it says what a vertex is, as user_id does, and not what part it plays. */
+  static boolean isOfAThing(String name) {
+    return fold(name).matches("(%s)(%s)*".formatted(THING, ID));
   }
 
   /** Whether a word such as id or code ends the name. */

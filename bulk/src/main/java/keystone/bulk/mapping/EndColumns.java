@@ -89,6 +89,9 @@ final class EndColumns {
     if (pair == null) {
       throw refusal(pairs);
     }
+    if (!header.file().isTyped() && rows.repeatHeadingOf(pair.fields())) {
+      throw rows.looksLikeData(pair.start, flagFor(pair.fields()));
+    }
     return new Choice(pair.start.name(), pair.end.name());
   }
 
@@ -155,7 +158,9 @@ final class EndColumns {
     if (fields.size() > 1 && pairs.stream().noneMatch(this::leads)) {
       Field first = fields.get(0);
       Field second = fields.get(1);
-      if (areHalfNamed(first, second) || areNumbered(first, second)) {
+      if (areHalfNamed(first, second)
+          || areNumbered(first, second)
+          || (pairs.isEmpty() && areThingAndPartner(first, second))) {
         pairs.add(new Pair(first, second, Kind.ROLE, false));
       }
     }
@@ -198,12 +203,30 @@ final class EndColumns {
   /** As in investorId,companyId: one has its end's label, and the other can only be the other. */
   private boolean areHalfNamed(Field first, Field second) {
     boolean alone = header.fields().size() == 2;
-    boolean starts =
-        EndNames.ALL.stream().anyMatch(names -> isPlainly(first, names.starts(), from));
+
     boolean ends = EndNames.ALL.stream().anyMatch(names -> isPlainly(second, names.ends(), to));
-    return (starts && isOf(to, second))
+    return (isNamedLikeAStart(first) && isOf(to, second))
         || (ends && isOf(from, first))
         || (alone && (isOnlyOf(from, to, first) || isOnlyOf(to, from, second)));
+  }
+
+  /** As in user_id,friend_id: the only two ids, and the row is about the first. */
+  private boolean areThingAndPartner(Field first, Field second) {
+    return (from.isNamedBy(first)
+            || (from.label.equals(to.label) && ColumnNames.isOfAThing(first.name())))
+        && !isNamedLikeAStart(second)
+        && rows.headedByValue(fields) == null
+        && fields.stream()
+            .skip(1)
+            .filter(field ->
+                fields.size() == 2 || ColumnNames.endsInId(field.name()) || to.isNamedBy(field))
+            .filter(field -> !ColumnNames.isOfAnEdge(field.name()))
+            .toList()
+            .equals(List.of(second));
+  }
+
+  private boolean isNamedLikeAStart(Field field) {
+    return EndNames.ALL.stream().anyMatch(names -> isPlainly(field, names.starts(), from));
   }
 
   private static boolean isPlainly(Field field, List<String> words, End end) {
@@ -233,7 +256,7 @@ final class EndColumns {
     }
     List<Field> both = List.of(first, second);
     boolean usual = from.isAllOf(stem) || header.file().isTyped();
-    return rows.contrastWithHeader()
+    return both.stream().anyMatch(rows::ruleOutAsKey)
         ? rows.headedByValue(fields.stream().filter(f -> f.name().length() > 1).toList()) == null
         : usual && rows.headedByValue(fields) == null && !rows.repeatHeadingOf(both);
   }
@@ -242,19 +265,22 @@ final class EndColumns {
     return text.substring(0, at) + replacement + text.substring(at + 1);
   }
 
+  private String flagFor(List<Field> ends) {
+    return "--edges %s:%s.%s:%s.%s=FILES"
+        .formatted(
+            type,
+            from.label,
+            Objects.requireNonNullElse(from.column, ends.get(0).name()),
+            to.label,
+            Objects.requireNonNullElse(to.column, ends.get(1).name()));
+  }
+
   private BulkException refusal(List<Pair> pairs) {
     List<Field> example =
         pairs.isEmpty()
             ? (fields.size() < 2 ? header.fields() : fields)
             : pairs.getFirst().fields();
-    String flag =
-        "--edges %s:%s.%s:%s.%s=FILES"
-            .formatted(
-                type,
-                from.label,
-                Objects.requireNonNullElse(from.column, example.get(0).name()),
-                to.label,
-                Objects.requireNonNullElse(to.column, example.get(1).name()));
+    String flag = flagFor(example);
     Field value = pairs.isEmpty() ? rows.headedByValue(fields) : null;
     if (value != null) {
       return rows.looksLikeData(value, flag);

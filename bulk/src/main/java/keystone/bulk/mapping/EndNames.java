@@ -30,6 +30,7 @@ record EndNames(Kind kind, List<String> starts, List<String> ends) {
           of(Kind.RANGE, "de da desde", "a para vers hacia"),
           of(Kind.RANGE, "van fran fra", "naar till til"),
           of(Kind.ROLE, "subject", "object"),
+          of(Kind.ROLE, "parent", "child"),
           of(Kind.ROLE, "caller", "callee called"),
           of(Kind.ROLE, "follower", "followee followed following"),
           of(Kind.ROLE, "investor owner guarantor", "investee owned guaranteed"),

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import keystone.bulk.BulkException;
@@ -58,16 +59,36 @@ final class FirstRows {
     return fields.stream().filter(this::isHeadedByValue).findFirst().orElse(null);
   }
 
+  /**
+   * Whether the heading is a word above nothing but numbers or dates. Only a key shows a header so,
+   * since any other cell of a row may be a word such as "unknown".
+   */
+  boolean ruleOutAsKey(Field field) {
+    return !isValue(field.heading())
+        && allUnder(field, value -> isValue(value) && !value.contains("@"));
+  }
+
+  /** Whether all values are spelt like the heading, as the codes IA and TX are like ID. */
+  boolean areCodesLike(Field field) {
+    return allUnder(field, value -> casesOf(value).equals(casesOf(field.heading())));
+  }
+
+  private boolean allUnder(Field field, Predicate<String> test) {
+    return !valuesOf(field).isEmpty() && valuesOf(field).stream().allMatch(test);
+  }
+
+  private static String casesOf(String text) {
+    return text.replaceAll("\\p{Lu}", "A").replaceAll("\\p{Ll}", "a");
+  }
+
   /** Whether some column has a word above nothing but numbers, dates, addresses or codes. */
   boolean contrastWithHeader() {
     return header.withoutRowNumbers().stream()
         .anyMatch(field -> {
           boolean plainWord = !hasDigit(field.heading());
           return !isValue(field.heading())
-              && !valuesOf(field).isEmpty()
-              && valuesOf(field).stream()
-                  .allMatch(
-                      value -> isValue(value) || (plainWord && CODE.matcher(value).matches()));
+              && allUnder(
+                  field, value -> isValue(value) || (plainWord && CODE.matcher(value).matches()));
         });
   }
 

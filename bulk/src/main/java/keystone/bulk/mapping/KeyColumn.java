@@ -44,16 +44,15 @@ final class KeyColumn {
       throw rows.looksLikeData(value, flagFor(key == null ? first : key));
     }
     if (key != null) {
+      if (isNamedLikeAKey(key) && !key.name().equals(declaredKey)) {
+        requireHeader(key, ofSeveral);
+      }
       return key;
     }
     if (header.fields().size() > 1 && mayNumberTheRows(first)) {
       return besideRowNumbers(first);
     }
-    if (!named && !isShownToBeAHeader(ofSeveral)) {
-      throw header.failure(
-          "cannot tell whether its first line, %s, is a header or data. %s"
-              .formatted(header.headings(), rows.advice(flagFor(first))));
-    }
+    requireHeader(first, ofSeveral);
     Field better = betterThan(first);
     if (better != null) {
       throw header.failure(
@@ -111,12 +110,36 @@ final class KeyColumn {
         .toList();
   }
 
-  private boolean isShownToBeAHeader(boolean ofSeveral) {
-    return header.file().isTyped()
-        || header.fields().stream()
-            .anyMatch(field -> field.type() != null || columns.isMentioned(field))
-        || rows.contrastWithHeader()
-        || (ofSeveral && rows.areNone());
+  /**
+   * The first line is a header if the user or the format says so, or if its cell in the key's
+   * column is no key. The other cells alone never show it, as a row may have any word in them.
+   */
+  private void requireHeader(Field key, boolean ofSeveral) {
+    boolean declared =
+        header.file().isTyped()
+            || header.fields().stream()
+                .anyMatch(field -> field.type() != null || columns.isMentioned(field));
+    if (!declared
+        && !isOnlyAName(key)
+        && !rows.ruleOutAsKey(key)
+        && !(ofSeveral && rows.areNone())) {
+      throw header.failure(
+          "cannot tell whether its first line, %s, is a header or data. %s"
+              .formatted(header.headings(), rows.advice(flagFor(key))));
+    }
+  }
+
+  /** Idaho's ID and the film Dr. No are named like keys too, so another cell must agree. */
+  private boolean isOnlyAName(Field key) {
+    if (!isNamedLikeAKey(key)) {
+      return false;
+    }
+    boolean mayBeAKey =
+        !ColumnNames.isNamedAfter(key.name(), label)
+            && (ColumnNames.mayBeATitle(key.name()) || rows.areCodesLike(key));
+    return !mayBeAKey
+        || header.fields().stream().anyMatch(field -> !field.equals(key) && isNamedLikeAKey(field))
+        || rows.contrastWithHeader();
   }
 
   private String flagFor(Field key) {
