@@ -44,6 +44,30 @@ These were weighed on paper, and none was built.
 So one dependence remains. An index counts in planning from its declaration, so the end of its build changes nothing. But creating or dropping one can move
 the start of a `MATCH` that tests several variables. Only a sort or a plan that ignores indexes could hide that.
 
+## An index that moves the start
+
+That dependence was removed later. Pages have the order of the *plain* plan, which chooses its starts as if there were no indexes. A statement
+whose page shows a `MATCH` that consulted one is planned both ways, and where the two routes differ it is planned a third time:
+
+| The plain route's differing stretch has | The plan |
+|---|---|
+| Only scans and single hops | Takes the index, and sorts by the keys of the plain order. Before a `LIMIT` or an `ORDER BY`, only the first rows are held |
+| A variable-length link, whose order no key gives | Takes the index only to find the plain route's starts that have matches, and follows that route from them |
+| A start from a list of keys or ids, or such a link after another start | Is the plain one |
+
+These were weighed and not built:
+
+| Option | Against |
+|---|---|
+| Sort whenever an index *could* move the start | It needs no second plan, but `MATCH (a {x: 1})-[r]->() WHERE r.y > 0 ... LIMIT 25` would read everything in a graph with no index at all |
+| Always find the starts by the index, and go forward again | One mechanism, but `(m:Merchant {kind: 'x'})<--(a {iban: $i})` would read a supernode's list to find one account |
+
+**Cost.** Where an index moves the start, a `LIMIT` no longer ends the reading early. Other statements have the plans that they had. Not measured.
+
+`ReplannedPagesTest` compares 28 statements before and after four changes of the schema. It caught one mistake: the sort told earlier steps that their
+order did not matter, though it ranks their rows. A search over several long links still starts from an end that a unique constraint names. The one such
+statement in the test kept its order, which we did not prove for all.
+
 ## Keeping the benchmark out of it
 
 Its top payees end in `sum(...) ORDER BY total DESC, id LIMIT 10`. Groups that are sorted by all their keys cannot tie, so their order of arrival does not matter,

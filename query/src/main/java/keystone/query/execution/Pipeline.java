@@ -28,6 +28,7 @@ public final class Pipeline {
   // For steps whose results could leave the order of their rows, the slot of those rows' ranks.
   private final IdentityHashMap<Step, Integer> rankSlots = new IdentityHashMap<>();
   private final IdentityHashMap<Step, InOrder> keptInOrder = new IdentityHashMap<>();
+  private final BitSet stableAfter = new BitSet();
   private int slotCount;
   private boolean used;
 
@@ -93,10 +94,17 @@ public final class Pipeline {
     return used;
   }
 
+  /** Whether the rows of so many first steps have been required to come in a stable order. */
+  public boolean isStableAfter(int stepCount) {
+    return stableAfter.get(stepCount);
+  }
+
   /** Turns a demand on its output into the demand on its argument. */
   public void require(Demand demand) {
     used = true;
-    for (Step step : steps.reversed()) {
+    for (int count = steps.size(); count > 0; count--) {
+      Step step = steps.get(count - 1);
+      stableAfter.set(count, demand.isStable());
       if (!allowed.test(Optimisation.MERGED_ROWS)) {
         demand.tolerate(Demand.Duplicates.KEPT);
       }

@@ -51,6 +51,7 @@ final class Builder {
   // The slot that numbers the rows as they were when a clause last gave them an order.
   private int rankSlot = UNORDERED;
   private boolean inExpression;
+  private @Nullable SortStep pageSort;
   // Whether the rows come from a write, with no sort, aggregation or LIMIT since.
   private boolean afterWrite;
   // Whether something that can fail has been computed from those rows.
@@ -167,6 +168,31 @@ final class Builder {
   /** Notes that the order of the rows here means something, as that of a MATCH's does not. */
   void markOrdered() {
     rankSlot = UNRANKED;
+  }
+
+  void sortForPages(SortStep step) {
+    add(step);
+    pageSort = step;
+  }
+
+  /**
+   * Takes back a sort for pages whose order no step has used yet. An ORDER BY breaks its ties by
+   * the keys instead, and so still holds only its first rows.
+   */
+  List<SortStep.Key> takePageKeys() {
+    for (Step step : pipeline.steps().reversed()) {
+      if (step instanceof SortStep sort && sort.equals(pageSort)) {
+        // Routes count steps, so its place stays taken.
+        pipeline.steps().set(pipeline.steps().indexOf(sort), new ProjectStep());
+        return sort.keys();
+      }
+      if (!(step instanceof ProjectStep
+          || step instanceof FetchStep
+          || step instanceof FilterStep)) {
+        break;
+      }
+    }
+    return List.of();
   }
 
   void filter(@Nullable Expression predicate) {

@@ -47,6 +47,7 @@ final class MatchPattern {
 
   private final Builder builder;
   private final IntPredicate selected;
+  private final List<Clause.Match> named = new ArrayList<>();
   private int clause;
 
   /**
@@ -66,13 +67,26 @@ final class MatchPattern {
       Set<String> earlier = new LinkedHashSet<>(nodes);
       earlier.addAll(fresh);
       int first = predicates.size();
-      match.patterns().forEach(pattern -> add(Patterns.named(pattern, builder.context)));
+      List<PathPattern> patterns =
+          match.patterns().stream().map(each -> Patterns.named(each, builder.context)).toList();
+      named.add(new Clause.Match(false, patterns, match.where()));
+      patterns.forEach(this::add);
       Expressions.conjuncts(match.where()).forEach(this::addPredicate);
       if (clause++ > 0) {
         holdBack(first, earlier, mentioned);
       }
       mentioned.addAll(Mentions.of(new Query.Single(List.of(match))).variables);
     }
+  }
+
+  /** The same patterns with the same names, to be planned once more. */
+  MatchPattern copyFor(Builder other) {
+    return new MatchPattern(other, named, selected);
+  }
+
+  /** Those of its nodes, and then those of its links. */
+  List<String> names() {
+    return Stream.concat(nodes.stream(), links.stream().map(Link::name)).toList();
   }
 
   /**

@@ -36,6 +36,7 @@ final class MatchPlanner {
   private final Builder builder;
   private final MatchPattern pattern;
   private final Predicates predicates;
+  private final PageOrder order;
   private final StartPlanner starts;
   private final Uniqueness uniqueness;
   private final HopPlanner hops;
@@ -43,7 +44,14 @@ final class MatchPlanner {
   private final List<Link> remaining;
 
   /** A link, and whether it is walked from right to left. */
-  private record Walk(Link link, boolean reversed) {}
+  private record Walk(Link link, boolean reversed) {
+    Route.Kind kind() {
+      if (link.repeat() != null || link.isShortest()) {
+        return reversed ? Route.Kind.UNSORTABLE_BACK : Route.Kind.UNSORTABLE;
+      }
+      return reversed ? Route.Kind.HOP_BACK : Route.Kind.HOP;
+    }
+  }
 
   MatchPlanner(Builder builder, List<PathPattern> patterns, @Nullable Expression where) {
     this(builder, List.of(new Clause.Match(false, patterns, where)));
@@ -58,11 +66,18 @@ final class MatchPlanner {
     this.builder = builder;
     this.pattern = pattern;
     this.predicates = new Predicates(builder, pattern);
-    this.starts = new StartPlanner(builder, pattern, predicates);
+    this.order = new PageOrder(builder, pattern);
+    this.starts = new StartPlanner(builder, pattern, predicates, order);
     this.uniqueness = new Uniqueness(builder, pattern.predicates);
     this.hops = new HopPlanner(builder, predicates, uniqueness);
     this.repeats = new RepeatPlanner(builder, predicates, uniqueness);
     this.remaining = new ArrayList<>(pattern.links);
+  }
+
+  /** Plans it as one of the statement's own clauses, whose order pages may show. */
+  void planAs(Clause.Match clause) {
+    order.standFor(clause);
+    plan();
   }
 
   void plan() {
@@ -79,15 +94,18 @@ final class MatchPlanner {
         predicates.applyReady();
       }
       predicates.screenOperands();
-    } while ((pattern.links.size() > 1 && remaining.stream().anyMatch(repeats::bindReachable))
+    } while ((pattern.links.size() > 1
+            && remaining.stream().anyMatch(link -> repeats.bindReachable(link, order)))
         || follow(false)
         || remaining.stream()
             .filter(link -> link.isShortest() && !hasNarrowEnd(link))
-            .anyMatch(repeats::bindReachable)
+            .anyMatch(link -> repeats.bindReachable(link, order))
+        || order.bindStartByDetour()
         || starts.startOne(remaining, uniqueness)
         || follow(true));
     predicates.applyReady();
     predicates.applyUnrepeatable();
+    order.end();
     if (!remaining.isEmpty() || !predicates.pending().isEmpty()) {
       throw KeystoneException.unsupported("A pattern whose repeated parts refer to each other");
     }
@@ -150,6 +168,7 @@ final class MatchPlanner {
       return false;
     }
     remaining.remove(best.link);
+    order.move(best.kind(), best.link.name());
     if (shortest) {
       repeats.planShortest(best.link, pathCompletedBy(best.link));
     } else if (pattern.boundLists.containsKey(best.link.name())) {

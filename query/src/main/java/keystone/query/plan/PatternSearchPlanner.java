@@ -306,7 +306,7 @@ final class PatternSearchPlanner {
   }
 
   private boolean isNamedBy(Unique unique, Set<String> equated) {
-    return unique.isReady()
+    return !unique.isDropped()
         && unique.properties().stream()
             .map(builder.context.catalog.properties()::name)
             .allMatch(equated::contains);

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import keystone.model.catalog.Catalog;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Evaluator;
@@ -36,6 +37,26 @@ public record Plan(
     NewNames newNames,
     List<UnknownName> unknownNames,
     Map<Step, List<Pipeline>> subqueries) {
+
+  /** Like {@link #of}, but no index or constraint changes the order of its pages. */
+  static Plan withPageOrder(
+      Supplier<PlanContext> contexts, Function<Builder, List<Binding>> clauses) {
+    Function<Routes, Plan> along =
+        routes -> {
+          PlanContext context = contexts.get();
+          context.routes = routes;
+          return of(context, clauses);
+        };
+    Routes indexed = new Routes(false);
+    Plan plan = along.apply(indexed);
+    if (!indexed.arePaged()) {
+      return plan;
+    }
+    Routes plain = new Routes(true);
+    var _ = along.apply(plain);
+    Routes detoured = indexed.keepingOrderOf(plain);
+    return detoured == null ? plan : along.apply(detoured);
+  }
 
   /** Makes the plan of some clauses, which return their columns. */
   static Plan of(PlanContext context, Function<Builder, List<Binding>> clauses) {

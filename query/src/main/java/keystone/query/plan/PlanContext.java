@@ -66,6 +66,8 @@ final class PlanContext {
   /** Whether it neither writes nor calls a procedure. */
   final boolean onlyReads;
 
+  Routes routes = new Routes(false);
+
   private final Set<Optimisation> disabled;
   private final Source source;
   private final Set<UnknownName> namesRead = new LinkedHashSet<>();

@@ -42,7 +42,7 @@ public final class Plans {
     long edition = editions.of(catalog);
     Planned planned = latest;
     if (planned == null || planned.edition != edition) {
-      planned = new Planned(edition, Plan.of(contexts.apply(catalog), clauses));
+      planned = new Planned(edition, Plan.withPageOrder(() -> contexts.apply(catalog), clauses));
       latest = planned;
     }
     return planned.plan;
@@ -70,8 +70,12 @@ public final class Plans {
     if (idle.isEmpty()) {
       return usual;
     }
-    PlanContext context = contexts.apply(catalog);
-    idle.forEach(context.labels::ignore);
-    return Plan.of(context, clauses);
+    return Plan.withPageOrder(
+        () -> {
+          PlanContext context = contexts.apply(catalog);
+          idle.forEach(context.labels::ignore);
+          return context;
+        },
+        clauses);
   }
 }

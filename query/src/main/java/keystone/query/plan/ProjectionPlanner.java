@@ -107,6 +107,7 @@ final class ProjectionPlanner {
       int slot = builder.slotOf(values.get(i), Text.of(expressions.get(i)));
       keys.add(new SortStep.Key(slot, order.get(i).descending()));
     }
+    keys.addAll(builder.takePageKeys());
     builder.add(new SortStep(keys, mayTie(expressions), Text.of(expressions)));
     builder.markOrdered();
   }

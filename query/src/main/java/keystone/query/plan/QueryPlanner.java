@@ -133,7 +133,7 @@ final class QueryPlanner {
     if (SelectorPlanner.suits(joined.getFirst())) {
       SelectorPlanner.plan(target, joined.getFirst());
     } else {
-      new MatchPlanner(target, joined).plan();
+      new MatchPlanner(target, joined).planAs(joined.getFirst());
     }
   }
 

@@ -236,7 +236,7 @@ final class RepeatPlanner {
    * Binds the far end of a path selector's link to each vertex that its edges can reach. Returns
    * whether it did.
    */
-  boolean bindReachable(Link link) {
+  boolean bindReachable(Link link, PageOrder order) {
     boolean reversed = !builder.scope.has(link.left());
     String far = link.to(reversed);
     List<PathPattern.Link> steps =
@@ -249,6 +249,7 @@ final class RepeatPlanner {
         || steps.size() > 1) {
       return false;
     }
+    order.move(Route.Kind.UNSORTABLE, far);
     builder.confirm(link.from(reversed));
     PathPattern.Relationship edge = (PathPattern.Relationship) steps.getFirst();
     PathPattern.Repeat repeat =

@@ -41,11 +41,13 @@ final class ScanPlanner {
   private final Builder builder;
   private final PlanContext context;
   private final Predicates predicates;
+  private final PageOrder order;
 
-  ScanPlanner(Builder builder, Predicates predicates) {
+  ScanPlanner(Builder builder, Predicates predicates, PageOrder order) {
     this.builder = builder;
     this.context = builder.context;
     this.predicates = predicates;
+    this.order = order;
   }
 
   /** How narrow a scan for a node is likely to be. Higher is better. */
@@ -77,6 +79,7 @@ final class ScanPlanner {
         && scanEachLabel(node)) {
       return;
     }
+    order.move(Route.Kind.VERTICES, node);
     List<PushedFilter> filters =
         predicates.takeConstant(node, test -> predicates.isStored(label, test.key()));
     for (PushedFilter onKey :
@@ -101,6 +104,7 @@ final class ScanPlanner {
 
   /** Binds a link that has a {@linkplain #merit(Link) merit}, and both its ends. */
   void scan(Link link, Uniqueness uniqueness) {
+    order.move(Route.Kind.EDGES, link.name());
     PathPattern.Relationship syntax = (PathPattern.Relationship) link.syntax();
     int[] types = context.typesToRead(syntax.types());
     List<PushedFilter> filters = predicates.takeConstant(link.name(), _ -> true);
@@ -169,6 +173,12 @@ final class ScanPlanner {
     if (labels.cardinality() > MOST_LABELS_APART || (!byKey && labels.cardinality() == all)) {
       return false;
     }
+    boolean listed =
+        tests.stream()
+            .anyMatch(test ->
+                test.comparison() == Comparison.IN
+                    && !predicates.isStored(ReadSpec.ANY_LABEL, test.key()));
+    order.move(listed ? Route.Kind.UNSORTABLE : Route.Kind.VERTICES_BY_LABEL, node);
     // A term that may yet fail stays, since the rest of the MATCH may reject its row.
     tests.stream()
         .map(Predicates.Test::term)
@@ -216,7 +226,12 @@ final class ScanPlanner {
     int sum = 0;
     for (Predicates.Test test : predicates.testsOn(variable)) {
       boolean indexed =
-          indexes.containsKey(test.key()) && PushedFilter.suitsIndex(test.comparison());
+          !order.isPlain()
+              && indexes.containsKey(test.key())
+              && PushedFilter.suitsIndex(test.comparison());
+      if (indexed) {
+        order.noteIndex();
+      }
       sum += (test.isExact() ? 16 : 4) * (indexed ? 16 : 1);
     }
     return sum;

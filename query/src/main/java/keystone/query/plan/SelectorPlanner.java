@@ -44,9 +44,9 @@ final class SelectorPlanner {
     }
     Expression where = before.isEmpty() ? null : Expressions.join(BinaryOperator.AND, before);
     if (pattern.links().size() == 1 && builder.context.uses(Optimisation.MEETING_SEARCHES)) {
-      new MatchPlanner(builder, List.of(pattern), where).plan();
+      new MatchPlanner(builder, List.of(pattern), where).planAs(match);
     } else {
-      keepShortest(builder, pattern, where, List.of(start, end));
+      keepShortest(builder, match, pattern, where, List.of(start, end));
     }
     after.forEach(builder::filter);
   }
@@ -57,7 +57,11 @@ final class SelectorPlanner {
    * leave a long link to be listed, the whole pattern is searched where it can be.
    */
   private static void keepShortest(
-      Builder builder, PathPattern pattern, @Nullable Expression where, List<String> ends) {
+      Builder builder,
+      Clause.Match source,
+      PathPattern pattern,
+      @Nullable Expression where,
+      List<String> ends) {
     String path = Objects.requireNonNullElseGet(pattern.variable(), builder.context::hiddenName);
     PathPattern named = new PathPattern(path, pattern.selector(), pattern.nodes(), pattern.links());
     Clause.Match match = new Clause.Match(false, List.of(named), where);
@@ -71,7 +75,7 @@ final class SelectorPlanner {
       }
     }
     Builder inner = builder.nested(builder.scope.copy());
-    new MatchPlanner(inner, new MatchPattern(inner, List.of(match), searched::get)).plan();
+    new MatchPlanner(inner, new MatchPattern(inner, List.of(match), searched::get)).planAs(source);
 
     int length = inner.slotOf(((Binding.Path) inner.scope.get(path)).length(), path);
     inner.add(new SortStep(List.of(new SortStep.Key(length, false)), true, "length"));

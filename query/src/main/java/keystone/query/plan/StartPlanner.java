@@ -32,14 +32,16 @@ final class StartPlanner {
   private final PlanContext context;
   private final MatchPattern pattern;
   private final Predicates predicates;
+  private final PageOrder order;
   private final ScanPlanner scans;
 
-  StartPlanner(Builder builder, MatchPattern pattern, Predicates predicates) {
+  StartPlanner(Builder builder, MatchPattern pattern, Predicates predicates, PageOrder order) {
     this.builder = builder;
     this.context = builder.context;
     this.pattern = pattern;
     this.predicates = predicates;
-    this.scans = new ScanPlanner(builder, predicates);
+    this.order = order;
+    this.scans = new ScanPlanner(builder, predicates, order);
   }
 
   /** Whether a key that is known by now is computed in a way that some row may make fail. */
@@ -92,7 +94,16 @@ final class StartPlanner {
     Predicates.Test keys = keyTest(node, Comparison.IN);
     Expression elementIds = idTest(node, ScalarFunction.ELEMENT_ID);
     Expression numbers = idTest(node, ScalarFunction.ID);
-    UniqueSeek seek = UniqueSeek.find(node, context, predicates, Unique::isReady);
+    // A seek has the order of a scan of one label.
+    boolean maySeek =
+        !order.isPlain() || (numbers == null && predicates.labelOf(node) != ReadSpec.ANY_LABEL);
+    UniqueSeek seek = maySeek ? UniqueSeek.find(node, context, predicates, Unique::isReady) : null;
+    if (candidates != null
+        || keys != null
+        || elementIds != null
+        || (seek == null && numbers != null)) {
+      order.move(Route.Kind.UNSORTABLE, node);
+    }
     if (candidates != null) {
       bind(node, builder.unwind(builder.compile(candidates), node), ReadSpec.ANY_LABEL);
     } else if (keys != null) {
@@ -111,6 +122,8 @@ final class StartPlanner {
       bind(node, builder.unwind(ids, node), ReadSpec.ANY_LABEL);
       checkExists(node);
     } else if (seek != null) {
+      order.noteIndex();
+      order.move(Route.Kind.VERTICES, node);
       bind(node, seek.plan(builder, predicates), predicates.labelOf(node));
     } else if (numbers != null) {
       Evaluator ids = new VerticesById(predicates.labelOf(node), builder.compile(numbers));
@@ -126,18 +139,17 @@ final class StartPlanner {
     return pattern.nodes.stream().filter(node -> !builder.scope.has(node)).toList();
   }
 
-  /**
-   * An index or a constraint that is being built counts, since the start decides the order of
-   * pages.
-   */
   private int merit(String node) {
     if (pattern.candidates.containsKey(node)) {
       return Integer.MAX_VALUE;
     }
     if (keyTest(node, Comparison.IN) != null
         || idTest(node, ScalarFunction.ELEMENT_ID) != null
-        || idTest(node, ScalarFunction.ID) != null
-        || UniqueSeek.find(node, context, predicates, unique -> !unique.isDropped()) != null) {
+        || idTest(node, ScalarFunction.ID) != null) {
+      return Integer.MAX_VALUE - 1;
+    }
+    if (!order.isPlain() && UniqueSeek.find(node, context, predicates, Unique::isReady) != null) {
+      order.noteIndex();
       return Integer.MAX_VALUE - 1;
     }
     return scans.merit(node);

@@ -79,6 +79,13 @@ public final class EdgeSlots {
     return Call.pure(parts, (values, _) -> assemble(values));
   }
 
+  /** The vertex at which the edge starts. */
+  public Evaluator start() {
+    return Call.pure(
+        List.of(new Slot(pointsAway), new Slot(from), new Slot(to)),
+        (v, _) -> v[0] instanceof Long away && away != 0 ? v[1] : v[2]);
+  }
+
   private static @Nullable EdgeValue assemble(@Nullable Object[] parts) {
     if (parts[0] instanceof Long id
         && parts[1] instanceof Long type

@@ -39,6 +39,10 @@ public final class SortStep implements Step {
     this.details = details;
   }
 
+  public List<Key> keys() {
+    return keys;
+  }
+
   @Override
   public void require(Demand demand) {
     Demand.FirstRows first = demand.firstRows();

@@ -1,25 +1,120 @@
 package keystone.sim.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import org.junit.jupiter.api.Tag;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Pages between which the schema changes. */
 final class ReplannedPagesTest {
+  /** Each # stands for the test of b, which the new index or constraint can answer. */
+  private static final List<String> STATEMENTS =
+      List.of(
+          "MATCH (:A {g: 1})-[r:R]->(b:B) WHERE # RETURN r.id",
+          "MATCH (:A {g: 1})-[r]-(b:B) WHERE # RETURN r.id",
+          "MATCH (a:A {g: 1})--(b:B) WHERE # RETURN DISTINCT b.id",
+          "MATCH (a:A {g: 1})--(b:B) WHERE # RETURN b.id, collect(a.id)",
+          "MATCH (:A {g: 1})-[r]-(b:B) WHERE # RETURN r.id ORDER BY r.t DESC",
+          "MATCH (:A {g: 1})-[r:R]->(b:B) WHERE # AND r.t > 0 RETURN r.id",
+          "MATCH ()-[r:R {t: 1, k: 0}]-(b:B) WHERE # RETURN r.id, b.id",
+          "MATCH (b:B)<-[r:R {t: 1, k: 0}]-() WHERE # RETURN r.id",
+          "MATCH (:B {g: 1})-[r]-(b:B) WHERE # RETURN r.id, b.id",
+          "MATCH (:A|B {g: 1, k: 0})-[r]-(b:B) WHERE # RETURN r.id, b.id",
+          "MATCH ({g: 1, k: 0})-[r]-(b:B) WHERE # RETURN r.id, b.id",
+          "MATCH (a:A {g: 1})-[r]-()-[s]-(b:B)-[t]-(a) WHERE # RETURN r.id, s.id, t.id",
+          "MATCH (a:A {g: 1}), (b:B) WHERE # RETURN a.id, b.id",
+          "MATCH (a:A {g: 1}) MATCH (b:B {k: a.k}) WHERE # RETURN a.id, b.id",
+          "MATCH (b:B)-[r]-(a:A) WHERE # AND a.id IN [7, 2, 5] RETURN r.id",
+          "MATCH (b:Both) WHERE # RETURN b.code",
+          "UNWIND [1, 0, 1] AS g MATCH (:A {g: g})-[r]-(b:B) WHERE # RETURN r.id",
+          "UNWIND [1, 3, 0] AS g OPTIONAL MATCH (:A {g: g})-[r]-(b:B) WHERE # RETURN r.id",
+          "UNWIND COLLECT { MATCH (:A {g: 1})-[r]-(b:B) WHERE # RETURN r.id } AS id RETURN id",
+          "UNWIND [(:A {g: 1})-[r]-(b:B) WHERE # | r.id] AS id RETURN id",
+          "MATCH (:A {id: 1})-[q:S]-(), (:A {g: 1})-[r:R]-(b:B) WHERE # RETURN q.id, r.id",
+          "MATCH (:A {g: 1})-[r*1..2]-(b:B) WHERE # RETURN [e IN r | e.id]",
+          "MATCH p = (:A {g: 1})-[:R*0..2]->()-[:S]-(b:B) WHERE # RETURN @",
+          "MATCH p = (:A {g: 1})-[:S]-(b:B)-[:R*1..2]->() WHERE # RETURN @",
+          "MATCH p = shortestPath((:A {g: 1})-[*]-(b:B)) WHERE # RETURN @",
+          "MATCH p = SHORTEST 2 (:A {g: 1})-[:R]-+(b:B) WHERE # RETURN @",
+          "MATCH p = SHORTEST 2 (:A {g: 1})-[:S]-()-[:R]-+(b:B) WHERE # RETURN @",
+          "MATCH p = SHORTEST 3 (:A {g: 1})-[:S]-+()-[:R]-+(:B {code: 103}) RETURN @");
+
+  private final CalmCluster cluster = new CalmCluster(4);
+
+  @BeforeEach
+  void load() {
+    cluster.run(0, "CREATE CONSTRAINT FOR (a:A) REQUIRE a.id IS UNIQUE");
+    cluster.run(0, "CREATE CONSTRAINT FOR (b:B) REQUIRE b.id IS UNIQUE");
+    cluster.run(
+        0,
+        """
+        UNWIND range(0, 11) AS i
+        CREATE (a:A {id: i, g: i % 2, k: 0, code: i}), (b:B {id: i, g: i % 2, k: 0, code: 100 + i})
+        SET a:Both, b:Both
+        """);
+    cluster.run(
+        0,
+        """
+        UNWIND range(0, 39) AS i MATCH (a:A {id: i % 12}), (b:B {id: i * 5 % 11}), (c:B {id: i % 7})
+        CREATE (a)-[:R {id: i, t: i % 3, k: 0}]->(b), (c)-[:S {id: 100 + i, t: i % 2}]->(a),
+               (b)-[:R {id: 200 + i, t: i % 3, k: 0}]->(c)
+        """);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE INDEX FOR (b:B) ON (b.code)",
+        "CREATE INDEX FOR ()-[r:R]-() ON (r.t)",
+        "CREATE CONSTRAINT FOR (b:B) REQUIRE b.code IS UNIQUE",
+        "CREATE CONSTRAINT FOR (b:Both) REQUIRE b.code IS UNIQUE"
+      })
+  void aNewIndexOrConstraintKeepsTheOrder(String change) {
+    List<String> pages =
+        STATEMENTS.stream()
+            .map(text -> text.replace("#", "b.code IN [109, 3, 100, 103, 8, 105, 101, 5]"))
+            .map(text -> text.replace("@", "[e IN relationships(p) | e.id]"))
+            .flatMap(text -> Stream.of(text + " SKIP 0", text + " SKIP 2 LIMIT 5"))
+            .toList();
+    List<String> before = pages.stream().map(page -> cluster.run(0, page)).toList();
+
+    cluster.run(0, change);
+
+    SoftAssertions.assertSoftly(softly -> {
+      for (int i = 0; i < pages.size(); i++) {
+        softly
+            .assertThat(cluster.run(0, pages.get(i)))
+            .as(pages.get(i))
+            .containsPattern("\\d")
+            .isEqualTo(before.get(i));
+      }
+    });
+  }
+
   @Test
-  @Tag("known-issue")
-  void aNewIndexOnOneOfTwoTestedVerticesKeepsTheOrder() {
-    CalmCluster cluster = new CalmCluster(4);
-    cluster.run(0, "UNWIND range(10, 39) AS i CREATE (:A {g: 1})-[:R {id: i}]->(:B {g: 1})");
-    String page = "MATCH (:A {g: 1})-[r:R]->(:B {g: 1}) RETURN r.id LIMIT 30";
-    String before = cluster.run(0, page);
+  void theIndexIsStillUsedAndOnlyAPageIsSorted() {
+    cluster.run(0, "CREATE INDEX codes FOR (b:B) ON (b.code)");
+    cluster.run(0, "CALL db.awaitIndexes()");
+    String match = "MATCH (:A {g: 1})-[r%s]->(:B {code: 103}) RETURN r";
+    assertThat(planOf(match.formatted("") + " LIMIT 5")).contains("codes", "Top");
+    assertThat(planOf(match.formatted("*") + " LIMIT 5")).contains("codes");
+    assertThat(planOf(match.formatted(""))).contains("codes").doesNotContain("page order");
+    assertThat(planOf("MATCH (:B {code: 103})<-[r]-(:A {g: 1}) RETURN r LIMIT 5"))
+        .doesNotContain("page order");
+  }
 
-    cluster.run(0, "CREATE INDEX FOR (b:B) ON (b.g)");
-
-    String after = cluster.run(0, page);
-    assertThat(after.split("\\D+")).containsExactlyInAnyOrder(before.split("\\D+"));
-    assumeTrue(after.equals(before), "Known issue: the index moves the start of the pattern");
+  private String planOf(String text) {
+    return cluster.await(
+        cluster.start(
+            0,
+            one ->
+                String.valueOf(
+                    one.runAndCommit(one.prepare("EXPLAIN " + text), Map.of(), _ -> {}).plan())));
   }
 }

@@ -1,0 +1,45 @@
+package keystone.query.plan;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import keystone.query.execution.Pipeline;
+
+/** The order in which one plan binds the nodes and links of a MATCH, and so that of its rows. */
+final class Route {
+  final List<Move> moves = new ArrayList<>();
+  boolean mayBeDetour;
+  private final Pipeline pipeline;
+  private int steps;
+
+  /** By what the results of a move are ordered. */
+  enum Kind {
+    VERTICES,
+    VERTICES_BY_LABEL,
+    EDGES,
+    HOP,
+    HOP_BACK,
+    /** Paths, and vertices from a list, come in an order that no sort can restore. */
+    UNSORTABLE,
+    UNSORTABLE_BACK
+  }
+
+  /**
+   * Nodes and links go by their {@linkplain MatchPattern#names position}, since the names of
+   * anonymous ones differ between plans.
+   */
+  record Move(Kind kind, int position, BitSet boundBefore) {}
+
+  Route(Pipeline pipeline) {
+    this.pipeline = pipeline;
+  }
+
+  void end() {
+    steps = pipeline.steps().size();
+  }
+
+  /** Whether a page shows an order that indexes may have changed. Ask once the plan is made. */
+  boolean isPaged() {
+    return mayBeDetour && pipeline.isStableAfter(steps);
+  }
+}
