@@ -44,3 +44,31 @@ stopping, and compare counts.
 
 **Tests.** `LostLogFilesTest` uses the first cluster of the table. `CoveredCommitsTest` tries every start of the log.
 `EarlierReleaseFolderTest` has the halves, with the broken variants P7p and P7q, and the known issue that is left.
+
+## Every recent commit, and not only the last
+
+The directory's log was used for one version, though it names many. `RecentCommits` now keeps two sets of 256, and each copy lists the
+versions of its commits above its manifest.
+
+| Evidence | Shows |
+|---|---|
+| A finished commit that is in no log, and above every manifest | Lost files, even if other nodes have later commits and no lost write had an edge |
+| A commit in a log, at an entry that asked for none | Another cluster's log, even if this one has used the same transaction ids |
+
+Both had been known issues of `EarlierReleaseFolderTest`, and pass now. The sets are in the snapshot, whose format became 5, since the verdict
+must outlast the first start.
+
+## What no build can detect
+
+A check is sound only if no intact cluster stores the same bytes. Take a committed write whose prepare and outcome are gone from every replica, and
+which left no half of an edge elsewhere. Its only trace is the directory's entry, which names no partition.
+
+| The entry | The intact cluster with the same bytes |
+|---|---|
+| Is gone, as Raft drops an idle log | Its nodes died before they logged the prepare, and the write timed out. A snapshot holds aborted and committed ids in one set |
+| Is there, and some partition's manifest has passed it | The write went to that partition, changed nothing there (as `SET n.x = n.x` does), and was flushed |
+
+Likewise a foreign log passes if its ids were used here, its versions are those of this cluster's commits or of entries that are gone, and its
+peers hold nothing. That is also what this cluster's own log looks like beside peers that lost their files.
+
+One limit is ours and not the bytes': a lost commit that 256 later ones follow, with no flush anywhere since, is not looked for.

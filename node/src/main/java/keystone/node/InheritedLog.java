@@ -1,10 +1,16 @@
 package keystone.node;
 
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
+import keystone.model.TransactionId;
+import keystone.model.io.ByteReader;
 import keystone.node.log.FarHalves;
 import keystone.node.log.LogDigests;
 import keystone.node.log.PartitionLog;
+import keystone.node.log.RecordKind;
+import keystone.node.log.Records;
 import keystone.node.replica.Copy;
 import keystone.node.replica.Replica;
 import keystone.node.replica.Replicas;
@@ -13,12 +19,15 @@ import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.PartitionRequest;
 import keystone.wire.directory.Placement;
+import keystone.wire.storage.Outcome;
 
 /**
  * An earlier release tied its log to no folder, so only the log's contents can show that it is
  * another cluster's. It would otherwise replace the good copies wherever it is ahead of them (P7).
  */
 final class InheritedLog {
+  private static final int MOST_VERSIONS = 256;
+
   private InheritedLog() {}
 
   /** Why these copies cannot be those of the cluster that has just registered their node. */
@@ -35,11 +44,17 @@ final class InheritedLog {
   static PartitionRequest.ReportHistory historyOf(
       Copy copy, Placement placement, CopyId id, int partitionCount) {
     PartitionLog log = copy.log();
+    long listedAfterVersion = copy.latestManifest().version();
+    NavigableSet<Long> versions = commitVersionsOf(copy).tailSet(listedAfterVersion, false);
+    for (int excess = versions.size() - MOST_VERSIONS; excess > 0; excess--) {
+      listedAfterVersion = versions.removeFirst();
+    }
     return new PartitionRequest.ReportHistory(
         placement.partition(),
         placement.epoch(),
         id,
-        Math.max(copy.commitVersion(), copy.latestManifest().version()),
+        listedAfterVersion,
+        List.copyOf(versions),
         log.baseIndex(),
         log.termAt(log.baseIndex()),
         log.lastIndex(),
@@ -49,6 +64,19 @@ final class InheritedLog {
         copy.lastCommit(),
         List.copyOf(copy.pending().keySet()),
         FarHalves.of(log, partitionCount));
+  }
+
+  private static NavigableSet<Long> commitVersionsOf(Copy copy) {
+    NavigableSet<Long> versions = new TreeSet<>(List.of(copy.commitVersion()));
+    for (Records records = copy.log().allRecords(); records.next(); ) {
+      if (records.kind() == RecordKind.OUTCOME) {
+        ByteReader body = records.body();
+        var _ = TransactionId.read(body);
+        versions.add(body.readVarLong());
+      }
+    }
+    versions.remove(Outcome.ABORTED);
+    return versions;
   }
 
   private static boolean isForeign(Replica replica, Replicas replicas, ClusterImage image) {

@@ -140,9 +140,8 @@ final class EarlierReleaseFolderTest {
     assertStaysDownUntilTheFirstIsEmptied();
   }
 
-  /** The directory keeps aborted transactions in one set with the committed. */
+  /** Their ids then prove nothing, but their versions do. */
   @Test
-  @Tag("known-issue")
   void alsoIfThisClusterHasAbortedTransactionsOfTheSameNumbers() throws IOException {
     SimCluster other = new SimCluster(2, 3, 2, NO_FLUSHES);
     new Ledger(other).write(20);
@@ -151,9 +150,7 @@ final class EarlierReleaseFolderTest {
     replaceFirstLogAndStart(other);
 
     assertThat(all).allMatch(machine -> machine.process.isAlive());
-    boolean spread = all.getLast().node.replicas().get(0).heldCopy().commitVersion() > 0;
-    assertThat(isDown()).isNotEqualTo(spread);
-    assumeTrue(isDown(), "Known issue: its peers take the other cluster's writes");
+    assertStaysDownUntilTheFirstIsEmptied();
   }
 
   /** Its members' logs then differ in their tails, and in how far they are sealed. */
@@ -196,10 +193,26 @@ final class EarlierReleaseFolderTest {
     assertThat(isDown()).isTrue();
   }
 
-  /** Compare a cluster whose nodes died just before that file, and whose next write timed out. */
+  @Test
+  void alsoIfNoLostWriteHadAnEdgeToTheirPartitions() throws IOException {
+    writeLoneVerticesAndStop();
+    startWithoutNewestFilesOfPartition0();
+    assertThat(isDown()).isTrue();
+  }
+
+  /**
+   * A cluster whose nodes died just before that file, and whose writes timed out, stores the same.
+   */
   @Test
   @Tag("known-issue")
-  void alsoIfNoLostWriteHadAnEdgeToTheirPartitions() throws IOException {
+  void alsoIfTheDirectoryHasDroppedItsLog() throws IOException {
+    writeLoneVerticesAndStop();
+    cluster.forgetRecentCommits();
+    startWithoutNewestFilesOfPartition0();
+    assumeTrue(isDown(), "Known issue: the partition serves without its last writes");
+  }
+
+  private void writeLoneVerticesAndStop() throws IOException {
     use(new SimCluster(1, 8, 8, NO_FLUSHES));
     writeOneFileAndRestart();
     for (long key = 1_000; key < 1_040; key++) {
@@ -209,9 +222,6 @@ final class EarlierReleaseFolderTest {
     }
     cluster.runFor(1_000);
     EarlierRelease.leave(cluster);
-    startWithoutNewestFilesOfPartition0();
-
-    assumeTrue(isDown(), "Known issue: the partition serves without its last writes");
   }
 
   @Test

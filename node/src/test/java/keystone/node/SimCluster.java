@@ -190,6 +190,10 @@ final class SimCluster {
     directory.state().logPositions().prune(List.of(), List.of());
   }
 
+  void forgetRecentCommits() {
+    directory.state().recentCommits().forgetThrough(directoryVersion());
+  }
+
   long directoryVersion() {
     return directory.state().version();
   }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -51,11 +52,14 @@ final class InheritedCopies {
         .computeIfAbsent(report.partition(), _ -> new TreeMap<>())
         .put(report.copy().node(), report);
     // A state that has the reporting process also has every commit from before its start.
-    if (state.image().isAlive(report.copy())
-        && report.lastCommit() != null
-        && !state.sessions().mayHaveCommitted(report.lastCommit())) {
+    if (state.image().isAlive(report.copy()) && hasForeignCommit(report)) {
       foreignIncarnations.add(report.copy().incarnation());
     }
+  }
+
+  private boolean hasForeignCommit(ReportHistory report) {
+    return (report.lastCommit() != null && !state.sessions().mayHaveCommitted(report.lastCommit()))
+        || !report.commitVersions().stream().allMatch(state.recentCommits()::mayHaveCommittedAt);
   }
 
   /** Whether it was a process of an earlier release that held it. */
@@ -91,11 +95,10 @@ final class InheritedCopies {
     Map<Integer, List<ReportHistory>> reports = new TreeMap<>();
     byPartition.keySet().forEach(partition -> reports.put(partition, currentOf(partition)));
     List<ReportHistory> all = reports.values().stream().flatMap(List::stream).toList();
-    if (areAllBack()
-        && all.stream().allMatch(report -> report.version() < state.lastFinishedVersion())) {
+    Optional<Long> unlogged = areAllBack() ? unloggedCommit(all) : Optional.empty();
+    if (unlogged.isPresent()) {
       return Optional.of(
-          "no node's log has the write that was committed at version "
-              + state.lastFinishedVersion());
+          "no node's log has the write that was committed at version " + unlogged.get());
     }
     return all.stream()
         .flatMap(report -> report.farHalves().stream())
@@ -104,6 +107,15 @@ final class InheritedCopies {
         .map(half ->
             "no log of partition %d has its half of an edge that was committed at version %d"
                 .formatted(half.partition(), half.version()));
+  }
+
+  /** A commit names no partition, so any partition's flush may account for it. */
+  private Optional<Long> unloggedCommit(List<ReportHistory> all) {
+    long listedAfterVersion =
+        all.stream().mapToLong(ReportHistory::listedAfterVersion).max().orElse(0);
+    NavigableSet<Long> missing = new TreeSet<>(state.recentCommits().finishedVersions());
+    all.forEach(report -> report.commitVersions().forEach(missing::remove));
+    return missing.tailSet(listedAfterVersion, false).reversed().stream().findFirst();
   }
 
   /** Whether a node that is about to start may yet show that. */

@@ -10,8 +10,8 @@ import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.SessionWork;
 
 /**
- * Finds the last finished commit in the entries that an earlier release's snapshot covers. Such a
- * snapshot does not record it, but a member's newest log file still has those entries (P7).
+ * Finds the last commits in the entries that an earlier release's snapshot covers. Such a snapshot
+ * does not record them, but a member's newest log file still has those entries (P7).
  *
  * <p>The state that they were applied to is gone, and a version that is too high would keep a sound
  * cluster down. So a request to commit counts only if nothing can have had it ignored.
@@ -41,15 +41,16 @@ public final class CoveredCommits {
   /** The catalog's fence version is at most this. */
   private long lastPossibleFence;
 
-  private long lastFinishedVersion;
+  private final RecentCommits found;
 
   private CoveredCommits(DirectoryState after, long firstVersion) {
     this.after = after;
+    this.found = new RecentCommits(firstVersion - 1);
     this.lastPossibleFence = firstVersion - 1;
   }
 
   /**
-   * The snapshot, with the last finished commit if it lacked that.
+   * The snapshot, with the last commits if it lacked them.
    *
    * @param covered by version, all of the entries from some version up to the snapshot's
    */
@@ -58,15 +59,15 @@ public final class CoveredCommits {
       return snapshot;
     }
     DirectoryState state = DirectoryState.restore(snapshot);
-    state.noteFinished(lastFinishedVersion(state, covered));
+    state.setRecentCommits(in(covered, state));
     return state.snapshot();
   }
 
-  static long lastFinishedVersion(DirectoryState after, SortedMap<Long, byte[]> covered) {
+  static RecentCommits in(SortedMap<Long, byte[]> covered, DirectoryState after) {
     CoveredCommits commits = new CoveredCommits(after, covered.firstKey());
     covered.forEach((version, entry) ->
         EntryFormat.decode(entry).forEach(command -> commits.see(command, version)));
-    return commits.lastFinishedVersion;
+    return commits.found;
   }
 
   private void see(Command command, long version) {
@@ -101,10 +102,11 @@ public final class CoveredCommits {
         .entrySet()
         .removeIf(batch -> {
           boolean finished = !batch.getValue().minus(work.finished()).equals(batch.getValue());
-          lastFinishedVersion = Math.max(lastFinishedVersion, finished ? batch.getKey() : 0);
+          found.noteFinished(finished ? batch.getKey() : 0);
           return finished;
         });
     for (SessionWork.Commits commits : work.commits()) {
+      found.noteRequest(version);
       if (session.heardFrom && wasCurrent(commits.fenceVersion(), session)) {
         session.unfinishedByVersion.merge(
             version, commits.sequences().minus(session.known), SequenceSet::union);

@@ -67,7 +67,7 @@ public final class DirectoryState {
   private int lastIndexId;
   private double churnPercent;
   private long lastSettingVersion;
-  private long lastFinishedVersion;
+  private RecentCommits recentCommits = new RecentCommits(0);
 
   /** The same, as it was before the entry that is being applied. */
   private long earlierSettingVersion;
@@ -130,16 +130,12 @@ public final class DirectoryState {
     return barriers;
   }
 
-  /**
-   * The version of a commit whose outcome is in the logs of all its replicas, or 0. It is only a
-   * lower bound, and members may differ in it, since each finds its own {@link CoveredCommits}.
-   */
-  public long lastFinishedVersion() {
-    return lastFinishedVersion;
+  public RecentCommits recentCommits() {
+    return recentCommits;
   }
 
-  void noteFinished(long commitVersion) {
-    lastFinishedVersion = Math.max(lastFinishedVersion, commitVersion);
+  void setRecentCommits(RecentCommits found) {
+    recentCommits = found;
   }
 
   public SessionTable sessions() {
@@ -340,7 +336,10 @@ public final class DirectoryState {
     if (session == null || !session.isLive()) {
       return;
     }
-    noteFinished(session.finish(work.finished()));
+    recentCommits.noteFinished(session.finish(work.finished()));
+    if (!work.commits().isEmpty() || !work.commands().isEmpty()) {
+      recentCommits.noteRequest(version);
+    }
     for (SessionWork.Commits commits : work.commits()) {
       if (commits.fenceVersion() == catalog.fenceVersion()) {
         session.commit(commits.sequences().minus(TiedCommits.in(work, session)), version);
@@ -523,7 +522,7 @@ public final class DirectoryState {
     logPositions.write(out);
     out.writeList(newestObjects, NotedObject::write);
     barriers.write(out);
-    out.writeVarLong(lastFinishedVersion);
+    recentCommits.write(out);
     sessions.write(out);
     offices.write(out);
     out.writeVarLong(lastSettingVersion);
@@ -557,7 +556,10 @@ public final class DirectoryState {
       state.logPositions.read(in);
       state.newestObjects = in.readList(NotedObject::read);
       state.barriers.read(in);
-      state.lastFinishedVersion = in.readVarLong();
+    }
+    state.recentCommits = format >= 5 ? RecentCommits.read(in) : new RecentCommits(state.version);
+    if (format == 3 || format == 4) {
+      state.recentCommits.noteFinished(in.readVarLong());
     }
     state.sessions.read(in, format);
     if (format > 1) {

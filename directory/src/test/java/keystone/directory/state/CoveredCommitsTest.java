@@ -3,6 +3,7 @@ package keystone.directory.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import keystone.model.TransactionId;
 import keystone.model.io.Level;
@@ -34,10 +35,9 @@ final class CoveredCommitsTest {
 
   @AfterEach
   void noShorterLogShowsALaterOne() {
-    assertThat(CoveredCommits.lastFinishedVersion(state, log)).isEqualTo(lastCommit);
+    assertThat(lastFinishedIn(log)).isEqualTo(lastCommit);
     for (long first : log.keySet()) {
-      assertThat(CoveredCommits.lastFinishedVersion(state, log.tailMap(first)))
-          .isLessThanOrEqualTo(lastCommit);
+      assertThat(lastFinishedIn(log.tailMap(first))).isLessThanOrEqualTo(lastCommit);
     }
   }
 
@@ -78,8 +78,7 @@ final class CoveredCommitsTest {
     finish(1);
     closeFence();
 
-    assertThat(CoveredCommits.lastFinishedVersion(state, log.tailMap(restart)))
-        .isEqualTo(lastCommit);
+    assertThat(lastFinishedIn(log.tailMap(restart))).isEqualTo(lastCommit);
   }
 
   @Test
@@ -123,5 +122,9 @@ final class CoveredCommitsTest {
     state.apply(state.version() + 1, entry);
     log.put(state.version(), entry);
     return state.version();
+  }
+
+  private long lastFinishedIn(SortedMap<Long, byte[]> covered) {
+    return CoveredCommits.in(covered, state).finishedVersions().stream().findFirst().orElse(0L);
   }
 }

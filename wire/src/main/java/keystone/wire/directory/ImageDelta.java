@@ -31,7 +31,7 @@ public record ImageDelta(
    * record, and each node's slowness. 3 holds a catalog of format 3. 4 added levels and
    * maintenance.
    */
-  public static final int FORMAT = 4;
+  public static final int FORMAT = 5;
 
   private enum CatalogSent {
     NONE,

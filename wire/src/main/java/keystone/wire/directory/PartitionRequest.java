@@ -68,7 +68,8 @@ public sealed interface PartitionRequest {
   /**
    * Goes before the {@link ReportCopy} of a copy that an earlier release wrote. It is never logged.
    *
-   * @param version the highest of any commit or manifest in the log
+   * @param listedAfterVersion its manifest's, or a later one if it has too many commits to list
+   * @param commitVersions those of all its commits after that, in order
    * @param baseIndex that of the manifest record in effect, or 0
    * @param hasManifest whether it has any, in effect or not
    * @param digests of the log's first records, which all members have alike
@@ -79,7 +80,8 @@ public sealed interface PartitionRequest {
       int partition,
       long epoch,
       CopyId copy,
-      long version,
+      long listedAfterVersion,
+      List<Long> commitVersions,
       long baseIndex,
       long baseTerm,
       long lastIndex,
@@ -103,11 +105,17 @@ public sealed interface PartitionRequest {
       }
     }
 
+    /** The highest of any commit or manifest in the log. */
+    public long version() {
+      return commitVersions.isEmpty() ? listedAfterVersion : commitVersions.getLast();
+    }
+
     @Override
     public void write(ByteWriter out) {
       writeHead(out, 31, this);
       copy.write(out);
-      out.writeVarLong(version);
+      out.writeVarLong(listedAfterVersion);
+      out.writeList(commitVersions, (version, to) -> to.writeVarLong(version));
       out.writeVarLong(baseIndex);
       out.writeVarLong(baseTerm);
       out.writeVarLong(lastIndex);
@@ -221,6 +229,7 @@ public sealed interface PartitionRequest {
               epoch,
               CopyId.read(in),
               in.readVarLong(),
+              in.readList(ByteReader::readVarLong),
               in.readVarLong(),
               in.readVarLong(),
               in.readVarLong(),
