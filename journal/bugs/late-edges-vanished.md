@@ -23,8 +23,17 @@ Two gaps were found by reading, and each has a test:
   matter to every write. Its moves still do not, so they replay no more than before.
 - An import checks its rows before it closes their types. If a retention is set in between, it fails, and must be run again.
 
-**What is left.** An edge that is written before a retention is set, by a transaction or an import that commits after it, is judged by
-neither. A write that reads no edges, on a proxy that has yet to hear of a cutoff's latest move, is judged by the one before.
+**A retention that is set before the commit.** At first such an edge was judged by neither catalog. Now a setting that may refuse more
+(`TimeProperty.isStricterThan`) raises the fence for its type, and a replay judges an edge again if the type is stricter than when its statement
+was answered. The same test serves the directory, the proxy and the importer. It covers a first retention, a shorter one, another unit, the end
+of `dropLateEdges`, and an `expireBefore` ahead of a retention.
+
+- The commit fails as retryable, like any replay that comes out differently, and the retry's statement gets the real error.
+- Raising the fence for every change of expiry would have changed how an earlier release's log replays, since its later commits name the old
+  fence version. Those releases' retentions refuse nothing, so they are never stricter.
+- An import commits under the latest fence version, and so cannot be declined. Instead the setting is refused while the type is closed.
+
+**What is left.** A write that reads no edges, on a proxy that has yet to hear of a cutoff's latest move, is judged by the one before.
 
 **Cost.** A lookup and a comparison for each edge written to a type that expires. Imports of such types leave the path for plain rows. Neither
 was measured.

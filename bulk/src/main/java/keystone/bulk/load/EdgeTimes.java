@@ -3,9 +3,7 @@ package keystone.bulk.load;
 import java.util.concurrent.atomic.LongAdder;
 import keystone.bulk.BulkException;
 import keystone.model.catalog.Catalog;
-import keystone.model.catalog.Retention;
 import keystone.model.catalog.TimeProperty;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Holds imported edges to their types' retentions, as statements are, and counts those that expire
@@ -43,18 +41,13 @@ final class EdgeTimes {
   /** Call it behind the fence, since the rows were checked against the retentions of the start. */
   void requireCurrent(int[] types, Catalog fenced) {
     for (int type : types) {
-      Retention now = runningRetention(fenced, type);
-      if (now != null && !now.equals(runningRetention(catalog, type))) {
+      TimeProperty now = fenced.time(type);
+      if (now != null && now.isStricterThan(catalog.time(type))) {
         throw new BulkException(
             "the retention of '%s' was set during the import. Run the import again."
                 .formatted(fenced.types().name(type)));
       }
     }
-  }
-
-  private static @Nullable Retention runningRetention(Catalog catalog, int type) {
-    TimeProperty time = catalog.time(type);
-    return time == null ? null : time.withoutCutoffs().retention();
   }
 
   long lateEdges() {

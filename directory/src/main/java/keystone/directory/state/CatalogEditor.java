@@ -71,6 +71,7 @@ final class CatalogEditor {
         addedRule
             || uniques.outdatesWriters(properties)
             || locks.outdatesWriters()
+            || !TimeProperties.stricterTypes(old, times.result()).isEmpty()
             || !keys.equals(old.keys())
             || !fences.equals(old.fences());
     Catalog edited = stamped(old.version(), old.fenceVersion(), old.fenceHistory());

@@ -36,6 +36,7 @@ final class FenceScope {
           Arrays.stream(fence.labels()).forEach(labels::add);
           Arrays.stream(fence.types()).forEach(types::add);
         });
+    types.addAll(TimeProperties.stricterTypes(old, next.timeProperties()));
     List<Long> digests = closed();
     differing(old.indexes(), next.indexes()).forEach(index -> labels.add(index.labelOrType()));
     LabelMarks.all(next.labels(), next.properties()).stream()

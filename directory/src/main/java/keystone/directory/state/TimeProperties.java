@@ -1,8 +1,11 @@
 package keystone.directory.state;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Cutoffs;
 import keystone.model.catalog.Expiry;
@@ -74,7 +77,24 @@ final class TimeProperties {
     }
   }
 
+  /**
+   * The types of which a write that was planned under the old catalog must be judged again (E4).
+   */
+  static List<Integer> stricterTypes(Catalog old, List<TimeProperty> times) {
+    return times.stream()
+        .filter(time -> time.isStricterThan(old.time(time.type())))
+        .map(TimeProperty::type)
+        .toList();
+  }
+
   private void put(TimeProperty time) {
+    if (time.isStricterThan(old.time(time.type()))
+        && old.fences().stream()
+            .flatMapToInt(fence -> Arrays.stream(fence.types()))
+            .anyMatch(type -> type == time.type())) {
+      throw new KeystoneException(
+          ErrorCode.CONFLICT, "An import has this type closed, and has judged its edges' times");
+    }
     times.removeIf(other -> other.type() == time.type());
     if (time.property() != Catalog.UNKNOWN) {
       times.add(time);

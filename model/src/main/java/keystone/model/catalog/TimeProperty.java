@@ -86,6 +86,29 @@ public record TimeProperty(
         : null;
   }
 
+  /**
+   * Whether it may object to a time that its earlier state took, other than because the clock has
+   * run on. That is never so of an earlier release's retention, which takes every time.
+   */
+  public boolean isStricterThan(@Nullable TimeProperty earlier) {
+    if (retention == null
+        || retention.isStopped()
+        || (retention.rules().dropsLateEdges() && retention.rules().allowsOtherTimes())) {
+      return false;
+    }
+    if (earlier == null
+        || earlier.retention == null
+        || !earlier.retention.movedAt(retention.clockSeconds()).equals(retention)
+        || earlier.retention.disbelieves(retention.clockSeconds())) {
+      return true;
+    }
+    Cutoffs byTheClock = earlier.cutoffs.raisedTo(retention.expiry(type, property), 0);
+    Expiry current = cutoffs.current();
+    return !retention.rules().dropsLateEdges()
+        && current != null
+        && !byTheClock.raisedTo(current, 0).equals(byTheClock);
+  }
+
   /** Whether it has a retention, or anything has expired. */
   public boolean expires() {
     return retention != null || cutoffs.current() != null;

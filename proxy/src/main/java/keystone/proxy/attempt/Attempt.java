@@ -75,7 +75,7 @@ public final class Attempt implements Graph {
   private long statementMillis;
   private long chargedWriteBytes;
   private boolean hasRead;
-  private boolean replaying;
+  private @Nullable Catalog answeredUnder;
 
   /** Null until a statement touches it. */
   private @Nullable CatalogDraft draft;
@@ -146,18 +146,19 @@ public final class Attempt implements Graph {
       PreparedStatement statement,
       Map<String, @Nullable Object> parameters,
       long startMillis,
+      Catalog answeredUnder,
       RowSink sink) {
-    replaying = true;
+    this.answeredUnder = answeredUnder;
     try {
       return run(statement, parameters, startMillis, sink);
     } finally {
-      replaying = false;
+      this.answeredUnder = null;
     }
   }
 
   @Override
-  public boolean isReplay() {
-    return replaying;
+  public @Nullable Catalog answeredUnder() {
+    return answeredUnder;
   }
 
   /** Everything to commit, with the system's own records. Empty if the statements wrote nothing. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.function.Supplier;
+import keystone.model.catalog.Catalog;
 import keystone.model.catalog.User;
 import keystone.model.change.Change;
 import keystone.proxy.access.Identity;
@@ -228,6 +229,11 @@ final class AttemptSeries {
       locks().prepare(current, changes, history.isReplayable());
     }
     return !changes.isEmpty();
+  }
+
+  /** The catalog as the statement that has just succeeded left it. */
+  Catalog draftCatalog() {
+    return requireNonNull(attempt).draftCatalog();
   }
 
   /** Whether a commit has anything to do. */

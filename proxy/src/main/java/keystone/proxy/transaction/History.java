@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.catalog.Catalog;
 import keystone.proxy.attempt.Attempt;
 import keystone.proxy.attempt.Inputs;
 import keystone.proxy.management.AdministrativeCalls;
@@ -32,6 +33,7 @@ final class History {
       PreparedStatement statement,
       Map<String, @Nullable Object> parameters,
       long startMillis,
+      Catalog catalog,
       Inputs.Draws draws,
       List<@Nullable Object[]> rows,
       Map<Counter, Long> counters,
@@ -77,6 +79,7 @@ final class History {
       PreparedStatement statement,
       Map<String, @Nullable Object> parameters,
       long startMillis,
+      Catalog catalog,
       Inputs.Draws draws,
       Summary summary) {
     calls.requireNoneLeftOut();
@@ -86,6 +89,7 @@ final class History {
               statement,
               parameters,
               startMillis,
+              catalog,
               draws,
               unfinishedRows,
               summary.updates(),
@@ -118,6 +122,7 @@ final class History {
                 step.statement(),
                 step.parameters(),
                 step.startMillis(),
+                step.catalog(),
                 row ->
                     Replays.requireSame(
                         seen.hasNext()

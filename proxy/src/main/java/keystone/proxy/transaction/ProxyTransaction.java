@@ -210,7 +210,12 @@ public final class ProxyTransaction implements Transaction, Roster.Entry {
     rows.deliver();
     if (!autoCommit) {
       history.addStatement(
-          statement, parameters, startMillis, attempts.inputs.endStatement(), summary);
+          statement,
+          parameters,
+          startMillis,
+          attempts.draftCatalog(),
+          attempts.inputs.endStatement(),
+          summary);
     }
     return summary;
   }

@@ -55,6 +55,7 @@ final class ExpiredWrites {
   long judge() {
     Catalog catalog = execution.graph().draftCatalog();
     Entities entities = execution.entities();
+    Catalog answered = execution.graph().answeredUnder();
     long expired = 0;
     for (EdgeValue edge : toJudge.values()) {
       TimeProperty time = catalog.time(edge.type());
@@ -62,7 +63,9 @@ final class ExpiredWrites {
         continue;
       }
       Object value = entities.row(edge).get(time.property());
-      String objection = execution.graph().isReplay() ? null : time.objectionTo(value);
+      // An edge that was live when its client was answered has since expired like any other.
+      boolean stands = answered != null && !time.isStricterThan(answered.time(edge.type()));
+      String objection = stands ? null : time.objectionTo(value);
       if (objection != null) {
         throw new KeystoneException(
             ErrorCode.CONSTRAINT_VIOLATED,

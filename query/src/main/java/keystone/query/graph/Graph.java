@@ -11,6 +11,7 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.LabelMarks;
 import keystone.model.read.ReadInput;
 import keystone.model.read.ReadSpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One transaction's view of the database. The proxy implements it.
@@ -118,9 +119,12 @@ public interface Graph {
     throw KeystoneException.unsupported("Deleting a vertex with this many edges");
   }
 
-  /** Whether the statement is being run again, after its client was told that it had succeeded. */
-  default boolean isReplay() {
-    return false;
+  /**
+   * The draft catalog under which the client was told that the statement had succeeded. Null unless
+   * it is being run again.
+   */
+  default @Nullable Catalog answeredUnder() {
+    return null;
   }
 
   default Batches batches() {

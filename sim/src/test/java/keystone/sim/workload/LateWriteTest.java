@@ -3,16 +3,16 @@ package keystone.sim.workload;
 import static keystone.sim.workload.CalmCluster.step;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import keystone.runtime.Fiber;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An edge that would expire as it is written is refused, or else counted. */
@@ -134,30 +134,64 @@ final class LateWriteTest {
     assertThat(cluster.run(0, COUNT)).isEqualTo("[1]");
   }
 
+  /** With a retention before, and then a stricter one. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          CREATE ()-[:T {ts: timestamp() - 7200000}]->()       |      | false | false
+          MATCH ()-[e:T]->() SET e.ts = timestamp() - 7200000 |      | false | false
+          CREATE ()-[:T {ts: timestamp() - 7200000}]->()       | P1D  | false | false
+          CREATE ()-[:T {ts: timestamp() - 7200000}]->()       | PT1H | true  | false
+          CREATE ()-[:T {ts: timestamp() / 1000}]->()          |      | false | true
+          """)
+  void aRetentionThatIsSetBeforeTheCommitRefusesToo(
+      String write, @Nullable String before, boolean droppedLate, boolean dropsLate) {
+    if (before != null) {
+      cluster.run(0, RETAIN.formatted(before, droppedLate));
+    }
+    assertThat(commitsAcross(write, RETAIN.formatted("PT1H", dropsLate))).isFalse();
+    assertThat(cluster.run(0, COUNT)).isEqualTo("[1]");
+  }
+
   @Test
-  @Tag("known-issue")
-  void aRetentionThatIsSetBeforeTheCommitRefusesToo() {
+  void soDoesACutoffThatIsPutAheadOfTheRetention() {
+    cluster.run(0, RETAIN.formatted("P1D", false));
+    assertThat(
+            commitsAcross(
+                "CREATE ()-[:T {ts: " + OLD + "}]->()",
+                "CALL keystone.expireBefore('T', 'ts', timestamp() - 3600000)"))
+        .isFalse();
+  }
+
+  @Test
+  void anEdgeThatTheNewRetentionTakesIsCommitted() {
+    assertThat(
+            commitsAcross("CREATE ()-[:T {ts: timestamp()}]->()", RETAIN.formatted("PT1H", false)))
+        .isTrue();
+    assertThat(cluster.run(0, COUNT)).isEqualTo("[2]");
+  }
+
+  private boolean commitsAcross(String write, String change) {
     CompletableFuture<Boolean> written = new CompletableFuture<>();
-    CompletableFuture<Boolean> retained = new CompletableFuture<>();
+    CompletableFuture<Boolean> changed = new CompletableFuture<>();
     CompletableFuture<Boolean> committed =
         cluster.start(
             1,
             transaction -> {
-              step(transaction, "CREATE ()-[:T {ts: " + OLD + "}]->()", Map.of());
+              step(transaction, write, Map.of());
               written.complete(true);
-              Fiber.await(retained);
+              Fiber.await(changed);
               transaction.commit();
               return true;
             });
     cluster.await(written);
-    cluster.run(0, RETAIN.formatted("PT1H", false));
-    retained.complete(true);
+    cluster.run(0, change);
+    changed.complete(true);
     cluster.runUntil(committed::isDone);
     cluster.simulation.runFor(Duration.ofSeconds(10));
-
-    assertThat(cluster.run(0, COUNT)).isEqualTo("[1]");
-    assumeTrue(
-        committed.isCompletedExceptionally(), "Known issue: it is acknowledged, and expires");
+    return !committed.isCompletedExceptionally();
   }
 
   private long lateEdges(String write) {
