@@ -65,6 +65,13 @@ final class ServerOptions {
       description = "Default: 128 a server core for Keystone, 8 for Neo4j, 4 for PostgreSQL.")
   int connections;
 
+  // It lets a slow proxy get less, which shortens the tail on uneven machines. It is off since the
+  // main job is defined with equal shares. Use it beside that figure. See journal/wide-tail.md.
+  @Option(
+      names = "--least-busy",
+      description = "Send to the proxy that owes the fewest answers, as the official drivers do.")
+  private boolean leastBusy;
+
   @Option(names = "--no-check", description = "Skip checking, when others write to the graph too.")
   boolean unchecked;
 
@@ -198,6 +205,7 @@ final class ServerOptions {
         connections > 0 ? connections : product.connections(serverCores.count()),
         !unchecked,
         hasColdStream && product == Product.KEYSTONE,
+        leastBusy,
         new Fleet.Place(
             generator,
             generators,

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,8 @@ final class ConnectionPool implements AutoCloseable {
   private final Consumer<SelectionKey> onReady = this::advance;
   private final List<Connection> open = new ArrayList<>();
   private final IdleConnections idle;
+  private final int[] owedByServer;
+  private final IntUnaryOperator loadOfServer;
   private int dialled;
   private long lastDialNanos = System.nanoTime();
   private @Nullable IOException lastFailure;
@@ -40,6 +43,8 @@ final class ConnectionPool implements AutoCloseable {
     this.size = size;
     this.idle = new IdleConnections(endpoint.addresses().size());
     this.listener = listener;
+    this.owedByServer = new int[endpoint.addresses().size()];
+    this.loadOfServer = server -> endpoint.leastBusy() ? owedByServer[server] : 0;
   }
 
   /** Opens the missing connections, a few at a time so as not to overflow an accept queue. */
@@ -76,7 +81,8 @@ final class ConnectionPool implements AutoCloseable {
 
   /** The connection that was used last is the likeliest to be warm at the server. */
   void send(int request, int statement, long[] arguments) {
-    Connection connection = idle.take(endpoint.inTurn());
+    Connection connection = idle.take(endpoint.inTurn(), loadOfServer);
+    owedByServer[connection.server]++;
     connection.request = request;
     try {
       connection.send(statement, arguments);
@@ -137,6 +143,7 @@ final class ConnectionPool implements AutoCloseable {
 
   private void end(Connection connection) {
     if (connection.request != Connection.NO_REQUEST) {
+      owedByServer[connection.server]--;
       listener.ended(connection);
       connection.request = Connection.NO_REQUEST;
     }

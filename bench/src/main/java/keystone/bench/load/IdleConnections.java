@@ -2,6 +2,7 @@ package keystone.bench.load;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -30,11 +31,20 @@ final class IdleConnections {
     size -= byServer.get(connection.server).remove(connection) ? 1 : 0;
   }
 
-  /** There must be one. */
-  Connection take(boolean longestIdle) {
-    do {
-      turn = (turn + 1) % byServer.size();
-    } while (byServer.get(turn).isEmpty());
+  /**
+   * There must be one. Of the servers that have one and the least load, the next in turn gives it.
+   */
+  Connection take(boolean longestIdle, IntUnaryOperator loadOfServer) {
+    int first = turn + 1;
+    int least = Integer.MAX_VALUE;
+    for (int i = 0; i < byServer.size() && least > 0; i++) {
+      int server = (first + i) % byServer.size();
+      int load = loadOfServer.applyAsInt(server);
+      if (load < least && !byServer.get(server).isEmpty()) {
+        least = load;
+        turn = server;
+      }
+    }
     size--;
     return longestIdle ? byServer.get(turn).removeFirst() : byServer.get(turn).removeLast();
   }

@@ -71,12 +71,12 @@ final class Summary {
     }
     floors.forEach((name, senders) -> {
       senders.sort(Comparator.comparingDouble(Summary::p99));
-      out.printf("%n%s, the median by p99 of %d senders%n", name, senders.size());
-      senders.stream()
-          .skip(senders.size() / 2)
-          .findFirst()
-          .map(MatchResult::group)
-          .ifPresent(out::println);
+      out.printf(
+          "%n%s, the median by p99 of %d senders, and then the worst%n", name, senders.size());
+      if (!senders.isEmpty()) {
+        out.println(senders.get(senders.size() / 2).group());
+        out.println(senders.getLast().group());
+      }
     });
   }
 

@@ -49,6 +49,7 @@ public final class Runner implements Closeable {
       int connections,
       boolean check,
       boolean coldApart,
+      boolean leastBusy,
       Fleet.Place place) {}
 
   private final Target target;
@@ -91,7 +92,10 @@ public final class Runner implements Closeable {
     workload.rewind();
     int pools = settings.coldApart() ? 2 : 1;
     generator =
-        new LoadGenerator(endpoint, pools * settings.threads(), pools * settings.connections());
+        new LoadGenerator(
+            settings.leastBusy() ? endpoint.toLeastBusy() : endpoint,
+            pools * settings.threads(),
+            pools * settings.connections());
   }
 
   /** Has later trials expire old edges, if this is the first of the load generators. */
