@@ -5,7 +5,6 @@ import static keystone.proxy.read.Part.NO_NODES;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -37,8 +36,8 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
   private final ReadRouter router;
   private final ReadView view;
   private final Hop hop;
-  private final List<Part> inFlight = new ArrayList<>(3);
-  private final ArrayDeque<Chunk> arrived = new ArrayDeque<>(3);
+  private final List<Part> inFlight = new ArrayList<>(4);
+  private final ArrayDeque<Chunk> arrived = new ArrayDeque<>(4);
   private final List<Part> toRepeat = new ArrayList<>(0);
 
   /** Holds the replies of a stable scan, in place of {@link #arrived}. */
@@ -51,6 +50,10 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
   private int coldReads;
   private int postponed;
   private boolean closed;
+
+  /** Whether each chunk is handed over as it comes. Otherwise one wake-up takes them all. */
+  private boolean streams;
+
   private @Nullable Long waitBeganNanos;
 
   /** The next chunk is asked for only when this one is taken, which is the back-pressure. */
@@ -61,6 +64,7 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
     this.view = view;
     this.hop = hop;
     this.verdicts = view.verdicts();
+    this.streams = hop.isScan();
     this.order =
         hop.spec().isStableScan()
             ? new PartitionOrder(view, hop.spec().limit().enoughRows())
@@ -70,7 +74,9 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
   /** Asks for a range of the targets. */
   void start(int from, int to) {
     int[] targets = new int[to - from];
-    Arrays.setAll(targets, target -> from + target);
+    for (int i = 0; i < targets.length; i++) {
+      targets[i] = from + i;
+    }
     ask(targets, Part.FROM_THE_START, NO_NODES, Reason.WRONG_COPY);
   }
 
@@ -111,7 +117,7 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
   /** Whether {@link #next} has something to do. */
   @Override
   public boolean getAsBoolean() {
-    return !arrived.isEmpty()
+    return (streams && !arrived.isEmpty())
         || (order != null && order.hasWork())
         || !toRepeat.isEmpty()
         || (inFlight.isEmpty() && postponed == 0);
@@ -157,8 +163,7 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
       cancelHedges(part.parent);
       part.parent.forgetHedges(part.share.link.node.id(), router.nowNanos());
     } else if (part.early
-        && (view.speculation == null
-            || !view.speculation.keep(hop.narrowedTo(part.share.targets), reply))) {
+        && (view.speculation == null || !view.speculation.keep(hop, part.share.targets, reply))) {
       cancelOverlapping(part);
       router.counts().earlyRepeated++;
       toRepeat.add(part);
@@ -252,7 +257,7 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
     }
     verdicts = known;
     router.counts().reasked++;
-    send(part);
+    send(part, router.nowNanos());
     return false;
   }
 
@@ -272,6 +277,7 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
                 part.failedNodes,
                 null,
                 FIRST_PATIENCE_NANOS);
+    streams |= rest != null;
     try {
       if (order != null) {
         order.add(part.share.targets, reply, rest);
@@ -352,25 +358,26 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
       int[] failedNodes,
       @Nullable Part parent,
       long patienceNanos) {
+    long nowNanos = router.nowNanos();
     for (Share share : shares) {
       byte[] start = share.targets[0] == firstTarget ? within : Part.FROM_THE_START;
       Part part = new Part(this, share, start, failedNodes, parent, patienceNanos);
       part.early =
           parent == null ? view.speculation != null && view.speculation.isWaiting() : parent.early;
-      send(part);
+      send(part, nowNanos);
     }
   }
 
   private void sendRest(Part rest) {
     view.lifeline.meter().pace(router.nowNanos());
     rest.continues = true;
-    send(rest);
+    send(rest, router.nowNanos());
   }
 
-  private void send(Part part) {
+  private void send(Part part, long nowNanos) {
     try {
       if (failure == null) {
-        transmit(part);
+        transmit(part, nowNanos);
       }
     } catch (IllegalArgumentException tooLarge) {
       fail(
@@ -381,10 +388,9 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
     }
   }
 
-  private void transmit(Part part) {
+  private void transmit(Part part, long nowNanos) {
     int[] targets = part.share.targets;
     ReadInput input = hop.inputOf(targets);
-    long nowNanos = router.nowNanos();
     requests++;
     inFlight.add(part);
     router.send(

@@ -32,12 +32,15 @@ public final class SpeculativeRead extends Speculation {
   private final ReadRouter router;
 
   private final TransactionMeter meter;
-  private final List<Hop> kept = new ArrayList<>(2);
+  private final List<Kept> kept = new ArrayList<>();
   private final DirectoryAccess.Request request;
   private @Nullable ReadView view;
   private @Nullable List<HopRead> rechecks;
   private Loop.@Nullable Timer lateRecheck;
   private int targetCount;
+
+  /** The targets of an early answer that was used. */
+  private record Kept(Hop hop, int[] targets) {}
 
   /** Takes over the request for R. */
   public SpeculativeRead(
@@ -149,14 +152,14 @@ public final class SpeculativeRead extends Speculation {
    * Whether an early answer may be used. R cannot judge the pending transactions that it lists,
    * since one may have committed and been forgotten in between. A cursor is good at one version.
    */
-  boolean keep(Hop asked, ReadReply reply) {
+  boolean keep(Hop hop, int[] targets, ReadReply reply) {
     boolean usable =
         rechecks == null
             && reply.unchangedSince() <= since()
             && reply.pending().isEmpty()
             && reply.next() == null;
     if (usable) {
-      kept.add(asked);
+      kept.add(new Kept(hop, targets));
     }
     return usable;
   }
@@ -178,8 +181,9 @@ public final class SpeculativeRead extends Speculation {
    * left its set meanwhile may lack an acknowledged write.
    */
   private boolean standsAt(Snapshot current) {
-    for (Hop hop : kept) {
-      for (int target = 0; target < hop.targetCount(); target++) {
+    for (Kept answer : kept) {
+      Hop hop = answer.hop();
+      for (int target : answer.targets()) {
         if (current.placementChangedAt(hop.partition(target, hop.hash(target))) > since()) {
           return false;
         }
@@ -194,8 +198,8 @@ public final class SpeculativeRead extends Speculation {
       rechecks = new ArrayList<>(kept.size());
       if (view().snapshot().version() > since()) {
         router.counts().earlyRechecked += kept.size();
-        for (Hop hop : kept) {
-          rechecks.add(router.start(view(), hop));
+        for (Kept answer : kept) {
+          rechecks.add(router.start(view(), answer.hop().narrowedTo(answer.targets())));
         }
       }
     }

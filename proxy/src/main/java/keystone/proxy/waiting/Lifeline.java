@@ -33,7 +33,11 @@ public final class Lifeline {
   private @Nullable KeystoneException termination;
   private @Nullable KeystoneException ignoredTermination;
   private boolean pastNoReturn;
-  private boolean waitingForCluster;
+
+  /** What it awaits of the cluster, if anything. */
+  private @Nullable BooleanSupplier awaited;
+
+  private boolean progressed;
   private long waitingSinceNanos;
   private boolean outOfPatience;
   private long runningSinceNanos;
@@ -136,7 +140,7 @@ public final class Lifeline {
     if (ready.getAsBoolean()) {
       return true;
     }
-    waitingForCluster = true;
+    awaited = ready;
     outOfPatience = false;
     noteProgress();
     try {
@@ -144,14 +148,14 @@ public final class Lifeline {
         park();
       } while (!ready.getAsBoolean() && !outOfPatience);
     } finally {
-      waitingForCluster = false;
+      awaited = null;
     }
     return ready.getAsBoolean();
   }
 
-  /** Starts the count of patience again, in a wait that has many steps. */
+  /** Has the watchdog start the count of patience again, in a wait that has many steps. */
   public void noteProgress() {
-    waitingSinceNanos = loop.nowNanos();
+    progressed = true;
   }
 
   public void sleep(long nanos) {
@@ -177,7 +181,9 @@ public final class Lifeline {
 
   /** Makes a wait look at its condition again. The fiber may run before this returns. */
   public void wake() {
-    if (waiter != null) {
+    // Resuming a fiber copies its stack there and back, which costs far more than this look.
+    if (waiter != null
+        && (awaited == null || termination != null || outOfPatience || awaited.getAsBoolean())) {
       waiter.unpark();
     }
   }
@@ -218,8 +224,12 @@ public final class Lifeline {
   }
 
   boolean isOverdue(long nowNanos) {
+    if (progressed) {
+      progressed = false;
+      waitingSinceNanos = nowNanos;
+    }
     return isExpired(nowNanos)
-        || (waitingForCluster && nowNanos - waitingSinceNanos > PATIENCE_NANOS);
+        || (awaited != null && nowNanos - waitingSinceNanos > PATIENCE_NANOS);
   }
 
   void endOverdueWait(long nowNanos) {
