@@ -18,12 +18,15 @@ final class Dechunker {
   /** So that strangers cannot take the memory that users need. */
   static final int MAX_STRANGERS_BYTES = 16 << 10;
 
-  /** A message that outgrows this takes its buffer along, and is not decoded on arrival. */
-  private static final int KEPT_BUFFER_BYTES = 4096;
+  /** A longer message is charged for, and is not decoded on arrival. */
+  private static final int SHORT_BYTES = 4096;
 
   private final MemoryBudget.Account memory;
   private final Consumer<Request.Charged> listener;
-  private MeteredBuffer message;
+
+  /** Null between messages: new memory is in the processor's cache, and a kept buffer is not. */
+  private @Nullable MeteredBuffer message;
+
   private @Nullable KeystoneException refusal;
   private boolean trusted;
   private int headerBytes;
@@ -32,11 +35,10 @@ final class Dechunker {
   Dechunker(MemoryBudget.Account memory, Consumer<Request.Charged> listener) {
     this.memory = memory;
     this.listener = listener;
-    this.message = new MeteredBuffer(memory, KEPT_BUFFER_BYTES);
   }
 
   boolean isInMessage() {
-    return refusal != null || message.isReadable();
+    return refusal != null || message != null;
   }
 
   /** The client has signed in, and may send large messages. */
@@ -66,24 +68,27 @@ final class Dechunker {
 
   private void append(ByteBuf in, int length) {
     if (refusal == null) {
+      if (message == null) {
+        message = new MeteredBuffer(memory, length, SHORT_BYTES);
+      }
       try {
-        admit(length);
+        admit(message.writerIndex() + length);
         message.writeBytes(in, length);
         return;
       } catch (KeystoneException e) {
         refusal = e;
         memory.release(message.takeCharge());
-        message = new MeteredBuffer(memory, KEPT_BUFFER_BYTES);
+        message = null;
       }
     }
     in.skipBytes(length);
   }
 
-  private void admit(int length) {
-    if (!trusted && message.writerIndex() + length > MAX_STRANGERS_BYTES) {
+  private void admit(int messageBytes) {
+    if (!trusted && messageBytes > MAX_STRANGERS_BYTES) {
       throw Request.invalid("Sign in before sending a large message");
     }
-    if (message.writerIndex() + length > MAX_MESSAGE_BYTES) {
+    if (messageBytes > MAX_MESSAGE_BYTES) {
       throw new KeystoneException(
           ErrorCode.LIMIT_EXCEEDED,
           "A message may take at most " + (MAX_MESSAGE_BYTES >> 20) + " MiB; send smaller batches");
@@ -94,12 +99,13 @@ final class Dechunker {
     if (refusal != null) {
       listener.accept(new Request.Charged(new Request.Refused(refusal), 0));
       refusal = null;
-    } else if (message.capacity() > KEPT_BUFFER_BYTES) {
-      listener.accept(new Request.Charged(new Request.Encoded(message), message.takeCharge()));
-      message = new MeteredBuffer(memory, KEPT_BUFFER_BYTES);
-    } else if (message.isReadable()) { // An empty one is a keep-alive.
-      listener.accept(Request.decode(new PackStreamReader(message), memory));
-      message.clear();
+    } else if (message != null) { // An empty one is a keep-alive.
+      MeteredBuffer whole = message;
+      message = null;
+      listener.accept(
+          whole.capacity() > SHORT_BYTES
+              ? new Request.Charged(new Request.Encoded(whole), whole.takeCharge())
+              : Request.decode(new PackStreamReader(whole), memory));
     }
   }
 }

@@ -10,15 +10,14 @@ import keystone.proxy.admission.MemoryBudget;
  * account's error.
  */
 final class MeteredBuffer extends UnpooledHeapByteBuf {
-  private static final int FIRST_BYTES = 256;
 
   private final MemoryBudget.Account memory;
   private int freeBytes;
   private long chargedBytes;
 
   /** Growing to a capacity of up to {@code freeBytes} never fails. */
-  MeteredBuffer(MemoryBudget.Account memory, int freeBytes) {
-    super(UnpooledByteBufAllocator.DEFAULT, FIRST_BYTES, Integer.MAX_VALUE);
+  MeteredBuffer(MemoryBudget.Account memory, int firstBytes, int freeBytes) {
+    super(UnpooledByteBufAllocator.DEFAULT, Math.min(firstBytes, freeBytes), Integer.MAX_VALUE);
     this.memory = memory;
     this.freeBytes = freeBytes;
   }

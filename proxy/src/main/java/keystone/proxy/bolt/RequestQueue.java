@@ -1,5 +1,6 @@
 package keystone.proxy.bolt;
 
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelConfig;
 import java.util.ArrayDeque;
 import keystone.proxy.admission.MemoryBudget;
@@ -25,6 +26,8 @@ final class RequestQueue {
   RequestQueue(ChannelConfig socket, MemoryBudget.Account memory) {
     this.socket = socket;
     this.memory = memory;
+    // Netty would shrink its buffers to fit, and a request that fills one costs a second read.
+    socket.setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4 << 10, 4 << 10, 64 << 10));
   }
 
   void add(Request.Charged entry) {

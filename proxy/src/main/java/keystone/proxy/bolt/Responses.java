@@ -1,5 +1,7 @@
 package keystone.proxy.bolt;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -26,7 +28,7 @@ final class Responses {
   private static final int FAILURE = 0x7F;
   private static final int MAX_CHUNK_BYTES = 0xFFFF;
   private static final int FLUSH_BYTES = 32 << 10;
-  private static final int KEPT_BUFFER_BYTES = 4096;
+  private static final int FIRST_BYTES = 256;
   private static final int MAX_FAILURE_CHARS = 8192;
 
   /** Room for the rows that gather between flushes. */
@@ -34,10 +36,13 @@ final class Responses {
 
   private final Channel channel;
   private final BoltVersion version;
-  private final Runnable flush = this::flush;
+  private final Runnable flush = this::flushAsScheduled;
   private final MemoryBudget.Account memory;
-  private final MeteredBuffer buffer;
-  private final PackStreamWriter writer;
+
+  /** Null between bursts: new memory is in the processor's cache, and a kept buffer is not. */
+  private @Nullable MeteredBuffer gathered;
+
+  private Dialect dialect = Dialect.BOLT_5;
   private Loop loop;
   private int completeBytes;
   private boolean flushScheduled;
@@ -45,21 +50,21 @@ final class Responses {
 
   Responses(Channel channel, Loop loop, BoltVersion version, MemoryBudget.Account memory) {
     this.memory = memory;
-    this.buffer = new MeteredBuffer(memory, UNCHARGED_BYTES);
-    this.writer = new PackStreamWriter(buffer);
+
     this.channel = channel;
     this.loop = loop;
     this.version = version;
     this.sentAtNanos = loop.nowNanos();
   }
 
-  void speak(Dialect dialect) {
-    writer.speak(dialect);
+  void speak(Dialect agreed) {
+    dialect = agreed;
   }
 
   /** Starts a SUCCESS. The caller writes its entries, and then calls {@link #end}. */
   PackStreamWriter startSuccess(int entries) {
-    start(SUCCESS, 1).writeMapHeader(entries);
+    PackStreamWriter writer = start(SUCCESS, 1);
+    writer.writeMapHeader(entries);
     return writer;
   }
 
@@ -69,7 +74,8 @@ final class Responses {
   }
 
   void record(@Nullable Object[] row) {
-    start(RECORD, 1).writeListHeader(row.length);
+    PackStreamWriter writer = start(RECORD, 1);
+    writer.writeListHeader(row.length);
     for (Object value : row) {
       writer.writeValue(value);
     }
@@ -83,7 +89,8 @@ final class Responses {
 
   void failure(KeystoneException failure) {
     boolean gql = version.hasGqlErrors();
-    start(FAILURE, 1).writeMapHeader(gql ? 5 : 2);
+    PackStreamWriter writer = start(FAILURE, 1);
+    writer.writeMapHeader(gql ? 5 : 2);
     writer.writeEntry(gql ? "neo4j_code" : "code", failure.code().status());
     String whole = failure.getMessage();
     String message =
@@ -101,15 +108,18 @@ final class Responses {
   }
 
   void end() {
+    MeteredBuffer buffer = requireNonNull(gathered);
     int length = buffer.writerIndex() - completeBytes - Short.BYTES;
     if (length <= MAX_CHUNK_BYTES) {
       buffer.setShort(completeBytes, length);
     } else {
-      split(length);
+      split(buffer, length);
     }
     completeBytes = buffer.writeShort(0).writerIndex();
     if (completeBytes >= FLUSH_BYTES) {
       flush();
+      // A long result is likely to go on.
+      gathered = new MeteredBuffer(memory, FLUSH_BYTES + FLUSH_BYTES / 8, UNCHARGED_BYTES);
     }
   }
 
@@ -156,16 +166,21 @@ final class Responses {
   }
 
   private PackStreamWriter start(int tag, int fields) {
+    if (gathered == null) {
+      gathered = new MeteredBuffer(memory, FIRST_BYTES, UNCHARGED_BYTES);
+    }
     // Only a row may be refused for its size. A summary may be that of a commit.
-    buffer.setFreeBytes(tag == RECORD ? UNCHARGED_BYTES : Integer.MAX_VALUE);
+    gathered.setFreeBytes(tag == RECORD ? UNCHARGED_BYTES : Integer.MAX_VALUE);
     // This also drops a message whose encoding failed halfway.
-    buffer.writerIndex(completeBytes).writeShort(0);
+    gathered.writerIndex(completeBytes).writeShort(0);
+    PackStreamWriter writer = new PackStreamWriter(gathered);
+    writer.speak(dialect);
     writer.writeStructureHeader(tag, fields);
     return writer;
   }
 
   /** Moves the unfinished message's chunks apart, the last first, to put their lengths between. */
-  private void split(int length) {
+  private void split(ByteBuf buffer, int length) {
     int chunks = Math.ceilDiv(length, MAX_CHUNK_BYTES);
     buffer.writeZero((chunks - 1) * Short.BYTES);
     for (int chunk = chunks - 1; chunk >= 0; chunk--) {
@@ -177,17 +192,20 @@ final class Responses {
     }
   }
 
-  private void flush() {
+  private void flushAsScheduled() {
     flushScheduled = false;
+    flush();
+  }
+
+  /** Sends what has gathered. */
+  void flush() {
     if (completeBytes == 0) {
       return;
     }
+    MeteredBuffer buffer = requireNonNull(gathered);
     ByteBuf out = channel.alloc().ioBuffer(completeBytes).writeBytes(buffer, 0, completeBytes);
     long chargedBytes = buffer.takeCharge();
-    buffer.clear();
-    if (chargedBytes > 0 || buffer.capacity() > Math.max(KEPT_BUFFER_BYTES, 4 * completeBytes)) {
-      buffer.capacity(KEPT_BUFFER_BYTES);
-    }
+    gathered = null;
     completeBytes = 0;
     sentAtNanos = loop.nowNanos();
     if (chargedBytes == 0) {

@@ -2,10 +2,12 @@ package keystone.proxy.bolt;
 
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.bolt.TransactionBlock.Mode;
 import keystone.proxy.packstream.PackStreamWriter;
+import keystone.proxy.packstream.PackStreamWriter.MapKey;
 import keystone.proxy.transaction.Transaction;
 import keystone.query.PreparedStatement;
 import keystone.query.graph.Footprint;
@@ -23,6 +25,18 @@ import org.jspecify.annotations.Nullable;
  * statement must end before the next begins.
  */
 final class ResultStream implements RowSink {
+  private static final MapKey FIELDS = new MapKey("fields");
+  private static final MapKey T_FIRST = new MapKey("t_first");
+  private static final MapKey T_LAST = new MapKey("t_last");
+  private static final MapKey DB = new MapKey("db");
+  private static final MapKey QID = new MapKey("qid");
+  private static final MapKey TYPE = new MapKey("type");
+  private static final MapKey BOOKMARK = new MapKey("bookmark");
+  private static final MapKey STATS = new MapKey("stats");
+  private static final MapKey CONTAINS_UPDATES = new MapKey("contains-updates");
+  private static final List<MapKey> COUNTERS =
+      Arrays.stream(Counter.values()).map(counter -> new MapKey(counter.boltName())).toList();
+
   /**
    * What all the results of a {@link TransactionBlock} share.
    *
@@ -127,12 +141,12 @@ final class ResultStream implements RowSink {
     }
     answeredRun = true;
     PackStreamWriter out = client.startSuccess(3);
-    out.writeEntry("fields", statement.columns());
-    out.writeEntry("t_first", 0L);
+    out.writeKey(FIELDS).writeValue(statement.columns());
+    out.writeKey(T_FIRST).writeInteger(0);
     if (mode == Mode.AUTO_COMMIT) {
-      out.writeEntry("db", database);
+      out.writeKey(DB).writeString(database);
     } else {
-      out.writeEntry("qid", queryId);
+      out.writeKey(QID).writeInteger(queryId);
     }
     client.endSuccess();
     awaitDemand();
@@ -183,17 +197,17 @@ final class ResultStream implements RowSink {
                 + (warnings.reports(summary) ? 1 : 0)
                 + (summary.plan() == null ? 0 : 1)
                 + (summary.profile() == null ? 0 : 1));
-    out.writeEntry("type", type());
-    out.writeEntry("t_last", (loop.nowNanos() - startNanos) / 1_000_000);
-    out.writeEntry("db", database);
+    out.writeKey(TYPE).writeString(type());
+    out.writeKey(T_LAST).writeInteger((loop.nowNanos() - startNanos) / 1_000_000);
+    out.writeKey(DB).writeString(database);
     if (autoCommit) {
-      out.writeEntry("bookmark", TransactionBlock.bookmark(transaction.version()));
+      out.writeKey(BOOKMARK).writeString(TransactionBlock.bookmark(transaction.version()));
     }
     if (!counters.isEmpty()) {
-      out.writeString("stats");
-      out.writeMapHeader(counters.size() + 1);
-      counters.forEach((counter, count) -> out.writeEntry(counter.boltName(), count));
-      out.writeEntry("contains-updates", true);
+      out.writeKey(STATS).writeMapHeader(counters.size() + 1);
+      counters.forEach(
+          (counter, count) -> out.writeKey(COUNTERS.get(counter.ordinal())).writeInteger(count));
+      out.writeKey(CONTAINS_UPDATES).writeValue(true);
     }
     if (warnings.reports(summary)) {
       warnings.write(summary, out);

@@ -2,6 +2,7 @@ package keystone.proxy.packstream;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Map;
 import keystone.query.result.ResultNode;
@@ -13,6 +14,17 @@ import org.jspecify.annotations.Nullable;
 public final class PackStreamWriter {
   private final ByteBuf out;
   private Dialect dialect = Dialect.BOLT_5;
+
+  /** A map's key that is written often, and so is encoded once. */
+  public static final class MapKey {
+    private final byte[] bytes;
+
+    public MapKey(String name) {
+      ByteBuf encoded = Unpooled.buffer();
+      new PackStreamWriter(encoded).writeString(name);
+      bytes = ByteBufUtil.getBytes(encoded);
+    }
+  }
 
   public PackStreamWriter(ByteBuf out) {
     this.out = out;
@@ -82,6 +94,12 @@ public final class PackStreamWriter {
   public void writeEntry(String key, @Nullable Object value) {
     writeString(key);
     writeValue(value);
+  }
+
+  /** Starts an entry, whose value the caller writes next. */
+  public PackStreamWriter writeKey(MapKey key) {
+    out.writeBytes(key.bytes);
+    return this;
   }
 
   private void writeList(List<?> list) {
