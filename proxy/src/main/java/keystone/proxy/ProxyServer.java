@@ -19,6 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
@@ -99,6 +100,8 @@ public final class ProxyServer implements Server, Monitored {
     for (int i = 0; i < Math.ceilDiv(loops.size(), LOOPS_PER_IO_THREAD); i++) {
       ioLoops.add(new NettyLoop("io-" + i));
     }
+    Stream.concat(loops.stream().skip(1), ioLoops.stream())
+        .forEach(loop -> loop.pacer().shareClientsOf(home.pacer()));
     SharedConnections connections =
         new SharedConnections(
             ioLoops.stream().map(io -> new FlowControl(io, new NettyNetwork(io))).toList(),

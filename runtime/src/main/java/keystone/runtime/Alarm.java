@@ -9,6 +9,7 @@ public final class Alarm {
   private final Loop loop;
   private final Runnable task;
   private final Runnable ring = this::ring;
+  private final Runnable due = this::due;
   private Loop.@Nullable Timer timer;
   private long dueNanos;
 
@@ -17,7 +18,10 @@ public final class Alarm {
     this.task = task;
   }
 
-  /** A time that has passed means the end of this turn. A paced loop takes its next turn. */
+  /**
+   * A time that has passed means the end of this turn. A paced loop takes the end of its next turn,
+   * so that the task finds all that this brings.
+   */
   public void setNoLaterThan(long atNanos) {
     if (timer != null) {
       if (END_OF_TURN.equals(timer) || dueNanos - atNanos <= 0) {
@@ -28,11 +32,23 @@ public final class Alarm {
     dueNanos = atNanos;
     long waitNanos = atNanos - loop.nowNanos();
     if (waitNanos > 0) {
-      timer = loop.schedule(waitNanos + loop.pacer().turnAtOrAfter(atNanos) - atNanos, ring);
+      timer = loop.schedule(waitNanos + loop.pacer().turnAtOrAfter(atNanos) - atNanos, due);
     } else {
-      timer = END_OF_TURN;
-      loop.atEndOfTurn(ring);
+      ringAtEndOfTurn();
     }
+  }
+
+  private void due() {
+    if (loop.pacer().periodNanos() == 0) {
+      ring();
+    } else {
+      ringAtEndOfTurn();
+    }
+  }
+
+  private void ringAtEndOfTurn() {
+    timer = END_OF_TURN;
+    loop.atEndOfTurn(ring);
   }
 
   private void ring() {

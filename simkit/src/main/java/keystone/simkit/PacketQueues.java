@@ -74,7 +74,6 @@ public final class PacketQueues {
         return;
       }
       sentCount++;
-      from.pacer().paid(costNanos);
       List<Runnable> packet = gathered;
       gathered = new ArrayList<>();
       urgent = false;

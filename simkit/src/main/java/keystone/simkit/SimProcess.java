@@ -119,7 +119,7 @@ public final class SimProcess implements Loop, Network {
       return;
     }
     for (int i = 0; i < CROWD_REQUESTS; i++) {
-      pacer.requested(1, 0, idleNanos);
+      pacer.requested(0, idleNanos);
     }
     simulation.schedule(CROWD_GAP_NANOS, () -> imagineCrowd(idleNanos));
   }
@@ -255,7 +255,6 @@ public final class SimProcess implements Loop, Network {
     drain(readyTasks);
     endTurn();
     long tookNanos = maxTurnNanos >> random.nextInt(TURN_HALVINGS);
-    pacer.paid(tookNanos);
     busyUntilNanos = simulation.nowNanos() + tookNanos;
     heldUntilNanos =
         readyTasks.isEmpty()

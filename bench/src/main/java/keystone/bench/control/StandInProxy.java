@@ -84,7 +84,7 @@ final class StandInProxy {
         nextArrivalNanos += (long) (loop.random().nextExponential() * 1e9 / rate)) {
       long startNanos = nextArrivalNanos;
       // As from a large pool, whose connections are mostly idle.
-      loop.pacer().requested(1, 0, Long.MAX_VALUE);
+      loop.pacer().requested(0, Long.MAX_VALUE);
       boolean writes = loop.random().nextDouble() * rate < writesPerSecond;
       session.nextVersion(version -> begin(version, mustSee, startNanos, writes));
     }

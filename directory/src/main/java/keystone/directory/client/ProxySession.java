@@ -10,6 +10,7 @@ import java.util.function.LongSupplier;
 import keystone.model.TransactionId;
 import keystone.model.catalog.FenceHistory;
 import keystone.runtime.Loop;
+import keystone.runtime.PacketGap;
 import keystone.wire.Address;
 import keystone.wire.Network;
 import keystone.wire.directory.ClusterImage;
@@ -48,11 +49,11 @@ public final class ProxySession {
   private static final long IN_TOUCH_NANOS = SECONDS.toNanos(1);
 
   private static final TickLane.Pace VERSIONS =
-      new TickLane.Pace(false, MILLISECONDS.toNanos(1), 2, MILLISECONDS.toNanos(3));
+      new TickLane.Pace(MILLISECONDS.toNanos(1), 2, MILLISECONDS.toNanos(3));
 
   /** A tick takes two round trips and a sync. */
   private static final TickLane.Pace WORK =
-      new TickLane.Pace(true, MILLISECONDS.toNanos(2), 3, MILLISECONDS.toNanos(8));
+      new TickLane.Pace(MILLISECONDS.toNanos(2), 3, MILLISECONDS.toNanos(8));
 
   private record Reader(long tick, Consumer<ReadVersion> done) {}
 
@@ -61,6 +62,7 @@ public final class ProxySession {
   private final @Nullable Address boltAddress;
   private final LongSupplier oldestSnapshot;
   private final FailedJobs failedJobs;
+  private final PacketGap gap;
   private final TickLane versions;
   private final TickLane work;
   private final ArrayDeque<Reader> readers = new ArrayDeque<>();
@@ -77,6 +79,7 @@ public final class ProxySession {
   private long nonce;
   private List<Long> pins = List.of();
   private long ticksSent;
+  private int proxies = 1;
   private boolean refused;
   private boolean closed;
 
@@ -98,8 +101,12 @@ public final class ProxySession {
     this.boltAddress = boltAddress;
     this.oldestSnapshot = oldestSnapshot;
     failedJobs = new FailedJobs(loop);
-    versions = new TickLane(loop, 0, VERSIONS, link::roundTripNanos, this::askVersion);
-    work = new TickLane(loop, 1, WORK, link::roundTripNanos, this::sendWork);
+    gap = new PacketGap(loop.pacer());
+    versions =
+        new TickLane(
+            loop, 0, VERSIONS, link::roundTripNanos, this::tickAllowedAfter, this::askVersion);
+    work =
+        new TickLane(loop, 1, WORK, link::roundTripNanos, this::tickAllowedAfter, this::sendWork);
     loop.execute(() -> {
       nonce = loop.random().nextLong();
       sendWork();
@@ -213,6 +220,11 @@ public final class ProxySession {
     }
   }
 
+  /** The packets to spare are the leader's, which answers each lane of every proxy. */
+  private long tickAllowedAfter(long lastNanos) {
+    return gap.after(lastNanos, 2 * proxies, 2 * proxies);
+  }
+
   private void askVersion() {
     if (!closed && session != 0) {
       link.send(tick(versions, SessionWork.NONE));
@@ -301,6 +313,9 @@ public final class ProxySession {
     if (otherSession || !lane.answer(number)) {
       return;
     }
+    if (lane.equals(versions)) {
+      gap.noteRoundTrip(versions.ageNanos(number));
+    }
     boolean newLeader = reply.deadline().term() != deadline.term();
     deadline = reply.deadline();
 
@@ -328,6 +343,7 @@ public final class ProxySession {
       passOn(reply.outliers());
       ClusterImage image = latest.image().with(ImageDelta.decode(reply.delta()));
       loop.level().hear(image.level());
+      proxies = Math.max(1, image.proxyCount());
       fenceHistory = fenceHistory.followedBy(image.catalog().fenceHistory());
       latest =
           new ReadVersion(

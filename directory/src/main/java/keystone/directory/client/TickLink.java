@@ -22,7 +22,6 @@ import keystone.wire.directory.TermReply;
 import keystone.wire.directory.Tick;
 import keystone.wire.directory.TickReply;
 import keystone.wire.directory.WrongLevel;
-import keystone.wire.flow.Period;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -154,7 +153,6 @@ final class TickLink implements Receiver {
       followers = forVersion ? followersToAsk() : List.of();
     }
     if (leader != null) {
-      Period.announce(leader.peer, loop.pacer().periodNanos());
       leader.send(tick);
     }
     for (Member member : followers) {

@@ -120,11 +120,7 @@ public final class BoltConnection extends ChannelInboundHandlerAdapter {
     long answeredAtNanos = responses.sentAtNanos();
     if (answeredAtNanos - askedAtNanos >= 0) {
       long nowNanos = service.loop.nowNanos();
-      service
-          .loop
-          .pacer()
-          .requested(
-              member.sharingLoops(), answeredAtNanos - askedAtNanos, nowNanos - answeredAtNanos);
+      service.loop.pacer().requested(answeredAtNanos - askedAtNanos, nowNanos - answeredAtNanos);
       askedAtNanos = nowNanos;
     }
   }

@@ -53,6 +53,7 @@ final class Relays {
     private final Network.Link peer;
     private final Map<ReadLink, Network.Link> ways = new HashMap<>();
     private long probes;
+    private boolean probedThisTurn;
 
     private Relay(NodeInfo node) {
       this.node = node;
@@ -83,9 +84,11 @@ final class Relays {
                   (from, tag, body) -> link.reads.receiver.receive(from, tag, body)));
     }
 
-    /** A relay that is in use always owes an answer, which travels with the reads. */
+    /** A probe travels with each turn's reads, so a relay is found late before their nodes are. */
     private void probeIfDue(long nowNanos) {
-      if ((health.isHealthy() && !health.owesAnswer()) || health.isDueProbe(nowNanos)) {
+      if ((health.isHealthy() && !probedThisTurn) || health.isDueProbe(nowNanos)) {
+        probedThisTurn = true;
+        loop.atEndOfTurn(() -> probedThisTurn = false);
         peer.send(ReadLinks.probe(++probes));
         health.sent(probes, nowNanos);
       }

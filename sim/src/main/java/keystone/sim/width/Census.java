@@ -192,7 +192,7 @@ public final class Census {
     long beganNanos = simulation.nowNanos();
     running++;
     // No client waits for an answer, so each has idled for long.
-    proxy.process().pacer().requested(1, 0, LIMIT.toNanos());
+    proxy.process().pacer().requested(0, LIMIT.toNanos());
     proxy.start(() -> {
       try {
         request.accept(proxy, simulation.random());

@@ -16,13 +16,21 @@ final class CensusTest {
 
   @Test
   void dearerPacketsAreFewerAndEveryRequestIsStillAnswered() {
-    Census.Result cheap = Census.of(new Census.Plan(1, 6, 24, 1, 0, Mode.AUTO, 200), Trouble.NONE);
-    Census.Result dear = Census.of(new Census.Plan(1, 6, 24, 1, 300, Mode.AUTO, 200), Trouble.NONE);
+    Census.Result cheap =
+        Census.of(new Census.Plan(1, 24, 48, 2, 0, Mode.NEVER, 100), Trouble.NONE);
+    Census.Result dear =
+        Census.of(new Census.Plan(1, 24, 48, 2, 300, Mode.NEVER, 100), Trouble.NONE);
 
     assertThat(count(dear, REQUEST_PACKETS)).isLessThan(0.8 * count(cheap, REQUEST_PACKETS));
     assertThat(dear.traversals().medianMillis()).isGreaterThan(cheap.traversals().medianMillis());
     assertThat(dear.traversals().failures() + dear.writes().failures()).isZero();
-    assertThat(count(dear, "reads: relayed")).as("with too few nodes to gain").isZero();
+  }
+
+  @Test
+  void aFewNodesAreNeverWorthARelay() {
+    Census.Result dear = Census.of(new Census.Plan(1, 6, 24, 1, 300, Mode.AUTO, 200), Trouble.NONE);
+
+    assertThat(count(dear, "reads: relayed")).isZero();
   }
 
   @Test

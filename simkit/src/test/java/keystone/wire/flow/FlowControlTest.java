@@ -53,28 +53,40 @@ class FlowControlTest {
 
   @Test
   void aPacedSenderSendsEachOfManyPeersOneBatchForEachPeriod() {
-    crowd(25);
+    crowd(2);
 
     offer(1000, 100);
 
     assertThat(answers).isEqualTo(100_000);
-    assertThat(batches).isBetween(48 * 250, 48 * 340);
+    assertThat(batches).isBetween(48 * 320, 48 * 340);
     // The sender's period, the packets' queue and the peer's period.
     assertThat(heldNanos).allMatch(nanos -> nanos < MILLISECONDS.toNanos(7));
   }
 
   @Test
-  void cheaperPacketsAreHeldLess() {
-    crowd(2);
+  void dearerPacketsAreHeldLonger() {
+    crowd(80);
 
     offer(1000, 100);
 
-    assertThat(batches).isBetween(48 * 500, 48 * 700);
+    assertThat(answers).isEqualTo(100_000);
+    assertThat(batches).isBetween(48 * 110, 48 * 270);
+  }
+
+  @Test
+  void dearPacketsAreHeldNoLongerIfTheyWouldStillNotBeShared() {
+    crowd(25);
+    offer(500, 2);
+    forget();
+
+    offer(1000, 2);
+
+    assertThat(heldNanos).hasSize(2000).allMatch(nanos -> nanos < MILLISECONDS.toNanos(5));
   }
 
   @Test
   void aPeerThatNeverAnswersIsStillSentEverythingAndHoldsNoOtherUp() {
-    crowd(25);
+    crowd(2);
     simulation.network().cut("node0", "proxy");
 
     offer(1000, 100);
@@ -89,26 +101,26 @@ class FlowControlTest {
     List<Long> lateNanos = new ArrayList<>();
 
     assertThat(nodes).allMatch(node -> node.pacer().periodNanos() >= 1_500_000);
-    for (long delay = 100_000; delay < 4_000_000; delay += 100_000) {
+    for (long delay = 100_000; delay < Pacer.MAX_PERIOD_NANOS; delay += 100_000) {
       long dueNanos = proxy.nowNanos() + delay;
       proxy.schedule(delay, () -> lateNanos.add(proxy.nowNanos() - dueNanos));
     }
     simulation.runFor(ofMillis(10));
 
-    assertThat(lateNanos).hasSize(39).allMatch(nanos -> nanos <= 10_000);
+    assertThat(lateNanos).hasSize(29).allMatch(nanos -> nanos <= 10_000);
   }
 
   @Test
-  void longerTimersWaitForATurnAndSoSendNoBatchesOfTheirOwn() {
-    crowd(25);
+  void timersSendNoBatchesOfTheirOwn() {
+    crowd(2);
     List<Long> lateNanos = new ArrayList<>();
-    for (int millis = 4; millis < 10; millis++) {
+    for (int millis = 1; millis < 10; millis++) {
       repeat(MILLISECONDS.toNanos(millis), lateNanos);
     }
 
     offer(1000, 100);
 
-    assertThat(batches).isBetween(48 * 250, 48 * 340);
+    assertThat(batches).isBetween(48 * 320, 48 * 340);
     assertThat(lateNanos)
         .isNotEmpty()
         .allMatch(nanos -> nanos >= 0 && nanos <= Pacer.MAX_PERIOD_NANOS);

@@ -9,6 +9,7 @@ import keystone.wire.Envelope;
 import keystone.wire.Message;
 import keystone.wire.Peer;
 import keystone.wire.Receiver;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The far end of one connection from a {@link FlowControl}. It shows the receiver each link that
@@ -21,6 +22,7 @@ public final class BatchReceiver implements Receiver {
   private final Pacer pacer;
   private final Receiver receiver;
   private final Map<Integer, Peer> links = new LinkedHashMap<>();
+  private @Nullable Period unreturned;
 
   public BatchReceiver(Pacer pacer, Receiver receiver) {
     this.pacer = pacer;
@@ -30,7 +32,8 @@ public final class BatchReceiver implements Receiver {
   @Override
   public void receive(Peer from, int tag, ByteReader body) {
     if (tag == Period.TAG) {
-      pacer.follow(body.readVarLong());
+      unreturned = Period.read(body);
+      pacer.follow(unreturned.nanos());
       return;
     }
     if (tag != Batch.TAG) {
@@ -57,7 +60,7 @@ public final class BatchReceiver implements Receiver {
     receiver.disconnected(peer);
   }
 
-  private static final class FarLink implements Peer {
+  private final class FarLink implements Peer {
     private final Peer connection;
     private final int number;
 
@@ -68,6 +71,10 @@ public final class BatchReceiver implements Receiver {
 
     @Override
     public void send(Message message) {
+      if (unreturned != null) {
+        connection.send(unreturned);
+        unreturned = null;
+      }
       connection.send(new Reply(number, message));
     }
 

@@ -11,6 +11,7 @@ import keystone.model.io.ByteReader;
 import keystone.model.io.FormatException;
 import keystone.runtime.Alarm;
 import keystone.runtime.Loop;
+import keystone.runtime.PacketGap;
 import keystone.wire.Address;
 import keystone.wire.Message;
 import keystone.wire.Network;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Gathers the messages of one loop, or of several, into batches on one connection to each address,
- * one for each turn. A paced loop's turns, and so its batches, are large.
+ * which all leave together, as often as the {@link PacketGap} allows.
  *
  * <p>Other loops than its own pay a hand-off each way. In return a process's packets follow its
  * number of peers, and not peers times loops.
@@ -28,6 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class FlowControl {
   private static final Logger LOG = LoggerFactory.getLogger(FlowControl.class);
   private static final long SWEEP_NANOS = MILLISECONDS.toNanos(1);
+  private static final int SWEEPS_IN_MEAN = 16;
 
   private final Loop loop;
   private final Network network;
@@ -35,12 +37,20 @@ public final class FlowControl {
   private final AtomicInteger lastLink = new AtomicInteger();
   private final List<Line> waiting = new ArrayList<>();
   private final Alarm sweep;
+  private final PacketGap gap;
+  private long sentAtNanos;
+
+  // The mean numbers of batches that leave together, and of those with several urgent messages.
+  private double packets;
+  private double sharedPackets;
 
   /** The network is that of the loop. Its {@code connect} must be safe on any thread. */
   public FlowControl(Loop loop, Network network) {
     this.loop = loop;
     this.network = network;
     this.sweep = new Alarm(loop, this::sweep);
+    gap = new PacketGap(loop.pacer());
+    sentAtNanos = loop.nowNanos();
   }
 
   /** Makes a network for a loop, which may be the flow control's own. It cannot listen. */
@@ -48,27 +58,39 @@ public final class FlowControl {
     return new UserNetwork(user);
   }
 
-  private void offer(List<Line> ready, long periodNanos) {
-    long nowNanos = loop.nowNanos();
+  private void offer(List<Line> ready) {
     for (Line line : ready) {
-      if (line.sendIfRoom(nowNanos, periodNanos) && !line.listed) {
+      if (!line.listed) {
         line.listed = true;
         waiting.add(line);
-        if (waiting.size() == 1) {
-          sweep.setNoLaterThan(nowNanos + SWEEP_NANOS);
-        }
       }
     }
+    planSweep(loop.nowNanos());
+  }
+
+  private void planSweep(long earliestNanos) {
+    long allowedNanos = gap.after(sentAtNanos, packets, sharedPackets);
+    sweep.setNoLaterThan(earliestNanos + Math.max(0, allowedNanos - earliestNanos));
   }
 
   private void sweep() {
     long nowNanos = loop.nowNanos();
+    int urgent = 0;
+    int shared = 0;
     for (Line line : waiting) {
-      line.listed = line.sendIfRoom(nowNanos, loop.pacer().periodNanos());
+      int sent = line.sendIfRoom(nowNanos, loop.pacer().periodNanos());
+      urgent += sent > 0 ? 1 : 0;
+      shared += sent > 1 ? 1 : 0;
+      line.listed = line.backlogBytes() > 0;
+    }
+    if (urgent > 0) {
+      sentAtNanos = nowNanos;
+      packets += (urgent - packets) / SWEEPS_IN_MEAN;
+      sharedPackets += (shared - sharedPackets) / SWEEPS_IN_MEAN;
     }
     waiting.removeIf(line -> !line.listed);
     if (!waiting.isEmpty()) {
-      sweep.setNoLaterThan(nowNanos + SWEEP_NANOS);
+      planSweep(nowNanos + SWEEP_NANOS);
     }
   }
 
@@ -104,16 +126,10 @@ public final class FlowControl {
         ready.add(link.line);
       }
       usedThisTurn.clear();
-      long periodNanos = user.pacer().periodNanos();
       if (isLocal) {
-        offer(ready, periodNanos);
+        offer(ready);
       } else {
-        // That loop pays for the packets, which only this one can make fewer.
-        user.pacer().paid(loop.pacer().turnCostNanos());
-        loop.execute(() -> {
-          loop.pacer().follow(periodNanos);
-          offer(ready, periodNanos);
-        });
+        loop.execute(() -> offer(ready));
       }
     }
 
@@ -141,7 +157,7 @@ public final class FlowControl {
       SharedLink(Address address, Receiver receiver) {
         this.address = address;
         this.receiver = receiver;
-        line = lines.computeIfAbsent(address, _ -> new Line(loop, network, address));
+        line = lines.computeIfAbsent(address, _ -> new Line(loop, network, address, gap));
       }
 
       @Override

@@ -7,6 +7,7 @@ import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.io.FormatException;
 import keystone.runtime.Loop;
+import keystone.runtime.PacketGap;
 import keystone.wire.Address;
 import keystone.wire.Message;
 import keystone.wire.Network;
@@ -31,10 +32,12 @@ final class Line implements Receiver {
   private static final int KEPT_BUFFER_BYTES = 64 << 10;
 
   private final Loop loop;
+  private final PacketGap gap;
   private final Network.Link connection;
 
   private final Map<Integer, End> ends = new ConcurrentHashMap<>();
   private long gatheringSinceNanos;
+  private boolean passedOver;
 
   /** Whether it is on its flow control's list of lines to look at again. */
   boolean listed;
@@ -45,7 +48,7 @@ final class Line implements Receiver {
   private final ArrayDeque<ByteWriter> full = new ArrayDeque<>(0);
   private ByteWriter gathering = new ByteWriter();
   private long fullBytes;
-  private boolean urgent;
+  private int urgent;
 
   /** One loop's end of a line. It is called on the flow control's loop. */
   interface End {
@@ -54,7 +57,8 @@ final class Line implements Receiver {
     void broke();
   }
 
-  Line(Loop loop, Network network, Address address) {
+  Line(Loop loop, Network network, Address address, PacketGap gap) {
+    this.gap = gap;
     this.loop = loop;
     this.connection = network.connect(address, this);
   }
@@ -75,12 +79,12 @@ final class Line implements Receiver {
 
   synchronized void add(int link, Message message, boolean isUrgent) {
     Batch.append(gathering, link, loop.level().number(), message);
-    urgent |= isUrgent;
+    urgent += isUrgent ? 1 : 0;
     if (gathering.size() >= FULL_BATCH_BYTES) {
       full.add(gathering);
       fullBytes += gathering.size();
       gathering = new ByteWriter();
-      urgent = false;
+      urgent = 0;
     }
   }
 
@@ -89,9 +93,10 @@ final class Line implements Receiver {
   }
 
   /**
-   * Sends what there is room for. If it returns true the caller must look again: nobody else will.
+   * Sends what there is room for, and returns how many urgent messages had gathered for its last
+   * packet. If a backlog remains the caller must look again: nobody else will.
    */
-  synchronized boolean sendIfRoom(long nowNanos, long periodNanos) {
+  synchronized int sendIfRoom(long nowNanos, long periodNanos) {
     if (fullBytes > Peer.MAX_BACKLOG_BYTES && full.size() > 1) {
       LOG.warn("Dropping the connection to {}, which is too far behind", connection.address());
       connection.close();
@@ -102,23 +107,31 @@ final class Line implements Receiver {
       fullBytes -= full.getFirst().size();
       connection.send(new Batch(full.remove()));
     }
-    if (!listed) {
+    if (!passedOver) {
       gatheringSinceNanos = nowNanos;
     }
+    int sent = 0;
     if (gathering.size() > 0 && full.isEmpty() && hasRoom(nowNanos, periodNanos)) {
-      Period.announce(connection, periodNanos);
+      if (periodNanos > 0 && urgent > 0) {
+        connection.send(new Period(periodNanos, nowNanos));
+      }
       connection.send(new Batch(gathering));
+      sent = urgent;
       startBatch();
-      gatheringSinceNanos = nowNanos;
     }
+    passedOver = gathering.size() > 0;
     long heldBytes = connection.backlogBytes();
     // What was sent just now leaves at the end of this turn, and is not worth another look.
     unsentBytes = heldBytes > FULL_BATCH_BYTES ? heldBytes : 0;
-    return backlogBytes() > 0;
+    return sent;
   }
 
   @Override
   public void receive(Peer from, int tag, ByteReader body) {
+    if (tag == Period.TAG) {
+      gap.noteRoundTrip(loop.nowNanos() - Period.read(body).sentAtNanos());
+      return;
+    }
     if (tag != Reply.TAG) {
       throw new FormatException("a shared connection takes no message with the tag " + tag);
     }
@@ -137,7 +150,7 @@ final class Line implements Receiver {
   /** A message that no client waits for is worth a packet of its own only to an unpaced sender. */
   private boolean hasRoom(long nowNanos, long periodNanos) {
     return connection.backlogBytes() < MAX_UNSENT_BYTES
-        && (urgent || periodNanos == 0 || nowNanos - gatheringSinceNanos >= Peer.LAZY_NANOS);
+        && (urgent > 0 || periodNanos == 0 || nowNanos - gatheringSinceNanos >= Peer.LAZY_NANOS);
   }
 
   private synchronized void discard() {
@@ -152,6 +165,6 @@ final class Line implements Receiver {
       gathering = new ByteWriter();
     }
     gathering.truncate(0);
-    urgent = false;
+    urgent = 0;
   }
 }

@@ -1,18 +1,20 @@
 package keystone.wire.flow;
 
+import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.wire.Message;
-import keystone.wire.Peer;
 
-/** A paced sender's period, which the loop that takes its requests follows. It has no reply. */
-public record Period(long nanos) implements Message {
+/**
+ * A paced sender's period, which the loop that takes its requests follows. It returns in the packet
+ * of the next reply, and so times the round trip.
+ *
+ * @param sentAtNanos on the sender's clock
+ */
+public record Period(long nanos, long sentAtNanos) implements Message {
   static final int TAG = 253;
 
-  /** Sends it in the packet of the request that comes next, unless the sender is not paced. */
-  public static void announce(Peer to, long nanos) {
-    if (nanos > 0) {
-      to.send(new Period(nanos));
-    }
+  static Period read(ByteReader in) {
+    return new Period(in.readVarLong(), in.readLong());
   }
 
   @Override
@@ -23,5 +25,6 @@ public record Period(long nanos) implements Message {
   @Override
   public void write(ByteWriter out) {
     out.writeVarLong(nanos);
+    out.writeLong(sentAtNanos);
   }
 }

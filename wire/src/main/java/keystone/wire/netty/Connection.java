@@ -172,9 +172,7 @@ abstract class Connection implements Peer {
       ByteBuf bytes =
           channel.alloc().directBuffer(output.size()).writeBytes(output.array(), 0, output.size());
       discardOutput();
-      long startNanos = loop.nowNanos();
       channel.writeAndFlush(bytes, channel.voidPromise());
-      loop.pacer().paid(loop.nowNanos() - startNanos);
     }
   }
 

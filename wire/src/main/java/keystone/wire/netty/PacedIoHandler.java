@@ -78,10 +78,7 @@ final class PacedIoHandler implements IoHandler {
     long holdNanos = pacer.holdNanos(lastRunEndNanos - activeNanos, nowNanos);
     if (holdNanos > 0) {
       // Without a timer the delay is a second.
-      holdNanos = Math.min(holdNanos, context.delayNanos(nowNanos));
-      LockSupport.parkNanos(holdNanos);
-      // Oversleeping is the part of a wake-up that can be seen from here.
-      pacer.paid(Math.clamp(System.nanoTime() - nowNanos - holdNanos, 0, holdNanos));
+      LockSupport.parkNanos(Math.min(holdNanos, context.delayNanos(nowNanos)));
     }
   }
 
