@@ -34,6 +34,12 @@
       <artifactId>hardwood-core</artifactId>
       <version>1.0.1.Final</version>
     </dependency>
+    <!-- Hardwood only reads. This brings Apache's writer, with stand-ins for what it wants of Hadoop. -->
+    <dependency>
+      <groupId>blue.strategic.parquet</groupId>
+      <artifactId>parquet-floor</artifactId>
+      <version>2.3</version>
+    </dependency>
     <!-- The codecs that Parquet writers use by default. -->
     <dependency>
       <groupId>org.xerial.snappy</groupId>

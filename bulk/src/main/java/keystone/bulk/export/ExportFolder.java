@@ -1,6 +1,7 @@
 package keystone.bulk.export;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -37,6 +38,11 @@ final class ExportFolder {
     return safe.substring(0, Math.min(MAX_NAME_CHARS, safe.length()));
   }
 
+  /** The same, with the name's token if it has had to change. No plain name has a dash. */
+  static String plain(String name, int token) {
+    return plain(name).equals(name) && !name.isEmpty() ? name : plain(name) + "-" + token;
+  }
+
   /**
    * Whether these can be all the files of the export in a folder. An export numbers its files from
    * 0, so one that is not among them shows as a gap, or lies beside them.
@@ -59,6 +65,18 @@ final class ExportFolder {
     return created.getLast();
   }
 
+  /** Names a Parquet file in the folder of a label or a type, which it makes if need be. */
+  synchronized Path newPart(boolean edges, String name) throws IOException {
+    Path kind = folder.resolve(edges ? "edges" : "nodes");
+    for (Path level : List.of(kind, kind.resolve(name))) {
+      if (!Files.isDirectory(level)) {
+        created.add(Files.createDirectory(level));
+      }
+    }
+    created.add(kind.resolve(name, "part-" + created.size() + ".parquet"));
+    return created.getLast();
+  }
+
   synchronized void finished(ExportManifest.Entry entry) {
     entries.add(entry);
   }
@@ -68,9 +86,18 @@ final class ExportFolder {
     ExportManifest.write(folder, entries, catalog);
   }
 
-  synchronized void clear() throws IOException {
-    for (Path file : created) {
-      Files.deleteIfExists(file);
+  /** Ends a Parquet export, with the empty file by which Hadoop's tools know finished output. */
+  void completeWithMarker() throws IOException {
+    Files.createFile(folder.resolve("_SUCCESS"));
+  }
+
+  synchronized void clear() {
+    try {
+      for (Path file : created.reversed()) {
+        Files.deleteIfExists(file);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot empty the export's folder: " + e.getMessage(), e);
     }
     created.clear();
     entries.clear();

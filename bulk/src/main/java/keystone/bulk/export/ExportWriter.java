@@ -14,7 +14,7 @@ import keystone.model.read.Rows;
 import org.jspecify.annotations.Nullable;
 
 /** Turns chunks of rows into files with neo4j-admin's headers. For one thread at a time. */
-final class ExportWriter {
+final class ExportWriter implements RowWriter {
   /** Import skips a row of nothing but blanks, so one whose ids are blank gets this cell too. */
   private static final String FILLER = "-";
 
@@ -49,7 +49,8 @@ final class ExportWriter {
     this.catalog = catalog;
   }
 
-  void writeVertices(Rows rows) throws IOException {
+  @Override
+  public void writeVertices(Rows rows) throws IOException {
     for (int row = 0; row < rows.size(); row++) {
       VertexId vertex = rows.vertices().get(row);
       String id = vertex.keyValue().toString();
@@ -66,7 +67,8 @@ final class ExportWriter {
     }
   }
 
-  void writeEdges(VertexColumn starts, Rows rows) throws IOException {
+  @Override
+  public void writeEdges(VertexColumn starts, Rows rows) throws IOException {
     for (int group = 0; group < rows.groupCount(); group++) {
       VertexId start = starts.get(rows.input(group));
       String startId = start.keyValue().toString();
@@ -79,17 +81,20 @@ final class ExportWriter {
   }
 
   /** Writes a file with only a header, which carries the key of a label that has no vertices. */
-  void writeEmpty(int label) throws IOException {
+  @Override
+  public void writeEmpty(int label) throws IOException {
     filesOf(new Kind(label, new Space(label, false), null, Extra.NONE)).open();
   }
 
-  void finish() throws IOException {
+  @Override
+  public void finish() throws IOException {
     for (PartFiles parts : files.values()) {
       parts.finish();
     }
   }
 
-  void abandon() throws IOException {
+  @Override
+  public void abandon() throws IOException {
     for (PartFiles parts : files.values()) {
       parts.abandon();
     }
@@ -120,10 +125,7 @@ final class ExportWriter {
 
   /** No plain name has a dash, so the suffixes keep all spaces apart. */
   private String nameOf(Space space) {
-    String label = catalog.labels().name(space.label);
-    String plain = ExportFolder.plain(label);
-    return plain
-        + (plain.equals(label) && !label.isEmpty() ? "" : "-" + space.label)
+    return ExportFolder.plain(catalog.labels().name(space.label), space.label)
         + (space.text ? "-text" : "");
   }
 

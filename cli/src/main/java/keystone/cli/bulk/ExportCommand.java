@@ -19,7 +19,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "export",
     description =
-        "Write one consistent version of the graph and its schema as CSV, for import --from.")
+        "Write one consistent version of the graph as CSV with its schema, for import --from, or as Parquet.")
 public final class ExportCommand implements Callable<Integer> {
   private static final int MAX_WRITERS = 4;
 
@@ -33,6 +33,13 @@ public final class ExportCommand implements Callable<Integer> {
       description = "A new or empty folder.")
   private Path folder;
 
+  @Option(
+      names = "--format",
+      paramLabel = "FORMAT",
+      description =
+          "csv (the default), or parquet: a folder for each label and type, for Spark, DuckDB or pandas.")
+  private Exporter.Format format = Exporter.Format.CSV;
+
   @Override
   public Integer call() throws IOException {
     int writers = Math.min(MAX_WRITERS, Runtime.getRuntime().availableProcessors());
@@ -40,7 +47,7 @@ public final class ExportCommand implements Callable<Integer> {
     Exporter.Summary written;
     try (progress;
         ClusterSession session = new ClusterSession(cluster.directory())) {
-      written = Exporter.run(session, folder, writers, progress);
+      written = Exporter.run(session, folder, format, writers, progress);
     } catch (BulkException e) {
       throw new CommandFailure(String.valueOf(e.getMessage()), e);
     }
