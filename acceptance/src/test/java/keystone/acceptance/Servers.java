@@ -145,6 +145,9 @@ public final class Servers implements AutoCloseable {
 
     /** The same on Keystone. */
     Optional<String> differenceFromKeystone(String equivalent);
+
+    /** The same, for one in other words, whose columns may therefore have other names. */
+    Optional<String> differenceFromRewording(String reworded);
   }
 
   public Reply askKeystone(
@@ -190,6 +193,16 @@ public final class Servers implements AutoCloseable {
       public Optional<String> differenceFromKeystone(String equivalent) {
         return difference(
             equivalent.replace(statement, "...:"), outcome(() -> ask.apply(keystone, equivalent)));
+      }
+
+      @Override
+      public Optional<String> differenceFromRewording(String reworded) {
+        Object other = outcome(() -> ask.apply(keystone, reworded));
+        return difference(
+            reworded + ":",
+            other instanceof Answer(_, var counters, var rows) && actual instanceof Answer own
+                ? new Answer(own.columns(), counters, rows)
+                : other);
       }
 
       private Optional<String> difference(String source, Object expected) {

@@ -37,7 +37,8 @@ class CompileTest {
           MATCH (a) CALL { RETURN a.x AS y } RETURN y     @ SYNTAX @ `a` not defined
           RETURN 9223372036854775808                      @ SYNTAX @ too large
           CALL db.nothing()                               @ PROCEDURE_NOT_FOUND @ db.nothing
-          CREATE (n) SET n:$('A')                         @ UNSUPPORTED @ parameter, is not supported yet (line 1, column 20
+          CREATE (n) SET n:$(1)                           @ SYNTAX      @ (line 1, column 20
+          CREATE (n)-[:$(n.type)]->()                     @ SYNTAX      @ cannot use `n`, which that clause binds
           LOAD CSV FROM 'x' AS r RETURN r                 @ UNSUPPORTED @ keystone import
           INSERT (:A)                                     @ UNSUPPORTED @ insert clause
           CREATE DATABASE d                               @ UNSUPPORTED @ create database

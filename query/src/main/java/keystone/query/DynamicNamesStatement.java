@@ -1,14 +1,12 @@
 package keystone.query;
 
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import keystone.cypher.TokenNames;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
-import keystone.model.catalog.NameLimits;
-import keystone.query.batch.Columns;
+import keystone.query.expression.DynamicNames;
 import keystone.query.graph.Graph;
 import keystone.query.result.RowSink;
 import keystone.query.result.Summary;
@@ -30,8 +28,6 @@ record DynamicNamesStatement(
     implements PreparedStatement {
   /** A variant is planned on the statement's own thread, where this takes about 4 ms. */
   private static final int MAX_TEXT_CHARS = 8192;
-
-  private static final int MAX_NAMES = 256;
 
   DynamicNamesStatement {
     if (text.length() > MAX_TEXT_CHARS) {
@@ -78,11 +74,14 @@ record DynamicNamesStatement(
       Graph graph, Map<String, ? extends @Nullable Object> parameters, RowSink sink) {
     List<String> given = nameParameters;
     if (explains) {
-      given = given.stream().filter(parameter -> holdsNames(parameters.get(parameter))).toList();
+      given =
+          given.stream()
+              .filter(parameter -> DynamicNames.areIn(parameters.get(parameter)))
+              .toList();
     }
     QueryStatement.checkGiven(given, parameters);
     Map<String, List<String>> names = new HashMap<>();
-    given.forEach(parameter -> names.put(parameter, namesIn(parameters.get(parameter))));
+    given.forEach(parameter -> names.put(parameter, DynamicNames.in(parameters.get(parameter))));
     PreparedStatement variant =
         names.isEmpty() ? shape : engine.variant(text, names, graph.catalog());
     Summary summary = variant.run(graph, parameters, sink);
@@ -99,37 +98,5 @@ record DynamicNamesStatement(
         summary.warnings().stream()
             .filter(unknown -> !placeholders.contains(unknown.name()))
             .toList());
-  }
-
-  private static boolean holdsNames(@Nullable Object value) {
-    return asList(value).stream()
-        .allMatch(item -> item instanceof String name && TokenNames.isValid(name));
-  }
-
-  private static List<?> asList(@Nullable Object value) {
-    return value instanceof List<?> list ? list : Collections.singletonList(value);
-  }
-
-  private static List<String> namesIn(@Nullable Object value) {
-    List<?> given = asList(value);
-    if (given.size() > MAX_NAMES) {
-      throw new KeystoneException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "A parameter may give at most " + MAX_NAMES + " labels or types");
-    }
-    return given.stream().map(DynamicNamesStatement::name).distinct().toList();
-  }
-
-  private static String name(@Nullable Object value) {
-    if (!(value instanceof String name)) {
-      throw Columns.mismatch("a string or a list of strings, as a label or a type", value);
-    }
-    TokenNames.requireValid(name);
-    if (name.length() > NameLimits.MAX_CHARS) {
-      throw new KeystoneException(
-          ErrorCode.ARGUMENT,
-          "A label or a type has at most " + NameLimits.MAX_CHARS + " characters");
-    }
-    return name;
   }
 }

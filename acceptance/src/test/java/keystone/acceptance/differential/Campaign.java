@@ -3,6 +3,7 @@ package keystone.acceptance.differential;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import keystone.acceptance.Scratch;
@@ -38,6 +39,8 @@ final class Campaign {
       new Probe(
           "MATCH (v) OPTIONAL MATCH (v)-[e]->(w) RETURN v, e, w.u UNION ALL MATCH (w)<-[e]-(v) RETURN v, e, w.u",
           false);
+
+  private static final Pattern NAME = Pattern.compile("(?<=[:&|!])[A-Z]\\b");
 
   private final Servers servers;
   private final Restatements restatements;
@@ -123,10 +126,16 @@ final class Campaign {
         .collect(Collectors.joining());
   }
 
-  /** Keystone must agree with its own plainer plans. */
+  /** Keystone must agree with its own plainer plans, and with those in which names are computed. */
   private void checkPlainer(long seed, Probe probe, Servers.Reply ours) {
     verdicts.agree(
         "seed " + seed, ours.differenceFromKeystone(plainer(seed, probe) + probe.text()));
+    Dice dice = new Dice(seed ^ probe.text().hashCode());
+    String dynamic =
+        NAME.matcher(probe.text()).replaceAll(_ -> dice.of("$0", "\\$(toString('$0'))"));
+    if (!dynamic.equals(probe.text())) {
+      verdicts.agree("seed " + seed, ours.differenceFromRewording(dynamic));
+    }
   }
 
   private boolean compare(String context, Probe probe) {

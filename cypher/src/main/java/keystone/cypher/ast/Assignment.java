@@ -34,4 +34,10 @@ public sealed interface Assignment {
       return new Expression.Literal(present);
     }
   }
+
+  /**
+   * As {@link SetLabels}, for {@code SET target:$(value)}. The value is a string or a list of them.
+   */
+  record SetDynamicLabels(Expression target, Expression value, boolean present)
+      implements Assignment {}
 }

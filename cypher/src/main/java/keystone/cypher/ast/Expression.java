@@ -45,6 +45,10 @@ public sealed interface Expression {
   /** {@code subject:Label}, on a vertex or an edge. */
   record HasLabel(Expression subject, LabelExpression labels) implements Expression {}
 
+  /** {@code subject:$(names)}, which needs all of the names, or {@code subject:$any(names)}. */
+  record HasDynamicLabels(Expression subject, Expression names, boolean any)
+      implements Expression {}
+
   /** {@code subject IS :: type}, which is never null. */
   record HasType(Expression subject, DeclaredType type) implements Expression {}
 

@@ -49,6 +49,8 @@ public final class Expressions {
       case Expression.HasType(var subject, var type) ->
           new Expression.HasType(f.apply(subject), type);
       case HasLabel(var subject, var labels) -> new HasLabel(f.apply(subject), labels);
+      case Expression.HasDynamicLabels(var subject, var names, boolean any) ->
+          new Expression.HasDynamicLabels(f.apply(subject), f.apply(names), any);
       case Case(var branches, var otherwise) ->
           new Case(
               branches.stream()

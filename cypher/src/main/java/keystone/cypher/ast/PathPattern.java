@@ -1,6 +1,8 @@
 package keystone.cypher.ast;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,39 @@ import org.jspecify.annotations.Nullable;
  */
 public record PathPattern(
     @Nullable String variable, Selector selector, List<Node> nodes, List<Link> links) {
+
+  /** The same, with each dynamic label and type replaced. */
+  public PathPattern mapDynamic(Function<LabelExpression.Dynamic, LabelExpression> f) {
+    Function<@Nullable LabelExpression, @Nullable LabelExpression> mapped =
+        test -> test == null ? null : test.mapDynamic(f);
+    return new PathPattern(
+        variable,
+        selector,
+        nodes.stream()
+            .map(n -> new Node(n.variable, mapped.apply(n.labels), n.properties))
+            .toList(),
+        links.stream()
+            .<Link>map(link ->
+                switch (link) {
+                  case Relationship r ->
+                      new Relationship(
+                          r.variable, mapped.apply(r.types), r.properties, r.arrow, r.repeat);
+                  case Group group ->
+                      new Group(group.body.mapDynamic(f), group.where, group.repeat);
+                })
+            .toList());
+  }
+
+  /** The expressions that give its dynamic labels and types. */
+  public List<Expression> nameSources() {
+    List<Expression> sources = new ArrayList<>();
+    PathPattern _ =
+        mapDynamic(dynamic -> {
+          sources.add(dynamic.source());
+          return dynamic;
+        });
+    return sources;
+  }
 
   /**
    * Which of the matching paths between each pair of ends are kept.

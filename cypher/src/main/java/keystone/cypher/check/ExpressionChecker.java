@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import keystone.cypher.TokenNames;
 import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Expression;
@@ -28,6 +29,7 @@ import keystone.cypher.ast.Expression.Unary;
 import keystone.cypher.ast.Expression.Variable;
 import keystone.cypher.ast.Expression.When;
 import keystone.cypher.ast.Expressions;
+import keystone.cypher.ast.LabelExpression;
 import keystone.cypher.ast.PathPattern;
 import keystone.cypher.ast.Positions;
 import keystone.cypher.ast.Query;
@@ -105,6 +107,25 @@ final class ExpressionChecker {
     return positions.like(e, checkForm(e).expression());
   }
 
+  /** Checks an expression that gives labels or types. */
+  Expression names(Expression e) {
+    Expression checked = expect(e, StaticType.STRING.or(StaticType.LIST)).expression();
+    for (Expression name : e instanceof ListLiteral(var elements) ? elements : List.of(e)) {
+      if (name instanceof Literal(var value)
+          && !(value instanceof String text && TokenNames.isValid(text))) {
+        throw positions.invalid(
+            e, value instanceof String ? TokenNames.RULE : "A label or a type must be a string");
+      }
+    }
+    return checked;
+  }
+
+  @Nullable LabelExpression labels(@Nullable LabelExpression test) {
+    return test == null
+        ? null
+        : test.mapDynamic(part -> new LabelExpression.Dynamic(names(part.source()), part.any()));
+  }
+
   @Nullable Expression where(@Nullable Expression e) {
     return e == null ? null : predicate(e);
   }
@@ -149,6 +170,11 @@ final class ExpressionChecker {
       case HasLabel(var subject, var labels) ->
           new Typed(
               new HasLabel(expect(subject, StaticType.ENTITY).expression(), labels),
+              StaticType.BOOLEAN);
+      case Expression.HasDynamicLabels(var subject, var names, boolean any) ->
+          new Typed(
+              new Expression.HasDynamicLabels(
+                  expect(subject, StaticType.ENTITY).expression(), names(names), any),
               StaticType.BOOLEAN);
       case Expression.HasType _ -> new Typed(checkChildren(e), StaticType.BOOLEAN);
       case Case choice -> choice(choice);

@@ -114,7 +114,12 @@ final class PatternChecker {
     List<Node> nodes =
         pattern.nodes().stream()
             .map(n ->
-                like(n, new Node(n.variable(), n.labels(), properties(n.properties(), visible))))
+                like(
+                    n,
+                    new Node(
+                        n.variable(),
+                        checker.expressions(visible).labels(n.labels()),
+                        properties(n.properties(), visible))))
             .toList();
     List<Link> links = pattern.links().stream().map(link -> check(link, visible)).toList();
     PathPattern.Selector s = pattern.selector();
@@ -131,7 +136,7 @@ final class PatternChecker {
           case Relationship r ->
               new Relationship(
                   r.variable(),
-                  r.types(),
+                  checker.expressions(visible).labels(r.types()),
                   properties(r.properties(), visible),
                   r.arrow(),
                   r.repeat());

@@ -26,6 +26,9 @@ final class WriteChecker {
   private static final String BEING_WRITTEN =
       "A subquery in the properties of a CREATE or a MERGE cannot use `%s`, which that clause binds";
 
+  private static final String BEING_NAMED =
+      "A label or a type in a CREATE or a MERGE cannot use `%s`, which that clause binds";
+
   private final Checker checker;
   private final Positions positions;
   private final Scope scope;
@@ -99,6 +102,11 @@ final class WriteChecker {
       case Assignment.SetLabels(var written, var labels, var present) ->
           new Assignment.SetLabels(
               expressions.expect(written, StaticType.NODE).expression(), labels, present);
+      case Assignment.SetDynamicLabels(var written, var names, var present) ->
+          new Assignment.SetDynamicLabels(
+              expressions.expect(written, StaticType.NODE).expression(),
+              expressions.names(names),
+              present);
       case Assignment.SetProperties(_, var value, var replace) ->
           new Assignment.SetProperties(
               target,
@@ -139,7 +147,7 @@ final class WriteChecker {
       throw positions.invalid(node, "A label expression cannot be used to create a node");
     }
     PatternChecker.bind(checker, scope, node, name, StaticType.NODE);
-    return positions.like(node, new Node(name, node.labels(), properties));
+    return positions.like(node, new Node(name, labels(node.labels()), properties));
   }
 
   private Link relationship(Link link, boolean merging) {
@@ -151,7 +159,8 @@ final class WriteChecker {
     if (edge.variable() != null) {
       checker.declare(scope, edge, edge.variable(), StaticType.RELATIONSHIP);
     }
-    if (!(edge.types() instanceof LabelExpression.Name)) {
+    if (!(edge.types() instanceof LabelExpression.Name
+        || (edge.types() instanceof LabelExpression.Dynamic type && !type.any()))) {
       throw positions.invalid(
           edge, "Exactly one relationship type must be specified for " + clause);
     }
@@ -159,7 +168,16 @@ final class WriteChecker {
       throw positions.invalid(edge, "Only directed relationships are supported in CREATE");
     }
     return positions.like(
-        edge, new Relationship(edge.variable(), edge.types(), properties, edge.arrow(), null));
+        edge,
+        new Relationship(edge.variable(), labels(edge.types()), properties, edge.arrow(), null));
+  }
+
+  private @Nullable LabelExpression labels(@Nullable LabelExpression labels) {
+    if (labels == null || labels.sources().isEmpty()) {
+      return labels;
+    }
+    checker.spend(introduced.size());
+    return checker.expressions(scope.barring(introduced, BEING_NAMED)).labels(labels);
   }
 
   private @Nullable Expression properties(@Nullable Expression map, boolean merging) {

@@ -174,10 +174,7 @@ final class Conversion {
   /**
    * The labels or types that {@code $($parameter)} stands for: a placeholder, until it is given.
    */
-  List<String> dynamicNames(Cypher25Parser.ExpressionContext context) {
-    if (!(expression(context) instanceof Expression.Parameter(String parameter))) {
-      throw unsupported(context, "A label or type that is computed, and not a parameter,");
-    }
+  List<String> namesGivenBy(String parameter, ParseTree context) {
     nameParameters.add(parameter);
     List<String> names =
         givenNames.getOrDefault(parameter, List.of(TokenNames.placeholder(parameter)));

@@ -1,6 +1,7 @@
 package keystone.cypher.parse;
 
 import java.util.List;
+import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.LabelExpression;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.AnyLabelContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.DynamicAnyAllExpressionContext;
@@ -43,15 +44,10 @@ final class LabelConverter {
   }
 
   private LabelExpression dynamic(DynamicAnyAllExpressionContext context) {
-    List<LabelExpression> parts =
-        conversion.dynamicNames(context.expression()).stream()
-            .<LabelExpression>map(LabelExpression.Name::new)
-            .toList();
-    if (parts.size() == 1) {
-      return parts.getFirst();
-    }
-    return context.ANY() != null
-        ? new LabelExpression.AnyOf(parts)
-        : new LabelExpression.AllOf(parts);
+    Expression source = conversion.expression(context.expression());
+    LabelExpression.Dynamic dynamic = new LabelExpression.Dynamic(source, context.ANY() != null);
+    return source instanceof Expression.Parameter(String parameter)
+        ? dynamic.with(conversion.namesGivenBy(parameter, context))
+        : dynamic;
   }
 }

@@ -6,7 +6,6 @@ import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expression.Binary;
 import keystone.cypher.ast.Expression.FunctionCall;
-import keystone.cypher.ast.Expression.HasLabel;
 import keystone.cypher.ast.Expression.ListComprehension;
 import keystone.cypher.ast.Expression.ListLiteral;
 import keystone.cypher.ast.Expression.Literal;
@@ -197,7 +196,7 @@ final class OperatorConverter {
               test.NOT() == null ? UnaryOperator.IS_NULL : UnaryOperator.IS_NOT_NULL, subject);
       case LabelComparisonContext test -> {
         LabelExpression labels = new LabelConverter(conversion).convert(test.labelExpression4());
-        Expression hasLabel = new HasLabel(subject, labels);
+        Expression hasLabel = labels.on(subject);
         yield test.NOT() == null ? hasLabel : new Unary(UnaryOperator.NOT, hasLabel);
       }
       case TypeComparisonContext test -> {

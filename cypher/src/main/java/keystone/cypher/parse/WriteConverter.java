@@ -58,7 +58,8 @@ final class WriteConverter {
       case MergeClauseContext merge -> merge(merge);
       case SetClauseContext set -> new Clause.Update(assignments(set));
       case RemoveClauseContext remove ->
-          new Clause.Update(remove.removeItem().stream().map(this::removal).toList());
+          new Clause.Update(
+              remove.removeItem().stream().flatMap(item -> removal(item).stream()).toList());
       case DeleteClauseContext delete ->
           new Clause.Delete(
               delete.DETACH() != null,
@@ -82,8 +83,8 @@ final class WriteConverter {
   private List<Assignment> assignments(SetClauseContext context) {
     List<Assignment> all = new ArrayList<>();
     List<Assignment.SetProperty> run = new ArrayList<>();
-    for (SetItemContext item : context.setItem()) {
-      Assignment next = assignment(item);
+    for (Assignment next :
+        context.setItem().stream().flatMap(item -> assignment(item).stream()).toList()) {
       if (!run.isEmpty()
           && !(next instanceof Assignment.SetProperty
               && next.target().equals(run.getFirst().target()))) {
@@ -138,42 +139,51 @@ final class WriteConverter {
         : List.copyOf(run);
   }
 
-  private Assignment assignment(SetItemContext context) {
+  private List<Assignment> assignment(SetItemContext context) {
     return switch (context) {
       case SetPropContext set ->
-          property(set.expression2(), conversion.expression(set.expression()));
-      case SetPropsContext set -> properties(set.variable(), set.expression(), true);
-      case AddPropContext add -> properties(add.variable(), add.expression(), false);
+          List.of(property(set.expression2(), conversion.expression(set.expression())));
+      case SetPropsContext set -> List.of(properties(set.variable(), set.expression(), true));
+      case AddPropContext add -> List.of(properties(add.variable(), add.expression(), false));
       case SetLabelsContext set -> labels(set.variable(), set.nodeLabels(), true);
       case SetLabelsIsContext set -> labels(set.variable(), set.nodeLabelsIs(), true);
       default -> throw conversion.unsupported(context);
     };
   }
 
-  private Assignment removal(RemoveItemContext context) {
+  private List<Assignment> removal(RemoveItemContext context) {
     return switch (context) {
-      case RemovePropContext remove -> property(remove.expression2(), new Literal(null));
+      case RemovePropContext remove -> List.of(property(remove.expression2(), new Literal(null)));
       case RemoveLabelsContext remove -> labels(remove.variable(), remove.nodeLabels(), false);
       case RemoveLabelsIsContext remove -> labels(remove.variable(), remove.nodeLabelsIs(), false);
       default -> throw conversion.unsupported(context);
     };
   }
 
-  private Assignment labels(VariableContext target, ParserRuleContext list, boolean present) {
+  /** One item for the labels that are known, and one for each expression that gives more. */
+  private List<Assignment> labels(
+      VariableContext variable, ParserRuleContext list, boolean present) {
+    Expression target = new AtomConverter(conversion).convert(variable);
     List<String> names = new ArrayList<>();
+    List<Assignment> items = new ArrayList<>();
     for (ParserRuleContext item : list.getRuleContexts(ParserRuleContext.class)) {
-      names.addAll(
-          switch (item) {
-            case LabelTypeContext label ->
-                List.of(conversion.tokenName(label.symbolicNameString()));
-            case DynamicLabelTypeContext dynamic ->
-                conversion.dynamicNames(dynamic.dynamicExpression().expression());
-            case DynamicExpressionContext dynamic -> conversion.dynamicNames(dynamic.expression());
-            default -> List.of(conversion.tokenName(item));
-          });
+      switch (item instanceof DynamicLabelTypeContext outer ? outer.dynamicExpression() : item) {
+        case DynamicExpressionContext dynamic -> {
+          Expression source = conversion.expression(dynamic.expression());
+          if (source instanceof Expression.Parameter(String parameter)) {
+            names.addAll(conversion.namesGivenBy(parameter, dynamic));
+          } else {
+            items.add(new Assignment.SetDynamicLabels(target, source, present));
+          }
+        }
+        case LabelTypeContext label -> names.add(conversion.tokenName(label.symbolicNameString()));
+        default -> names.add(conversion.tokenName(item));
+      }
     }
-    return new Assignment.SetLabels(
-        new AtomConverter(conversion).convert(target), List.copyOf(names), present);
+    if (items.isEmpty() || !names.isEmpty()) {
+      items.addFirst(new Assignment.SetLabels(target, List.copyOf(names), present));
+    }
+    return items;
   }
 
   private Assignment properties(VariableContext target, ExpressionContext value, boolean replace) {

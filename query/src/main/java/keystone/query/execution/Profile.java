@@ -53,7 +53,7 @@ public final class Profile {
 
   /** Notes a plan that a stage is about to run. Plans that look the same share their counts. */
   public static void noteRunning(
-      Execution execution, Stage stage, Pipeline plan, Map<Step, List<Pipeline>> subqueries) {
+      Execution execution, Replanned stage, Pipeline plan, Map<Step, List<Pipeline>> subqueries) {
     Profile profile = execution.profile();
     if (profile != null) {
       profile.stagePlans.add(
@@ -65,7 +65,7 @@ public final class Profile {
   }
 
   /** The different plans that a stage ran. */
-  public List<Pipeline> plansOf(Stage stage) {
+  public List<Pipeline> plansOf(Replanned stage) {
     return stagePlans.of(stage);
   }
 

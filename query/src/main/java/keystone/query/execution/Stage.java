@@ -12,14 +12,11 @@ import keystone.query.batch.Batch;
  * <p>Its input has a slot for each variable that it was planned with, from 0, and its output one
  * for each of its columns.
  */
-public interface Stage {
+public interface Stage extends Replanned {
 
   /** The slots of its input that it reads. */
   BitSet needs();
 
   /** Runs in the current transaction, over all of these rows as one stream. */
   void run(Execution execution, List<Batch> input, Sink output);
-
-  /** For EXPLAIN, its steps under the catalog that the statement was planned with. */
-  Pipeline pipeline();
 }

@@ -7,14 +7,17 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
-/** For PROFILE, the different plans that each {@link Stage} has run. */
+/** For PROFILE, the different plans that each {@link Replanned} part has run. */
 final class StagePlans {
-  private final IdentityHashMap<Stage, List<Pipeline>> byStage = new IdentityHashMap<>();
+  private final IdentityHashMap<Replanned, List<Pipeline>> byStage = new IdentityHashMap<>();
   private final IdentityHashMap<Step, List<Pipeline>> subqueries = new IdentityHashMap<>();
 
   /** Adds a plan, unless it looks like an earlier one. Then it pairs each step with that one's. */
   void add(
-      Stage stage, Pipeline plan, Map<Step, List<Pipeline>> inner, BiConsumer<Step, Step> same) {
+      Replanned stage,
+      Pipeline plan,
+      Map<Step, List<Pipeline>> inner,
+      BiConsumer<Step, Step> same) {
     inner.forEach(subqueries::put);
     List<Step> steps = shownSteps(plan);
     List<Pipeline> plans = byStage.computeIfAbsent(stage, _ -> new ArrayList<>());
@@ -31,7 +34,7 @@ final class StagePlans {
   }
 
   /** Its first plan, if it never ran. */
-  List<Pipeline> of(Stage stage) {
+  List<Pipeline> of(Replanned stage) {
     return byStage.getOrDefault(stage, List.of(stage.pipeline()));
   }
 

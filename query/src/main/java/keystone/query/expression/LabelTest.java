@@ -27,7 +27,7 @@ public record LabelTest(
     Evaluator subject, LabelExpression test, BitSet must, BitSet unsure, BitSet types)
     implements Evaluator {
   /** A deleted edge has a type, as in Neo4j, but not one that a statement can name. */
-  private static final List<String> NAMELESS_TYPE = List.of("");
+  static final List<String> NAMELESS_TYPE = List.of("");
 
   @Override
   public Column evaluate(Batch batch, Execution execution) {

@@ -7,11 +7,14 @@ import java.util.Map;
 import java.util.Set;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Assignment;
+import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Expression;
 import keystone.model.read.ReadSpec;
 import keystone.query.batch.Columns;
 import keystone.query.execution.Evaluator;
 import keystone.query.expression.Call;
+import keystone.query.expression.Constant;
+import keystone.query.expression.DynamicNames;
 import keystone.query.expression.Slot;
 import keystone.query.write.Assignments;
 import keystone.query.write.Properties;
@@ -23,8 +26,14 @@ final class AssignmentPlanner {
   private AssignmentPlanner() {}
 
   /** The caller has marked the plan as written, so that values are read as they then are. */
-  static UpdateStep plan(Builder builder, List<Assignment> assignments) {
-    return new UpdateStep(plan(builder, assignments, List.of()), stageSizes(builder, assignments));
+  static UpdateStep plan(Builder builder, List<Clause.Update> clauses) {
+    List<Assignment> all =
+        clauses.stream().flatMap(clause -> clause.assignments().stream()).toList();
+    return new UpdateStep(
+        plan(builder, all, List.of(), clauses.size() > 1),
+        clauses.stream()
+            .flatMap(clause -> stageSizes(builder, clause.assignments()).stream())
+            .toList());
   }
 
   /**
@@ -66,6 +75,14 @@ final class AssignmentPlanner {
    * For assignments whose rows alternate with those of others, as ON CREATE's do with ON MATCH's.
    */
   static Assignments plan(Builder builder, List<Assignment> assignments, List<Assignment> others) {
+    return plan(builder, assignments, others, false);
+  }
+
+  /**
+   * Takes whether each is to be worked out in its turn in any case, with all targets fetched first.
+   */
+  private static Assignments plan(
+      Builder builder, List<Assignment> assignments, List<Assignment> others, boolean inTurn) {
     // A later row's values see the labels that an earlier row has changed.
     for (Assignment assignment : assignments) {
       if (assignment instanceof Assignment.SetLabels change) {
@@ -82,7 +99,7 @@ final class AssignmentPlanner {
     for (Assignment assignment : assignments) {
       Evaluator target = builder.compile(assignment.target());
       read.add(assignment.value());
-      if (!(assignment.target() instanceof Expression.Variable)) {
+      if (!(assignment.target() instanceof Expression.Variable) || inTurn) {
         read.add(assignment.target());
       }
       switch (assignment) {
@@ -102,7 +119,17 @@ final class AssignmentPlanner {
           items.add(new Assignments.OfProperties(target, new Properties.FromMap(entry), false));
         }
         case Assignment.SetLabels change -> {
-          items.add(new Assignments.OfLabels(target, change.labels(), change.present()));
+          items.add(
+              new Assignments.OfLabels(
+                  target, new Constant.Fixed(change.labels()), change.present()));
+          read.add(change.target());
+        }
+        case Assignment.SetDynamicLabels change -> {
+          Evaluator labels =
+              Call.pure(
+                  List.of(target, builder.compile(change.value())),
+                  (v, _) -> v[0] == null ? null : DynamicNames.in(v[1]));
+          items.add(new Assignments.OfLabels(target, labels, change.present()));
           read.add(change.target());
         }
         case Assignment.SetProperties(_, var value, boolean replace) ->
@@ -120,7 +147,8 @@ final class AssignmentPlanner {
     }
     Effects effects = new Effects(builder.context, builder.scope).addAssignments(assignments);
     boolean dependent =
-        effects.disturbs(effects)
+        inTurn
+            || effects.disturbs(effects)
             || new Effects(builder.context, builder.scope).addAssignments(others).disturbs(effects)
             || !builder.context.uses(Optimisation.BATCHED_WRITES);
     return new Assignments(items, dependent, vertices, read.subquery);
@@ -139,6 +167,8 @@ final class AssignmentPlanner {
         .anyMatch(assignment ->
             assignment instanceof Assignment.SetProperty one
                 ? properties.contains(one.key())
-                : !(assignment instanceof Assignment.SetLabels) && !properties.isEmpty());
+                : !(assignment instanceof Assignment.SetLabels
+                        || assignment instanceof Assignment.SetDynamicLabels)
+                    && !properties.isEmpty());
   }
 }

@@ -9,7 +9,10 @@ import java.util.function.ToIntFunction;
 import keystone.cypher.TokenNames;
 import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Expression;
+import keystone.cypher.ast.LabelExpression;
 import keystone.cypher.ast.PathPattern;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
 import keystone.model.PropertyMap;
 import keystone.model.catalog.LabelMarks;
 import keystone.query.execution.Evaluator;
@@ -54,13 +57,17 @@ final class CreatePlanner {
     return !mentions.subquery && patterns.stream().allMatch(path -> path.variable() == null);
   }
 
+  /** Its patterns with every element named, and their subqueries worked out. */
+  List<PathPattern> prepared(Clause.Create create) {
+    return create.patterns().stream()
+        .map(pattern ->
+            Patterns.rewritten(
+                Patterns.named(pattern, context), Objects::requireNonNull, this::readFirst))
+        .toList();
+  }
+
   void plan(Clause.Create create) {
-    List<PathPattern> patterns =
-        create.patterns().stream()
-            .map(pattern ->
-                Patterns.rewritten(
-                    Patterns.named(pattern, context), Objects::requireNonNull, this::readFirst))
-            .toList();
+    List<PathPattern> patterns = prepared(create);
     builder.markWritten();
     patterns.forEach(pattern -> add(pattern, _ -> builder.newSlot()));
     builder.add(new CreateStep(elements));
@@ -85,7 +92,7 @@ final class CreatePlanner {
       NewElement element =
           new NewElement.NewEdge(
               slots.applyAsInt(name),
-              context.typeToWrite(Objects.requireNonNull(edge.types()).names().getFirst()),
+              context.typeToWrite(soleType(edge)),
               left ? next : previous,
               left ? previous : next,
               properties(builder, edge.properties()));
@@ -94,6 +101,14 @@ final class CreatePlanner {
       previous = next;
     }
     return elements;
+  }
+
+  private static String soleType(PathPattern.Relationship edge) {
+    if (edge.types() instanceof LabelExpression.Name(String type)) {
+      return type;
+    }
+    throw new KeystoneException(
+        ErrorCode.ARGUMENT, "Exactly one relationship type must be specified for CREATE or MERGE");
   }
 
   private int vertex(PathPattern pattern, int index, ToIntFunction<String> slots) {

@@ -46,6 +46,7 @@ final class Effects {
   // Whether no vertex is waiting for its key, so that no SET can change what a key finds.
   private final boolean keysStay;
   private boolean deletes;
+  private boolean createsDynamic;
   // Within an expression that declares variables, a name may not be the one that is known as data.
   private boolean inLocalScope;
 
@@ -65,7 +66,29 @@ final class Effects {
    * clauses for each row.
    */
   static Batching batching(PlanContext context, Scope scope, List<Clause> body) {
-    return Batching.of(canBatch(context, scope, body, true), canBatch(context, scope, body, false));
+    List<Clause> steps = new ArrayList<>();
+    for (Clause clause : body) {
+      if (clause instanceof Clause.Update(var more)
+          && !steps.isEmpty()
+          && steps.getLast() instanceof Clause.Update(var joined)) {
+        joined.addAll(more);
+      } else {
+        steps.add(
+            clause instanceof Clause.Update(var items)
+                ? new Clause.Update(new ArrayList<>(items))
+                : clause);
+      }
+    }
+    return context.uses(Optimisation.BATCHED_WRITES)
+        ? Batching.of(canBatch(context, scope, steps, true), canBatch(context, scope, steps, false))
+        : Batching.NEVER;
+  }
+
+  /** Whether {@link #batching} counts on these neighbouring clauses being one step. */
+  static boolean meet(PlanContext context, Scope scope, List<Clause.Update> run) {
+    return run.size() > 1
+        && context.uses(Optimisation.BATCHED_WRITES)
+        && !canBatch(context, scope, List.copyOf(run), false);
   }
 
   private static boolean canBatch(
@@ -84,7 +107,17 @@ final class Effects {
       earlier.created.addAll(own.created);
       earlier.deletes |= own.deletes;
     }
-    return context.uses(Optimisation.BATCHED_WRITES);
+    return true;
+  }
+
+  /** Whether it adds or removes labels that its rows give. */
+  boolean writesDynamicLabels() {
+    return changed.contains(new Part(Kind.LABEL, null));
+  }
+
+  /** Whether it writes any labels or types that its rows give. */
+  boolean writesDynamicNames() {
+    return createsDynamic || writesDynamicLabels();
   }
 
   List<Assignment.SetLabels> labelChanges() {
@@ -168,6 +201,7 @@ final class Effects {
       switch (assignment) {
         case Assignment.SetProperty one -> changed.add(new Part(Kind.PROPERTY, one.key()));
         case Assignment.Overwritten _ -> {}
+        case Assignment.SetDynamicLabels _ -> changed.add(new Part(Kind.LABEL, null));
         case Assignment.SetLabels change -> {
           labelChanges.add(change);
           change.labels().stream()
@@ -210,6 +244,7 @@ final class Effects {
     } else if (Expressions.readsUnnamedProperty(expression)) {
       read.add(new Part(Kind.PROPERTY, null));
     } else if (expression instanceof Expression.HasLabel
+        || expression instanceof Expression.HasDynamicLabels
         || (expression instanceof Expression.FunctionCall call
             && call.function() == ScalarFunction.LABELS)) {
       read.add(new Part(Kind.LABEL, null));
@@ -247,6 +282,7 @@ final class Effects {
 
   private void match(PathPattern pattern) {
     add(pattern.selector().where());
+    pattern.nameSources().forEach(this::add);
     for (PathPattern.Node node : pattern.nodes()) {
       String label = nameOf(node.labels());
       // A new vertex has no edge, so a pattern with one finds it only through a new edge.
@@ -257,7 +293,7 @@ final class Effects {
       if (isNew(node) && !needsEdge) {
         read.add(new Part(Kind.VERTEX, label));
       }
-      if (node.labels() != null) {
+      if (node.labels() != null && !context.isKeyedLabel(node.labels())) {
         read.add(new Part(Kind.LABEL, label));
       }
       int token = label == null ? Catalog.UNKNOWN : context.catalog.labels().token(label);
@@ -287,8 +323,13 @@ final class Effects {
   }
 
   private void create(PathPattern pattern) {
+    pattern.nameSources().forEach(this::add);
+    createsDynamic |= !pattern.nameSources().isEmpty();
     for (PathPattern.Node node : pattern.nodes()) {
       add(node.properties());
+      if (node.labels() != null && !node.labels().sources().isEmpty()) {
+        created.add(new Part(Kind.VERTEX, null));
+      }
       if (isNew(node)) {
         Patterns.labelsToCreate(node).forEach(label -> created.add(new Part(Kind.VERTEX, label)));
       }

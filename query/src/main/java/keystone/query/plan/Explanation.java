@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import keystone.query.execution.Pipeline;
 import keystone.query.execution.Profile;
+import keystone.query.execution.Replanned;
 import keystone.query.execution.Stage;
 import keystone.query.execution.Step;
 import keystone.query.write.InTransactionsStep;
@@ -63,6 +64,9 @@ public final class Explanation {
     if (step instanceof InTransactionsStep batches) {
       plansOf(batches.eachBatch()).forEach(inner -> children.addAll(describe(inner)));
     }
+    if (step instanceof Replanned clause) {
+      plansOf(clause).forEach(inner -> children.addAll(describe(inner)));
+    }
     plan.subqueries()
         .getOrDefault(step, profile == null ? List.of() : profile.subqueriesOf(step))
         .forEach(inner -> children.addAll(describe(inner)));
@@ -78,7 +82,7 @@ public final class Explanation {
     return node;
   }
 
-  private List<Pipeline> plansOf(Stage stage) {
+  private List<Pipeline> plansOf(Replanned stage) {
     return profile == null ? List.of(stage.pipeline()) : profile.plansOf(stage);
   }
 

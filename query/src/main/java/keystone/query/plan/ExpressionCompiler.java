@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.BinaryOperator;
@@ -48,6 +49,7 @@ import keystone.query.expression.Call;
 import keystone.query.expression.Choice;
 import keystone.query.expression.Comprehension;
 import keystone.query.expression.Constant;
+import keystone.query.expression.DynamicNames;
 import keystone.query.expression.Infix;
 import keystone.query.expression.KeyOf;
 import keystone.query.expression.LabelTest;
@@ -100,6 +102,11 @@ final class ExpressionCompiler {
               List.of(list, from, to),
               (v, execution) -> Operators.slice(v[0], v[1], v[2], execution));
       case HasLabel(var subject, var labels) -> labelTest(subject, labels);
+      case Expression.HasDynamicLabels(var subject, var names, boolean any) -> {
+        LabelExpression.Dynamic test = new LabelExpression.Dynamic(names, any);
+        context.noteLabelTest(test);
+        yield testByNames(subject, compile(names), value -> test.with(DynamicNames.in(value)));
+      }
       case Expression.HasType(var subject, var type) ->
           pure(List.of(subject), (values, _) -> type.includes(values[0]));
       case Case(var branches, var otherwise) ->
@@ -171,7 +178,7 @@ final class ExpressionCompiler {
     context.noteLabelTest(new LabelExpression.Wildcard());
     int label =
         bindingOf(subject) instanceof Binding.Vertex vertex ? vertex.label() : ReadSpec.ANY_LABEL;
-    if (context.labels.mayHaveMarks(label)) {
+    if (context.hasDynamicWrites || context.labels.mayHaveMarks(label)) {
       return new Call(List.of(wholeSubject(subject)), fromRow, true, true, false);
     }
     return pure(
@@ -189,6 +196,11 @@ final class ExpressionCompiler {
       case Binding.Edge _ -> context.noteRead(UnknownName.Kind.RELATIONSHIP_TYPE, test.names());
       case null, default -> {}
     }
+    if (context.hasDynamicWrites
+        && !(test instanceof LabelExpression.IdentifiedBy)
+        && !(bindingOf(subject) instanceof Binding.Vertex && context.isKeyedLabel(test))) {
+      return testByNames(subject, new Constant.Fixed(null), _ -> test);
+    }
     if (bindingOf(subject) instanceof Binding.Vertex(int slot, int label, boolean mayBeNull)
         && !mayBeNull
         && context.isFresh(slot)) {
@@ -200,6 +212,18 @@ final class ExpressionCompiler {
     LabelPlanner.Passing passing = context.labels.passing(test);
     return new LabelTest(
         compile(subject), test, passing.must(), passing.unsure(), context.matchingTypes(test));
+  }
+
+  /** A test of labels that counts on nothing in the catalog. */
+  private Evaluator testByNames(
+      Expression subject, Evaluator names, Function<@Nullable Object, LabelExpression> test) {
+    return new Call(
+        List.of(wholeSubject(subject), names),
+        (v, execution) ->
+            v[0] == null ? null : DynamicNames.test(v[0], test.apply(v[1]), execution),
+        true,
+        true,
+        false);
   }
 
   /** Compiles something whose whole row will be read, and has its lookup bring that along. */
@@ -251,6 +275,9 @@ final class ExpressionCompiler {
       return Call.pure(
           List.of(new Slot(edge.type())),
           (v, execution) -> v[0] instanceof Long type ? execution.typeName(type.intValue()) : null);
+    }
+    if (function == ScalarFunction.ID && first instanceof Binding.Edge edge) {
+      return edge.identity();
     }
     if (function == ScalarFunction.ID || function == ScalarFunction.ELEMENT_ID) {
       return pure(

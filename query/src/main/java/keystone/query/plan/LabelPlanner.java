@@ -94,6 +94,8 @@ final class LabelPlanner {
         passing.must.andNot(carriersOf(name));
         yield passing;
       }
+      case LabelExpression.Dynamic _ ->
+          throw new IllegalStateException("its names are not known yet");
       case LabelExpression.AllOf(var parts) -> joined(parts, true);
       case LabelExpression.AnyOf(var parts) -> joined(parts, false);
       case LabelExpression.Not(var operand) -> {
@@ -154,7 +156,8 @@ final class LabelPlanner {
           rewritten(vertex, identifying, parts, BinaryOperator.AND);
       case LabelExpression.AnyOf(var parts) ->
           rewritten(vertex, identifying, parts, BinaryOperator.OR);
-      case LabelExpression.Wildcard _, LabelExpression.IdentifiedBy _ -> null;
+      case LabelExpression.Wildcard _, LabelExpression.IdentifiedBy _, LabelExpression.Dynamic _ ->
+          null;
     };
   }
 

@@ -4,6 +4,7 @@ import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import keystone.cypher.ast.Assignment;
 import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expressions;
@@ -83,6 +84,13 @@ final class Mentions {
     add(pattern.selector().where());
     pattern.nodes().forEach(node -> addElement(node.variable(), node.properties()));
     pattern.links().forEach(this::add);
+    pattern.nameSources().forEach(this::add);
+  }
+
+  Mentions add(Assignment assignment) {
+    return add(assignment.target())
+        .add(assignment.value())
+        .add(assignment instanceof Assignment.SetComputed computed ? computed.key() : null);
   }
 
   private void addElement(@Nullable String variable, @Nullable Expression map) {

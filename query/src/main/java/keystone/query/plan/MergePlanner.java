@@ -43,6 +43,7 @@ final class MergePlanner {
         .pattern()
         .links()
         .forEach(link -> values.add(((PathPattern.Relationship) link).properties()));
+    merge.pattern().nameSources().forEach(values::add);
     return builder.context.uses(Optimisation.BATCHED_WRITES)
         && !new Effects(builder.context, builder.scope).addAll(List.of(merge)).disturbs(values);
   }
@@ -155,10 +156,6 @@ final class MergePlanner {
   /** Whether one row's actions could change what a later row matches, or see what it creates. */
   private static boolean disturbs(List<Assignment> actions, Set<String> matchedOn) {
     return AssignmentPlanner.mayChange(actions, matchedOn)
-        || actions.stream()
-            .anyMatch(action ->
-                Mentions.of(action.value()).add(action.target()).subquery
-                    || (action instanceof Assignment.SetComputed one
-                        && Mentions.of(one.key()).subquery));
+        || actions.stream().anyMatch(action -> new Mentions().add(action).subquery);
   }
 }

@@ -65,6 +65,9 @@ public record Plan(
 
     Demand demand =
         new Demand(columns.isEmpty() ? Demand.Duplicates.IGNORED : Demand.Duplicates.KEPT);
+    if (context.isPaged) {
+      demand.takePage();
+    }
     for (Binding column : columns) {
       column.value().require(demand);
       if (column instanceof Binding.Vertex vertex) {

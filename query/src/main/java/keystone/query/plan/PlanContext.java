@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 /** What all parts of one statement's plan share while it is being made. */
 final class PlanContext {
   private static final int MAX_WARNINGS = 20;
+  private static final int MAX_VARIANTS = 256;
+  private static final int MAX_VARIANTS_SIZE = 1 << 16;
 
   /** What stays the same each time that a statement, or a stage of it, is planned. */
   record Source(CheckedStatement statement, Query query, Editions editions) {}
@@ -67,6 +69,15 @@ final class PlanContext {
   final boolean onlyReads;
 
   Routes routes = new Routes(false);
+
+  /**
+   * Whether from here on the statement may have written labels or types that its rows gave. The
+   * catalog that it is planned under then no longer tells what a test of labels or types can find.
+   */
+  boolean hasDynamicWrites;
+
+  /** Whether it is part of a statement that takes a page of its rows. */
+  boolean isPaged;
 
   private final Set<Optimisation> disabled;
   private final Source source;
@@ -106,6 +117,16 @@ final class PlanContext {
       stage.hiddenNames = hidden;
       return stage;
     };
+  }
+
+  /** How many plans of one clause a run may keep, which is fewer if the statement is large. */
+  int mostVariants() {
+    return Math.clamp(MAX_VARIANTS_SIZE / (source.statement.expandedSize() + 1L), 1, MAX_VARIANTS);
+  }
+
+  /** Whether it names one label, which has a key and so is never added or removed. */
+  boolean isKeyedLabel(LabelExpression test) {
+    return test instanceof LabelExpression.Name(String name) && LabelMarks.hasKey(name, catalog);
   }
 
   /** Takes in what the statement must know of a stage's plan. */
@@ -188,7 +209,7 @@ final class PlanContext {
       case LabelExpression.AllOf(var parts) -> parts.forEach(this::noteLabelTest);
       case LabelExpression.AnyOf(var parts) -> parts.forEach(this::noteLabelTest);
       case LabelExpression.Not(var operand) -> noteLabelTest(operand);
-      case LabelExpression.Wildcard() -> asksCatalog = true;
+      case LabelExpression.Wildcard _, LabelExpression.Dynamic _ -> asksCatalog = true;
       case LabelExpression.IdentifiedBy _ -> {}
     }
   }

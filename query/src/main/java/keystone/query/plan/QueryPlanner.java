@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Clause;
+import keystone.cypher.ast.LabelExpression;
+import keystone.cypher.ast.PathPattern;
 import keystone.cypher.ast.Query;
 import keystone.model.read.ReadSpec;
 import keystone.query.execution.Evaluator;
@@ -40,7 +42,9 @@ final class QueryPlanner {
     return switch (query) {
       case Query.Union union -> union(union);
       case Query.Single single -> {
-        plan(single.clauses());
+        if (!PageByIdPlanner.tryPlan(builder, single.clauses())) {
+          plan(single.clauses());
+        }
         yield single.columns().stream().map(builder.scope::get).toList();
       }
     };
@@ -52,16 +56,19 @@ final class QueryPlanner {
       noteLabelChanges(rest.element());
       Clause clause = rest.remove();
       switch (clause) {
+        case Clause.Match match when readsLate(match) ->
+            new DynamicClausePlanner(builder).plan(match);
+        case Clause.Merge merge when readsLate(List.of(merge.pattern())) ->
+            new DynamicClausePlanner(builder).plan(merge);
+        case Clause.Create create when DynamicClausePlanner.areDynamic(create.patterns()) ->
+            new DynamicClausePlanner(builder).plan(create);
         case Clause.Match match -> match(match, rest);
         case Clause.Unwind(var list, String name) -> builder.unwind(builder.compile(list), name);
         case Clause.With with -> with(with, rest);
         case Clause.Return last -> new ProjectionPlanner(builder, last.projection()).plan(null);
         case Clause.Create create -> new CreatePlanner(builder).plan(create);
         case Clause.Merge merge -> merge(merge);
-        case Clause.Update update -> {
-          builder.markWritten();
-          builder.add(AssignmentPlanner.plan(builder, update.assignments()));
-        }
+        case Clause.Update update -> update(update, rest);
         case Clause.Delete delete -> delete(delete);
         case Clause.Foreach foreach -> foreach(foreach);
         case Clause.CallSubquery call when call.batching() != null -> {
@@ -81,13 +88,49 @@ final class QueryPlanner {
 
   /** Within these clauses, a later row may meet a label that an earlier one has changed. */
   void noteLabelChanges(Clause clause) {
-    if (clause instanceof Clause.Merge
-        || clause instanceof Clause.Foreach
-        || clause instanceof Clause.CallSubquery) {
-      new Effects(builder.context, builder.scope)
-          .addAll(List.of(clause))
+    if (!Mentions.of(new Query.Single(List.of(clause))).writes) {
+      return;
+    }
+    Effects effects = new Effects(builder.context, builder.scope).addAll(List.of(clause));
+    builder.context.hasDynamicWrites |= effects.writesDynamicNames();
+    if (!(clause instanceof Clause.Update)) {
+      effects
           .labelChanges()
           .forEach(change -> builder.context.labels.noteChange(change, ReadSpec.ANY_LABEL));
+    }
+  }
+
+  /** Whether what these patterns can match is known only once the statement has come to them. */
+  private boolean readsLate(List<PathPattern> patterns) {
+    return DynamicClausePlanner.areDynamic(patterns)
+        || (builder.context.hasDynamicWrites && !patterns.stream().allMatch(this::isKeyedVertex));
+  }
+
+  /** A WHERE may test labels too. */
+  private boolean readsLate(Clause.Match match) {
+    return readsLate(match.patterns())
+        || (builder.context.hasDynamicWrites && match.where() != null);
+  }
+
+  private boolean isKeyedVertex(PathPattern pattern) {
+    LabelExpression labels = pattern.nodes().getFirst().labels();
+    return pattern.links().isEmpty() && labels != null && builder.context.isKeyedLabel(labels);
+  }
+
+  /**
+   * In a subquery, neighbouring clauses that meet become one step. It finishes each outer row
+   * before the next, so the subquery can still take many rows at once.
+   */
+  private void update(Clause.Update first, Deque<Clause> rest) {
+    List<Clause.Update> run = new ArrayList<>(List.of(first));
+    while (builder.isNested() && rest.peek() instanceof Clause.Update) {
+      noteLabelChanges(rest.element());
+      run.add((Clause.Update) rest.remove());
+    }
+    boolean joined = Effects.meet(builder.context, builder.scope, run);
+    for (List<Clause.Update> step : joined ? List.of(run) : run.stream().map(List::of).toList()) {
+      builder.markWritten();
+      builder.add(AssignmentPlanner.plan(builder, step));
     }
   }
 
@@ -115,6 +158,7 @@ final class QueryPlanner {
       List<Clause.Match> joined = new ArrayList<>(List.of(match));
       while (joins()
           && rest.peek() instanceof Clause.Match next
+          && !readsLate(next)
           && joined.size() < MOST_JOINED_MATCHES
           && MatchPattern.canJoin(joined, next)) {
         joined.add(next);
@@ -129,7 +173,7 @@ final class QueryPlanner {
     builder.adopt(inner, true);
   }
 
-  private static void match(Builder target, List<Clause.Match> joined) {
+  static void match(Builder target, List<Clause.Match> joined) {
     if (SelectorPlanner.suits(joined.getFirst())) {
       SelectorPlanner.plan(target, joined.getFirst());
     } else {
@@ -157,7 +201,7 @@ final class QueryPlanner {
     return outputs.stream().<Binding>map(Binding.Value::new).toList();
   }
 
-  private void merge(Clause.Merge merge) {
+  void merge(Clause.Merge merge) {
     if (MergePlanner.valuesStay(builder, merge)) {
       new MergePlanner(builder, merge).plan();
       return;

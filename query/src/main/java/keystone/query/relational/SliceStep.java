@@ -94,7 +94,8 @@ public final class SliceStep implements Step {
     };
   }
 
-  private static long end(@Nullable Object skip, @Nullable Object limit) {
+  /** The position after the last row that is kept. Throws unless both are counts of rows. */
+  public static long end(@Nullable Object skip, @Nullable Object limit) {
     long start = rowCount(skip, "SKIP");
     return start + Math.min(rowCount(limit, "LIMIT"), Long.MAX_VALUE - start);
   }

@@ -1,5 +1,7 @@
 package keystone.query.write;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -43,8 +45,8 @@ public record Assignments(
   /** An item whose value is only checked, since a neighbour sets the same property. */
   public record Overwritten(Evaluator target, Evaluator value) implements Item {}
 
-  /** An item that adds labels, or removes them. */
-  public record OfLabels(Evaluator target, List<String> labels, boolean present) implements Item {}
+  /** An item that adds labels, or removes them. They are a list of valid names. */
+  public record OfLabels(Evaluator target, Evaluator labels, boolean present) implements Item {}
 
   /** Makes the assignments of one row of the batch that it was prepared for. */
   @FunctionalInterface
@@ -59,6 +61,8 @@ public record Assignments(
         values.properties().evaluators().forEach(value -> value.require(demand));
       } else if (item instanceof Overwritten overwritten) {
         overwritten.value().require(demand);
+      } else if (item instanceof OfLabels change) {
+        change.labels().require(demand);
       }
     }
     if (dependent) {
@@ -102,7 +106,7 @@ public record Assignments(
     Column targets = item.target().evaluate(batch, execution);
     return switch (item) {
       case OfProperties properties -> prepare(execution, batch, targets, properties);
-      case OfLabels labels -> prepare(execution, targets, labels);
+      case OfLabels labels -> prepare(execution, batch, targets, labels);
       case Overwritten(_, Evaluator value) -> {
         Column values = value.evaluate(batch, execution);
         yield row -> {
@@ -114,13 +118,20 @@ public record Assignments(
     };
   }
 
-  private static Prepared prepare(Execution execution, Column targets, OfLabels item) {
+  private static Prepared prepare(Execution execution, Batch batch, Column targets, OfLabels item) {
+    Column labels = item.labels().evaluate(batch, execution);
     execution.entities().load(targets);
     return row -> {
       switch (targets.value(row)) {
         case null -> {}
         case VertexId vertex ->
-            execution.mutations().relabel(vertex, item.labels(), item.present());
+            execution
+                .mutations()
+                .relabel(
+                    vertex,
+                    ((List<?>) requireNonNull(labels.value(row)))
+                        .stream().map(String.class::cast).toList(),
+                    item.present());
         case Object other -> throw Columns.mismatch("a node", other);
       }
     };
