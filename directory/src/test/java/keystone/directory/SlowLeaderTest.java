@@ -190,6 +190,23 @@ final class SlowLeaderTest {
   }
 
   @Test
+  void leadersThatStallNowAndThenCostOneElectionAndOneThatStopsIsStillReplaced() {
+    for (int stall = 0; stall < 3; stall++) {
+      SimProcess leader = cluster.process("d" + cluster.group.leader());
+      leader.pause();
+      cluster.runMillis(46);
+      leader.resume();
+      cluster.runMillis(11_000);
+    }
+    assertThat(takeovers()).isEqualTo(1);
+
+    inflict(Fault.PAUSE, "d" + cluster.group.leader());
+    cluster.runMillis(1_000);
+    assertThat(takeovers()).isEqualTo(2);
+    assertThat(percentileMillis(commitNanos, 100)).isLessThan(100);
+  }
+
+  @Test
   void aLeaderIsNotReplacedForItsLoadWhileItsFollowersWaitForCoresToo() {
     int leader = cluster.group.leader();
     stutter(cluster.process("d" + (leader + 1) % 3), 16, 18);

@@ -29,6 +29,7 @@ final class Membership {
   private final Primaries primaries;
   private final Joiners joiners;
   private final BitSet orphaned = new BitSet();
+  private final BitSet standbys = new BitSet();
   private final Map<Integer, PartitionRequest.ReportHistory> histories = new HashMap<>();
   private long ticks;
 
@@ -55,6 +56,7 @@ final class Membership {
       }
     } else {
       image.placements().forEach(placement -> checkOrphaned(image, placement));
+      primaries.forEach(primary -> tellStoreItsPart(image.placement(primary.partition())));
     }
     node.wal().syncLater();
   }
@@ -69,16 +71,7 @@ final class Membership {
     Replica replica = node.replicas().get(placement.partition());
     joiners.placementSeen(placement, agent.node());
     node.store().pin(placement.partition(), placement.pinned() && placement.involves(agent.node()));
-    boolean serves =
-        placement.primary().node() == agent.node()
-            || placement.targets().getFirst() == agent.node();
-    node.store().setStandby(placement.partition(), !serves);
-    CopyId successor = placement.successor();
-    // The second target is next in line before it has joined, and again after a move of the first.
-    boolean next =
-        (successor != null && successor.node() == agent.node())
-            || placement.targets().indexOf(agent.node()) == 1;
-    node.store().setSuccessor(placement.partition(), next);
+    tellStoreItsPart(placement);
     if (placement.epoch() < replica.promisedEpoch()) {
       // A primary has shown a later epoch. Its placement is on the way.
       return;
@@ -98,6 +91,25 @@ final class Membership {
         && placement.epoch() > replica.promisedEpoch()) {
       replica.drop();
     }
+  }
+
+  /**
+   * A primary that only stands in for a live first target will soon hand the lead back. So it stays
+   * a standby to its store, which copies none of the partition's old data (P12).
+   */
+  private void tellStoreItsPart(Placement placement) {
+    int partition = placement.partition();
+    int first = placement.targets().getFirst();
+    boolean leads = placement.primary().node() == agent.node();
+    boolean standsIn = standbys.get(partition) && agent.image().node(first).alive();
+    standbys.set(partition, first != agent.node() && (!leads || standsIn));
+    node.store().setStandby(partition, standbys.get(partition));
+    CopyId successor = placement.successor();
+    // The second target is next in line before it has joined, and again after a move of the first.
+    boolean next =
+        (successor != null && successor.node() == agent.node())
+            || placement.targets().indexOf(agent.node()) == 1;
+    node.store().setSuccessor(partition, next || (leads && standbys.get(partition)));
   }
 
   /**

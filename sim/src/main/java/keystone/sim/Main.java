@@ -9,6 +9,7 @@ import keystone.sim.latency.Latencies;
 import keystone.sim.latency.Trial;
 import keystone.sim.latency.Trouble;
 import keystone.sim.width.Census;
+import keystone.sim.width.NoisyRun;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -24,6 +25,9 @@ import picocli.CommandLine.Spec;
 public final class Main implements Callable<Integer> {
   private static final int CENSUS_MILLIS = 500;
   private static final int MOST_LATENCY_NODES = 200;
+
+  /** In a second, for the whole cluster. */
+  private static final int NOISY_TRAVERSALS = 1000;
 
   @Option(names = "--seed", description = "The first seed. Default: ${DEFAULT-VALUE}.")
   private long firstSeed = 1;
@@ -57,8 +61,15 @@ public final class Main implements Callable<Integer> {
   private int[] census = {};
 
   @Option(
+      names = "--noise",
+      paramLabel = "NODES",
+      description =
+          "Time requests on machines that all stall now and then instead, with this many storage nodes.")
+  private int noisyNodes;
+
+  @Option(
       names = "--trouble",
-      description = "With --packets, what befalls one node: ${COMPLETION-CANDIDATES}.")
+      description = "With --packets or --noise, what befalls one node: ${COMPLETION-CANDIDATES}.")
   private Trouble trouble = Trouble.NONE;
 
   @Option(names = "--relays", description = "With --packets: ${COMPLETION-CANDIDATES}.")
@@ -77,6 +88,9 @@ public final class Main implements Callable<Integer> {
     System.setProperty("org.slf4j.simpleLogger.logFile", "System.out");
     if (latencyNodes != 0) {
       return timeWrites();
+    }
+    if (noisyNodes != 0) {
+      return timeNoise();
     }
     if (census.length > 0) {
       return countPackets();
@@ -102,6 +116,21 @@ public final class Main implements Callable<Integer> {
           .map(trouble -> row(trouble, Trial.of(plan, trouble)))
           .forEachOrdered(out::println);
     }
+    return 0;
+  }
+
+  private int timeNoise() {
+    if (noisyNodes < 3 || noisyNodes > NOISY_TRAVERSALS) {
+      throw new CommandLine.ParameterException(
+          spec.commandLine(), "--noise takes 3 to " + NOISY_TRAVERSALS + " nodes");
+    }
+    NoisyRun.Result result =
+        NoisyRun.of(
+            new NoisyRun.Plan(firstSeed, noisyNodes, NOISY_TRAVERSALS / noisyNodes, 30), trouble);
+    PrintWriter out = spec.commandLine().getOut();
+    result.counts().forEach((what, count) -> out.printf("%8d %s%n", count, what));
+    out.println(summary("Traversals", result.traversals()));
+    out.println(summary("Writes", result.writes()));
     return 0;
   }
 

@@ -25,6 +25,7 @@ import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.directory.PartitionRequest;
 import keystone.wire.directory.Placement;
+import keystone.wire.health.Thresholds;
 
 /**
  * Decides when to plan, and remembers what plans depend on: how long nodes have been up or down,
@@ -171,7 +172,10 @@ public final class Balancer {
     ClusterImage image = state.image();
     long now = loop.nowNanos();
     long gapNanos =
-        image.version() == plannedImageVersion && moves.isEmpty() && handOvers.isEmpty()
+        image.version() == plannedImageVersion
+                && moves.isEmpty()
+                && handOvers.isEmpty()
+                && image.nodes().stream().noneMatch(NodeInfo::isBenched)
             ? IDLE_PLAN_NANOS
             : GAP_PER_PARTITION_NANOS * image.partitionCount();
     if (awaitingPlan || now - plannedAtNanos < gapNanos) {
@@ -318,7 +322,10 @@ public final class Balancer {
       return Planner.Standing.DOWN;
     }
     if (node.isBenched()) {
-      return Planner.Standing.SLOW;
+      // One that only stalled is back sooner than a copy could be made elsewhere.
+      return ageNanos < 3 * Thresholds.HOLD_NANOS / 2
+          ? Planner.Standing.DISTRUSTED
+          : Planner.Standing.SLOW;
     }
     return ageNanos >= 0 ? Planner.Standing.STEADY : Planner.Standing.DISTRUSTED;
   }

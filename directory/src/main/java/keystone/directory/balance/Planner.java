@@ -42,7 +42,7 @@ public final class Planner {
   /** What a node is fit for. */
   enum Standing {
     STEADY,
-    /** It has lately resigned as a primary: it takes copies, but is handed no primaries. */
+    /** It has just been benched, or lately resigned: it keeps its copies, but gets no primaries. */
     DISTRUSTED,
     /** Benched only lately: as one that is down, but the others are still balanced. */
     SLOW,

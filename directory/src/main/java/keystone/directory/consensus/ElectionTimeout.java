@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.function.LongSupplier;
 import keystone.runtime.Loop;
+import keystone.wire.health.Thresholds;
 
 /**
  * How long followers wait for a silent leader, and in proportion for a late one ({@link
@@ -19,7 +20,6 @@ public final class ElectionTimeout {
   private static final long STARTING_NANOS = SECONDS.toNanos(10);
   private static final int LONGEST_MILLIS = 2_400;
   private static final long FLAPPING_NANOS = SECONDS.toNanos(10);
-  private static final long QUIET_NANOS = SECONDS.toNanos(15);
 
   private static final long WATCH_NANOS = MILLISECONDS.toNanos(200);
 
@@ -107,7 +107,7 @@ public final class ElectionTimeout {
     }
     calming.cancel();
     if (millis > SHORTEST_MILLIS) {
-      calming = loop.schedule(QUIET_NANOS, () -> set(millis / 2));
+      calming = loop.schedule(Thresholds.RECENT_NANOS, () -> set(millis / 2));
     }
   }
 }

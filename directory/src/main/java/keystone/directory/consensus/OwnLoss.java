@@ -1,7 +1,8 @@
 package keystone.directory.consensus;
 
-import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
+
+import keystone.wire.health.Thresholds;
 
 /**
  * Whether this member loses packets, and whether it should give up the lead for that (T5).
@@ -14,7 +15,6 @@ final class OwnLoss {
   private static final double LOSSY_SHARE = 0.01;
   private static final double CLEAN_SHARE = LOSSY_SHARE / 4;
   private static final long CLEAN_NANOS = SECONDS.toNanos(3);
-  private static final long RETRY_NANOS = MINUTES.toNanos(5);
 
   private long term;
   private long termSinceNanos;
@@ -32,7 +32,8 @@ final class OwnLoss {
     }
     cleanSinceNanos = share < CLEAN_SHARE ? cleanSinceNanos : nowNanos;
     ownFault |=
-        nowNanos - cleanSinceNanos >= CLEAN_NANOS || nowNanos - termSinceNanos >= RETRY_NANOS;
+        nowNanos - cleanSinceNanos >= CLEAN_NANOS
+            || nowNanos - termSinceNanos >= Thresholds.ELECTION.memoryNanos();
     lossy = share >= (lossy ? CLEAN_SHARE : LOSSY_SHARE);
   }
 

@@ -11,7 +11,9 @@ import keystone.runtime.Loop;
 import keystone.wire.directory.Slowness;
 import keystone.wire.health.CoreShortage;
 import keystone.wire.health.HealthMonitor;
+import keystone.wire.health.Lapses;
 import keystone.wire.health.PeerHealth;
+import keystone.wire.health.Thresholds;
 
 /**
  * Finds out which members are slow, and why, for operators. Its regular roll call also keeps the
@@ -19,10 +21,6 @@ import keystone.wire.health.PeerHealth;
  */
 public final class SlowMembers implements RollCall.Listener {
   private static final long ROUND_NANOS = MILLISECONDS.toNanos(100);
-  private static final long MARGIN_NANOS = MILLISECONDS.toNanos(25);
-
-  /** How much slower than the followers' a leader's disk must be for it to yield. */
-  private static final int STALL_RATIO = 4;
 
   private final Loop loop;
   private final RollCall rollCall;
@@ -32,6 +30,8 @@ public final class SlowMembers implements RollCall.Listener {
   /** By position. This member's own is never sent anything. */
   private final List<PeerHealth> health = new ArrayList<>();
 
+  private final Lapses lapses = new Lapses(Thresholds.ELECTION);
+  private final List<Lapses.History> histories = new ArrayList<>();
   private final CoreShortage shortage = new CoreShortage();
   private final OwnLoss ownLoss = new OwnLoss();
   private int leader = ReplicatedLog.NOBODY;
@@ -41,9 +41,11 @@ public final class SlowMembers implements RollCall.Listener {
     this.rollCall = rollCall;
     this.log = log;
     this.timeout = timeout;
-    HealthMonitor monitor = new HealthMonitor(loop, MARGIN_NANOS, () -> {});
+    HealthMonitor monitor =
+        new HealthMonitor(loop, Thresholds.WRITE_MARGIN_NANOS, this::noteLapses);
     for (int position = 0; position < rollCall.size(); position++) {
       health.add(monitor.add(""));
+      histories.add(lapses.add());
     }
     rollCall.listen(this);
   }
@@ -62,8 +64,24 @@ public final class SlowMembers implements RollCall.Listener {
     return shortage;
   }
 
+  /** Notes that the leader is late just now, and returns whether an election would pay. */
+  boolean isLateLeaderWorthReplacing() {
+    Lapses.History history = histories.get(leader);
+    history.note(loop.nowNanos(), true);
+    return history.conduct(loop.nowNanos()).isWorthRemedy();
+  }
+
+  /** A follower's lapses, and the end of a deposed leader's, show what a leader's will be like. */
+  private void noteLapses() {
+    for (int position = 0; position < health.size(); position++) {
+      if (health.get(position).isOverdue()) {
+        histories.get(position).note(loop.nowNanos(), !health.get(position).isSlow());
+      }
+    }
+  }
+
   public boolean hasStalled() {
-    return shortage.delayNanos() > MARGIN_NANOS;
+    return shortage.delayNanos() > Thresholds.WRITE_MARGIN_NANOS;
   }
 
   public boolean isLossy() {
@@ -81,7 +99,7 @@ public final class SlowMembers implements RollCall.Listener {
     return log.leadingTerm() != 0
         && ownNanos > ReplicatedLog.STALLED_SYNC_NANOS
         && rollCall.others().stream()
-                .filter(other -> other.answer.syncNanos() < ownNanos / STALL_RATIO)
+                .filter(other -> other.answer.syncNanos() < ownNanos / Thresholds.STANDING_OUT)
                 .count()
             >= rollCall.quorum();
   }
@@ -118,7 +136,9 @@ public final class SlowMembers implements RollCall.Listener {
       return Slowness.LATE;
     }
     long usualNanos = Arrays.stream(syncNanos).sorted().toArray()[(syncNanos.length - 1) / 2];
-    return syncNanos[position] > MARGIN_NANOS + 2 * usualNanos ? Slowness.DISK : Slowness.NONE;
+    return syncNanos[position] > Thresholds.WRITE_MARGIN_NANOS + 2 * usualNanos
+        ? Slowness.DISK
+        : Slowness.NONE;
   }
 
   @Override
@@ -150,6 +170,7 @@ public final class SlowMembers implements RollCall.Listener {
   private void round(long dueNanos) {
     long now = loop.nowNanos();
     shortage.note(now - dueNanos, now);
+    lapses.review(now);
     timeout.setShortOfCores(isToKeepLeader());
     ownLoss.note(log.lossShare(), log.leadingTerm(), now);
     long number = rollCall.ask();

@@ -20,11 +20,11 @@ import org.slf4j.LoggerFactory;
  * Replaces a leader that is late, lossy or dead, without waiting out the election timeout (T5).
  *
  * <p>It costs nothing until a proxy says that a tick is late. A follower then probes all the other
- * members, and <em>accuses</em> the leader if that is late beside them, if it yields because of
- * {@link OwnLoss} or its disk, or if it is cut off from the storage nodes. Once a quorum accuses,
- * the first of them after the leader stands, so that the vote is not split. An election is always
- * safe, so a wrong guess costs only its few milliseconds, and lengthens the {@link
- * ElectionTimeout}.
+ * members, and <em>accuses</em> the leader if that has been late beside them for longer than is
+ * worth waiting out, if it yields because of {@link OwnLoss} or its disk, or if it is cut off from
+ * the storage nodes. Once a quorum accuses, the first of them after the leader stands, so that the
+ * vote is not split. An election is always safe, so a wrong guess costs only its few milliseconds,
+ * and lengthens the {@link ElectionTimeout}.
  */
 public final class Succession implements RollCall.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
@@ -204,7 +204,9 @@ public final class Succession implements RollCall.Listener {
     PeerHealth health = watch.of(leader);
     boolean yields = yieldedTerm == watch.term;
     boolean cutOff = isCutOffFromNodes.getAsBoolean();
-    boolean accused = health.isLate() || yields || cutOff;
+    boolean late =
+        health.isBroken() || (health.isLate() && slowMembers.isLateLeaderWorthReplacing());
+    boolean accused = late || yields || cutOff;
     boolean news = accused && !watch.accusers.get(self);
     watch.accusers.set(self, accused);
     if (news) {

@@ -17,6 +17,7 @@ import keystone.wire.directory.CopyId;
 import keystone.wire.directory.Heartbeat;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.health.CoreShortage;
+import keystone.wire.health.Thresholds;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,15 +27,9 @@ import org.slf4j.LoggerFactory;
  */
 final class FailureDetector {
   private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
-  private static final long SILENCE_NANOS = MILLISECONDS.toNanos(500);
-  private static final long NEW_LEADER_NANOS = MILLISECONDS.toNanos(750);
-  private static final long NEW_PROCESS_NANOS = SECONDS.toNanos(2);
 
   /** A process that lives calls again as soon as its connection breaks. */
   private static final long REDIAL_NANOS = MILLISECONDS.toNanos(50);
-
-  /** Processes whose time is up within this of each other are taken to have died together. */
-  private static final long TOGETHER_NANOS = MILLISECONDS.toNanos(150);
 
   /** How long a process that is leaving is kept for the sake of others' cold caches. */
   private static final long WARMING_WAIT_NANOS = SECONDS.toNanos(12);
@@ -71,7 +66,9 @@ final class FailureDetector {
       watches.put(
           node.id(),
           new Watch(
-              node.incarnation(), new Patience(SILENCE_NANOS, NEW_LEADER_NANOS, loop.nowNanos())));
+              node.incarnation(),
+              new Patience(
+                  Thresholds.SILENCE_NANOS, Thresholds.SILENCE_NANOS * 3 / 2, loop.nowNanos())));
     }
     sweepLater();
   }
@@ -129,7 +126,7 @@ final class FailureDetector {
       // After a restart of everything, all wait for the dead processes to be suspected.
       long leastNanos = watch.heard ? shortage.patienceNanos(0) : 0;
       long remainingNanos = watch.patience.remainingNanos(now, leastNanos);
-      if (node.alive() && remainingNanos < TOGETHER_NANOS) {
+      if (node.alive() && remainingNanos < Thresholds.TOGETHER_NANOS) {
         silent.add(node);
         overdue |= remainingNanos <= 0;
       }
@@ -202,7 +199,9 @@ final class FailureDetector {
     if (watch == null || watch.incarnation != node.incarnation()) {
       watch =
           new Watch(
-              node.incarnation(), new Patience(SILENCE_NANOS, NEW_PROCESS_NANOS, loop.nowNanos()));
+              node.incarnation(),
+              new Patience(
+                  Thresholds.SILENCE_NANOS, Thresholds.LONG_SILENCE_NANOS, loop.nowNanos()));
       watches.put(node.id(), watch);
       sweepLater();
     }

@@ -1,7 +1,8 @@
 package keystone.directory.leader;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
+
+import keystone.wire.health.Thresholds;
 
 /**
  * How long one process may stay silent before it is suspected.
@@ -12,7 +13,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * means a dead process far more surely than silence does, and cuts it short.
  */
 final class Patience {
-  private static final long MEMORY_NANOS = SECONDS.toNanos(15);
   private static final long AFTER_DISCONNECT_NANOS = MILLISECONDS.toNanos(300);
   private static final int MAX_FACTOR = 16;
 
@@ -78,6 +78,6 @@ final class Patience {
 
   private void extend(long limitNanos, long nowNanos) {
     extendedNanos = Math.min(limitNanos, MAX_FACTOR * baseNanos);
-    extendedUntilNanos = nowNanos + MEMORY_NANOS;
+    extendedUntilNanos = nowNanos + Thresholds.RECENT_NANOS;
   }
 }

@@ -1,7 +1,5 @@
 package keystone.node.primary;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import keystone.node.replica.NodeParts;
 import keystone.runtime.Loop;
 import keystone.wire.directory.NodeInfo;
@@ -9,14 +7,13 @@ import keystone.wire.directory.Slowness;
 import keystone.wire.health.CoreShortage;
 import keystone.wire.health.HealthMonitor;
 import keystone.wire.health.PeerHealth;
+import keystone.wire.health.Thresholds;
 
 /**
  * Tells the directory who is holding writes up (P10). This node's own disk is judged among the
  * peers, since a write waits for it just as for them.
  */
 final class Complaints {
-  /** More than most collections take, and little enough that the onset stays under 100 ms. */
-  private static final long MARGIN_NANOS = MILLISECONDS.toNanos(25);
 
   private final Primaries node;
   private final Loop loop;
@@ -28,8 +25,8 @@ final class Complaints {
   Complaints(Primaries node, NodeParts parts) {
     this.node = node;
     this.loop = parts.loop();
-    this.monitor = new HealthMonitor(loop, MARGIN_NANOS, this::review);
-    this.hurriedAtNanos = loop.nowNanos() - MARGIN_NANOS;
+    this.monitor = new HealthMonitor(loop, Thresholds.WRITE_MARGIN_NANOS, this::review);
+    this.hurriedAtNanos = loop.nowNanos() - Thresholds.WRITE_MARGIN_NANOS;
     this.disk = monitor.add("");
     parts.wal().reportTo(disk);
   }
@@ -50,14 +47,14 @@ final class Complaints {
   void tick(long lateNanos) {
     shortage.note(lateNanos, loop.nowNanos());
     NodeInfo self = node.image().node(node.agent().node());
-    if (self.isBenched() && lateNanos > MARGIN_NANOS) {
+    if (self.isBenched() && lateNanos > Thresholds.WRITE_MARGIN_NANOS) {
       node.agent().complain(self, Slowness.STALLS);
     }
     for (NodeInfo peer : node.image().nodes()) {
       PeerNode link = node.peers().ofNode(peer.id());
       // If most peers cannot be reached, none is late beside the others.
       if (link.isSilent() && !node.image().isInSync(peer)) {
-        complain(peer.id(), Slowness.LATE);
+        node.agent().complain(peer, Slowness.LATE);
       }
       // A stall holds up the writes that would show the next one.
       if (shortage.isOn() && link.health().arrearsNanos(loop.nowNanos()) > 0) {
@@ -70,12 +67,13 @@ final class Complaints {
     if (node.agent().incarnation() == 0) {
       return;
     }
+    boolean mayHurry = loop.nowNanos() - hurriedAtNanos >= Thresholds.WRITE_MARGIN_NANOS;
     if (isToBlame(disk)) {
-      complain(node.agent().node(), Slowness.DISK);
+      complain(node.agent().node(), disk, Slowness.DISK, mayHurry);
     }
     for (int id = 0; id < node.peers().all().size(); id++) {
       if (isToBlame(node.peers().ofNode(id).health())) {
-        complain(id, Slowness.LATE);
+        complain(id, node.peers().ofNode(id).health(), Slowness.LATE, mayHurry);
         node.peers().ofNode(id).probeNow();
         node.requestRound();
       }
@@ -89,12 +87,19 @@ final class Complaints {
             || peer.arrearsNanos(nowNanos) >= shortage.inexcusableArrearsNanos());
   }
 
-  /** Each review adds one, so that their number says for how long it was late. */
-  private void complain(int id, Slowness slowness) {
+  /**
+   * The leader times a lapse by its complaints. So until it is known to be a long one, they leave
+   * at once or not at all.
+   */
+  private void complain(int id, PeerHealth health, Slowness slowness, boolean mayHurry) {
     NodeInfo about = node.image().node(id);
-    node.agent().complain(about, slowness);
-    if (!about.isBenched() && loop.nowNanos() - hurriedAtNanos >= MARGIN_NANOS) {
-      hurriedAtNanos = loop.nowNanos();
+    long nowNanos = loop.nowNanos();
+    if (about.isBenched()
+        && health.unhealthyNanos(nowNanos) >= Thresholds.BENCHING.mostPatienceNanos()) {
+      node.agent().complain(about, slowness);
+    } else if (mayHurry) {
+      hurriedAtNanos = nowNanos;
+      node.agent().complain(about, slowness);
       node.agent().beatSoon();
     }
   }

@@ -25,6 +25,7 @@ public final class Machine {
   private boolean handedOver;
   private long syncNanos;
   private int stutters;
+  private boolean stolen;
 
   Machine(Simulation simulation, String name, String zone, BiConsumer<Machine, SimProcess> boot) {
     this.simulation = simulation;
@@ -130,7 +131,19 @@ public final class Machine {
     disk = other;
   }
 
+  /** Has the host withhold the machine's cores, or give them back. That ends no other pause. */
+  public void setStolen(boolean withheld) {
+    if (withheld && process != null && !process.isPaused()) {
+      process.pause();
+      stolen = true;
+    } else if (!withheld && stolen) {
+      stolen = false;
+      resume();
+    }
+  }
+
   public void pause() {
+    stolen = false;
     if (process != null) {
       process.pause();
     }

@@ -9,7 +9,7 @@ import keystone.sim.fault.Slowness;
 import keystone.simkit.SimNetwork;
 import keystone.simkit.Simulation;
 
-/** What befalls a storage node, its zone or all nodes in a timed run. */
+/** What befalls a storage node, several of them or the directory's leader in a timed run. */
 public enum Trouble {
   NONE,
   LATE,
@@ -24,6 +24,12 @@ public enum Trouble {
   PROXY_CUT,
   /** It cannot reach the other nodes of its zone, which only a relay would notice. */
   NEIGHBOURS_CUT,
+  /** It and a node of another zone. */
+  TWO_STUTTER,
+  TWO_PAUSE,
+  LEADER_LATE,
+  LEADER_PAUSE,
+  LEADER_RESTART,
   ALL_LATE,
   ALL_DISKS_SLOW;
 
@@ -36,6 +42,11 @@ public enum Trouble {
       case LOSSY -> slow(Slowness.LOSSY, List.of(node), network);
       case SLOW_DISK -> slow(Slowness.SLOW_DISK, List.of(node), network);
       case STUTTER -> slow(Slowness.STUTTER, List.of(node), network);
+      case TWO_STUTTER -> STUTTER.beginOnTwo(simulation, cluster, node);
+      case TWO_PAUSE -> PAUSE.beginOnTwo(simulation, cluster, node);
+      case LEADER_LATE -> LATE.beginOnLeader(simulation, cluster);
+      case LEADER_PAUSE -> PAUSE.beginOnLeader(simulation, cluster);
+      case LEADER_RESTART -> RESTART.beginOnLeader(simulation, cluster);
       case ALL_LATE -> slow(Slowness.LATE, cluster.storage(), network);
       case ALL_DISKS_SLOW -> slow(Slowness.SLOW_DISK, cluster.storage(), network);
       case PAUSE -> {
@@ -71,6 +82,20 @@ public enum Trouble {
         cluster.cutOff(cluster.zoneOf(node).stream().filter(cluster.storage()::contains).toList());
         yield network::healCuts;
       }
+    };
+  }
+
+  private Runnable beginOnLeader(Simulation simulation, SimCluster cluster) {
+    return begin(simulation, cluster, cluster.membersFromLeader().getFirst());
+  }
+
+  private Runnable beginOnTwo(Simulation simulation, SimCluster cluster, Machine node) {
+    List<Machine> all = cluster.storage();
+    Runnable endFirst = begin(simulation, cluster, node);
+    Runnable endSecond = begin(simulation, cluster, all.get((all.indexOf(node) + 1) % all.size()));
+    return () -> {
+      endFirst.run();
+      endSecond.run();
     };
   }
 

@@ -1,7 +1,6 @@
 package keystone.wire.health;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Arrays;
 
@@ -10,11 +9,10 @@ import java.util.Arrays;
  *
  * <p>If so, its peers most likely share its machine or its load, and are late whenever they have
  * some work to do. Replacing one would give all of them more. So it blames another only after
- * {@link #PATIENCE_NANOS}. Each process knows this of itself, so no election can lose it.
+ * {@link Thresholds#LONG_SILENCE_NANOS}. Each process knows this of itself, so no election can lose
+ * it.
  */
 public final class CoreShortage {
-  /** Well over what a failover's work takes on starved cores, and well under a client's 5 s. */
-  public static final long PATIENCE_NANOS = SECONDS.toNanos(2);
 
   /** What the collectors aim to stay under. */
   private static final long LATE_NANOS = MILLISECONDS.toNanos(10);
@@ -23,9 +21,6 @@ public final class CoreShortage {
 
   /** So many late timers are overlooked, since a collection or two is no shortage. */
   private static final int HICCUPS = 2;
-
-  /** A starved process is on time for a while by luck. */
-  private static final long LINGER_NANOS = SECONDS.toNanos(15);
 
   /**
    * The arrears of a peer that is merely busier come and go. This leaves room for one that is late
@@ -48,7 +43,8 @@ public final class CoreShortage {
     delayNanos = Arrays.stream(delaysNanos).sorted().toArray()[REMEMBERED_TIMERS - 1 - HICCUPS];
     if (delayNanos > LATE_NANOS) {
       on = true;
-      untilNanos = nowNanos + LINGER_NANOS;
+      // A starved process is on time for a while by luck.
+      untilNanos = nowNanos + Thresholds.RECENT_NANOS;
     }
     on = on && nowNanos - untilNanos < 0;
   }
@@ -64,7 +60,7 @@ public final class CoreShortage {
 
   /** How long to wait before blaming another, given how long that is with cores to spare. */
   public long patienceNanos(long usualNanos) {
-    return on ? Math.max(usualNanos, PATIENCE_NANOS) : usualNanos;
+    return on ? Math.max(usualNanos, Thresholds.LONG_SILENCE_NANOS) : usualNanos;
   }
 
   /**
@@ -72,6 +68,6 @@ public final class CoreShortage {
    * any peer can have.
    */
   public long inexcusableArrearsNanos() {
-    return PATIENCE_NANOS + OWN_DELAYS_IN_ARREARS * delayNanos;
+    return Thresholds.LONG_SILENCE_NANOS + OWN_DELAYS_IN_ARREARS * delayNanos;
   }
 }

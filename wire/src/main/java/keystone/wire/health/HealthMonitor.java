@@ -1,7 +1,5 @@
 package keystone.wire.health;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -18,9 +16,6 @@ import keystone.runtime.Pacer;
  */
 public final class HealthMonitor {
   private static final int REVIEWS_PER_MARGIN = 3;
-
-  /** A peer that is sent nothing more cannot change its verdict by staying silent. */
-  private static final long UNWATCH_AFTER_NANOS = SECONDS.toNanos(2);
 
   private final Loop loop;
   private final long marginNanos;
@@ -88,7 +83,7 @@ public final class HealthMonitor {
     long nowNanos = loop.nowNanos();
     List<String> zonesOut =
         peers.stream().filter(peer -> peer.isStillSlow(nowNanos)).map(peer -> peer.zone).toList();
-    return Hold.hasRoom(candidate.zone, zonesOut, peers.size());
+    return Judge.hasRoom(candidate.zone, zonesOut, peers.size());
   }
 
   boolean isTooLong(long delayNanos) {
@@ -159,7 +154,8 @@ public final class HealthMonitor {
           peer.holdOut(nowNanos);
         }
       }
-      peer.watched = peer.owesAnswer() && peer.idleNanos(nowNanos) < UNWATCH_AFTER_NANOS;
+      // A peer that is sent nothing more cannot change its verdict by staying silent.
+      peer.watched = peer.owesAnswer() && peer.idleNanos(nowNanos) < Thresholds.LONG_SILENCE_NANOS;
       if (peer.watched) {
         watched.set(kept++, peer);
       }

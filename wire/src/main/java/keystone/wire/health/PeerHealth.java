@@ -1,7 +1,6 @@
 package keystone.wire.health;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
  * What a {@link HealthMonitor} knows of one peer. Requests carry rising numbers, and the peer takes
@@ -15,14 +14,11 @@ public final class PeerHealth {
   /** Longer than a young collection, so that one of those does not make a peer slow. */
   private static final long SLOW_AFTER_LATE_NANOS = MILLISECONDS.toNanos(40);
 
-  /** Lateness is forgotten at this fraction of the time, so rarer lateness never adds up. */
-  private static final int FORGETTING_DIVISOR = 8;
-
   /** Short enough that a peer which stands still for 60 ms at a time is caught in most of them. */
   private static final long PROBE_GAP_NANOS = MILLISECONDS.toNanos(20);
 
-  /** So that a peer which has been late for long is soon clear of it. */
-  private static final long MOST_ARREARS_NANOS = SECONDS.toNanos(10);
+  /** In long silences, so that a peer which has been late for long is soon clear of it. */
+  private static final int MOST_ARREARS = 5;
 
   private static final int TRIPS_IN_MEAN = 4;
 
@@ -180,7 +176,10 @@ public final class PeerHealth {
     unhealthySinceNanos = isHealthy() ? nowNanos : unhealthySinceNanos;
     lateSinceNanos = late ? lateSinceNanos : nowNanos;
     long addedNanos = late ? nanos : owedNanos();
-    arrearsNanos = Math.min(arrearsNanos(nowNanos - addedNanos) + addedNanos, MOST_ARREARS_NANOS);
+    arrearsNanos =
+        Math.min(
+            arrearsNanos(nowNanos - addedNanos) + addedNanos,
+            MOST_ARREARS * Thresholds.LONG_SILENCE_NANOS);
     late = true;
     long earlierNanos = remainingLatenessNanos(nowNanos - nanos);
     latenessNanos = Math.min(earlierNanos + nanos, SLOW_AFTER_LATE_NANOS);
@@ -188,8 +187,9 @@ public final class PeerHealth {
     return latenessNanos == SLOW_AFTER_LATE_NANOS;
   }
 
+  /** Lateness for only a small share of the time never adds up. */
   private long remainingLatenessNanos(long nowNanos) {
     long sinceNanos = Math.max(0, nowNanos - latenessAsOfNanos);
-    return Math.max(0, latenessNanos - sinceNanos / FORGETTING_DIVISOR);
+    return Math.max(0, latenessNanos - sinceNanos / Thresholds.FEW);
   }
 }

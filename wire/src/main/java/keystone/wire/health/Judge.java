@@ -1,0 +1,129 @@
+package keystone.wire.health;
+
+import static keystone.wire.health.Thresholds.FEW;
+import static keystone.wire.health.Thresholds.RECENT_NANOS;
+import static keystone.wire.health.Thresholds.STANDING_OUT;
+import static keystone.wire.health.Thresholds.TOGETHER_NANOS;
+import static keystone.wire.health.Thresholds.WRITE_MARGIN_NANOS;
+
+import java.util.List;
+import keystone.wire.health.Thresholds.Remedy;
+
+/**
+ * Decides what to do about a late peer. It has no state and no clock: its callers gather the
+ * evidence, and carry out the verdict.
+ */
+public final class Judge {
+  /** What to do about a storage node that has been complained of. */
+  public enum Verdict {
+    WAIT,
+    /** Have its other peers time it, and blame the one link if they find nothing. */
+    DOUBT,
+    BENCH
+  }
+
+  /**
+   * A peer's lateness beside its group's.
+   *
+   * @param lapseNanos for how long it has been late without a break
+   * @param patienceNanos as {@link #patienceNanos} gives it for the group
+   * @param habitNanos the time that it has recently lost in lapses that keep coming
+   * @param usualLostNanos the most that three quarters of the group have recently lost
+   */
+  public record Conduct(long lapseNanos, long patienceNanos, long habitNanos, long usualLostNanos) {
+    /** Whether its lapses add up to a fault, however short each is. */
+    public boolean isHabitual() {
+      return habitNanos > Math.max(RECENT_NANOS / FEW, STANDING_OUT * usualLostNanos);
+    }
+
+    public boolean isWorthRemedy() {
+      return lapseNanos >= patienceNanos || isHabitual();
+    }
+  }
+
+  /** Some storage nodes, those of them that are benched, and those that are in a lapse. */
+  public record Tally(int nodes, int benched, int late) {}
+
+  /**
+   * What is known of a storage node.
+   *
+   * @param seconded whether the fault has shown on two of its links, or in its own disk
+   * @param inSync whether any write waits for it
+   * @param coldSuccessor whether one of its partitions would pass to a node that is still warming
+   * @param zone has no nodes if it is in none
+   */
+  public record Evidence(
+      Conduct conduct,
+      boolean benched,
+      boolean seconded,
+      boolean inSync,
+      boolean coldSuccessor,
+      Tally zone,
+      Tally cluster) {}
+
+  private Judge() {}
+
+  /** Applies P10 to P10c. */
+  public static Verdict decide(Evidence node) {
+    Tally zone = node.zone;
+    Tally all = node.cluster;
+    boolean zoneIsLate =
+        zone.late > Math.max(1, zone.nodes / 2) && all.late - zone.late <= all.nodes / FEW;
+    if (!node.conduct.isWorthRemedy() && !zoneIsLate) {
+      return Verdict.WAIT;
+    }
+    boolean lasting = node.conduct.lapseNanos >= 2 * TOGETHER_NANOS;
+    if (node.benched || (lasting && !node.inSync)) {
+      return Verdict.BENCH;
+    }
+    boolean zoneIsFailing = zone.benched > 1 && zone.benched >= zone.nodes / FEW;
+    boolean proven = node.seconded || lasting || zoneIsFailing;
+    boolean room =
+        hasRoom(all.benched, all.nodes, zone.benched == all.benched || (lasting && node.seconded));
+    return proven && room && (lasting || !node.coldSuccessor) ? Verdict.BENCH : Verdict.DOUBT;
+  }
+
+  /**
+   * How long to wait for a lapse to end by itself: the wait that would have cost least over the
+   * group's recent lapses and one lasting fault. It is zero in a group that has had none, or only
+   * long ones.
+   *
+   * @param lapsesNanos their lengths, shortest first
+   */
+  public static long patienceNanos(Remedy remedy, int peers, long[] lapsesNanos) {
+    int faultWeight =
+        Math.max(Thresholds.LEAST_FAULT_WEIGHT, remedy.faultWeight() / Math.max(1, peers));
+    long bestNanos = 0;
+    long leastHarmNanos = lapsesNanos.length * remedy.costNanos();
+    long waitedOutNanos = 0;
+    for (int i = 0; i < lapsesNanos.length && lapsesNanos[i] < remedy.mostPatienceNanos(); i++) {
+      waitedOutNanos += lapsesNanos[i];
+      long waitNanos = lapsesNanos[i];
+      int longer = lapsesNanos.length - 1 - i;
+      long harmNanos =
+          waitedOutNanos + longer * (waitNanos + remedy.costNanos()) + faultWeight * waitNanos;
+      if (harmNanos < leastHarmNanos) {
+        leastHarmNanos = harmNanos;
+        // The next of its kind may be a little longer, and is reported only once in a margin.
+        bestNanos = waitNanos * 5 / 4 + WRITE_MARGIN_NANOS;
+      }
+    }
+    return Math.min(bestNanos, remedy.mostPatienceNanos());
+  }
+
+  /** Whether late links are few enough to be blamed one by one. A single one has two ends. */
+  public static boolean mayBlameLinks(Tally cluster) {
+    return cluster.late <= Math.max(2, cluster.nodes / FEW);
+  }
+
+  /** Whether one more peer may be held out, given the zones of those that are. */
+  static boolean hasRoom(String zone, List<String> zonesOut, int peers) {
+    return hasRoom(
+        zonesOut.size(), peers, !zone.isEmpty() && zonesOut.stream().allMatch(zone::equals));
+  }
+
+  /** The limit guards against mistakes, so it is wider for a fault that is plain. */
+  private static boolean hasRoom(int out, int peers, boolean plain) {
+    return out < Math.max(1, peers / (plain ? 2 : FEW));
+  }
+}

@@ -1,0 +1,126 @@
+package keystone.wire.health;
+
+import static keystone.wire.health.Thresholds.RECENT_NANOS;
+import static keystone.wire.health.Thresholds.STANDING_OUT;
+import static keystone.wire.health.Thresholds.TOGETHER_NANOS;
+import static keystone.wire.health.Thresholds.WRITE_MARGIN_NANOS;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import keystone.wire.health.Judge.Conduct;
+import keystone.wire.health.Thresholds.Remedy;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records when the peers of a group have been late, for the {@link Judge}. A <em>lapse</em> is a
+ * run of such reports about one peer, with no break in it. For one loop.
+ */
+public final class Lapses {
+  /** Bounds the work of a review in a large group. */
+  private static final int MOST_SAMPLES = 512;
+
+  private record Lapse(long firstNanos, long lastNanos, boolean typical) {
+    long lengthNanos() {
+      return lastNanos - firstNanos;
+    }
+
+    /** It had been late by a margin before the first report. */
+    long lostNanos() {
+      return lengthNanos() + WRITE_MARGIN_NANOS;
+    }
+  }
+
+  private final Remedy remedy;
+  private final List<History> peers = new ArrayList<>();
+  private final ArrayDeque<Lapse> samples = new ArrayDeque<>();
+  private long patienceNanos;
+  private long usualLostNanos;
+
+  /** One peer's lapses. */
+  public final class History {
+    private final ArrayDeque<Lapse> ended = new ArrayDeque<>(0);
+    private long lostNanos;
+    private @Nullable Lapse current;
+
+    private History() {}
+
+    /**
+     * Takes a report that the peer is late.
+     *
+     * @param typical false if it is known to be faulty, so that a new lapse says nothing of others
+     */
+    public void note(long nowNanos, boolean typical) {
+      age(nowNanos);
+      current =
+          current == null
+              ? new Lapse(nowNanos, nowNanos, typical)
+              : new Lapse(current.firstNanos, nowNanos, current.typical);
+    }
+
+    public boolean isInLapse(long nowNanos) {
+      return current != null && nowNanos - current.lastNanos < TOGETHER_NANOS;
+    }
+
+    /** What it says of the group is as of the last review. */
+    public Conduct conduct(long nowNanos) {
+      long lapseNanos = current == null ? 0 : current.lengthNanos();
+      return new Conduct(lapseNanos, patienceNanos, habitNanos(nowNanos), usualLostNanos);
+    }
+
+    /** One long lapse is no habit, and a habit is over after a far longer gap than it has had. */
+    private long habitNanos(long nowNanos) {
+      if (ended.isEmpty()) {
+        return 0;
+      }
+      long lastNanos = (current == null ? ended.getLast() : current).lastNanos;
+      long meanGapNanos = (lastNanos - ended.getFirst().lastNanos) / ended.size();
+      return nowNanos - lastNanos > STANDING_OUT * meanGapNanos
+          ? 0
+          : lostNanos - ended.stream().mapToLong(Lapse::lostNanos).max().orElseThrow();
+    }
+
+    private void age(long nowNanos) {
+      if (current != null && !isInLapse(nowNanos)) {
+        ended.add(current);
+        lostNanos += current.lostNanos();
+        if (current.typical) {
+          samples.add(current);
+        }
+        current = null;
+      }
+      while (!ended.isEmpty() && nowNanos - ended.getFirst().lastNanos > RECENT_NANOS) {
+        lostNanos -= ended.removeFirst().lostNanos();
+      }
+    }
+  }
+
+  public Lapses(Remedy remedy) {
+    this.remedy = remedy;
+  }
+
+  public History add() {
+    peers.add(new History());
+    return peers.getLast();
+  }
+
+  public void remove(History peer) {
+    peers.remove(peer);
+  }
+
+  /** Works out what is usual in the group. Call it about ten times a second. */
+  public void review(long nowNanos) {
+    peers.forEach(peer -> peer.age(nowNanos));
+    while (samples.size() > MOST_SAMPLES
+        || (!samples.isEmpty() && nowNanos - samples.getFirst().lastNanos > remedy.memoryNanos())) {
+      samples.removeFirst();
+    }
+    patienceNanos =
+        Judge.patienceNanos(
+            remedy,
+            peers.size(),
+            samples.stream().mapToLong(Lapse::lengthNanos).sorted().toArray());
+    long[] lost = peers.stream().mapToLong(peer -> peer.lostNanos).sorted().toArray();
+    usualLostNanos = lost.length == 0 ? 0 : lost[(lost.length - 1) * 3 / 4];
+  }
+}
