@@ -22,7 +22,6 @@ import keystone.model.value.RowLimit;
 import keystone.runtime.Fiber;
 import keystone.runtime.Loop;
 import keystone.store.column.Shapes;
-import keystone.store.job.BackfillPace;
 import keystone.store.job.ExpiredRows;
 import keystone.store.job.FlushJob;
 import keystone.store.job.HeapReserve;
@@ -32,6 +31,7 @@ import keystone.store.job.JobContext;
 import keystone.store.job.JobKind;
 import keystone.store.job.JobMemory;
 import keystone.store.job.JobOwner;
+import keystone.store.job.JobPace;
 import keystone.store.job.JobPlan;
 import keystone.store.job.JobPlanner;
 import keystone.store.job.MergeJob;
@@ -69,7 +69,7 @@ public final class Store {
   private final Tiers tiers;
   private final Partition.Tools tools;
   private final LongAdder readCount = new LongAdder();
-  private final BackfillPace backfillPace;
+  private final JobPace pace;
   private final JobMemory memory;
   private final JobPlanner planner;
   private final HeapReserve reserve;
@@ -89,7 +89,7 @@ public final class Store {
             Math.max(0, settings.memoryBytes() - values.memoryBytes()),
             settings.workingBytes(),
             worker);
-    backfillPace = new BackfillPace(worker, readCount::sum);
+    pace = new JobPace(worker, readCount::sum);
     memory = new JobMemory(settings.memoryBytes(), settings.workingBytes());
     reserve =
         new HeapReserve(settings.workingBytes() == StoreSettings.UNCHECKED ? 0 : RESERVE_BYTES);
@@ -139,9 +139,20 @@ public final class Store {
 
   /** Whether reads of a partition would find everything as near as it is going to get. */
   public boolean isWarm(Partition partition) {
+    return isWarm(partition, true);
+  }
+
+  /**
+   * The same for reads within a recent window. Older edges may be a read of the blob store away.
+   */
+  public boolean isWindowWarm(Partition partition) {
+    return isWarm(partition, false);
+  }
+
+  private boolean isWarm(Partition partition, boolean awaitsOld) {
     return partition.view().layers().stream()
         .flatMap(layer -> layer.objects().stream())
-        .allMatch(tiers::isWarm);
+        .allMatch(object -> tiers.isWarm(object, awaitsOld));
   }
 
   /**
@@ -231,7 +242,7 @@ public final class Store {
     if (merge == null) {
       Supplier<ManifestEdit> job =
           plan.kind() == JobKind.INDEX
-              ? () -> IndexJob.run(context, layers, backfillPace)
+              ? () -> IndexJob.run(context, layers, pace)
               : () -> SurveyJob.run(context, layers, worker.epochMillis());
       return run(context, () -> memory.read(context, layers, job));
     }
@@ -242,7 +253,16 @@ public final class Store {
     }
     return run(
         context,
-        () -> memory.merge(context, merge, () -> new MergeJob(context, merge, expired).run()));
+        () ->
+            memory.merge(
+                context,
+                merge,
+                () -> {
+                  if (plan.kind().takesSteps()) {
+                    context.paceBy(rows -> pace.spend(plan.kind(), rows), 0);
+                  }
+                  return new MergeJob(context, merge, expired).run();
+                }));
   }
 
   /** The time within which what is deleted must have left the bucket and the node's disk. */
@@ -276,7 +296,7 @@ public final class Store {
 
   /** Lets tiers follow heat and the budget. To be called about once a second. */
   public void maintain() {
-    worker.execute(backfillPace::observe);
+    worker.execute(pace::observe);
     worker.execute(tiers::rebalance);
     worker.execute(() -> reserve.renew(memory.isInUse()));
   }

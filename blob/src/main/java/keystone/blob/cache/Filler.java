@@ -3,9 +3,10 @@ package keystone.blob.cache;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -41,7 +42,15 @@ final class Filler {
   private static final class Queue {
     final Urgency urgency;
     final ArrayDeque<Demand> demands = new ArrayDeque<>();
-    final SequencedSet<CachedObject> incomplete = new LinkedHashSet<>();
+
+    /**
+     * Smallest first, so that a job's index file does not wait for a partition that is arriving.
+     */
+    final SequencedSet<CachedObject> incomplete =
+        new TreeSet<>(
+            Comparator.<CachedObject>comparingLong(object -> object.sizeBytes)
+                .thenComparing(object -> object.name));
+
     int inFlight;
     boolean full;
     boolean failing;

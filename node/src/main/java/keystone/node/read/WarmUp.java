@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.BitSet;
 import keystone.node.replica.NodeParts;
 import keystone.node.replica.Replica;
+import keystone.node.replica.WarmthWait;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
 import keystone.wire.directory.Placement;
@@ -66,7 +67,10 @@ public final class WarmUp {
   private boolean isAnyLeft(BitSet partitions) {
     for (int at = partitions.nextSetBit(0); at >= 0; at = partitions.nextSetBit(at + 1)) {
       Replica replica = node.replicas().get(at);
-      partitions.set(at, replica.copy() != null && !node.store().isWarm(replica.heldCopy().data()));
+      partitions.set(
+          at,
+          replica.copy() != null
+              && !WarmthWait.isWarmEnough(node, replica, node.loop().nowNanos() - sinceNanos));
     }
     return !partitions.isEmpty();
   }

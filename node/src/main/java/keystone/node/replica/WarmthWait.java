@@ -13,20 +13,30 @@ public final class WarmthWait {
 
   private final NodeParts node;
   private final Replica replica;
-  private final long deadlineNanos;
+  private final long startNanos;
+  private final long mostNanos;
 
   /** Begins now. The replica has a copy. */
   public WarmthWait(NodeParts node, Replica replica) {
     this.node = node;
     this.replica = replica;
     double seconds = replica.heldCopy().data().manifest().sizeBytes() / BYTES_PER_SECOND;
-    deadlineNanos = node.loop().nowNanos() + LEAST_NANOS + (long) (seconds * SECONDS.toNanos(1));
+    startNanos = node.loop().nowNanos();
+    mostNanos = LEAST_NANOS + (long) (seconds * SECONDS.toNanos(1));
   }
 
   /** Whether the copy is warm, or has had all the time that it gets. */
   public boolean isOver() {
+    long waitedNanos = node.loop().nowNanos() - startNanos;
+    return waitedNanos >= mostNanos || isWarmEnough(node, replica, waitedNanos);
+  }
+
+  /** Old edges get a few seconds to reach the disk. A large partition's follow behind its reads. */
+  public static boolean isWarmEnough(NodeParts node, Replica replica, long waitedNanos) {
     Copy copy = replica.copy();
-    return node.loop().nowNanos() - deadlineNanos >= 0
-        || (copy != null && node.store().isWarm(copy.data()));
+    return copy != null
+        && (waitedNanos < LEAST_NANOS
+            ? node.store().isWarm(copy.data())
+            : node.store().isWindowWarm(copy.data()));
   }
 }

@@ -23,14 +23,15 @@ public final class IndexJob {
 
   private IndexJob() {}
 
-  public static ManifestEdit run(JobContext context, List<Layer> layers, BackfillPace pace) {
+  public static ManifestEdit run(JobContext context, List<Layer> layers, JobPace pace) {
     long unindexedBytes =
         layers.stream()
             .map(Layer::ref)
             .filter(ref -> !SegmentIndexer.hasAllFiles(ref, context.catalog))
             .mapToLong(SegmentRef::sizeBytes)
             .sum();
-    context.paceBy(pace, unindexedBytes / BYTES_PER_ROW);
+    int newest = context.catalog.indexes().stream().mapToInt(Index::id).max().orElse(0);
+    context.paceBy(rows -> pace.spendOnIndex(newest, rows), unindexedBytes / BYTES_PER_ROW);
     boolean[] advanced = {false};
     ManifestEdit.Amend edit =
         context.amendEach(

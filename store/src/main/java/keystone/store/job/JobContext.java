@@ -37,6 +37,9 @@ public final class JobContext {
   /** Copying this much costs about as much as handling a small row. */
   private static final int BYTES_PER_ROW = 256;
 
+  /** A few seconds at a busy node's pace, which is all that a change of primary may undo. */
+  private static final int WORK_BETWEEN_EDITS = 1_000_000;
+
   final Tiers tiers;
   final Shapes shapes;
   final SegmentLimits limits;
@@ -61,6 +64,8 @@ public final class JobContext {
 
   private int namesUsed;
   private long workSincePause;
+  private long work;
+  private long fetchedBytes;
   private LongConsumer pace = _ -> {};
   private @Nullable Layer amended;
 
@@ -188,11 +193,17 @@ public final class JobContext {
 
   /**
    * Finds a change to the reference of each layer, but for those that a merge replaces meanwhile.
+   * It leaves the rest for another job once it has done enough, or the next could take it past its
+   * share.
    */
   ManifestEdit.Amend amendEach(
       List<Layer> layers, Function<Layer, UnaryOperator<SegmentRef>> change) {
     Map<String, UnaryOperator<SegmentRef>> byName = new LinkedHashMap<>();
     for (Layer layer : layers) {
+      if (work > WORK_BETWEEN_EDITS
+          || (fetchedBytes > 0 && fetchedBytes + layer.ref().sizeBytes() > limits.mostJobBytes())) {
+        break;
+      }
       amended = layer;
       long spareBytes = spareIndexBytes;
       try {
@@ -239,10 +250,16 @@ public final class JobContext {
     return List.copyOf(written);
   }
 
+  void fetched(long bytes) {
+    fetchedBytes += bytes;
+  }
+
   /** Counts rows handled, and now and then lets other jobs run, so a merge cannot stall a flush. */
   void worked(int rows, long bytes) {
     reserve.check();
-    workSincePause += rows + bytes / BYTES_PER_ROW;
+    long cost = rows + bytes / BYTES_PER_ROW;
+    work += cost;
+    workSincePause += cost;
     if (workSincePause > WORK_BETWEEN_PAUSES) {
       pause();
     }
@@ -252,10 +269,10 @@ public final class JobContext {
    * Has this job wait, at each pause, for the rows that it has handled since the last. It pays for
    * its first stretch beforehand, or all the jobs of a new index would begin at once.
    */
-  void paceBy(BackfillPace backfill, long expectedRows) {
-    pace = backfill::spend;
+  public void paceBy(LongConsumer spend, long expectedRows) {
+    pace = spend;
     long prepaid = Math.min(expectedRows, WORK_BETWEEN_PAUSES);
-    backfill.spend(prepaid);
+    spend.accept(prepaid);
     workSincePause -= prepaid;
   }
 

@@ -28,7 +28,7 @@ public enum JobKind {
   }
 
   /** Whether its work may be cut into several jobs. */
-  boolean takesSteps() {
+  public boolean takesSteps() {
     return this == PURGE || this == LARGE_MERGE;
   }
 

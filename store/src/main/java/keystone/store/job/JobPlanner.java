@@ -1,6 +1,5 @@
 package keystone.store.job;
 
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
@@ -115,18 +114,8 @@ public final class JobPlanner {
         : new JobPlan(kind, plan.layers(), memory.affords(plan) ? plan : plan.joiningSlices());
   }
 
-  /**
-   * A large segment gets a job of its own, so that a new primary does not read again what is done.
-   */
-  private @Nullable JobPlan amending(JobKind kind, List<Layer> all, Predicate<Layer> isDue) {
-    List<Layer> due = new ArrayList<>();
-    long bytes = 0;
-    for (Layer layer : all) {
-      if ((due.isEmpty() || bytes + layer.ref().sizeBytes() <= largeBytes) && isDue.test(layer)) {
-        due.add(layer);
-        bytes += layer.ref().sizeBytes();
-      }
-    }
+  private static @Nullable JobPlan amending(JobKind kind, List<Layer> all, Predicate<Layer> isDue) {
+    List<Layer> due = all.stream().filter(isDue).toList();
     return due.isEmpty() ? null : new JobPlan(kind, due, null);
   }
 }

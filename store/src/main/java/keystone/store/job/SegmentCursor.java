@@ -55,6 +55,7 @@ final class SegmentCursor implements Pages {
   private int position;
   private int blockEnd;
   private long longListBytes;
+  private long fetchedBytes;
 
   SegmentCursor(Segment segment, Tiers tiers) {
     this(segment, footerOf(segment, tiers), tiers);
@@ -72,6 +73,11 @@ final class SegmentCursor implements Pages {
 
   SegmentFooter footer() {
     return footer;
+  }
+
+  /** How much it has asked of the disk cache or the blob store. */
+  long fetchedBytes() {
+    return fetchedBytes;
   }
 
   /** Moves to the first record whose hash is not below this one, if there is any. */
@@ -196,6 +202,7 @@ final class SegmentCursor implements Pages {
       long start = run.getFirst().offset();
       if (fetched == null) {
         int runBytes = Math.toIntExact(run.getLast().offset() + run.getLast().sizeBytes() - start);
+        fetchedBytes += runBytes;
         fetched = blobs.get(segment.name(), start, runBytes, Urgency.BACKGROUND);
       }
       pages.add(
@@ -235,6 +242,11 @@ final class SegmentCursor implements Pages {
   }
 
   private CompletableFuture<byte[]> fetch(int slab) {
-    return slabs.computeIfAbsent(slab, _ -> segment.fetchSlab(slab, blobs, Urgency.BACKGROUND));
+    return slabs.computeIfAbsent(
+        slab,
+        _ -> {
+          fetchedBytes += Math.min(Page.SLAB_BYTES, segment.bodyBytes());
+          return segment.fetchSlab(slab, blobs, Urgency.BACKGROUND);
+        });
   }
 }

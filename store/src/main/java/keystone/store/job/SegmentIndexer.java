@@ -52,7 +52,9 @@ final class SegmentIndexer {
           ref.indexFiles().stream().mapToLong(file -> file.inline().remaining()).sum();
       IndexPass pass =
           new IndexPass(context, missing, context.limits.inlineIndexBytes() - inlineBytes, true);
-      read(pass);
+      SegmentCursor cursor = new SegmentCursor(segment, footer(), context.tiers);
+      read(pass, cursor);
+      context.fetched(cursor.fetchedBytes());
       ref = pass.finish(ref);
     }
     return ref;
@@ -67,8 +69,7 @@ final class SegmentIndexer {
     return footer;
   }
 
-  private void read(IndexPass pass) {
-    SegmentCursor cursor = new SegmentCursor(segment, footer(), context.tiers);
+  private void read(IndexPass pass, SegmentCursor cursor) {
     long fromHash = 0;
     for (ColumnCopies stretch :
         pass.needsEdges() ? List.<ColumnCopies>of() : cursor.columnCopies()) {

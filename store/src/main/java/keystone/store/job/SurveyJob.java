@@ -96,6 +96,7 @@ public final class SurveyJob {
         }
       }
     }
+    context.fetched(cursor.fetchedBytes());
     return samples.notes(context.catalog);
   }
 }

@@ -15,7 +15,7 @@ import keystone.store.column.Chunk;
  * @param inlineRows a list with more rows than this gets pages of its own
  * @param recordBytes so does one that would take its record past this size
  * @param jobBytes a merge is cut into jobs that each read this much of their inputs' records and
- *     lists. With the pages between those, a job reads under 256 MiB
+ *     lists.
  * @param level the active one when the object was begun
  */
 public record SegmentLimits(
@@ -64,6 +64,11 @@ public record SegmentLimits(
   /** Whether the object may have the changes that a level brought. */
   public boolean has(Level gate) {
     return gate.isIn(level);
+  }
+
+  /** No job takes in more, with the pages that lie between the records: 256 MiB. */
+  public long mostJobBytes() {
+    return jobBytes / 3 * 4;
   }
 
   /** A flush rewrites the segment before it, rather than add another, up to this size. */

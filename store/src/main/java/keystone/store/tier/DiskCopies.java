@@ -1,5 +1,6 @@
 package keystone.store.tier;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import keystone.blob.cache.CachingBlobStore;
@@ -8,11 +9,11 @@ import keystone.blob.cache.CachingBlobStore;
  * Decides which objects the disk cache is asked to keep. Guarded by {@link Tiers}.
  *
  * <p>A primary's and its successor's young segments are <em>essential</em>: every warm query needs
- * them, and must not meet the blob store after an eviction or a failover. The rest is filled in the
- * order that it is asked for. So if the cache cannot hold all of a node's copies, the standbys'
- * stay out, since nobody reads them, and otherwise they wait until the others are whole. A
- * successor still keeps the end of each segment, where the key pages are that nearly every write
- * will need.
+ * them, and must not meet the blob store after an eviction or a failover. The rest is filled
+ * smallest first. So if the cache cannot hold all of a node's copies, the standbys' stay out, since
+ * nobody reads them, and otherwise they wait until the others are whole. A successor still keeps
+ * the end of each segment, where the key pages are that nearly every write will need, and a primary
+ * fetches that first.
  */
 final class DiskCopies {
   /** A primary that restarts gets its partitions back well within this many rounds. */
@@ -23,6 +24,9 @@ final class DiskCopies {
   private final CachingBlobStore blobs;
   private final AtomicInteger servedFilling = new AtomicInteger();
   private long storedBytes;
+
+  /** What the cache held as the round began, less what the round has dropped. */
+  private long usedBytes;
 
   DiskCopies(CachingBlobStore blobs) {
     this.blobs = blobs;
@@ -62,7 +66,11 @@ final class DiskCopies {
     } else if (object.diskCopy == null && isWanted(object) && servedFilling.get() == 0) {
       object.diskCopy = blobs.keep(object.name(), sizeOf(object));
     }
-    if (!object.endOnDisk && !isWanted(object) && wantedEndBytes(object) > 0) {
+    boolean servesUnfilled =
+        !object.heat.isStandby() && object.diskCopy != null && !object.diskCopy.isDone();
+    if (!object.endOnDisk
+        && object.endBytes > 0
+        && (servesUnfilled || (!isWanted(object) && object.heat.isSuccessor()))) {
       object.endOnDisk = true;
       blobs.keepEnd(object.name(), sizeOf(object), object.endBytes);
     }
@@ -72,10 +80,15 @@ final class DiskCopies {
   }
 
   /**
-   * Once a round, stops copying an unwanted object. A whole copy stays until its room is needed,
+   * Once a round, stops copying unwanted objects. A whole copy stays until its room is needed,
    * since a node that was only slow for a while gets its partitions back.
    */
-  void tend(StoredObject object) {
+  void tend(List<? extends StoredObject> objects) {
+    usedBytes = blobs.usedBytes();
+    objects.stream().filter(object -> !object.loading).forEach(this::tend);
+  }
+
+  private void tend(StoredObject object) {
     object.unwantedRounds = isWanted(object) ? 0 : object.unwantedRounds + 1;
     boolean stillFilling =
         object.unwantedRounds == 1
@@ -83,9 +96,10 @@ final class DiskCopies {
             && blobs.cachedBytes(object.name()) < sizeOf(object);
     boolean inTheWay =
         object.unwantedRounds >= STANDBY_ROUNDS
-            && blobs.usedBytes() > CROWDED * (double) blobs.capacityBytes()
+            && usedBytes > CROWDED * (double) blobs.capacityBytes()
             && blobs.cachedBytes(object.name()) > wantedEndBytes(object);
     if (stillFilling || inTheWay) {
+      usedBytes -= blobs.cachedBytes(object.name());
       object.diskCopy = null;
       object.essentialOnDisk = false;
       object.endOnDisk = false;

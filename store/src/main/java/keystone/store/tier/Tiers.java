@@ -221,8 +221,12 @@ public final class Tiers {
     return awaitsDisk ? CompletableFuture.allOf(opened, onDisk) : opened;
   }
 
-  /** Whether an object is as near as it is going to get, for the part that this node now has. */
-  public synchronized boolean isWarm(StoredObject object) {
+  /**
+   * Whether an object is as near as it is going to get, for the part that this node now has.
+   *
+   * @param awaitsOld whether that includes the disk's copy of edges that have left their window
+   */
+  public synchronized boolean isWarm(StoredObject object, boolean awaitsOld) {
     ResidencyPlan.Choice planned = object.planned;
     if (object.slabs() != null || holdsEverything || lacksSummary(object)) {
       return object.slabs() != null;
@@ -233,7 +237,7 @@ public final class Tiers {
             && !planned.body()
             && (object.isOpen() || !planned.footer())
             && object.diskCopy != null
-            && object.diskCopy.isDone());
+            && (object.diskCopy.isDone() || (!awaitsOld && object.age() == SegmentRef.Age.OLD)));
   }
 
   /**
@@ -389,6 +393,7 @@ public final class Tiers {
         load(object, List.of());
       }
     }
+    disk.tend(live);
     live.forEach(object -> tend(object, plan));
     resizeCache();
   }
@@ -400,7 +405,7 @@ public final class Tiers {
     if (object.loading) {
       return;
     }
-    disk.tend(object);
+
     if (object.slabs() == null
         || needsDiskAtOnce(object)
         || (object.diskCopy == null && takesTurnForDisk(object))) {

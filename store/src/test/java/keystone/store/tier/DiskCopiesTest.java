@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import keystone.blob.MemoryBlobStore;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
@@ -115,6 +117,43 @@ class DiskCopiesTest {
     assertThat(cache.cachedBytes("a") + cache.cachedBytes("b")).isEqualTo(2 * OBJECT_BYTES);
   }
 
+  @Test
+  void aCrowdedDiskDropsNoMoreThanItMust() {
+    DiskCache cache = cacheOf(9L * OBJECT_BYTES / 2);
+    DiskCopies copies = new DiskCopies(cache);
+    List<Segment> objects =
+        Stream.of("a", "b", "c", "d", "e")
+            .map(name -> object(name, copies, name.equals("e")))
+            .toList();
+    tend(copies, objects, 2);
+
+    objects.forEach(object -> object.heat.setStandby(!object.heat.isStandby()));
+    tend(copies, objects, 60);
+
+    assertThat(objects)
+        .map(object -> cache.cachedBytes(object.name()) / OBJECT_BYTES)
+        .containsExactly(0L, 1L, 1L, 1L, 1L);
+  }
+
+  @Test
+  void aSmallObjectAndALargeOnesKeyPagesDoNotWaitForTheRestOfIt() {
+    DiskCache cache = cacheOf(4L * OBJECT_BYTES);
+    DiskCopies copies = new DiskCopies(cache);
+    Segment arriving = object("arriving", copies, false);
+    arriving.endBytes = 1000;
+    copies.keep(arriving);
+    blobs.put("index", ByteBuffer.allocate(1000), Priority.BACKGROUND);
+
+    CompletableFuture<Void> small = cache.keep("index", 1000);
+
+    // Only the last block is short.
+    simulation.runUntil(
+        () -> small.isDone() && cache.cachedBytes("arriving") % DiskCache.BLOCK_BYTES != 0,
+        Duration.ofSeconds(5));
+
+    assertThat(cache.cachedBytes("arriving")).isLessThan(OBJECT_BYTES * 3L / 4);
+  }
+
   private DiskCache cacheOf(long capacityBytes) {
     return new DiskCache(
         blobs, simulation.newDisk(), capacityBytes, process, process.newWorker(100_000));
@@ -138,7 +177,7 @@ class DiskCopiesTest {
 
   private void tend(DiskCopies copies, List<Segment> objects, int rounds) {
     for (int round = 0; round < rounds; round++) {
-      objects.forEach(copies::tend);
+      copies.tend(objects);
       objects.forEach(copies::keep);
       simulation.runFor(Duration.ofSeconds(1));
     }

@@ -1,0 +1,101 @@
+package keystone.store.job;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import keystone.runtime.Fiber;
+import keystone.runtime.Loop;
+
+/**
+ * Keeps a node's long jobs behind its queries. An idle node works as fast as it can. On one that is
+ * serving reads, the jobs of each kind share a rate, so that no kind holds up another.
+ *
+ * <p>It paces rows rather than this thread's time, because most of what a row costs is spent
+ * elsewhere: in the upload, the blob service, the other replicas and the collector. Call it on the
+ * worker loop.
+ */
+public final class JobPace {
+
+  /** About a quarter of a core. */
+  static final long MOST_ROWS_PER_SECOND = 1_000_000;
+
+  /** An index build starts on every node at once, in code that may not have been compiled. */
+  static final long FIRST_ROWS_PER_SECOND = 250_000;
+
+  /**
+   * Its rate is then this share of the rows that it has done, so its time grows with their
+   * logarithm.
+   */
+  private static final double GROWTH = 0.25;
+
+  static final long BUSY_READS_PER_SECOND = 500;
+
+  private static final long WINDOW_NANOS = MILLISECONDS.toNanos(200);
+
+  /** Jobs let loose in a lull would still be running flat out when the queries came back. */
+  private static final long LULL_NANOS = SECONDS.toNanos(10);
+
+  private final Loop worker;
+  private final LongSupplier readCount;
+  private long windowStartNanos;
+  private long readsBeforeWindow;
+  private long busyUntilNanos;
+  private final Map<JobKind, Long> nextFreeNanos = new EnumMap<>(JobKind.class);
+  private int newestIndex;
+  private long indexedRows;
+
+  /** Takes the number of reads that the node has served, which other threads raise. */
+  public JobPace(Loop worker, LongSupplier readCount) {
+    this.worker = worker;
+    this.readCount = readCount;
+    windowStartNanos = worker.nowNanos();
+
+    busyUntilNanos = windowStartNanos;
+  }
+
+  /** Notes whether reads have been arriving. To be called at least about once a second. */
+  public void observe() {
+    long elapsedNanos = worker.nowNanos() - windowStartNanos;
+    if (elapsedNanos >= WINDOW_NANOS) {
+      long reads = readCount.getAsLong();
+      if ((reads - readsBeforeWindow) * 1e9 / (double) elapsedNanos >= BUSY_READS_PER_SECOND) {
+        busyUntilNanos = worker.nowNanos() + LULL_NANOS;
+      }
+      readsBeforeWindow = reads;
+      windowStartNanos += elapsedNanos;
+    }
+  }
+
+  /**
+   * Makes the calling fiber wait until these rows of a purge or a large merge have been paid for.
+   */
+  public void spend(JobKind kind, long rows) {
+    spend(kind, rows, MOST_ROWS_PER_SECOND);
+  }
+
+  /** The same for a build, given the highest id of any index. */
+  void spendOnIndex(int newest, long rows) {
+    indexedRows = (newest > newestIndex ? 0 : indexedRows) + rows;
+    newestIndex = Math.max(newestIndex, newest);
+    spend(
+        JobKind.INDEX,
+        rows,
+        Math.clamp(
+            (long) (GROWTH * (double) indexedRows), FIRST_ROWS_PER_SECOND, MOST_ROWS_PER_SECOND));
+  }
+
+  private void spend(JobKind kind, long rows, long rowsPerSecond) {
+    observe();
+    long now = worker.nowNanos();
+    if (now - busyUntilNanos < 0 && rows > 0) {
+      long waitNanos =
+          Math.max(0, nextFreeNanos.getOrDefault(kind, now) - now)
+              + rows * SECONDS.toNanos(1) / rowsPerSecond;
+      nextFreeNanos.put(kind, now + waitNanos);
+      Fiber.sleep(waitNanos);
+    }
+  }
+}
