@@ -82,14 +82,21 @@ final class Exchange {
   }
 
   /** The head, which {@link #content} follows. */
-  HttpRequest request(String path) {
+  HttpRequest request(String path, S3Dialect dialect) {
     HttpRequest request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, method, path + query);
     request.headers().add(Signature.PAYLOAD_HEADER, content.digest);
     if (method.equals(HttpMethod.GET)) {
       request.headers().add(HttpHeaderNames.RANGE, "bytes=" + offset + "-" + (offset + length - 1));
     } else if (method.equals(HttpMethod.PUT)) {
       request.headers().add(HttpHeaderNames.CONTENT_LENGTH, content.bytes.remaining());
-      request.headers().add(Signer.CHECKSUM_HEADER, Signer.checksumOf(content.bytes));
+      request.headers().add(dialect.checksum().header, dialect.checksum().of(content.bytes));
+      // A part is encrypted as the start of its upload has asked.
+      if (query.isEmpty() && dialect.encryption() != null) {
+        request.headers().add(S3Dialect.ENCRYPTION_HEADER, dialect.encryption());
+      }
+      if (query.isEmpty() && dialect.kmsKey() != null) {
+        request.headers().add(S3Dialect.KMS_KEY_HEADER, dialect.kmsKey());
+      }
     }
     return request;
   }

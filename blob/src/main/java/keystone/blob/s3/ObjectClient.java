@@ -21,7 +21,10 @@ import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import keystone.blob.BlobException;
@@ -50,6 +53,8 @@ final class ObjectClient {
   private final String host;
   private final String bucketPath;
   private final Signer signer;
+  private final S3Dialect dialect;
+  private final StoreAddresses addresses;
   private final S3Errors errors;
   private final ArrayDeque<Connection> idle = new ArrayDeque<>();
   private @Nullable SslContext tls;
@@ -58,7 +63,14 @@ final class ObjectClient {
   private long skewMillis;
 
   /** Makes a client for the URL that objects' names are appended to. */
-  ObjectClient(URI endpoint, String region, S3Errors errors, NettyLoop loop) {
+  ObjectClient(
+      URI endpoint,
+      S3Settings settings,
+      StoreAddresses addresses,
+      S3Errors errors,
+      NettyLoop loop) {
+    this.dialect = settings.dialect();
+    this.addresses = addresses;
     this.errors = errors;
     this.loop = loop;
     this.endpoint = endpoint;
@@ -66,7 +78,7 @@ final class ObjectClient {
     this.port = endpoint.getPort() < 0 ? usualPort : endpoint.getPort();
     this.host = endpoint.getHost() + (port == usualPort ? "" : ":" + port);
     this.bucketPath = endpoint.getRawPath();
-    this.signer = new Signer(region);
+    this.signer = new Signer(settings.region());
   }
 
   /** On the loop. The time begins afresh whenever some of the request's body has left. */
@@ -77,7 +89,7 @@ final class ObjectClient {
 
   private HttpRequest request(Exchange exchange, Keys keys) {
     String path = bucketPath + Route.encode(exchange.name);
-    HttpRequest request = exchange.request(path);
+    HttpRequest request = exchange.request(path, dialect);
     signer.sign(request, host, keys, loop.epochMillis() + skewMillis);
     return request;
   }
@@ -91,6 +103,7 @@ final class ObjectClient {
 
   private final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     private @Nullable Channel channel;
+    private @Nullable InetSocketAddress address;
     private @Nullable Exchange current;
     private Loop.Timer timeout = () -> {};
     private Keys keys = new Keys("", "");
@@ -112,8 +125,12 @@ final class ObjectClient {
       }
       // Looking a name up blocks.
       Thread.startVirtualThread(() -> {
-        InetSocketAddress address = new InetSocketAddress(endpoint.getHost(), port);
-        loop.execute(() -> connect(address));
+        try {
+          List<InetSocketAddress> found = addresses.lookUp(endpoint.getHost(), port);
+          loop.execute(() -> connect(found.iterator()));
+        } catch (UnknownHostException e) {
+          loop.execute(() -> fail(e));
+        }
       });
     }
 
@@ -137,20 +154,28 @@ final class ObjectClient {
       to.writeAndFlush(new DefaultLastHttpContent(body), to.voidPromise());
     }
 
-    private void connect(InetSocketAddress address) {
+    private void connect(Iterator<InetSocketAddress> untried) {
+      if (current == null) {
+        return;
+      }
       try {
-        if (current != null) {
-          channel = open(address);
-        }
+        dial(untried.next(), untried);
       } catch (SSLException | RuntimeException e) {
         fail(e);
       }
     }
 
-    private Channel open(InetSocketAddress address) throws SSLException {
+    private void dial(InetSocketAddress to, Iterator<InetSocketAddress> others)
+        throws SSLException {
       Channel opened = Sockets.newClient();
+      channel = opened;
+      address = to;
       if (Epoll.isAvailable()) {
         opened.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES);
+      }
+      if (others.hasNext()) {
+        // A silent address must leave the request time for another.
+        opened.config().setConnectTimeoutMillis((int) Math.ceilDiv(timeoutMillis, 3));
       }
       if (endpoint.getScheme().equals(S3Settings.OWN_SCHEME)) {
         Security.protect(opened);
@@ -158,18 +183,22 @@ final class ObjectClient {
         opened.pipeline().addLast(tls().newHandler(opened.alloc(), endpoint.getHost(), port));
       }
       HttpDecoderConfig decoding = new HttpDecoderConfig().setMaxChunkSize(1 << 20);
-      opened.pipeline().addLast(new HttpClientCodec(decoding, false, false), this);
+      opened.pipeline().addLast(new HttpClientCodec(decoding, false, false));
       loop.eventLoop().register(opened);
       opened
-          .connect(address)
+          .connect(to)
           .addListener(connected -> {
-            if (!connected.isSuccess()) {
+            if (!connected.isSuccess() && others.hasNext() && current != null) {
+              addresses.failed(to);
+              opened.close();
+              connect(others);
+            } else if (!connected.isSuccess()) {
               fail(connected.cause());
             } else if (current != null) {
+              opened.pipeline().addLast(this);
               write(opened, current);
             }
           });
-      return opened;
     }
 
     @Override
@@ -220,6 +249,12 @@ final class ObjectClient {
       }
       if (exchange == null) {
         return;
+      }
+      // A kept connection that has merely been closed says nothing of its address.
+      if (address != null
+          && exchange.isUnanswered()
+          && (!reused || cause instanceof BlobException)) {
+        addresses.failed(address);
       }
       if (cause instanceof BlobException) {
         exchange.result.completeExceptionally(cause);

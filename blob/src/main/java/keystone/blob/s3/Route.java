@@ -14,15 +14,27 @@ import org.jspecify.annotations.Nullable;
  * temporary redirect has pointed. S3 sends those while a new bucket's name spreads. Any thread.
  */
 final class Route {
-  private static final long DETOUR_NANOS = TimeUnit.MINUTES.toNanos(1);
+  static final long DETOUR_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private record Detour(URI bucket, long sinceNanos) {}
 
   private final URI home;
   private volatile @Nullable Detour detour;
 
-  Route(URI endpoint, String bucket) {
-    home = URI.create(endpoint.toString().replaceAll("/$", "") + "/" + encode(bucket) + "/");
+  Route(URI endpoint, String bucket, S3Dialect.Addressing addressing) {
+    home =
+        switch (addressing) {
+          case PATH -> URI.create(asFolder(endpoint) + encode(bucket) + "/");
+          case HOST -> byHost(endpoint, bucket);
+        };
+  }
+
+  static URI byHost(URI endpoint, String bucket) {
+    return URI.create(asFolder(endpoint).replaceFirst("://", "://" + bucket + "."));
+  }
+
+  private static String asFolder(URI endpoint) {
+    return endpoint.toString().replaceAll("/$", "") + "/";
   }
 
   static String encode(String name) {

@@ -40,6 +40,7 @@ public final class S3BlobStore implements BlobStore {
   private static final Urgency PROBE = new Urgency(Priority.DURABILITY, 10_000);
 
   private final S3Settings settings;
+  private final StoreAddresses addresses;
   private final NettyLoop loop;
   private final boolean ownsLoop;
   private final List<S3Errors> byEndpoint;
@@ -50,7 +51,8 @@ public final class S3BlobStore implements BlobStore {
 
   private @Nullable CompletableFuture<SdkClients> clients;
 
-  private S3BlobStore(S3Settings settings, NettyLoop loop, boolean ownsLoop) {
+  S3BlobStore(S3Settings settings, NettyLoop loop, boolean ownsLoop, StoreAddresses addresses) {
+    this.addresses = addresses;
     this.loop = loop;
     this.ownsLoop = ownsLoop;
     this.settings = settings;
@@ -58,17 +60,20 @@ public final class S3BlobStore implements BlobStore {
         IntStream.range(0, settings.endpoints().size()).mapToObj(GuardedEndpoint::new).toList();
     this.byEndpoint =
         settings.endpoints().stream()
-            .map(at -> new S3Errors(new Route(at, settings.bucket()), settings.credentials()))
+            .map(at ->
+                new S3Errors(
+                    new Route(at, settings.bucket(), settings.dialect().addressing()),
+                    settings.credentials()))
             .toList();
   }
 
   public static S3BlobStore open(S3Settings settings) {
-    return new S3BlobStore(settings, new NettyLoop("s3"), true);
+    return new S3BlobStore(settings, new NettyLoop("s3"), true, new StoreAddresses());
   }
 
   /** Reads on the caller's loop, which saves it two changes of thread for each. */
   public static S3BlobStore open(S3Settings settings, NettyLoop loop) {
-    return new S3BlobStore(settings, loop, false);
+    return new S3BlobStore(settings, loop, false, new StoreAddresses());
   }
 
   @Override
@@ -93,11 +98,7 @@ public final class S3BlobStore implements BlobStore {
     return endpoint.guard(
         name,
         new S3Upload(
-            sdk(endpointOf(name)),
-            this,
-            part -> store(part, endpoint::part),
-            settings.bucket(),
-            name));
+            sdk(endpointOf(name)), this, part -> store(part, endpoint::part), settings, name));
   }
 
   @Override
@@ -207,7 +208,7 @@ public final class S3BlobStore implements BlobStore {
   private ObjectClient objectClient(String name) {
     S3Errors errors = byEndpoint.get(endpointOf(name));
     return objectClients.computeIfAbsent(
-        errors.route().bucket(), at -> new ObjectClient(at, settings.region(), errors, loop));
+        errors.route().bucket(), at -> new ObjectClient(at, settings, addresses, errors, loop));
   }
 
   private GuardedEndpoint guardedFor(String name) {
@@ -221,7 +222,8 @@ public final class S3BlobStore implements BlobStore {
   private synchronized SdkCaller sdk(int endpoint) {
     if (clients == null) {
       List<Route> routes = byEndpoint.stream().map(S3Errors::route).toList();
-      clients = CompletableFuture.supplyAsync(() -> new SdkClients(settings, routes), starter);
+      clients =
+          CompletableFuture.supplyAsync(() -> new SdkClients(settings, routes, addresses), starter);
     }
     return new SdkCaller(
         clients.thenApply(loaded -> loaded.forEndpoint(endpoint)),

@@ -12,7 +12,7 @@ import keystone.wire.netty.Security;
  *     must be given the same ones in the same order for the life of the cluster
  */
 public record S3Settings(
-    List<URI> endpoints, String bucket, String region, Credentials credentials) {
+    List<URI> endpoints, String bucket, String region, Credentials credentials, S3Dialect dialect) {
   /** Keystone's own blob service: mutual TLS in a process that has certificates, and else HTTP. */
   public static final String OWN_SCHEME = "keystone";
 
@@ -35,7 +35,18 @@ public record S3Settings(
         throw new IllegalArgumentException(
             "a blob endpoint looks like http://host:port, unlike " + endpoint);
       }
+      if (dialect.addressing() == S3Dialect.Addressing.HOST
+          && (!bucket.matches("[a-z0-9][a-z0-9.-]*")
+              || Route.byHost(endpoint, bucket).getHost() == null)) {
+        throw new IllegalArgumentException(
+            "'%s.%s' is no host name, so the bucket must be addressed by path"
+                .formatted(bucket, endpoint.getHost()));
+      }
     }
+  }
+
+  public S3Settings(List<URI> endpoints, String bucket, String region, Credentials credentials) {
+    this(endpoints, bucket, region, credentials, S3Dialect.USUAL);
   }
 
   /** Settings for Keystone's own blob service. */
@@ -48,7 +59,7 @@ public record S3Settings(
   }
 
   S3Settings onlyAt(URI endpoint) {
-    return new S3Settings(List.of(endpoint), bucket, region, credentials);
+    return new S3Settings(List.of(endpoint), bucket, region, credentials, dialect);
   }
 
   /** Whether an endpoint takes the cluster's certificates, and shows one in return. */

@@ -31,6 +31,7 @@ final class S3Upload implements BlobUpload {
   private final Function<Exchange, CompletableFuture<byte[]>> partSender;
   private final String bucket;
   private final String name;
+  private final boolean hasCrcs;
   private final CompletableFuture<String> uploadId;
   private final List<CompletableFuture<CompletedPart>> parts = new ArrayList<>();
   private long sizeBytes;
@@ -39,19 +40,26 @@ final class S3Upload implements BlobUpload {
       SdkCaller sdk,
       BlobStore store,
       Function<Exchange, CompletableFuture<byte[]>> partSender,
-      String bucket,
+      S3Settings settings,
       String name) {
     this.sdk = sdk;
     this.store = store;
     this.partSender = partSender;
-    this.bucket = bucket;
+    this.bucket = settings.bucket();
+    S3Dialect dialect = settings.dialect();
+    this.hasCrcs = dialect.checksum() == S3Dialect.Checksum.CRC32;
     this.name = name;
     this.uploadId =
         sdk.call(
                 name,
                 s3 ->
                     s3.createMultipartUpload(start ->
-                        start.bucket(bucket).key(name).checksumAlgorithm(ChecksumAlgorithm.CRC32)))
+                        start
+                            .bucket(bucket)
+                            .key(name)
+                            .checksumAlgorithm(hasCrcs ? ChecksumAlgorithm.CRC32 : null)
+                            .serverSideEncryption(dialect.encryption())
+                            .ssekmsKeyId(dialect.kmsKey())))
             .thenApply(CreateMultipartUploadResponse::uploadId);
   }
 
@@ -84,7 +92,7 @@ final class S3Upload implements BlobUpload {
   }
 
   private CompletableFuture<CompletedPart> send(String id, int number, ByteBuffer body) {
-    String checksum = Signer.checksumOf(body);
+    String checksum = hasCrcs ? S3Dialect.Checksum.CRC32.of(body) : null;
     return partSender
         .apply(Exchange.part(name, id, number, body))
         .thenApply(tag ->

@@ -1,5 +1,6 @@
 package keystone.blob.s3;
 
+import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -41,13 +42,19 @@ public final class SdkClients implements AutoCloseable {
   public SdkClients(S3Settings settings) {
     this(
         settings,
-        settings.endpoints().stream().map(at -> new Route(at, settings.bucket())).toList());
+        settings.endpoints().stream()
+            .map(at -> new Route(at, settings.bucket(), settings.dialect().addressing()))
+            .toList(),
+        new StoreAddresses());
   }
 
-  SdkClients(S3Settings settings, List<Route> routes) {
+  SdkClients(S3Settings settings, List<Route> routes, StoreAddresses addresses) {
     NettyNioAsyncHttpClient.Builder pool =
         NettyNioAsyncHttpClient.builder()
-            .eventLoopGroupBuilder(SdkEventLoopGroup.builder().numberOfThreads(2))
+            .eventLoopGroupBuilder(
+                SdkEventLoopGroup.builder()
+                    .numberOfThreads(2)
+                    .channelFactory(() -> addresses.steer(new NioSocketChannel())))
             .maxConcurrency(MAX_CONNECTIONS)
             .maxPendingConnectionAcquires(MAX_WAITING_REQUESTS)
             .connectionAcquisitionTimeout(Duration.ofMinutes(5))
@@ -122,10 +129,9 @@ public final class SdkClients implements AutoCloseable {
         usual
             .resolveEndpoint(parameters)
             .thenApply(endpoint -> {
-              URI bucket = route.bucket();
-              return bucket.equals(route.home())
-                  ? endpoint
-                  : endpoint.toBuilder().endpointUrl(EndpointUrl.fromUri(bucket)).build();
+              URI bucket =
+                  URI.create(S3Settings.asHttp(route.bucket()).toString().replaceAll("/$", ""));
+              return endpoint.toBuilder().endpointUrl(EndpointUrl.fromUri(bucket)).build();
             });
   }
 }

@@ -43,10 +43,14 @@ public final class Signature {
   }
 
   public static MessageDigest newDigest() {
+    return newDigest("SHA-256");
+  }
+
+  private static MessageDigest newDigest(String algorithm) {
     try {
-      return MessageDigest.getInstance("SHA-256");
+      return MessageDigest.getInstance(algorithm);
     } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("every JDK has SHA-256", e);
+      throw new IllegalStateException("every JDK has " + algorithm, e);
     }
   }
 
@@ -56,9 +60,13 @@ public final class Signature {
   }
 
   private static String digestOf(ByteBuffer body) {
-    MessageDigest digest = newDigest();
+    return HexFormat.of().formatHex(digest("SHA-256", body));
+  }
+
+  static byte[] digest(String algorithm, ByteBuffer body) {
+    MessageDigest digest = newDigest(algorithm);
     digest.update(body.duplicate());
-    return HexFormat.of().formatHex(digest.digest());
+    return digest.digest();
   }
 
   /**

@@ -2,23 +2,25 @@ package keystone.blob.s3;
 
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
-import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
-import java.util.zip.CRC32;
 
 /** Signs requests, and with them the digests of their bodies. For one thread. */
 final class Signer {
-  static final String CHECKSUM_HEADER = "x-amz-checksum-crc32";
-
   private static final String TOKEN_HEADER = "x-amz-security-token";
 
   /** Those of them that a request has are signed, in this order. */
   private static final List<String> SIGNED =
       List.of(
-          "host", CHECKSUM_HEADER, Signature.PAYLOAD_HEADER, Signature.DATE_HEADER, TOKEN_HEADER);
+          S3Dialect.Checksum.MD5.header,
+          "host",
+          S3Dialect.Checksum.CRC32.header,
+          Signature.PAYLOAD_HEADER,
+          Signature.DATE_HEADER,
+          TOKEN_HEADER,
+          S3Dialect.ENCRYPTION_HEADER,
+          S3Dialect.KMS_KEY_HEADER);
 
   private final String region;
   private String secretKey = "";
@@ -29,14 +31,6 @@ final class Signer {
 
   Signer(String region) {
     this.region = region;
-  }
-
-  /** The server refuses a body that was damaged on the way, before the log is cut on its word. */
-  static String checksumOf(ByteBuffer content) {
-    CRC32 crc = new CRC32();
-    crc.update(content.duplicate());
-    return Base64.getEncoder()
-        .encodeToString(ByteBuffer.allocate(4).putInt((int) crc.getValue()).array());
   }
 
   /** Adds the host, the time and the signature to a request that has its body's digest. */

@@ -107,8 +107,8 @@ final class ChangedBodyTest {
 
   private static byte[] keepingCrc(byte[] zeros) {
     byte[] other = ByteBuffer.allocate(zeros.length).put(UNSEEN_BY_CRC).array();
-    assertThat(Signer.checksumOf(ByteBuffer.wrap(other)))
-        .isEqualTo(Signer.checksumOf(ByteBuffer.wrap(zeros)));
+    assertThat(S3Dialect.Checksum.CRC32.of(ByteBuffer.wrap(other)))
+        .isEqualTo(S3Dialect.Checksum.CRC32.of(ByteBuffer.wrap(zeros)));
     return other;
   }
 

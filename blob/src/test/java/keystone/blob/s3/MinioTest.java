@@ -10,14 +10,17 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import keystone.blob.BlobException.Kind;
 import keystone.blob.BlobStore;
 import keystone.blob.BlobStoreContract;
+import keystone.blob.BlobUpload;
 import keystone.blob.Priority;
 import keystone.blob.Urgency;
+import keystone.wire.netty.NettyLoop;
 import keystone.wire.storage.BucketResidue;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -25,6 +28,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.services.s3.S3AsyncClient;
 import software.amazon.awssdk.services.s3.model.BucketAlreadyOwnedByYouException;
 
@@ -64,6 +69,8 @@ class MinioTest extends BlobStoreContract {
                 "user",
                 "MINIO_ROOT_PASSWORD",
                 "password",
+                "MINIO_KMS_SECRET_KEY",
+                "graph-key:" + Base64.getEncoder().encodeToString(new byte[32]),
                 "MINIO_BROWSER",
                 "off",
                 "MINIO_UPDATE",
@@ -86,6 +93,54 @@ class MinioTest extends BlobStoreContract {
   @Override
   protected BlobStore store() {
     return store;
+  }
+
+  @Test
+  void objectsAndUploadsAreEncryptedAsAsked() {
+    S3Dialect dialect =
+        new S3Dialect(S3Dialect.Addressing.PATH, S3Dialect.Checksum.MD5, "aws:kms", "graph-key");
+    S3Settings asking =
+        new S3Settings(
+            settings.endpoints(), "graph", settings.region(), settings.credentials(), dialect);
+    try (SdkClients sdk = new SdkClients(settings);
+        BlobStore encrypting = S3BlobStore.open(asking)) {
+      assertThat(storeBothWays(encrypting, "encrypted/"))
+          .hasSize(2)
+          .allSatisfy(name ->
+              assertThat(
+                      sdk.forEndpoint(0)
+                          .headObject(head -> head.bucket("graph").key(name))
+                          .join()
+                          .ssekmsKeyId())
+                  .endsWith("graph-key"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeadAddressOfTheStoreIsPassedOver(boolean listsFirst) {
+    InetAddress[] both = {InetAddress.ofLiteral("127.0.0.2"), InetAddress.ofLiteral("127.0.0.1")};
+    try (BlobStore halfDead =
+        new S3BlobStore(settings, new NettyLoop("s3"), true, new StoreAddresses(_ -> both))) {
+      String prefix = "passed-over-" + listsFirst + "/";
+      if (listsFirst) {
+        assertThat(halfDead.list(prefix).join()).isEmpty();
+      }
+      assertThat(storeBothWays(halfDead, prefix)).hasSize(2);
+    }
+  }
+
+  /** Stores an object whole and one in parts, and returns the names that are then listed. */
+  private static List<String> storeBothWays(BlobStore into, String prefix) {
+    byte[] content = {1, 2, 3};
+    into.put(prefix + "whole", ByteBuffer.wrap(content), Priority.DURABILITY).join();
+    BlobUpload upload = into.upload(prefix + "parts", Priority.DURABILITY);
+    upload.write(ByteBuffer.wrap(content)).join();
+    upload.finish().join();
+    List<String> names = into.list(prefix).join().stream().map(each -> each.name()).toList();
+    names.forEach(
+        name -> assertThat(into.get(name, 0, 3, Urgency.DURABILITY).join()).isEqualTo(content));
+    return names;
   }
 
   @Test

@@ -137,7 +137,7 @@ class S3AnswersTest {
     assertThat(failureOf(store.get("a", 0, 1, Urgency.DURABILITY)).retryable()).isFalse();
     assertThat(elsewhere.requests).isEmpty();
 
-    Route secure = new Route(URI.create("https://127.0.0.1"), "graph");
+    Route secure = new Route(URI.create("https://127.0.0.1"), "graph", S3Dialect.Addressing.PATH);
     assertThat(secure.redirect("a", "http://127.0.0.1/graph/a")).isFalse();
     assertThat(secure.bucket()).isEqualTo(secure.home());
   }

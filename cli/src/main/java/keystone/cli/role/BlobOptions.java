@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import keystone.blob.s3.CredentialSource;
 import keystone.blob.s3.Credentials;
+import keystone.blob.s3.S3Dialect;
 import keystone.blob.s3.S3Settings;
 import keystone.cli.BadFlags;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,27 @@ public final class BlobOptions {
       description = "The profile to take from that file, or from the source 'profile'.")
   private @Nullable String profile;
 
+  @Option(
+      names = "--blob-addressing",
+      paramLabel = "STYLE",
+      description = "Whether URLs name the bucket in the path (the default) or in the host.")
+  private S3Dialect.Addressing addressing = S3Dialect.USUAL.addressing();
+
+  @Option(
+      names = "--blob-checksum",
+      paramLabel = "KIND",
+      description = "crc32 (the default), or md5 for a store that refuses that.")
+  private S3Dialect.Checksum checksum = S3Dialect.USUAL.checksum();
+
+  @Option(
+      names = "--blob-encryption",
+      paramLabel = "KIND",
+      description = "AES256, aws:kms or aws:kms:dsse, if the bucket's policy wants uploads to ask.")
+  private @Nullable String encryption;
+
+  @Option(names = "--blob-kms-key", paramLabel = "ID", description = "The key for aws:kms.")
+  private @Nullable String kmsKey;
+
   public S3Settings settings() {
     return settings(List.of());
   }
@@ -64,7 +86,12 @@ public final class BlobOptions {
     }
     Credentials credentials = credentials();
     return BadFlags.checking(() ->
-        new S3Settings(chosen.stream().map(URI::create).toList(), bucket, region, credentials));
+        new S3Settings(
+            chosen.stream().map(URI::create).toList(),
+            bucket,
+            region,
+            credentials,
+            new S3Dialect(addressing, checksum, encryption, kmsKey)));
   }
 
   private Credentials credentials() {

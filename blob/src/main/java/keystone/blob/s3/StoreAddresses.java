@@ -1,0 +1,85 @@
+package keystone.blob.s3;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.net.UnknownHostException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Spreads new connections over all the addresses of a store's name, and passes over those that have
+ * lately failed. Thread-safe.
+ */
+final class StoreAddresses {
+  private final Resolver resolver;
+  private final Map<InetSocketAddress, Long> failedAtNanos = new HashMap<>();
+  private final Map<String, Integer> turns = new HashMap<>();
+
+  interface Resolver {
+    InetAddress[] resolve(String host) throws UnknownHostException;
+  }
+
+  StoreAddresses() {
+    this(InetAddress::getAllByName);
+  }
+
+  StoreAddresses(Resolver resolver) {
+    this.resolver = resolver;
+  }
+
+  /** All of them, in the order in which one new connection should try them. It blocks. */
+  List<InetSocketAddress> lookUp(String host, int port) throws UnknownHostException {
+    List<InetSocketAddress> all = new ArrayList<>();
+    for (InetAddress address : resolver.resolve(host)) {
+      all.add(new InetSocketAddress(address, port));
+    }
+    synchronized (this) {
+      failedAtNanos.values().removeIf(at -> System.nanoTime() - at > Route.DETOUR_NANOS);
+      Collections.rotate(all, 1 - turns.merge(host, 1, Integer::sum));
+      all.sort(Comparator.comparing(failedAtNanos::get, Comparator.nullsFirst(Long::compare)));
+    }
+    return all;
+  }
+
+  synchronized void failed(InetSocketAddress address) {
+    failedAtNanos.put(address, System.nanoTime());
+  }
+
+  /** Has one of the SDK's channels connect by this choice, and not to the name's first address. */
+  Channel steer(Channel channel) {
+    channel.pipeline().addFirst(new Steering());
+    return channel;
+  }
+
+  private final class Steering extends ChannelOutboundHandlerAdapter {
+    @Override
+    public void connect(
+        ChannelHandlerContext context,
+        SocketAddress remote,
+        SocketAddress local,
+        ChannelPromise promise)
+        throws UnknownHostException {
+      InetSocketAddress first = (InetSocketAddress) remote;
+      InetSocketAddress chosen = lookUp(first.getHostString(), first.getPort()).getFirst();
+      context
+          .connect(chosen, local)
+          .addListener(connected -> {
+            if (connected.isSuccess()) {
+              promise.trySuccess();
+            } else {
+              failed(chosen);
+              promise.tryFailure(connected.cause());
+            }
+          });
+    }
+  }
+}
