@@ -2,6 +2,7 @@ package keystone.cypher;
 
 import java.util.List;
 import java.util.Map;
+import keystone.cypher.ast.Procedure;
 import keystone.cypher.ast.Query;
 import keystone.cypher.ast.Statement;
 import keystone.cypher.check.Checker;
@@ -13,17 +14,19 @@ public final class Cypher {
   private Cypher() {}
 
   /**
-   * Parses and checks one statement, without looking at the catalog or the graph.
+   * Parses and checks one statement that calls no procedure, without looking at the catalog or the
+   * graph.
    *
    * @throws KeystoneException with a position, if the text is invalid, unsupported or too large
    */
   public static CheckedStatement compile(String text) {
-    return compile(text, Map.of());
+    return compile(text, Map.of(), _ -> null);
   }
 
-  /** The same, with the labels or types that each of its name parameters gives. */
-  public static CheckedStatement compile(String text, Map<String, List<String>> names) {
-    Parsed parsed = StatementParser.parse(text, names);
+  /** The same, with procedures, and the labels or types that each of its name parameters gives. */
+  public static CheckedStatement compile(
+      String text, Map<String, List<String>> names, Procedure.Finder procedures) {
+    Parsed parsed = StatementParser.parse(text, names, procedures);
     Statement statement = parsed.statement();
     boolean writes = true;
     boolean batches = false;

@@ -89,11 +89,12 @@ class CompileTest {
   @Test
   void readsOptionsParametersAndWrites() {
     CheckedStatement read =
-        Cypher.compile("explain CYPHER 25 runtime=slotted MATCH (a {id: $id}) RETURN $`b c`");
+        WithProcedures.compile(
+            "explain CYPHER 25 runtime=slotted MATCH (a {id: $id}) RETURN $`b c`");
     assertThat(read.mode()).isEqualTo(Mode.EXPLAIN);
     assertThat(read.parameters()).containsExactly("id", "b c");
     assertThat(read.writes()).isFalse();
-    assertThat(Cypher.compile("PROFILE CALL () { CREATE () };").writes()).isTrue();
+    assertThat(WithProcedures.compile("PROFILE CALL () { CREATE () };").writes()).isTrue();
   }
 
   @ParameterizedTest
@@ -115,13 +116,14 @@ class CompileTest {
           CALL db.labels() @ CALL db.labels() YIELD label RETURN label AS label
           """)
   void expandsShorthand(String shorthand, String inFull) {
-    assertThat(Cypher.compile(shorthand).statement()).isEqualTo(Cypher.compile(inFull).statement());
+    assertThat(WithProcedures.compile(shorthand).statement())
+        .isEqualTo(WithProcedures.compile(inFull).statement());
   }
 
   @Test
   void evaluatesARandomSubjectOfCaseOnce() {
     String tree =
-        Cypher.compile("RETURN CASE rand() WHEN 1 THEN 1 WHEN 2 THEN 2 END AS x")
+        WithProcedures.compile("RETURN CASE rand() WHEN 1 THEN 1 WHEN 2 THEN 2 END AS x")
             .statement()
             .toString();
     assertThat(tree).containsOnlyOnce("RAND");
@@ -130,20 +132,22 @@ class CompileTest {
   @Test
   void readsSchemaCommands() {
     assertThat(
-            Cypher.compile("CREATE CONSTRAINT k IF NOT EXISTS FOR (a:A) REQUIRE a.id IS KEY")
+            WithProcedures.compile(
+                    "CREATE CONSTRAINT k IF NOT EXISTS FOR (a:A) REQUIRE a.id IS KEY")
                 .statement())
         .isEqualTo(new SchemaCommand.CreateConstraint("k", true, "A", List.of("id"), true));
-    assertThat(Cypher.compile("CREATE INDEX FOR ()-[t:T]-() ON (t.a, t.b)").statement())
+    assertThat(WithProcedures.compile("CREATE INDEX FOR ()-[t:T]-() ON (t.a, t.b)").statement())
         .isEqualTo(new SchemaCommand.CreateIndex(null, false, true, "T", List.of("a", "b")));
-    assertThat(Cypher.compile("DROP INDEX `my index` IF EXISTS").statement())
+    assertThat(WithProcedures.compile("DROP INDEX `my index` IF EXISTS").statement())
         .isEqualTo(new SchemaCommand.DropIndex("my index", true));
     Query show =
-        (Query) Cypher.compile("SHOW INDEXES YIELD state, name AS n WHERE n = 'x'").statement();
+        (Query)
+            WithProcedures.compile("SHOW INDEXES YIELD state, name AS n WHERE n = 'x'").statement();
     assertThat(show.columns()).containsExactly("state", "n");
   }
 
   private static void assertRefused(String text, ErrorCode code, String message) {
-    assertThatThrownBy(() -> Cypher.compile(text))
+    assertThatThrownBy(() -> WithProcedures.compile(text))
         .isInstanceOfSatisfying(
             KeystoneException.class, e -> assertThat(e.code()).as(e.getMessage()).isEqualTo(code))
         .hasMessageContaining(message);

@@ -99,7 +99,7 @@ class FrontEndFuzzTest {
   void mutatedStatementsCompileOrAreRefused() {
     int compiled = 0;
     for (int i = 0; i < CASES; i++) {
-      compiled += survives(mutated(), Cypher::compile) ? 1 : 0;
+      compiled += survives(mutated(), WithProcedures::compile) ? 1 : 0;
     }
     assertThat(compiled)
         .as("statements that reached the end of the checks")
@@ -144,9 +144,10 @@ class FrontEndFuzzTest {
     for (int depth = 1; depth <= 256; depth++) {
       nested = form.replace("#", nested);
       if (Integer.bitCount(depth) == 1 || depth == Limits.NESTING - 2) {
-        survives("MATCH (n) RETURN " + nested, Cypher::compile);
+        survives("MATCH (n) RETURN " + nested, WithProcedures::compile);
         survives(
-            "MATCH (n) RETURN " + nested.substring(0, nested.length() * 3 / 4), Cypher::compile);
+            "MATCH (n) RETURN " + nested.substring(0, nested.length() * 3 / 4),
+            WithProcedures::compile);
       }
     }
   }

@@ -12,6 +12,7 @@ import keystone.cypher.ast.SchemaCommand;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Editions;
+import keystone.query.procedure.Procedures;
 
 /** Turns text into plans, and remembers them. Thread-safe; one serves a whole process. */
 public final class QueryEngine {
@@ -65,7 +66,7 @@ public final class QueryEngine {
 
   private PreparedStatement compile(String text, Map<String, List<String>> names, Catalog catalog) {
     try {
-      CheckedStatement checked = Cypher.compile(text, names);
+      CheckedStatement checked = Cypher.compile(text, names, Procedures::named);
       int sizeBytes = sizeBytes(text, checked.expandedSize());
       return switch (checked.statement()) {
         case Query query when names.isEmpty() && !checked.nameParameters().isEmpty() ->

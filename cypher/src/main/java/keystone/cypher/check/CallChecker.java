@@ -28,9 +28,7 @@ final class CallChecker {
 
   Clause procedure(Clause.CallProcedure call) {
     Procedure procedure = call.procedure();
-    if (procedure == Procedure.SET_TIME_PROPERTY
-        || procedure == Procedure.SET_RETENTION
-        || procedure == Procedure.EXPIRE_BEFORE) {
+    if (procedure.access() == Procedure.Access.SCHEMA) {
       checker.noteWrite(call);
     } else if (procedure.administers()) {
       checker.requireOutsideExpression(call);

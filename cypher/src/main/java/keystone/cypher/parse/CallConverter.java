@@ -144,10 +144,7 @@ final class CallConverter {
     }
     ProcedureNameContext written = context.procedureName();
     String name = conversion.qualifiedName(written.namespace(), written.symbolicNameString());
-    Procedure procedure = Procedure.named(name);
-    if (procedure == null) {
-      throw conversion.noSuchProcedure(written, name);
-    }
+    Procedure procedure = conversion.procedure(written, name);
     List<Expression> arguments =
         context.procedureArgument().stream()
             .map(argument -> conversion.expression(argument.expression()))

@@ -14,6 +14,7 @@ import java.util.function.Function;
 import keystone.cypher.TokenNames;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Positions;
+import keystone.cypher.ast.Procedure;
 import keystone.cypher.ast.StatementText;
 import keystone.model.ErrorCode;
 import keystone.model.GqlStatus;
@@ -32,6 +33,7 @@ final class Conversion {
   final Set<String> nameParameters = new LinkedHashSet<>();
   private final StatementText text;
   private final Positions positions;
+  private final Procedure.Finder procedures;
   private final Map<String, List<String>> givenNames;
   private final Set<String> propertyNames = new HashSet<>();
   private int height;
@@ -40,7 +42,12 @@ final class Conversion {
   // The values that enclosing shorthand has named.
   private final List<Expression> named = new ArrayList<>();
 
-  Conversion(StatementText text, Positions positions, Map<String, List<String>> givenNames) {
+  Conversion(
+      StatementText text,
+      Positions positions,
+      Map<String, List<String>> givenNames,
+      Procedure.Finder procedures) {
+    this.procedures = procedures;
     this.text = text;
     this.givenNames = givenNames;
     this.positions = positions;
@@ -68,8 +75,12 @@ final class Conversion {
         ErrorCode.SYNTAX, GqlStatus.OUT_OF_RANGE, at(number, number), kind + " is too large");
   }
 
-  KeystoneException noSuchProcedure(ParseTree where, String name) {
-    return positions.error(
+  Procedure procedure(ParseTree where, String name) {
+    Procedure procedure = procedures.named(name);
+    if (procedure != null) {
+      return procedure;
+    }
+    throw positions.error(
         ErrorCode.PROCEDURE_NOT_FOUND,
         at(where, where),
         "There is no procedure named `" + name + "`");

@@ -43,7 +43,7 @@ final class ShowConverter {
     if (context.terminateCommand() != null) {
       TerminateTransactionsContext terminate = context.terminateCommand().terminateTransactions();
       return show(
-          Procedure.TERMINATE_TRANSACTIONS,
+          conversion.procedure(context, "keystone.terminateTransactions"),
           ids(terminate.stringsOrExpression()),
           terminate.showCommandYieldWhere(),
           last);
@@ -55,33 +55,48 @@ final class ShowConverter {
               || indexes.showIndexType().ALL() != null
               || indexes.showIndexType().RANGE() != null ->
           show(
-              Procedure.INDEXES, List.of(), indexes.showIndexesEnd().showCommandYieldWhere(), last);
+              conversion.procedure(context, "keystone.indexes"),
+              List.of(),
+              indexes.showIndexesEnd().showCommandYieldWhere(),
+              last);
       case ShowConstraintAllContext constraints ->
           show(
-              Procedure.CONSTRAINTS,
+              conversion.procedure(context, "keystone.constraints"),
               List.of(),
               constraints.showConstraintsEnd().showCommandYieldWhere(),
               last);
       case ShowTransactionsContext transactions ->
           show(
-              Procedure.TRANSACTIONS,
+              conversion.procedure(context, "keystone.transactions"),
               ids(transactions.namesAndClauses().stringsOrExpression()),
               transactions.namesAndClauses().showCommandYieldWhere(),
               last);
       case ShowSettingsContext settings ->
           show(
-              Procedure.SETTINGS,
+              conversion.procedure(context, "keystone.settings"),
               List.of(),
               settings.namesAndClauses().showCommandYieldWhere(),
               last);
       case ShowProceduresContext procedures ->
-          show(Procedure.PROCEDURES, List.of(), procedures.showCommandYieldWhere(), last);
+          show(
+              conversion.procedure(context, "keystone.procedures"),
+              List.of(),
+              procedures.showCommandYieldWhere(),
+              last);
       case ShowFunctionsContext functions
           when functions.showFunctionsType() == null
               || functions.showFunctionsType().USER() == null ->
-          show(Procedure.FUNCTIONS, List.of(), functions.showCommandYieldWhere(), last);
+          show(
+              conversion.procedure(context, "keystone.functions"),
+              List.of(),
+              functions.showCommandYieldWhere(),
+              last);
       case ShowDatabaseContext databases when databases.symbolicAliasNameOrParameter() == null ->
-          show(Procedure.DATABASES, List.of(), databases.showCommandYieldWhere(), last);
+          show(
+              conversion.procedure(context, "keystone.databases"),
+              List.of(),
+              databases.showCommandYieldWhere(),
+              last);
       case ShowIndexCommandContext _, ShowConstraintCommandContext _ ->
           throw conversion.unsupported(command, "SHOW for one kind of index or constraint");
       default -> throw conversion.unsupported(command);
@@ -92,7 +107,12 @@ final class ShowConverter {
   Query currentUser(ShowCurrentUserContext context) {
     ShowCommandYieldContext options = context.showCommandYield();
     ReturnClauseContext result = options == null ? null : options.returnClause();
-    List<Clause> steps = show(Procedure.CURRENT_USER, List.of(), options, result == null);
+    List<Clause> steps =
+        show(
+            conversion.procedure(context, "keystone.currentUser"),
+            List.of(),
+            options,
+            result == null);
     if (result != null) {
       steps.add(returnAfter(steps, result));
     }

@@ -9,6 +9,7 @@ import java.util.Set;
 import keystone.cypher.Mode;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.Positions;
+import keystone.cypher.ast.Procedure;
 import keystone.cypher.ast.Statement;
 import keystone.cypher.ast.StatementText;
 import keystone.model.ErrorCode;
@@ -34,7 +35,8 @@ public final class StatementParser {
   private StatementParser() {}
 
   /** The statement's tree, or a {@link KeystoneException} that says where the text goes wrong. */
-  public static Parsed parse(String text, Map<String, List<String>> names) {
+  public static Parsed parse(
+      String text, Map<String, List<String>> names, Procedure.Finder procedures) {
     if (text.length() > Limits.TEXT_CHARS) {
       throw Limits.exceeded("characters", Limits.TEXT_CHARS, "; pass large values as parameters");
     }
@@ -51,7 +53,7 @@ public final class StatementParser {
     Mode mode = readOptions(tokens, disabled, positions);
     StatementsContext tree = parseTree(tokens, positions);
 
-    Conversion conversion = new Conversion(source, positions, names);
+    Conversion conversion = new Conversion(source, positions, names, procedures);
     if (tree.statement().size() > 1) {
       throw conversion.invalid(
           tree.statement(1),

@@ -1,6 +1,5 @@
 package keystone.query.plan;
 
-import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -38,7 +37,7 @@ final class Mentions {
 
   boolean deletes;
 
-  final Set<Procedure> procedures = EnumSet.noneOf(Procedure.class);
+  final Set<Procedure> procedures = new LinkedHashSet<>();
 
   static Mentions of(Expression expression) {
     return new Mentions().add(expression);

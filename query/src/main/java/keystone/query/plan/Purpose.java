@@ -26,10 +26,9 @@ public record Purpose(Kind kind, Kind reportedKind) {
 
   /** Neo4j types a call by what it concerns, the system or a database, not by what it changes. */
   private static boolean isSystemCall(Procedure procedure) {
-    return switch (procedure) {
-      case CURRENT_USER, SHOW_CURRENT_USER, DATABASES, COMPONENTS -> true;
-      case TERMINATE_TRANSACTIONS -> false;
-      default -> procedure.administers();
+    return switch (procedure.access()) {
+      case READ_SYSTEM, SCHEMA, WRITE_SYSTEM -> true;
+      case READ, TERMINATE -> false;
     };
   }
 }

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import keystone.cypher.ast.Procedure.Access;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
@@ -21,22 +22,48 @@ import keystone.query.batch.Columns;
 import keystone.query.graph.ExpiryChange;
 import org.jspecify.annotations.Nullable;
 
-/** The arguments and results of the procedures that make edges expire. */
+/** The procedures that make edges expire. */
 final class ExpiryProcedures {
   private static final String UNIT = "unit";
   private static final String DROP_LATE_EDGES = "dropLateEdges";
   private static final String ALLOW_OTHER_TIMES = "allowOtherTimes";
   private static final List<String> OPTIONS = List.of(UNIT, DROP_LATE_EDGES, ALLOW_OTHER_TIMES);
 
+  static final List<Definition> ALL =
+      List.of(
+          Definition.action(
+              Access.SCHEMA,
+              "keystone.setRetention(type: STRING, property: STRING, retention: DURATION OR NULL,"
+                  + " options?: MAP|STRING)",
+              "Expires a type's edges as they reach an age. A unit may stand for the options.",
+              call -> call.management().changeExpiry(retention(call))),
+          Definition.action(
+              Access.SCHEMA,
+              "keystone.expireBefore(type: STRING, property: STRING, time: NUMBER|INSTANT)",
+              "Expires a type's edges from before a time.",
+              call -> call.management().changeExpiry(cutoff(call))),
+          Definition.of(
+              Access.READ,
+              "keystone.retentions() (relationshipType: STRING, property: STRING,"
+                  + " retention: DURATION OR NULL, unit: STRING OR NULL,"
+                  + " integersBefore: INTEGER OR NULL, datetimesBefore: DATE_TIME OR NULL,"
+                  + " dropLateEdges: BOOLEAN OR NULL, allowOtherTimes: BOOLEAN OR NULL,"
+                  + " keeps: LIST<STRING>)",
+              "The types whose edges expire, with their cutoffs.",
+              call ->
+                  call.management().timeProperties().stream()
+                      .filter(TimeProperty::expires)
+                      .map(time -> describe(time, call.catalog()))));
+
   private ExpiryProcedures() {}
 
-  static ExpiryChange retention(List<@Nullable Object> arguments) {
-    String type = Procedures.name(arguments.get(0));
-    String property = Procedures.name(arguments.get(1));
-    Map<?, ?> options = arguments.size() > 3 ? options(arguments.get(3)) : Map.of();
+  private static ExpiryChange retention(Call call) {
+    String type = call.name(0);
+    String property = call.name(1);
+    Map<?, ?> options = call.argument(3) != null ? options(call.argument(3)) : Map.of();
     Retention.Unit unit =
         options.containsKey(UNIT) ? unit(options.get(UNIT)) : Retention.Unit.SECONDS;
-    return switch (arguments.get(2)) {
+    return switch (call.argument(2)) {
       case null -> new ExpiryChange.Stop(type, property);
       case CypherDuration length ->
           new ExpiryChange.Retain(
@@ -50,10 +77,10 @@ final class ExpiryProcedures {
     };
   }
 
-  static ExpiryChange cutoff(List<@Nullable Object> arguments) {
-    String type = Procedures.name(arguments.get(0));
-    String property = Procedures.name(arguments.get(1));
-    Object time = arguments.get(2);
+  private static ExpiryChange cutoff(Call call) {
+    String type = call.name(0);
+    String property = call.name(1);
+    Object time = call.argument(2);
     TimeKind kind = TimeKind.of(time);
     if (time == null || kind == null) {
       throw Columns.mismatch("a number, a date, a localdatetime or a datetime", time);
@@ -62,11 +89,7 @@ final class ExpiryProcedures {
     return new ExpiryChange.Before(type, property, kind, cutoff);
   }
 
-  static boolean expires(TimeProperty time) {
-    return time.expires();
-  }
-
-  static List<?> describe(TimeProperty time, Catalog catalog) {
+  private static List<?> describe(TimeProperty time, Catalog catalog) {
     Retention retention = time.retention();
     Expiry expiry = time.cutoffs().current();
     return Arrays.asList(

@@ -9,12 +9,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import keystone.cypher.ast.Procedure.Access;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Index;
 import keystone.model.catalog.Unique;
-import keystone.query.batch.Columns;
 import keystone.query.execution.Execution;
 import org.jspecify.annotations.Nullable;
 
@@ -22,14 +22,35 @@ import org.jspecify.annotations.Nullable;
 final class IndexProcedures {
   private static final long DEFAULT_TIMEOUT_SECONDS = 300;
 
+  static final List<Definition> ALL =
+      List.of(
+          Definition.of(
+              Access.READ,
+              "keystone.indexes() (id: INTEGER, name: STRING, state: STRING,"
+                  + " populationPercent: FLOAT, type: STRING, entityType: STRING,"
+                  + " labelsOrTypes: LIST<STRING>, properties: LIST<STRING>,"
+                  + " owningConstraint: STRING OR NULL)",
+              "What SHOW INDEXES calls.",
+              call -> list(call.catalog())),
+          Definition.action(
+              Access.READ,
+              "db.awaitIndexes(timeOutSeconds?: INTEGER)",
+              "Waits until every index is built, for 300 s by default.",
+              call -> await(call.execution(), null, call.integer(0, DEFAULT_TIMEOUT_SECONDS))),
+          Definition.action(
+              Access.READ,
+              "db.awaitIndex(indexName: STRING, timeOutSeconds?: INTEGER)",
+              "Waits until an index is built, for 300 s by default.",
+              call ->
+                  await(call.execution(), call.name(0), call.integer(1, DEFAULT_TIMEOUT_SECONDS))));
+
   private IndexProcedures() {}
 
   /** As in Neo4j, each constraint owns an index of its own name. */
-  static List<List<?>> list(Catalog catalog) {
+  private static Stream<List<?>> list(Catalog catalog) {
     return Stream.<List<?>>concat(
-            catalog.declaredIndexes().stream().map(index -> describe(index, null, catalog)),
-            ofConstraints(catalog).map(index -> describe(index, index.name(), catalog)))
-        .toList();
+        catalog.declaredIndexes().stream().map(index -> describe(index, null, catalog)),
+        ofConstraints(catalog).map(index -> describe(index, index.name(), catalog)));
   }
 
   private static Stream<Index> ofConstraints(Catalog catalog) {
@@ -79,10 +100,8 @@ final class IndexProcedures {
   /**
    * Waits until the index of a name is ready, or all that there are now if the name is null. One
    * that the transaction has itself created is built only after its commit, and is not waited for.
-   *
-   * @param timeout the call's remaining arguments: a number of seconds, or nothing
    */
-  static List<List<?>> await(Execution execution, @Nullable String name, List<?> timeout) {
+  private static void await(Execution execution, @Nullable String name, long seconds) {
     Catalog draft = execution.graph().draftCatalog();
     Set<Integer> awaited = new HashSet<>();
     for (Index index : parts(draft)) {
@@ -94,10 +113,6 @@ final class IndexProcedures {
       throw new KeystoneException(ErrorCode.INDEX_NOT_FOUND, "There is no index named " + name);
     }
     awaited.retainAll(parts(execution.catalog()).stream().map(Index::id).collect(toSet()));
-    Object given = timeout.isEmpty() ? (Object) DEFAULT_TIMEOUT_SECONDS : timeout.getFirst();
-    if (!(given instanceof Long seconds)) {
-      throw Columns.mismatch("a whole number of seconds", given);
-    }
     Unique named = name == null ? null : execution.catalog().unique(name);
     Predicate<Catalog> ready =
         catalog -> {
@@ -119,6 +134,5 @@ final class IndexProcedures {
       throw new KeystoneException(
           ErrorCode.PROCEDURE_TIMED_OUT, "An index was still being built after " + seconds + " s");
     }
-    return List.of();
   }
 }

@@ -2,6 +2,7 @@ package keystone.query.procedure;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import keystone.cypher.ast.Procedure;
 import keystone.model.column.Column;
@@ -17,12 +18,14 @@ import org.jspecify.annotations.Nullable;
 /** Calls a procedure for each row. One with no columns passes each row on. */
 public final class ProcedureStep extends StreamingStep {
   private final Procedure procedure;
+  private final Definition.Body body;
   private final List<Evaluator> arguments;
   private final int[] slots;
 
   /** Takes a slot for each of the procedure's columns. */
   public ProcedureStep(Procedure procedure, List<Evaluator> arguments, int[] slots) {
     this.procedure = procedure;
+    this.body = Procedures.bodyOf(procedure);
     this.arguments = arguments;
     this.slots = slots;
   }
@@ -43,9 +46,16 @@ public final class ProcedureStep extends StreamingStep {
       for (Column column : columns) {
         values.add(column.value(row));
       }
-      List<List<?>> results = Procedures.call(procedure, values, execution);
-      if (slots.length > 0 && !results.isEmpty() && !next.accept(joined(batch, row, results))) {
-        return false;
+      Iterator<? extends List<?>> results =
+          body.rows(Call.checked(procedure, execution, values)).iterator();
+      while (results.hasNext()) {
+        List<List<?>> some = new ArrayList<>();
+        while (some.size() < Batch.ROWS && results.hasNext()) {
+          some.add(results.next());
+        }
+        if (!next.accept(joined(batch, row, some))) {
+          return false;
+        }
       }
     }
     return slots.length > 0 || next.accept(batch);
@@ -67,6 +77,6 @@ public final class ProcedureStep extends StreamingStep {
 
   @Override
   public Description describe() {
-    return new Description("ProcedureCall", procedure.cypherName());
+    return new Description("ProcedureCall", procedure.name());
   }
 }

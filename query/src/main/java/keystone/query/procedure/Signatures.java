@@ -1,6 +1,7 @@
 package keystone.query.procedure;
 
-import java.util.Collections;
+import static java.util.stream.Collectors.joining;
+
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -11,43 +12,50 @@ import keystone.cypher.ast.Procedure;
 import keystone.cypher.function.ScalarFunction;
 import keystone.cypher.function.Signature;
 
-/** SHOW PROCEDURES and SHOW FUNCTIONS. Each is described by its signature. */
+/** SHOW PROCEDURES and SHOW FUNCTIONS. A function is described by its signature. */
 final class Signatures {
   private Signatures() {}
 
-  static List<List<?>> ofProcedures() {
-    return Stream.of(Procedure.values())
-        .sorted(Comparator.comparing(Procedure::cypherName))
-        .<List<?>>map(Signatures::describe)
-        .toList();
+  static Stream<List<?>> ofProcedures() {
+    return Procedures.all()
+        .sorted(Comparator.comparing(each -> each.procedure().name()))
+        .map(Signatures::describe);
   }
 
-  static List<List<?>> ofFunctions() {
+  static Stream<List<Object>> ofFunctions() {
     return Stream.concat(
             Stream.of(ScalarFunction.values())
                 .map(function -> describe(function.signature(), false)),
             Stream.of(AggregateFunction.values())
                 .map(function -> describe(function.signature(), true)))
-        .sorted(Comparator.comparing(row -> (String) row.getFirst()))
-        .<List<?>>map(row -> row)
-        .toList();
+        .sorted(Comparator.comparing(row -> (String) row.getFirst()));
   }
 
-  private static List<?> describe(Procedure procedure) {
-    List<String> types = Collections.nCopies(procedure.maxArguments(), "ANY");
-    String signature =
-        procedure.cypherName()
-            + "("
-            + String.join(", ", types)
-            + ") :: ("
-            + String.join(", ", procedure.columns())
-            + ")";
+  private static List<?> describe(Definition definition) {
+    Procedure procedure = definition.procedure();
+    String mode =
+        switch (procedure.access()) {
+          case READ -> "READ";
+          case SCHEMA -> "SCHEMA";
+          case READ_SYSTEM, WRITE_SYSTEM, TERMINATE -> "DBMS";
+        };
     return List.of(
-        procedure.cypherName(),
-        signature,
-        signature,
-        arguments(types),
-        procedure.columns().stream().map(column -> field(column, "ANY")).toList());
+        procedure.name(),
+        definition.description(),
+        procedure.name() + inWords(procedure.parameters()) + " :: " + inWords(procedure.results()),
+        fields(procedure.parameters()),
+        fields(procedure.results()),
+        mode);
+  }
+
+  private static String inWords(List<Procedure.Field> fields) {
+    return fields.stream()
+        .map(each -> each.name() + " :: " + each.type())
+        .collect(joining(", ", "(", ")"));
+  }
+
+  private static List<Map<String, String>> fields(List<Procedure.Field> fields) {
+    return fields.stream().map(each -> field(each.name(), each.type().toString())).toList();
   }
 
   private static List<Object> describe(Signature function, boolean aggregating) {

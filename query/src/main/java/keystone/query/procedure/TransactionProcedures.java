@@ -4,33 +4,48 @@ import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
+import keystone.cypher.ast.Procedure.Access;
 import keystone.model.value.CypherDuration;
 import keystone.query.batch.Columns;
-import keystone.query.graph.Graph;
 import keystone.query.graph.OpenTransaction;
 import org.jspecify.annotations.Nullable;
 
 /** SHOW TRANSACTIONS and TERMINATE TRANSACTIONS, with Neo4j's column names and messages. */
 final class TransactionProcedures {
+  static final List<Definition> ALL =
+      List.of(
+          Definition.of(
+              Access.READ,
+              "keystone.transactions(ids?: STRING|LIST OR NULL) (transactionId: STRING,"
+                  + " username: STRING, currentQuery: STRING, status: STRING, startTime: DATE_TIME,"
+                  + " elapsedTime: DURATION, metaData: MAP)",
+              "What SHOW TRANSACTIONS calls.",
+              TransactionProcedures::show),
+          Definition.of(
+              Access.TERMINATE,
+              "keystone.terminateTransactions(ids: STRING|LIST OR NULL)"
+                  + " (transactionId: STRING OR NULL, message: STRING)",
+              "What TERMINATE TRANSACTIONS calls.",
+              TransactionProcedures::terminate));
+
   private TransactionProcedures() {}
 
-  static List<List<?>> show(Graph graph, List<@Nullable Object> arguments) {
-    List<?> wanted = arguments.isEmpty() ? null : ids(arguments.getFirst());
-    return graph.management().transactions().stream()
+  private static Stream<List<?>> show(Call call) {
+    List<?> wanted = call.arguments().isEmpty() ? null : ids(call.argument(0));
+    return call.management().transactions().stream()
         .filter(open -> wanted == null || wanted.contains(open.id()))
-        .<List<?>>map(TransactionProcedures::row)
-        .toList();
+        .map(TransactionProcedures::row);
   }
 
-  static List<List<?>> terminate(Graph graph, @Nullable Object ids) {
-    return ids(ids).stream()
-        .<List<?>>map(id ->
+  private static Stream<List<?>> terminate(Call call) {
+    return ids(call.argument(0)).stream()
+        .map(id ->
             Arrays.<@Nullable Object>asList(
                 id,
-                id instanceof String text && graph.management().terminateTransaction(text)
+                id instanceof String text && call.management().terminateTransaction(text)
                     ? "Transaction terminated."
-                    : "Transaction not found."))
-        .toList();
+                    : "Transaction not found."));
   }
 
   private static List<?> row(OpenTransaction open) {

@@ -1,0 +1,57 @@
+package keystone.query.procedure;
+
+import java.util.List;
+import java.util.Map;
+import keystone.cypher.ast.Procedure;
+import keystone.model.catalog.Catalog;
+import keystone.model.value.ValueType;
+import keystone.query.batch.Columns;
+import keystone.query.execution.Execution;
+import keystone.query.graph.Management;
+import org.jspecify.annotations.Nullable;
+
+/** One call of a procedure, whose arguments have the types that its signature gives. */
+record Call(Execution execution, List<@Nullable Object> arguments) {
+  static Call checked(Procedure procedure, Execution execution, List<@Nullable Object> arguments) {
+    for (int i = 0; i < arguments.size(); i++) {
+      Procedure.Field parameter = procedure.parameters().get(i);
+      Object argument = arguments.get(i);
+      if (argument == null
+          ? !parameter.nullable()
+          : !parameter.type().includes(ValueType.of(argument))) {
+        throw Columns.mismatch(parameter.type() + " for " + parameter.name(), argument);
+      }
+    }
+    return new Call(execution, arguments);
+  }
+
+  /** With the transaction's own changes. */
+  Catalog catalog() {
+    return execution.graph().draftCatalog();
+  }
+
+  Management management() {
+    return execution.graph().management();
+  }
+
+  /** Null if it was left out. */
+  @Nullable Object argument(int index) {
+    return index < arguments.size() ? arguments.get(index) : null;
+  }
+
+  String name(int index) {
+    if (argument(index) instanceof String text && !text.isEmpty()) {
+      return text;
+    }
+    throw Columns.mismatch("a string that is not empty", argument(index));
+  }
+
+  long integer(int index, long ifLeftOut) {
+    return argument(index) instanceof Long given ? given : ifLeftOut;
+  }
+
+  /** Empty if it was left out. */
+  Map<?, ?> map(int index) {
+    return argument(index) instanceof Map<?, ?> given ? given : Map.of();
+  }
+}

@@ -1,0 +1,94 @@
+package keystone.query.procedure;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import keystone.cypher.ast.Procedure.Access;
+import keystone.model.catalog.Team;
+import keystone.model.catalog.User;
+import org.jspecify.annotations.Nullable;
+
+/** The procedures about users and teams. */
+final class UserProcedures {
+  static final List<Definition> ALL =
+      List.of(
+          Definition.of(
+              Access.READ_SYSTEM,
+              "keystone.currentUser() (user: STRING, roles: LIST<STRING>)",
+              "What SHOW CURRENT USER calls.",
+              call -> Stream.of(List.of(userName(call), roles(call)))),
+          Definition.of(
+              Access.READ_SYSTEM,
+              "dbms.showCurrentUser() (username: STRING, roles: LIST<STRING>, flags: LIST<STRING>)",
+              "The user who is signed in.",
+              call -> Stream.of(List.of(userName(call), roles(call), List.of()))),
+          Definition.of(
+              Access.READ,
+              "keystone.users() (user: STRING, team: STRING, role: STRING,"
+                  + " labels: LIST<STRING> OR NULL, types: LIST<STRING> OR NULL)",
+              "The users and their rights.",
+              call -> call.management().users().list().stream().map(UserProcedures::user)),
+          Definition.action(
+              Access.WRITE_SYSTEM,
+              "keystone.setUser(name: STRING, settings: MAP)",
+              "Creates a user, or changes the given settings of one.",
+              call -> call.management().users().set(call.name(0), call.map(1))),
+          Definition.action(
+              Access.WRITE_SYSTEM,
+              "keystone.dropUser(name: STRING)",
+              "Removes a user.",
+              call -> call.management().users().drop(call.name(0))),
+          Definition.of(
+              Access.READ,
+              "keystone.teams() (team: STRING, share: INTEGER, cpuMillis: INTEGER OR NULL,"
+                  + " coldReads: INTEGER OR NULL, memoryBytes: INTEGER OR NULL,"
+                  + " names: INTEGER OR NULL, namesUsed: INTEGER)",
+              "The teams and their quotas.",
+              call -> call.management().teams().list().stream().map(UserProcedures::team)),
+          Definition.action(
+              Access.WRITE_SYSTEM,
+              "keystone.setTeam(name: STRING, settings: MAP)",
+              "Creates a team, or changes the given settings of one.",
+              call -> call.management().teams().set(call.name(0), call.map(1))),
+          Definition.action(
+              Access.WRITE_SYSTEM,
+              "keystone.dropTeam(name: STRING)",
+              "Removes a team.",
+              call -> call.management().teams().drop(call.name(0))));
+
+  private UserProcedures() {}
+
+  private static String userName(Call call) {
+    return call.execution().graph().userName();
+  }
+
+  private static List<String> roles(Call call) {
+    User user = call.execution().catalog().user(userName(call));
+    return user == null ? List.of() : List.of(user.role().name().toLowerCase(Locale.ROOT));
+  }
+
+  private static List<?> user(User user) {
+    return Arrays.<@Nullable Object>asList(
+        user.name(),
+        user.team(),
+        user.role().name().toLowerCase(Locale.ROOT),
+        user.labels(),
+        user.types());
+  }
+
+  private static List<?> team(Team team) {
+    return Arrays.<@Nullable Object>asList(
+        team.name(),
+        (long) team.share(),
+        quota(team.cpuMillis()),
+        quota(team.coldReads()),
+        quota(team.memoryBytes()),
+        quota(team.names()),
+        team.namesUsed());
+  }
+
+  private static @Nullable Long quota(long value) {
+    return value == Team.NO_QUOTA ? null : value;
+  }
+}
