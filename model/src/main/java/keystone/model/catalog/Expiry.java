@@ -1,9 +1,10 @@
 package keystone.model.catalog;
 
-import java.util.Collections;
-import java.util.EnumMap;
+import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -13,15 +14,32 @@ import org.jspecify.annotations.Nullable;
  * has its own, so that one which begins to expire later inherits nothing that was asked of the
  * others. Other values never expire.
  *
- * @param cutoffs it lacks the kinds that a type keeps because an earlier release kept them
+ * <p>Every read of such edges carries one, so it is cheap to send and to decode. Immutable.
  */
-public record Expiry(int type, int property, Map<TimeKind, TimePoint> cutoffs) {
+public final class Expiry {
   public static final long NEVER = Long.MIN_VALUE;
 
   private static final TimeKind[] KINDS = TimeKind.values();
 
-  public Expiry {
-    cutoffs = Collections.unmodifiableMap(new EnumMap<>(cutoffs));
+  private final int type;
+  private final int property;
+
+  /** At each kind's ordinal. */
+  private final @Nullable TimePoint[] cutoffs;
+
+  private volatile byte @Nullable [] encoded;
+
+  /**
+   * @param cutoffs it lacks the kinds that a type keeps because an earlier release kept them
+   */
+  public Expiry(int type, int property, Map<TimeKind, TimePoint> cutoffs) {
+    this(type, property, byKind(cutoffs::get));
+  }
+
+  private Expiry(int type, int property, @Nullable TimePoint[] cutoffs) {
+    this.type = type;
+    this.property = property;
+    this.cutoffs = cutoffs;
   }
 
   /** One that keeps all but integers and datetimes. Either cutoff may be {@link #NEVER}. */
@@ -47,15 +65,37 @@ public record Expiry(int type, int property, Map<TimeKind, TimePoint> cutoffs) {
     return new Expiry(type, property, cutoffsOf(kinds, numbers, temporals));
   }
 
-  private static Map<TimeKind, TimePoint> cutoffsOf(
+  private static @Nullable TimePoint[] cutoffsOf(
       Set<TimeKind> kinds, TimePoint numbers, TimePoint temporals) {
-    Map<TimeKind, TimePoint> cutoffs = new EnumMap<>(TimeKind.class);
-    kinds.forEach(kind -> cutoffs.put(kind, kind.isNumber() ? numbers : temporals));
+    return byKind(kind -> !kinds.contains(kind) ? null : kind.isNumber() ? numbers : temporals);
+  }
+
+  private static @Nullable TimePoint[] byKind(Function<TimeKind, @Nullable TimePoint> cutoffOf) {
+    @Nullable TimePoint[] cutoffs = new TimePoint[KINDS.length];
+    for (TimeKind kind : KINDS) {
+      cutoffs[kind.ordinal()] = cutoffOf.apply(kind);
+    }
     return cutoffs;
   }
 
+  public int type() {
+    return type;
+  }
+
+  public int property() {
+    return property;
+  }
+
+  /** The kinds that have a cutoff, even one that nothing is before. */
+  public Set<TimeKind> kinds() {
+    Set<TimeKind> kinds = EnumSet.allOf(TimeKind.class);
+    kinds.removeIf(kind -> cutoffs[kind.ordinal()] == null);
+    return kinds;
+  }
+
   public TimePoint cutoff(TimeKind kind) {
-    return cutoffs.getOrDefault(kind, TimePoint.NEVER);
+    TimePoint cutoff = cutoffs[kind.ordinal()];
+    return cutoff == null ? TimePoint.NEVER : cutoff;
   }
 
   /** The first integer that has not expired, or {@link #NEVER}. */
@@ -75,9 +115,12 @@ public record Expiry(int type, int property, Map<TimeKind, TimePoint> cutoffs) {
 
   /** What has expired by either of the two, which must be of one type. */
   public Expiry orLater(Expiry other) {
-    Map<TimeKind, TimePoint> later = new EnumMap<>(cutoffs);
-    other.cutoffs.forEach((kind, cutoff) -> later.merge(kind, cutoff, TimePoint::orLater));
-    return new Expiry(type, property, later);
+    Set<TimeKind> kinds = kinds();
+    kinds.addAll(other.kinds());
+    return new Expiry(
+        type,
+        property,
+        byKind(kind -> kinds.contains(kind) ? cutoff(kind).orLater(other.cutoff(kind)) : null));
   }
 
   public static Expiry read(ByteReader in) {
@@ -96,20 +139,49 @@ public record Expiry(int type, int property, Map<TimeKind, TimePoint> cutoffs) {
           in.readSignedVarLong(),
           format == 3 && in.readBoolean());
     }
-    Map<TimeKind, TimePoint> cutoffs = new EnumMap<>(TimeKind.class);
+    @Nullable TimePoint[] cutoffs = new TimePoint[KINDS.length];
     for (int left = in.readVarInt(); left > 0; left--) {
-      cutoffs.put(in.readEnum(KINDS), TimePoint.read(in));
+      cutoffs[in.readEnum(KINDS).ordinal()] = TimePoint.read(in);
     }
     return new Expiry(type, property, cutoffs);
   }
 
   public void write(ByteWriter out) {
-    out.writeVarInt(type);
-    out.writeVarInt(property);
-    out.writeVarInt(cutoffs.size());
-    cutoffs.forEach((kind, cutoff) -> {
-      out.writeEnum(kind);
-      cutoff.write(out);
-    });
+    byte[] bytes = encoded();
+    out.writeRaw(bytes, 0, bytes.length);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Expiry expiry && Arrays.equals(encoded(), expiry.encoded());
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(encoded());
+  }
+
+  @Override
+  public String toString() {
+    return "Expiry[type=%d, property=%d, cutoffs=%s]"
+        .formatted(type, property, Arrays.toString(cutoffs));
+  }
+
+  private byte[] encoded() {
+    byte[] bytes = encoded;
+    if (bytes == null) {
+      ByteWriter out = new ByteWriter();
+      out.writeVarInt(type);
+      out.writeVarInt(property);
+      out.writeList(
+          kinds(),
+          (kind, to) -> {
+            to.writeEnum(kind);
+            cutoff(kind).write(to);
+          });
+      bytes = out.toArray();
+      encoded = bytes;
+    }
+    return bytes;
   }
 }

@@ -52,7 +52,7 @@ public record TimeProperty(
     }
     Set<TimeKind> kinds = EnumSet.noneOf(TimeKind.class);
     Expiry current = cutoffs.current();
-    kinds.addAll(current == null ? Set.of() : current.cutoffs().keySet());
+    kinds.addAll(current == null ? Set.of() : current.kinds());
     kinds.addAll(retention == null ? Set.of() : retention.rules().kinds());
     return kinds;
   }

@@ -82,7 +82,7 @@ public final class ByteReader {
   /** Moves past some bytes, and returns where in the array they start. */
   public int skip(int count) {
     if (count < 0 || count > end - position) {
-      throw new FormatException("needed " + count + " bytes, but " + remaining() + " remain");
+      throw endedEarly(count);
     }
     int start = position;
     position += count;
@@ -91,7 +91,10 @@ public final class ByteReader {
 
   /** Returns 0 to 255. */
   public int readByte() {
-    return bytes[skip(1)] & 0xFF;
+    if (position >= end) {
+      throw endedEarly(1);
+    }
+    return bytes[position++] & 0xFF;
   }
 
   /** Reads a stored format's version, and refuses one that is later than this build's. */
@@ -135,11 +138,18 @@ public final class ByteReader {
   }
 
   public long readVarLong() {
+    return position < end && bytes[position] >= 0 ? bytes[position++] : readLongerVarLong();
+  }
+
+  private long readLongerVarLong() {
     long value = 0;
-    for (int shift = 0; shift < 64; shift += 7) {
-      int next = readByte();
-      value |= (long) (next & 0x7F) << shift;
-      if (next < 0x80) {
+    for (int at = position, shift = 0; shift < 64; at++, shift += 7) {
+      if (at >= end) {
+        throw endedEarly(remaining() + 1);
+      }
+      value |= (long) (bytes[at] & 0x7F) << shift;
+      if (bytes[at] >= 0) {
+        position = at + 1;
         return value;
       }
     }
@@ -225,5 +235,9 @@ public final class ByteReader {
       }
       target[i] = min + offset;
     }
+  }
+
+  private FormatException endedEarly(int count) {
+    return new FormatException("needed " + count + " bytes, but " + remaining() + " remain");
   }
 }

@@ -152,13 +152,23 @@ public final class ByteWriter {
 
   /** Seven bits a byte. Any value fits, but a negative one takes ten bytes. */
   public void writeVarLong(long value) {
-    reserve(10);
-    long rest = value;
-    while ((rest & ~0x7FL) != 0) {
-      bytes[size++] = (byte) (rest | 0x80);
-      rest >>>= 7;
+    if (value >>> 7 == 0) {
+      writeByte((int) value);
+    } else {
+      writeLongerVarLong(value);
     }
-    bytes[size++] = (byte) rest;
+  }
+
+  private void writeLongerVarLong(long value) {
+    reserve(10);
+    byte[] target = bytes;
+    int at = size;
+    long rest = value;
+    for (; rest >>> 7 != 0; rest >>>= 7) {
+      target[at++] = (byte) (rest | 0x80);
+    }
+    target[at] = (byte) rest;
+    size = at + 1;
   }
 
   /** Zigzag, so that small negative values are short too. */
@@ -234,11 +244,13 @@ public final class ByteWriter {
 
   private void reserve(int count) {
     if (bytes.length - size < count) {
-      int needed = Math.addExact(size, count);
-      // A large value is mostly followed by a few more bytes, which must not double the buffer.
-      long capacity =
-          needed > KEPT_BYTES ? needed + needed / 4L : Math.max(needed, bytes.length * 2);
-      bytes = Arrays.copyOf(bytes, Math.clamp(capacity, needed, Integer.MAX_VALUE));
+      grow(Math.addExact(size, count));
     }
+  }
+
+  private void grow(int needed) {
+    // A large value is mostly followed by a few more bytes, which must not double the buffer.
+    long capacity = needed > KEPT_BYTES ? needed + needed / 4L : Math.max(needed, bytes.length * 2);
+    bytes = Arrays.copyOf(bytes, Math.clamp(capacity, needed, Integer.MAX_VALUE));
   }
 }
