@@ -12,10 +12,7 @@ import keystone.runtime.Loop;
  */
 public final class CoreLoad {
   /** Beyond this share of its time, a loop's queue grows quickly. */
-  private static final double FULL_SHARE = 0.75;
-
-  /** Reads come back only if all loops together take less than this of one. */
-  private static final double PACKED_SHARE = 0.6;
+  private static final double FULL_SHARE = 0.85;
 
   /** A message of this size takes milliseconds to apply, and more like it usually follow. */
   private static final int BULK_BYTES = 256 << 10;
@@ -29,6 +26,9 @@ public final class CoreLoad {
   private long reviewedAtNanos;
   private long coreNanos;
   private long readNanos;
+
+  /** The share of its time that the core loop has worked, in which each tick counts for half. */
+  private double coreShare;
 
   /** For how long the core loop has worked since it started, and the read loops in all. */
   public record Meter(LongSupplier coreNanos, LongSupplier readNanos) {
@@ -63,9 +63,9 @@ public final class CoreLoad {
     reviewedAtNanos = nowNanos;
     coreNanos += coreWorkNanos;
     readNanos += readWorkNanos;
-    if (busy
-        ? coreWorkNanos + readWorkNanos > PACKED_SHARE * (double) elapsedNanos
-        : coreWorkNanos > FULL_SHARE * (double) elapsedNanos) {
+    coreShare = (coreShare + (double) coreWorkNanos / (double) Math.max(1, elapsedNanos)) / 2;
+    // Together on one loop, reads and writes take about two thirds of what they take apart.
+    if (coreShare > FULL_SHARE || (busy && coreWorkNanos + readWorkNanos > elapsedNanos)) {
       full();
     } else if (busy && nowNanos - fullAtNanos >= CALM_NANOS) {
       busy = false;

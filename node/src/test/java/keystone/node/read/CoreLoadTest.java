@@ -23,12 +23,28 @@ class CoreLoadTest {
 
   @Test
   void readsLeaveAFullCoreLoopAndComeBackOnlyOnceTheyWouldFit() {
-    work(1, 90, 0);
+    work(3, 100, 0);
     assertThat(load.isBusy()).isTrue();
     work(50, 20, 600);
     work(9, 20, 30);
     assertThat(load.isBusy()).isTrue();
     work(1, 20, 30);
+    assertThat(load.isBusy()).isFalse();
+  }
+
+  @Test
+  void oneFullTickDoesNotSendReadsAway() {
+    work(10, 50, 0);
+    work(1, 100, 0);
+    assertThat(load.isBusy()).isFalse();
+    work(1, 100, 0);
+    assertThat(load.isBusy()).isTrue();
+  }
+
+  @Test
+  void readsComeBackThoughBeingApartHasMadeBothLoopsDearer() {
+    work(3, 100, 0);
+    work(10, 35, 45);
     assertThat(load.isBusy()).isFalse();
   }
 
