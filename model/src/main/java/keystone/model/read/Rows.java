@@ -45,7 +45,7 @@ public final class Rows {
       properties[i] = new ValueColumn(capacity);
     }
     wholeRows = new ArrayList<>();
-    groups = new int[8 * FIELDS];
+    groups = new int[Math.clamp(capacity / 8, 2, 512) * FIELDS];
   }
 
   private Rows(ByteReader in) {

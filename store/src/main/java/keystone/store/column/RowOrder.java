@@ -1,13 +1,14 @@
 package keystone.store.column;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.Objects;
 
 /** A reusable permutation of row numbers. */
 public final class RowOrder {
-  private int[] rows = new int[0];
-  private long[] packed = new long[0];
+  private int[] rows = IntArrays.EMPTY_ARRAY;
+  private long[] packed = LongArrays.EMPTY_ARRAY;
 
   /** The rows as they stand. */
   public int[] identity(int count) {

@@ -14,7 +14,6 @@ import keystone.store.manifest.SegmentRef;
 import keystone.store.memory.MemoryTable;
 import keystone.store.memory.Visibility;
 import keystone.store.segment.SegmentFooter;
-import keystone.store.tier.Segment;
 import keystone.store.tier.StoredObject;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +32,7 @@ public final class PartitionView {
   private final MemoryTable memory;
   private final long snapshotVersion;
   private final Stacks stacks;
+  private final @Nullable Stack onlyStack;
   private final List<Layer> layers;
   private final List<Layer> imports;
   private final boolean hasImports;
@@ -61,6 +61,7 @@ public final class PartitionView {
             .orElse(0);
     indexMemoryBytes = layers.stream().mapToLong(layer -> layer.ref().indexMemoryBytes()).sum();
     stacks = new Stacks(layers);
+    onlyStack = stacks.only();
   }
 
   /** This view, with the imports that a read sees among its segments. */
@@ -99,14 +100,9 @@ public final class PartitionView {
     return snapshotVersion;
   }
 
-  /** Those that answer for a vertex, newest first. The caller must not change the array. */
-  public Segment[] segmentsOf(long vertexHash) {
-    return stacks.segmentsOf(vertexHash);
-  }
-
-  /** Their layers, in the same order. */
-  public List<Layer> layersOf(long vertexHash) {
-    return stacks.layersOf(vertexHash);
+  /** The segments that answer for a vertex. */
+  public Stack stackOf(long vertexHash) {
+    return onlyStack != null ? onlyStack : stacks.of(vertexHash);
   }
 
   /** Oldest first. Each counts only within its {@linkplain SegmentRef#live live range}. */
@@ -186,7 +182,7 @@ public final class PartitionView {
   /** The same for one vertex's row, as far as the footers that are in memory can tell. */
   public long storedRowBytesAtMost(long vertexHash) {
     long most = 0;
-    for (List<Layer> some : List.of(layersOf(vertexHash), imports)) {
+    for (List<Layer> some : List.of(stackOf(vertexHash).layers(), imports)) {
       for (Layer layer : some) {
         SegmentFooter footer = layer.segment().footer();
         if (footer == null || footer.mayContain(vertexHash)) {

@@ -7,15 +7,14 @@ import java.util.Objects;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import keystone.store.manifest.HashRange;
-import keystone.store.tier.Segment;
+import org.jspecify.annotations.Nullable;
 
 /** For each hash, the segments that answer for it, newest first. Immutable. */
 final class Stacks {
   /** Where each stack but the first starts, with the sign flipped so that they ascend. */
   private final long[] starts;
 
-  private final List<List<Layer>> layers;
-  private final Segment[][] segments;
+  private final Stack[] stacks;
 
   Stacks(List<Layer> oldestFirst) {
     starts =
@@ -28,7 +27,8 @@ final class Stacks {
             .sorted()
             .distinct()
             .toArray();
-    layers = Stream.<List<Layer>>generate(ArrayList::new).limit(starts.length + 1L).toList();
+    List<List<Layer>> layers =
+        Stream.<List<Layer>>generate(ArrayList::new).limit(starts.length + 1L).toList();
     for (Layer layer : oldestFirst.reversed()) {
       HashRange live = layer.ref().live();
       if (live != null) {
@@ -37,18 +37,16 @@ final class Stacks {
             .forEach(stack -> stack.add(layer));
       }
     }
-    segments =
-        layers.stream()
-            .map(stack -> stack.stream().map(Layer::segment).toArray(Segment[]::new))
-            .toArray(Segment[][]::new);
+    stacks = layers.stream().map(Stack::new).toArray(Stack[]::new);
   }
 
-  Segment[] segmentsOf(long hash) {
-    return segments[indexOf(hash)];
+  Stack of(long hash) {
+    return stacks[indexOf(hash)];
   }
 
-  List<Layer> layersOf(long hash) {
-    return layers.get(indexOf(hash));
+  /** The stack of every hash, or null if there are several. */
+  @Nullable Stack only() {
+    return stacks.length == 1 ? stacks[0] : null;
   }
 
   private int indexOf(long hash) {

@@ -69,13 +69,16 @@ final class EdgeFilter {
     }
   }
 
-  /** Whether no row that a segment has in one of the current vertex's lists can pass. */
-  boolean excludes(Segment segment, int tag, Shape summary, Fetches fetches) {
+  /**
+   * Whether no row with these bounds, and of a segment if one is given, can pass in one of the
+   * current vertex's lists.
+   */
+  boolean excludes(@Nullable Segment segment, int tag, Shape summary, Fetches fetches) {
     if (conditions.excludes(summary)) {
       return true;
     }
     VertexColumn partners = input.partners();
-    SegmentFooter footer = partners == null ? null : fetches.footer(segment);
+    SegmentFooter footer = partners == null || segment == null ? null : fetches.footer(segment);
     return (partners != null
         && footer != null
         && !footer.pairs().mayJoin(tag, input.vertices().hash(target), partners.hash(target)));

@@ -124,6 +124,11 @@ final class ExpandReader implements TargetReader, EdgeSink {
     return null;
   }
 
+  @Override
+  public int onlyTag() {
+    return lists.onlyTag();
+  }
+
   /** Says that the caller appends this start vertex to each row of the steps to come. */
   void countStart(VertexId start) {
     emitter.countStart(start);
@@ -200,7 +205,7 @@ final class ExpandReader implements TargetReader, EdgeSink {
     long hidden = 0;
     for (int index = 0; index < layers.count(); index++) {
       VertexLayers.Found layer = layers.get(index);
-      if (layer.record.seek(tag) && !allHaveFarLabel(view, layer, tag)) {
+      if (layer.record.seek(tag) && !allHaveFarLabel(layer, tag)) {
         return false;
       }
       hidden += layer.record.seek(ListTag.tombstonesOf(tag)) ? layer.record.rows() : 0;
@@ -214,7 +219,7 @@ final class ExpandReader implements TargetReader, EdgeSink {
     return true;
   }
 
-  private boolean allHaveFarLabel(PartitionView view, VertexLayers.Found layer, int tag) {
+  private boolean allHaveFarLabel(VertexLayers.Found layer, int tag) {
     if (spec.farLabel() == ReadSpec.ANY_LABEL) {
       return true;
     }
@@ -222,7 +227,7 @@ final class ExpandReader implements TargetReader, EdgeSink {
       return layer.record.longList().groups().stream()
           .allMatch(each -> hasFarLabel(each.summary()));
     }
-    SegmentFooter footer = context.fetches.footer(view.segmentsOf(vertex.hash())[layer.position]);
+    SegmentFooter footer = context.fetches.footer(layers.segmentOf(layer));
     return footer != null && hasFarLabel(footer.summary(tag));
   }
 

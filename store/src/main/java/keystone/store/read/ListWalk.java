@@ -61,7 +61,7 @@ final class ListWalk {
       VertexRecord record = layer.record;
       if (record.isAt(tag) || record.seek(tag)) {
         if (record.isLong()) {
-          walkLong(record.longList(), pagesOf(view, layer), sink);
+          walkLong(record.longList(), pagesOf(layer), sink);
         } else if (record.isFramed()) {
           for (ByteReader in = record.payload(); in.remaining() > 0 && !sink.isSatisfied(); ) {
             visit(chunk.wrapFramed(in), sink);
@@ -71,7 +71,7 @@ final class ListWalk {
         }
       }
       if (layer.mayHaveTombstones && index < count - 1 && record.seek(ListTag.tombstonesOf(tag))) {
-        addTombstones(view, layer);
+        addTombstones( layer);
       }
     }
   }
@@ -121,10 +121,10 @@ final class ListWalk {
     }
   }
 
-  private void addTombstones(PartitionView view, VertexLayers.Found layer) {
+  private void addTombstones( VertexLayers.Found layer) {
     VertexRecord record = layer.record;
     if (record.isLong()) {
-      tombstones.add(new LongTombstones(record.longList(), pagesOf(view, layer)));
+      tombstones.add(new LongTombstones(record.longList(), pagesOf(layer)));
     } else {
       record.forEachChunk(chunk, tombstones::addAll);
     }
@@ -181,7 +181,7 @@ final class ListWalk {
     }
   }
 
-  private Pages pagesOf(PartitionView view, VertexLayers.Found layer) {
-    return context.fetches.pages(view.segmentsOf(vertex.hash())[layer.position], true);
+  private Pages pagesOf( VertexLayers.Found layer) {
+    return context.fetches.pages(layers.segmentOf(layer), true);
   }
 }

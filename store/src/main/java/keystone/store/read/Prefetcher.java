@@ -6,6 +6,7 @@ import keystone.model.read.ReadSpec;
 import keystone.store.memory.MemoryTable;
 import keystone.store.partition.Partition;
 import keystone.store.partition.PartitionView;
+import keystone.store.segment.ListTag;
 import keystone.store.tier.ResidentRecords;
 import keystone.store.tier.Segment;
 import keystone.wire.storage.Read;
@@ -22,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class Prefetcher {
   static final int BATCH = 64;
 
-  private static final int MAX_SEGMENTS = 12;
-  private static final int MAX_LOOKUPS = MAX_SEGMENTS * BATCH;
+  private static final int RECORDS_PER_TARGET = 6;
+  private static final int MAX_LOOKUPS = RECORDS_PER_TARGET * BATCH;
   private static final int CHAIN_LINKS = 4;
   private static final Segment[] NO_SEGMENTS = {};
 
@@ -38,15 +39,14 @@ final class Prefetcher {
   private final int[] offsets = new int[MAX_LOOKUPS];
   private final int[] entries = new int[BATCH];
   private final long[] sum = new long[1];
-  // A guess at the room to make for each target, from the last batches.
-  private int segmentsEach = 4;
 
   /**
    * Loads a batch of targets.
    *
    * @param atHand a bit for each one whose segments can be left alone
+   * @param list the only row or list that is read, or {@link ListTag#ALL}
    */
-  void touch(Read request, @Nullable PartitionView[] views, int first, long atHand) {
+  void touch(Read request, @Nullable PartitionView[] views, int first, long atHand, int list) {
     VertexColumn vertices = request.input().vertices();
     for (int i = 0; i < views.length; i++) {
       hashes[i] = vertices.hash(first + i);
@@ -59,7 +59,7 @@ final class Prefetcher {
         direction == null
             ? ROW_REACH
             : direction == Direction.OUT ? OUTGOING_REACH : INCOMING_REACH;
-    sum[0] += touchSegments(views, atHand, reach) + touchMemory(views, direction, request);
+    sum[0] += touchSegments(views, atHand, list, reach) + touchMemory(views, direction, request);
   }
 
   /** The views of a batch of targets. */
@@ -72,33 +72,25 @@ final class Prefetcher {
     return views;
   }
 
-  private int touchSegments(@Nullable PartitionView[] views, long atHand, int reach) {
+  private int touchSegments(@Nullable PartitionView[] views, long atHand, int list, int reach) {
     long wanted = ~atHand & -1L >>> -views.length;
     // Arrays of references are made anew: storing into young ones needs no collector barrier.
-    Segment[] segments = new Segment[segmentsEach * Long.bitCount(wanted)];
-    int lookups = 0;
-    int mostSegments = 0;
+    ResidentRecords[] residents = new ResidentRecords[RECORDS_PER_TARGET * Long.bitCount(wanted)];
+    int count = 0;
     for (; wanted != 0; wanted &= wanted - 1) {
       int i = Long.numberOfTrailingZeros(wanted);
       PartitionView view = views[i];
-      Segment[] ofView = view == null ? NO_SEGMENTS : view.segmentsOf(hashes[i]);
-      mostSegments = Math.max(mostSegments, ofView.length);
-      for (int s = 0; s < ofView.length && lookups < segments.length; s++) {
-        lookupHashes[lookups] = hashes[i];
-        segments[lookups++] = ofView[s];
+      long name = ResidentRecords.nameOf(hashes[i], list);
+      for (Segment segment : view == null ? NO_SEGMENTS : view.stackOf(hashes[i]).segments()) {
+        ResidentRecords resident = segment.resident();
+        if (resident != null && count < residents.length) {
+          residents[count] = resident;
+          lookupHashes[count] = hashes[i];
+          count += list == ListTag.ALL ? 1 : resident.chanceOf(name);
+        }
       }
     }
-    segmentsEach = Math.clamp(mostSegments, Math.max(4, segmentsEach - 1), MAX_SEGMENTS);
-    ResidentRecords[] residents = new ResidentRecords[lookups];
-    int residentCount = 0;
-    for (int i = 0; i < lookups; i++) {
-      ResidentRecords resident = segments[i].resident();
-      if (resident != null) {
-        lookupHashes[residentCount] = lookupHashes[i];
-        residents[residentCount++] = resident;
-      }
-    }
-    return touchRecords(residents, residentCount, reach);
+    return touchRecords(residents, count, reach);
   }
 
   private int touchRecords(ResidentRecords[] residents, int count, int reach) {
@@ -116,6 +108,7 @@ final class Prefetcher {
     for (int i = 0; i < found; i++) {
       loaded += residents[i].touchRecord(offsets[i], reach);
     }
+
     return loaded;
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import keystone.model.io.FormatException;
+import keystone.model.read.Projection;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
 import keystone.store.partition.Partition;
@@ -33,6 +34,9 @@ final class ReadAttempt {
 
   private final ReadTask task;
   private final Read request;
+  private final Projection projection;
+  private final boolean isScan;
+  private final boolean isStableScan;
   private final ReadContext context;
   private final Fetches fetches;
   private final Rows rows;
@@ -60,11 +64,14 @@ final class ReadAttempt {
     this.context = context;
     this.sampled = sampled;
     request = task.request;
+    projection = request.spec().projection();
+    isScan = request.spec().isScan();
+    isStableScan = isScan && request.spec().isStableScan();
     fetches = context.fetches;
     rows = context.rows;
     // Later partitions of a stable scan have only rows that come after these.
     enoughRows =
-        request.spec().isStableScan()
+        isStableScan
             ? Math.clamp(request.spec().limit().enoughRows(), 1, context.rowBudget)
             : context.rowBudget;
     reader =
@@ -96,10 +103,10 @@ final class ReadAttempt {
     for (int target = first; target < task.partitions.length && next == null; target++) {
       if ((target - first) % Prefetcher.BATCH == 0) {
         @Nullable PartitionView[] views = Prefetcher.views(task.partitions, target);
-        if (request.spec().isScan()) {
+        if (isScan) {
           reader.prefetch(views);
         } else {
-          prefetcher.touch(request, views, target, reader.atHand(views, target));
+          prefetcher.touch(request, views, target, reader.atHand(views, target), reader.onlyTag());
         }
       }
       readTarget(target);
@@ -109,7 +116,7 @@ final class ReadAttempt {
 
   /** What the next attempt can keep: the targets that lacked nothing, if it came to them all. */
   ReadTask.@Nullable Partial partial() {
-    return missed.isEmpty() || next != null || request.spec().isScan()
+    return missed.isEmpty() || next != null || isScan
         ? null
         : new ReadTask.Partial(context, refused, missed);
   }
@@ -119,7 +126,7 @@ final class ReadAttempt {
         request.requestId(),
         rows,
         // A scan's indexes and bounds pass over changes without meeting them.
-        request.spec().isScan() ? request.version() : context.visibility.newestSeen(),
+        isScan ? request.version() : context.visibility.newestSeen(),
         context.visibility.undecided(),
         refused,
         next,
@@ -128,7 +135,7 @@ final class ReadAttempt {
   }
 
   private void readTarget(int target) {
-    if (request.spec().projection().properties().length > MAX_PROPERTIES) {
+    if (projection.properties().length > MAX_PROPERTIES) {
       refused.add(new Refusal(target, Reason.TOO_LARGE));
       return;
     }
@@ -160,11 +167,11 @@ final class ReadAttempt {
       rows.truncate(groupsBefore);
       fetches.truncateWanted(wantedBefore);
       refused.add(new Refusal(target, reasons.apply(failure)));
-    } else if (fetches.wantedCount() > wantedBefore && !request.spec().isScan()) {
+    } else if (fetches.wantedCount() > wantedBefore && !isScan) {
       rows.truncate(groupsBefore);
       context.replyBytes = bytesBefore;
       missed.add(target);
-    } else if (request.spec().isStableScan()) {
+    } else if (isStableScan) {
       rows.nameInput(groupsBefore, target);
     }
   }
@@ -207,7 +214,7 @@ final class ReadAttempt {
   }
 
   private boolean isFull() {
-    int size = request.spec().projection().countOnly() ? rows.groupCount() : rows.size();
+    int size = projection.countOnly() ? rows.groupCount() : rows.size();
     return size >= enoughRows
         || context.examinedRows >= context.limits.examinedRows()
         || context.isOutOfBytes()

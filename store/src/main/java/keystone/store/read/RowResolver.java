@@ -7,6 +7,7 @@ import keystone.store.memory.MemoryTable;
 import keystone.store.memory.RowChanges;
 import keystone.store.memory.Visibility;
 import keystone.store.partition.PartitionView;
+import keystone.store.partition.Stack;
 import keystone.store.segment.KeyPages;
 import keystone.store.segment.ListTag;
 import keystone.store.segment.SegmentFooter;
@@ -97,13 +98,14 @@ public final class RowResolver {
 
   /** Finds the row in the segments alone, and returns whether the vertex exists there. */
   boolean findStored(PartitionView view, VertexKey vertex) {
-    Segment[] segments = view.segmentsOf(vertex.hash());
+    Stack stack = view.stackOf(vertex.hash());
+    Segment[] segments = stack.segments();
     // Going on past a segment that missed asks for the older ones in the same round.
     for (int position = 0; position < segments.length; position++) {
       int tag = rowIn(segments[position], vertex);
       if (tag != NO_ROW) {
         if (changed) {
-          storedVersion = view.layersOf(vertex.hash()).get(position).ref().version();
+          storedVersion = stack.layers().get(position).ref().version();
         }
         return tag == ListTag.ROW;
       }

@@ -2,6 +2,7 @@ package keystone.store.read;
 
 import keystone.store.partition.Partition;
 import keystone.store.partition.PartitionView;
+import keystone.store.segment.ListTag;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one kind of {@link keystone.model.read.ReadSpec}, a bounded step at a time. */
@@ -32,5 +33,10 @@ interface TargetReader {
   /** A bit for each target of a batch that will need nothing from its segments. Only a hint. */
   default long atHand(@Nullable PartitionView[] views, int first) {
     return 0;
+  }
+
+  /** The only row or list that it reads of given vertices, or {@link ListTag#ALL}. Only a hint. */
+  default int onlyTag() {
+    return ListTag.ROW;
   }
 }

@@ -8,6 +8,7 @@ import keystone.store.column.Shape;
 import keystone.store.memory.Entry;
 import keystone.store.memory.MemoryTable;
 import keystone.store.partition.PartitionView;
+import keystone.store.partition.Stack;
 import keystone.store.segment.ListSummaries;
 import keystone.store.segment.ListTag;
 import keystone.store.segment.VertexKey;
@@ -18,9 +19,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One vertex's records in the segments that have any, newest first. It is reused for each. */
 final class VertexLayers {
+  private static final Segment[] NO_SEGMENTS = {};
+
   private final ReadContext context;
   private final ListChoice lists;
-  private Found[] found = {};
+  private Found[] found = new Found[8];
+  private Segment[] segments = NO_SEGMENTS;
   private int count;
 
   /** One record, and the segment that it is in. */
@@ -41,31 +45,30 @@ final class VertexLayers {
    * @param filter if given, a cold segment is passed over when none of its rows can pass
    */
   void locate(PartitionView view, VertexKey vertex, @Nullable EdgeFilter filter) {
-    Segment[] segments = view.segmentsOf(vertex.hash());
+    Stack stack = view.stackOf(vertex.hash());
+    segments = stack.segments();
     count = 0;
-    // Below the oldest segment that may have a row to give, tombstones have nothing to hide.
-    int end = segments.length;
-    while (end > 0
-        && (segments[end - 1].resident() == null || segments[end - 1].isOld())
-        && !isWorthFetching(segments[end - 1], filter, false)) {
-      end--;
-    }
-    for (int position = 0; position < end; position++) {
-      if (count == found.length) {
-        found = Arrays.copyOf(found, count + 1);
-        found[count] = new Found();
-      }
-      Found next = found[count];
+    int list = lists.onlyTag();
+    long name = ResidentRecords.nameOf(vertex.hash(), list);
+    for (int position = 0, end = endOf(stack, filter); position < end; position++) {
       ResidentRecords resident = segments[position].resident();
-      if (resident != null
-          ? resident.find(vertex, next.record)
-          : isWorthFetching(segments[position], filter, true)
-              && context.fetches.record(segments[position], vertex, lists.onlyTag(), next.record)) {
-        next.position = position;
-        next.mayHaveTombstones = resident == null || resident.hasEdgeTombstones();
-        count++;
+      if (resident == null
+          ? isWorthFetching(segments[position], filter, true)
+          : list == ListTag.ALL ? mayHaveAny(resident, vertex) : resident.mayHave(name)) {
+        Found next = spare();
+        if (resident != null
+            ? resident.find(vertex, next.record)
+            : context.fetches.record(segments[position], vertex, list, next.record)) {
+          next.position = position;
+          next.mayHaveTombstones = resident == null || resident.hasEdgeTombstones();
+          count++;
+        }
       }
     }
+  }
+
+  Segment segmentOf(Found layer) {
+    return segments[layer.position];
   }
 
   int count() {
@@ -103,13 +106,57 @@ final class VertexLayers {
     }
   }
 
-  /** Bounds may rule out a segment's rows, but never its tombstones for older segments. */
+  private Found spare() {
+    if (count == found.length) {
+      found = Arrays.copyOf(found, 2 * count);
+    }
+    if (found[count] == null) {
+      found[count] = new Found();
+    }
+    return found[count];
+  }
+
+  /** Below the oldest segment that may have a row to give, tombstones have nothing to hide. */
+  private int endOf(Stack stack, @Nullable EdgeFilter filter) {
+    int end = segments.length;
+    ListSummaries old = stack.firstOld() < end ? stack.oldSummaries() : null;
+    if (old != null && !mayGive(old, null, filter, false)) {
+      end = stack.firstOld();
+    }
+    while (end > 0
+        && (segments[end - 1].resident() == null || segments[end - 1].isOld())
+        && !isWorthFetching(segments[end - 1], filter, false)) {
+      end--;
+    }
+    return end;
+  }
+
+  private boolean mayHaveAny(ResidentRecords resident, VertexKey vertex) {
+    int[] tags = lists.fixedTags();
+    for (int i = 0; tags != null && i < tags.length; i++) {
+      if (resident.mayHave(ResidentRecords.nameOf(vertex.hash(), tags[i]))) {
+        return true;
+      }
+    }
+    return tags == null;
+  }
+
   private boolean isWorthFetching(
       Segment segment, @Nullable EdgeFilter filter, boolean forTombstones) {
     ListSummaries summaries = segment.summaries(context.fetches);
-    if (summaries == null) {
-      return false;
-    }
+    return summaries != null && mayGive(summaries, segment, filter, forTombstones);
+  }
+
+  /**
+   * Bounds may rule out a segment's rows, but never its tombstones for older segments.
+   *
+   * @param segment null if the bounds are of several
+   */
+  private boolean mayGive(
+      ListSummaries summaries,
+      @Nullable Segment segment,
+      @Nullable EdgeFilter filter,
+      boolean forTombstones) {
     int[] tags = lists.fixedTags();
     for (int tag :
         tags != null ? tags : summaries.tags().intStream().map(ListTag::listOf).toArray()) {

@@ -3,6 +3,7 @@ package keystone.store.segment;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
 import keystone.model.Direction;
 import keystone.model.io.ByteReader;
 import keystone.store.column.Shape;
@@ -18,6 +19,13 @@ public final class ListSummaries {
     for (int left = in.readCount(); left > 0; left--) {
       int tag = in.readVarInt();
       byTag.put(tag, scratch.read(tag, in).copy());
+    }
+  }
+
+  /** Bounds the rows of several segments. */
+  public ListSummaries(List<ListSummaries> parts) {
+    for (ListSummaries part : parts) {
+      part.byTag.forEach((tag, summary) -> byTag.merge((int) tag, summary, ListSummaries::common));
     }
   }
 
@@ -43,5 +51,21 @@ public final class ListSummaries {
 
   long memoryBytes() {
     return byTag.values().stream().mapToLong(summary -> 64 + 32L * summary.columns()).sum();
+  }
+
+  /** A segment that lacks a column of seconds may still have datetimes, so both must have each. */
+  private static Shape common(Shape one, Shape other) {
+    Shape both = new Shape().reset(one.tag());
+    for (int column = 0; column < one.columns(); column++) {
+      int theirs = one.kind(column) == Shape.LONG ? other.findLongs(one.token(column)) : -1;
+      if (theirs >= 0) {
+        both.add(
+            one.token(column),
+            Shape.LONG,
+            Math.min(one.min(column), other.min(theirs)),
+            Math.max(one.max(column), other.max(theirs)));
+      }
+    }
+    return both;
   }
 }

@@ -74,7 +74,7 @@ public final class Fetches {
   public boolean record(Segment segment, VertexKey vertex, int list, VertexRecord record) {
     ResidentRecords resident = segment.resident();
     return resident != null
-        ? resident.find(vertex, record)
+        ? (list == ListTag.ALL || resident.mayHave(ResidentRecords.nameOf(vertex.hash(), list))) && resident.find(vertex, record)
         : coldRecord(segment, vertex, list, record);
   }
 

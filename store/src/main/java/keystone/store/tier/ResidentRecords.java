@@ -1,11 +1,13 @@
 package keystone.store.tier;
 
+import keystone.model.VertexHash;
 import keystone.model.io.ByteReader;
 import keystone.model.io.FormatException;
 import keystone.store.column.Bits;
 import keystone.store.column.Shape;
 import keystone.store.page.Page;
 import keystone.store.segment.BlockIndex;
+import keystone.store.segment.ListTag;
 import keystone.store.segment.SegmentFooter;
 import keystone.store.segment.VertexKey;
 import keystone.store.segment.VertexRecord;
@@ -13,22 +15,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A segment's bytes as they were stored, with a hash table from vertex to record. A lookup touches
- * one slot and then the record; a vertex that is not here costs only the slot. Immutable.
+ * a word of a filter, one slot and then the record; a row or list that is not here mostly costs
+ * only the word. Immutable.
  *
- * <p>The table is built on loading, so it takes no room in the blob store. A slot holds a record's
- * offset, and in the bits left over, a fingerprint of its hash.
+ * <p>The table and the filter are built on loading, so they take no room in the blob store. A slot
+ * holds a record's offset, and in the bits left over, a fingerprint of its hash.
  */
 public final class ResidentRecords {
-  private static final int SLOTS_PER_RECORD = 2;
+  private static final int RECORDS_PER_FILTER_WORD = 4;
   private static final int CACHE_LINE_BYTES = 64;
   private static final int RECORD_HEAD_BYTES = 32;
   private static final int MAX_PREFETCH_BYTES = 512;
 
+  private final long[] filter;
+  private final int filterWords;
   private final int[] table;
   private final byte[][] slabs;
   private final byte[] firstSlab;
   private final Shape[] shapes;
-  private final int shapeCount;
+
   private final int slotCount;
   private final int offsetBits;
   private final int lastSlabOffset;
@@ -37,7 +42,9 @@ public final class ResidentRecords {
   private final boolean hasEdgeTombstones;
 
   private ResidentRecords(SegmentFooter footer, byte[][] slabs, int offsetBits) {
-    slotCount = footer.recordCount() * SLOTS_PER_RECORD + 1;
+    filterWords = filterWords(footer.recordCount());
+    filter = new long[filterWords];
+    slotCount = slotCount(footer.recordCount());
     lastSlabOffset = (slabs.length - 1) * Page.SLAB_BYTES;
     lastSlabBytes = slabs[slabs.length - 1].length;
     usualRecordBytes =
@@ -48,13 +55,26 @@ public final class ResidentRecords {
     this.slabs = slabs;
     firstSlab = slabs[0];
     this.shapes = footer.shapes();
-    shapeCount = shapes.length;
+
     this.offsetBits = offsetBits;
     this.hasEdgeTombstones = footer.hasEdgeTombstones();
   }
 
   static long tableBytes(int records) {
-    return (long) records * SLOTS_PER_RECORD * Integer.BYTES;
+    return (long) slotCount(records) * Integer.BYTES + (long) filterWords(records) * Long.BYTES;
+  }
+
+  private static int slotCount(int records) {
+    return records + records / 2 + 1;
+  }
+
+  private static int filterWords(int records) {
+    return records / RECORDS_PER_FILTER_WORD + 1;
+  }
+
+  /** What the filter knows a vertex's row or list by, with its tombstones. */
+  public static long nameOf(long vertexHash, int list) {
+    return VertexHash.mix(vertexHash + list);
   }
 
   /**
@@ -85,6 +105,16 @@ public final class ResidentRecords {
     return hasEdgeTombstones;
   }
 
+  /** False if the row or list of this {@linkplain #nameOf name} is not here. */
+  public boolean mayHave(long name) {
+    return chanceOf(name) != 0;
+  }
+
+  /** The same as 0 or 1, by arithmetic alone, so that no branch waits for the filter's word. */
+  public int chanceOf(long name) {
+    return Long.numberOfLeadingZeros(bitsOf(name) & ~filter[wordOf(name)]) / Long.SIZE;
+  }
+
   /** Moves the view to a vertex's record, if there is one. */
   public boolean find(VertexKey vertex, VertexRecord record) {
     int fingerprint = fingerprint(vertex.hash());
@@ -100,7 +130,7 @@ public final class ResidentRecords {
 
   /** Loads the slot that {@link #find} tries first, and what else it will go through. */
   public int touchSlot(long hash) {
-    return table[home(hash)] + (shapeCount == 0 ? 0 : shapes[shapeCount - 1].tag());
+    return table[home(hash)] + shapes.length;
   }
 
   /** Where the record that {@link #find} tries first is, or 0. */
@@ -143,6 +173,10 @@ public final class ResidentRecords {
         index = next(index);
       }
       table[index] = fingerprint(hash) | (slabOffset + at);
+      while (record.next()) {
+        long name = nameOf(hash, ListTag.listOf(record.tag()));
+        filter[wordOf(name)] |= bitsOf(name);
+      }
     }
   }
 
@@ -161,5 +195,13 @@ public final class ResidentRecords {
 
   private int fingerprint(long hash) {
     return (int) (hash >>> 32) << offsetBits;
+  }
+
+  private int wordOf(long name) {
+    return (int) ((name >>> 32) * filterWords >>> 32);
+  }
+
+  private static long bitsOf(long name) {
+    return 1L << name | 1L << (name >>> 6) | 1L << (name >>> 12);
   }
 }

@@ -45,6 +45,11 @@ public final class Segment extends StoredObject {
     return footer == null ? kept : footer.summaries();
   }
 
+  /** Those bounds if it is old, and its footer has ever been read. */
+  public @Nullable ListSummaries oldSummaries() {
+    return oldSummaries;
+  }
+
   /** For a vertex that its footer's key pages cover. */
   public KeyPages.Answer findKey(KeyPages keys, VertexKey vertex, Fetches fetches) {
     return keys.find(vertex, keyPages.through(fetches, this, keys.pageBytes()));
