@@ -2,6 +2,7 @@ package keystone.model;
 
 import java.util.Arrays;
 import java.util.StringJoiner;
+import java.util.function.IntPredicate;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.model.value.ValueCodec;
@@ -44,6 +45,17 @@ public final class PropertyMap {
       values[i] = packed ? ValueCodec.readPacked(in) : ValueCodec.read(in);
     }
     return new PropertyMap(keys, values);
+  }
+
+  /** Tests the keys of an encoded map, and decodes no value. */
+  public static boolean allKeysMatch(ByteReader in, IntPredicate test) {
+    for (int left = in.readCount(); left > 0; left--) {
+      if (!test.test(in.readVarInt())) {
+        return false;
+      }
+      ValueCodec.skip(in);
+    }
+    return true;
   }
 
   public void write(ByteWriter out) {

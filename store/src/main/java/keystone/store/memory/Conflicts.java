@@ -82,7 +82,7 @@ public final class Conflicts {
       return false;
     }
     table.newest(MemoryTable.rowChain(vertex.hash()), entry);
-    for (; entry.exists(); entry.moveBack()) {
+    for (; mayMeetConcurrent(snapshot); entry.moveBack()) {
       if (isConcurrent(snapshot) && entry.touches(tokenMask) && entry.isOf(vertex)) {
         return true;
       }
@@ -119,7 +119,7 @@ public final class Conflicts {
       return false;
     }
     table.newest(MemoryTable.rowChain(vertex.hash()), entry);
-    for (; entry.exists(); entry.moveBack()) {
+    for (; mayMeetConcurrent(snapshot); entry.moveBack()) {
       if (entry.kind() == Entry.DELETE && isConcurrent(snapshot) && entry.isOf(vertex)) {
         return true;
       }
@@ -127,9 +127,10 @@ public final class Conflicts {
     return false;
   }
 
+  /** No write of a row is let in behind a pending exclusive one, so none lies behind a commit. */
   private boolean hasPendingExclusiveWrite(MemoryTable table) {
     table.newest(MemoryTable.rowChain(vertex.hash()), entry);
-    for (; entry.exists(); entry.moveBack()) {
+    for (; entry.exists() && !isCommittedRow(); entry.moveBack()) {
       if (isPendingForAnother()
           && entry.isRow()
           && entry.kind() != Entry.SHARED_PATCH
@@ -141,7 +142,7 @@ public final class Conflicts {
   }
 
   private boolean isWritten(MemoryTable table, long snapshot, int chain) {
-    for (table.newest(chain, entry); entry.exists(); entry.moveBack()) {
+    for (table.newest(chain, entry); mayMeetConcurrent(snapshot); entry.moveBack()) {
       if (isConcurrent(snapshot) && entry.kind() != Entry.HOLD && entry.isOf(vertex)) {
         return true;
       }
@@ -151,11 +152,29 @@ public final class Conflicts {
 
   private boolean isHeld(MemoryTable table, long snapshot, long digest) {
     for (table.newest(MemoryTable.holdChain(digest), entry); entry.exists(); entry.moveBack()) {
-      if (entry.kind() == Entry.HOLD && entry.key() == digest && isConcurrent(snapshot)) {
-        return true;
+      if (entry.kind() == Entry.HOLD && entry.key() == digest) {
+        if (isConcurrent(snapshot)) {
+          return true;
+        }
+        // Holds exclude each other, so the earlier ones are older still.
+        if (entry.state() == Entry.COMMITTED) {
+          break;
+        }
       }
     }
     return flushed.has(MemoryTable.holdChain(digest), snapshot);
+  }
+
+  /**
+   * Whether the entry in hand, or any before it on its chain, may be the vertex's and concurrent.
+   */
+  private boolean mayMeetConcurrent(long snapshot) {
+    return entry.exists()
+        && !(entry.isExclusiveRow() && isCommittedRow() && entry.version() <= snapshot);
+  }
+
+  private boolean isCommittedRow() {
+    return entry.isRow() && entry.state() == Entry.COMMITTED && entry.isOf(vertex);
   }
 
   private boolean isConcurrent(long snapshot) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import keystone.model.PropertyMap;
 import keystone.model.TransactionId;
 import keystone.model.io.ByteReader;
@@ -108,6 +109,14 @@ public final class Entry {
     return kind() == PUT || kind() == DELETE || (isRow() && (tag() & tokenMask) != 0);
   }
 
+  /**
+   * Whether the entry is a write of a row that excludes all others. The row's earlier entries are
+   * then its own transaction's, or were aborted, or had committed by its snapshot.
+   */
+  boolean isExclusiveRow() {
+    return isRow() && kind() != SHARED_PATCH;
+  }
+
   public boolean isEdge() {
     return kind() >= ADD_EDGE && kind() <= DELETE_EDGE;
   }
@@ -152,6 +161,11 @@ public final class Entry {
   /** The row that a put or a patch carries. */
   public PropertyMap properties() {
     return PropertyMap.readPacked(payload());
+  }
+
+  /** Whether a patch touches no other tokens than these. */
+  boolean patchesOnly(IntPredicate tokens) {
+    return PropertyMap.allKeysMatch(payload(), tokens);
   }
 
   /** The row that an added or replaced edge carries. */

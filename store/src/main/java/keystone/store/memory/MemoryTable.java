@@ -44,6 +44,15 @@ public final class MemoryTable {
    */
   private static final int MEASURED_ONE_IN = 509;
 
+  /** A chain up to this long costs a read little beside its other work. */
+  private static final int SHORT_CHAIN_ENTRIES = 64;
+
+  /** Flushing an entry costs about as much as reads' passing over it this many times. */
+  private static final int WALKS_PER_FLUSH = 64;
+
+  /** A flush's upload and manifest count as this many more entries. */
+  private static final long FLUSH_OVERHEAD_ENTRIES = 16_384;
+
   // A slot is a chain's 32-bit name above its newest entry's offset, or 0.
   private volatile long[] slots = NO_SLOTS;
   private volatile byte[] arena = NO_ARENA;
@@ -52,6 +61,8 @@ public final class MemoryTable {
   private volatile int rowCount;
   // Which tokens any patch has touched, above which labels any put or delete has, as masks.
   private volatile long rowChanges;
+  // Readers race on this, and may lose counts.
+  private volatile long walkedEntries;
   private int chains;
   private int tombstoneCount;
   private boolean hasVertexDeletes;
@@ -181,9 +192,20 @@ public final class MemoryTable {
     }
   }
 
-  /** Whether one vertex has so many entries that each read of it is slow. The writer's thread. */
+  /** Counts the entries of one chain that a read has passed over. Any thread. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // It is only an estimate.
+  public void noteWalk(int entries) {
+    if (entries > SHORT_CHAIN_ENTRIES) {
+      walkedEntries += entries;
+    }
+  }
+
+  /**
+   * Whether one vertex has so many entries that each read of it is slow, or reads have spent as
+   * much on long chains as a flush would cost. The writer's thread.
+   */
   public boolean hasLongChain() {
-    return hasLongChain;
+    return hasLongChain || walkedEntries > WALKS_PER_FLUSH * (entryCount + FLUSH_OVERHEAD_ENTRIES);
   }
 
   /** How many entries delete a vertex, or delete or replace an edge. The writer's thread. */

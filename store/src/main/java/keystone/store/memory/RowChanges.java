@@ -1,5 +1,7 @@
 package keystone.store.memory;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The changes to one vertex's row that a read sees, in the order that they apply: by version, then
  * by transaction id. That is not the order of the chain, since shared writes may commit in any.
+ * Those that a later exclusive write has overwritten are left out.
  */
 public final class RowChanges {
   private static final Comparator<Seen> ORDER =
@@ -21,6 +24,7 @@ public final class RowChanges {
   private final Entry entry = new Entry();
   private final List<Seen> changes = new ArrayList<>();
   private long replacedAt;
+  private @Nullable IntSet overwritten;
 
   private record Seen(long version, TransactionId transaction, int offset) {}
 
@@ -35,26 +39,46 @@ public final class RowChanges {
     if (!table.mayChangeRows(vertex.label(), tokenMask)) {
       return false;
     }
+    int walked = 0;
     table.newest(MemoryTable.rowChain(vertex.hash()), entry);
-    for (; entry.exists(); entry.moveBack()) {
+    for (; entry.exists(); entry.moveBack(), walked++) {
       if (entry.touches(tokenMask) && entry.isOf(vertex)) {
-        boolean replaces = entry.kind() == Entry.PUT || entry.kind() == Entry.DELETE;
         long version = visibility.of(entry);
-        if (version != Visibility.HIDDEN) {
-          changes.add(new Seen(version, entry.transaction(), entry.offset()));
-          replacedAt = replaces ? Math.max(replacedAt, version) : replacedAt;
+        if (version != Visibility.HIDDEN && take(version)) {
+          break;
         }
       }
     }
+    table.noteWalk(walked);
     if (changes.size() > 1) {
       changes.sort(ORDER);
     }
     return !changes.isEmpty();
   }
 
+  /** Takes the entry in hand, and returns whether it overwrites all earlier ones. */
+  private boolean take(long version) {
+    boolean replaces = entry.kind() == Entry.PUT || entry.kind() == Entry.DELETE;
+    if (!replaces && overwritten != null && entry.patchesOnly(overwritten::contains)) {
+      return false;
+    }
+    // Most rows have one change, and are spared the set.
+    if (entry.kind() == Entry.PATCH && !changes.isEmpty()) {
+      overwritten = overwritten == null ? new IntOpenHashSet() : overwritten;
+      PropertyMap patch = entry.properties();
+      for (int i = 0; i < patch.size(); i++) {
+        overwritten.add(patch.keyAt(i));
+      }
+    }
+    changes.add(new Seen(version, entry.transaction(), entry.offset()));
+    replacedAt = replaces ? Math.max(replacedAt, version) : replacedAt;
+    return replaces;
+  }
+
   public void clear() {
     if (!changes.isEmpty()) {
       changes.clear();
+      overwritten = null;
     }
     replacedAt = Visibility.HIDDEN;
   }

@@ -71,7 +71,7 @@ final class ListWalk {
         }
       }
       if (layer.mayHaveTombstones && index < count - 1 && record.seek(ListTag.tombstonesOf(tag))) {
-        addTombstones( layer);
+        addTombstones(layer);
       }
     }
   }
@@ -90,7 +90,9 @@ final class ListWalk {
 
   /** Writes to one edge exclude each other, so its entries are in the order of their versions. */
   private void walkChain(MemoryTable table, int chain, int tag, EdgeSink sink) {
+    int walked = 0;
     for (table.newest(chain, entry); entry.exists() && !sink.isSatisfied(); entry.moveBack()) {
+      walked++;
       if (entry.tag() != tag
           || !entry.isEdge()
           || !entry.isOf(vertex)
@@ -109,6 +111,7 @@ final class ListWalk {
         tombstones.add(chunk.bits(Chunk.ID_COLUMN, 0));
       }
     }
+    table.noteWalk(walked);
   }
 
   private void visit(Chunk rows, EdgeSink sink) {
@@ -121,7 +124,7 @@ final class ListWalk {
     }
   }
 
-  private void addTombstones( VertexLayers.Found layer) {
+  private void addTombstones(VertexLayers.Found layer) {
     VertexRecord record = layer.record;
     if (record.isLong()) {
       tombstones.add(new LongTombstones(record.longList(), pagesOf(layer)));
@@ -181,7 +184,7 @@ final class ListWalk {
     }
   }
 
-  private Pages pagesOf( VertexLayers.Found layer) {
+  private Pages pagesOf(VertexLayers.Found layer) {
     return context.fetches.pages(layers.segmentOf(layer), true);
   }
 }
