@@ -74,7 +74,8 @@ public final class Fetches {
   public boolean record(Segment segment, VertexKey vertex, int list, VertexRecord record) {
     ResidentRecords resident = segment.resident();
     return resident != null
-        ? (list == ListTag.ALL || resident.mayHave(ResidentRecords.nameOf(vertex.hash(), list))) && resident.find(vertex, record)
+        ? (list == ListTag.ALL || resident.mayHave(ResidentRecords.nameOf(vertex.hash(), list)))
+            && resident.find(vertex, record)
         : coldRecord(segment, vertex, list, record);
   }
 
@@ -98,7 +99,12 @@ public final class Fetches {
 
   /** Whether all that is wanted is of young segments, as for a warm query that lacks its window. */
   public boolean wantsOnlyYoung() {
-    return wanted.stream().allMatch(piece -> piece.object.isYoung());
+    for (Piece piece : wanted) {
+      if (!piece.object.isYoung()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Lets go of all that was fetched, but for footers. */

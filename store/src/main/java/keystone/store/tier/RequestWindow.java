@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import keystone.blob.BlobException;
 import keystone.blob.BlobStore;
@@ -27,6 +28,25 @@ final class RequestWindow {
 
   /** A round of up to so many requests is sent whole. */
   private static final int NARROW = 128;
+
+  /** An overload withdraws reads by the thousand, and a stack trace costs more than a read. */
+  @SuppressWarnings("StaticAssignmentOfThrowable")
+  private static final CancellationException WITHDRAWN =
+      new CancellationException("the read was withdrawn");
+
+  /** Futures pass it on as it is, where each would wrap any other failure in a new exception. */
+  private static final class Failure extends CompletionException {
+    private static final long serialVersionUID = 1;
+
+    Failure(Throwable cause) {
+      super(null, cause);
+    }
+
+    @Override
+    public synchronized Throwable fillInStackTrace() {
+      return this;
+    }
+  }
 
   private record Waiting(String name, long offset, int length, CompletableFuture<byte[]> bytes) {}
 
@@ -71,10 +91,10 @@ final class RequestWindow {
   void cancel() {
     List<CompletableFuture<?>> all;
     synchronized (this) {
-      stopped = new CancellationException();
+      stopped = WITHDRAWN;
       all = List.copyOf(sent);
     }
-    all.forEach(request -> request.cancel(false));
+    all.forEach(request -> request.completeExceptionally(WITHDRAWN));
   }
 
   /** One thread at a time, so that requests which end at once do not nest. */
@@ -101,7 +121,7 @@ final class RequestWindow {
       if (refusal == null) {
         send(next);
       } else {
-        next.bytes.completeExceptionally(refusal);
+        next.bytes.completeExceptionally(new Failure(refusal));
       }
     }
   }
@@ -109,14 +129,15 @@ final class RequestWindow {
   private void send(Waiting next) {
     CompletableFuture<byte[]> request = blobs.get(next.name, next.offset, next.length, urgency);
     track(request);
-    request.whenComplete((bytes, failure) -> {
+    request.handle((bytes, failure) -> {
       ended(failure);
       if (failure == null) {
         next.bytes.complete(bytes);
       } else {
-        next.bytes.completeExceptionally(failure);
+        next.bytes.completeExceptionally(new Failure(failure));
       }
       drain();
+      return null;
     });
   }
 
