@@ -69,7 +69,8 @@ final class ServerOptions {
   // main job is defined with equal shares. Use it beside that figure. See journal/wide-tail.md.
   @Option(
       names = "--least-busy",
-      description = "Send to the proxy that owes the fewest answers, as the official drivers do.")
+      description =
+          "Send to the proxy in the routing table that owes the fewest answers, as the official drivers do.")
   private boolean leastBusy;
 
   @Option(names = "--no-check", description = "Skip checking, when others write to the graph too.")

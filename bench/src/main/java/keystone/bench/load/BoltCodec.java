@@ -16,12 +16,16 @@ import keystone.bench.workload.Statement;
  * the text and the database's name.
  */
 public final class BoltCodec implements Codec {
+  /** Stands for a statement's number, to ask for the routing table. */
+  static final int ROUTING_TABLE = -1;
+
   private static final int MAGIC = 0x6060B017;
   private static final int VERSION_5_8 = 0x0805;
   private static final byte HELLO = 0x01;
   private static final byte RESET = 0x0F;
   private static final byte RUN = 0x10;
   private static final byte PULL = 0x3F;
+  private static final byte ROUTE = 0x66;
   private static final byte LOGON = 0x6A;
   private static final byte RECORD = 0x71;
   private static final byte FAILURE = 0x7F;
@@ -32,6 +36,7 @@ public final class BoltCodec implements Codec {
     HANDSHAKE,
     SIGN_IN,
     REQUEST,
+    ROUTING,
     RESETTING
   }
 
@@ -82,6 +87,14 @@ public final class BoltCodec implements Codec {
 
   @Override
   public void request(int statement, long[] arguments, ByteBuffer out) {
+    if (statement == ROUTING_TABLE) {
+      int start = begin(out, ROUTE, 3);
+      end(
+          out.put((byte) PackStream.MAP).put((byte) PackStream.LIST).put((byte) PackStream.MAP),
+          start);
+      phase = Phase.ROUTING;
+      return;
+    }
     Template template = templates.get(statement);
     int start = begin(out, RUN, 3);
     out.put(template.text()).put((byte) (PackStream.MAP + template.names().length));
@@ -156,6 +169,12 @@ public final class BoltCodec implements Codec {
       return;
     }
     summariesAwaited--;
+    if (phase == Phase.ROUTING
+        && tag != FAILURE
+        && PackStream.get(body) instanceof Map<?, ?> success
+        && success.get("rt") instanceof Map<?, ?> table) {
+      reply.routingTable = table;
+    }
     if (tag == FAILURE && PackStream.get(body) instanceof Map<?, ?> failure) {
       String code = String.valueOf(failure.get("neo4j_code"));
       String text = String.valueOf(failure.get("message"));

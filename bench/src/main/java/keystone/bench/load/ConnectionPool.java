@@ -32,6 +32,7 @@ final class ConnectionPool implements AutoCloseable {
   private final Consumer<SelectionKey> onReady = this::advance;
   private final List<Connection> open = new ArrayList<>();
   private final IdleConnections idle;
+  private final Routes routes;
   private final int[] owedByServer;
   private final IntUnaryOperator loadOfServer;
   private int dialled;
@@ -44,7 +45,9 @@ final class ConnectionPool implements AutoCloseable {
     this.idle = new IdleConnections(endpoint.addresses().size());
     this.listener = listener;
     this.owedByServer = new int[endpoint.addresses().size()];
-    this.loadOfServer = server -> endpoint.leastBusy() ? owedByServer[server] : 0;
+    this.routes = new Routes(endpoint.addresses());
+    this.loadOfServer =
+        server -> routes.avoids(server) ? size : endpoint.leastBusy() ? owedByServer[server] : 0;
   }
 
   /** Opens the missing connections, a few at a time so as not to overflow an accept queue. */
@@ -96,10 +99,21 @@ final class ConnectionPool implements AutoCloseable {
     if (open.size() < size && System.nanoTime() - lastDialNanos > REDIAL_NANOS) {
       dial();
     }
+    if (endpoint.leastBusy() && owedByServer.length > 1 && hasIdle() && routes.takeTurnToAsk()) {
+      askForRoutes(idle.take(true, loadOfServer));
+    }
     return (timeoutMillis > 0
             ? selector.select(onReady, timeoutMillis)
             : selector.selectNow(onReady))
         > 0;
+  }
+
+  private void askForRoutes(Connection connection) {
+    try {
+      connection.send(BoltCodec.ROUTING_TABLE, new long[0]);
+    } catch (IOException e) {
+      lose(connection, "connection lost", e);
+    }
   }
 
   private InetSocketAddress nextAddress() {
@@ -122,6 +136,9 @@ final class ConnectionPool implements AutoCloseable {
     Connection connection = (Connection) key.attachment();
     try {
       if (connection.advance()) {
+        if (!connection.reply.routingTable.isEmpty()) {
+          routes.hear(connection.reply.routingTable);
+        }
         end(connection);
         idle.add(connection);
       }

@@ -17,7 +17,7 @@ final class PackStream {
   static final int STRUCTURE = 0xB0;
   static final int MAP = 0xA0;
   private static final int STRING = 0x80;
-  private static final int LIST = 0x90;
+  static final int LIST = 0x90;
   private static final int INT_8 = 0xC8;
   private static final int INT_16 = 0xC9;
   private static final int INT_32 = 0xCA;

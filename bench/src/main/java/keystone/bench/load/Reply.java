@@ -1,6 +1,7 @@
 package keystone.bench.load;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Map;
 import keystone.bench.workload.Outcome;
 
 /** What has arrived so far for a connection's current request. Reused for the next. */
@@ -13,12 +14,16 @@ public final class Reply {
   String code = "";
   String message = "";
 
+  /** Empty unless one was asked for. */
+  Map<?, ?> routingTable = Map.of();
+
   boolean failed() {
     return outcome != Outcome.ANSWERED;
   }
 
   void clear() {
     values.clear();
+    routingTable = Map.of();
     outcome = Outcome.ANSWERED;
   }
 

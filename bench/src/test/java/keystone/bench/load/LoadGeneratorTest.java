@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import keystone.bench.host.Programs;
 import keystone.bench.report.Latencies;
@@ -16,6 +17,7 @@ import keystone.bench.workload.Outcome;
 import keystone.bench.workload.Schedule;
 import keystone.bench.workload.Traffic;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class LoadGeneratorTest {
   private long startNanos;
@@ -53,6 +55,35 @@ class LoadGeneratorTest {
     Schedule schedule = play(1, ScriptedBoltServer.STALL, 1, 2, 3, 4, 5, 6, 7, 8, 9);
     assertThat(latencies(schedule).millis(0)).isGreaterThan(ScriptedBoltServer.STALL_MILLIS - 10.0);
     assertThat(latencies(schedule).withinLimit()).isFalse();
+  }
+
+  @Test
+  @Timeout(60)
+  void asADriverItSoonSendsNothingToAProxyThatIsOnlyARouter() throws IOException {
+    try (ScriptedBoltServer sound = new ScriptedBoltServer();
+        ScriptedBoltServer slow = new ScriptedBoltServer()) {
+      sound.router = slow.address().getHostString() + ":" + slow.address().getPort();
+      slow.router = sound.router;
+      Endpoint both =
+          Product.KEYSTONE.endpoint(
+              List.of(sound.address(), slow.address()), Product.KEYSTONE.statements().all());
+      AtomicInteger ended = new AtomicInteger();
+      try (ConnectionPool pool =
+          new ConnectionPool(both.toLeastBusy(), 4, _ -> ended.incrementAndGet())) {
+        pool.fill();
+        int lastToSlow = 0;
+        for (int request = 0; request < lastToSlow + 20; request++) {
+          int before = slow.statements.get();
+          pool.send(request, 0, new long[Operation.MAX_PARAMETERS]);
+          while (ended.get() <= request) {
+            assertThat(Thread.interrupted()).as("timed out").isFalse();
+            pool.poll(10);
+          }
+          lastToSlow = slow.statements.get() > before ? request : lastToSlow;
+        }
+        assertThat(sound.statements.get()).isGreaterThan(slow.statements.get());
+      }
+    }
   }
 
   @Test

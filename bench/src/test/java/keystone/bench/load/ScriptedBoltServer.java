@@ -11,6 +11,8 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 
 /**
  * A Bolt server that echoes the parameter {@code id} as its one row, in chunks of three bytes.
@@ -24,6 +26,11 @@ final class ScriptedBoltServer implements AutoCloseable {
   static final long STALL_MILLIS = 300;
 
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+
+  final AtomicInteger statements = new AtomicInteger();
+
+  /** Its routing table names this address, and only as a router. */
+  volatile String router = "";
 
   ScriptedBoltServer() throws IOException {
     Thread.ofPlatform().daemon().start(this::accept);
@@ -44,7 +51,7 @@ final class ScriptedBoltServer implements AutoCloseable {
     }
   }
 
-  private static void serve(Socket socket) {
+  private void serve(Socket socket) {
     try (socket) {
       socket.setTcpNoDelay(true);
       var in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
@@ -62,6 +69,7 @@ final class ScriptedBoltServer implements AutoCloseable {
         byte tag = message.position(1).get();
         failed &= tag != 0x0F;
         if (tag == 0x10) {
+          statements.incrementAndGet();
           PackStream.get(message);
           id =
               PackStream.get(message) instanceof Map<?, ?> map
@@ -71,6 +79,8 @@ final class ScriptedBoltServer implements AutoCloseable {
         }
         if (failed) {
           send(out, message(0x7E));
+        } else if (tag == 0x66) {
+          send(out, routingTable());
         } else if (tag == 0x3F && (id == REFUSE || id == FAIL_COMMIT)) {
           failed = true;
           String code = id == REFUSE ? "Neo.TransientError.Busy" : "Neo.DatabaseError.Commit";
@@ -89,6 +99,13 @@ final class ScriptedBoltServer implements AutoCloseable {
     } catch (IOException | InterruptedException e) {
       // The client left.
     }
+  }
+
+  private ByteBuffer routingTable() {
+    ByteBuffer table = message(0x70).put((byte) 0xA1).put(PackStream.string("rt"));
+    table.put((byte) 0xA1).put(PackStream.string("servers")).put((byte) 0x91).put((byte) 0xA2);
+    Stream.of("role", "ROUTE", "addresses").map(PackStream::string).forEach(table::put);
+    return table.put((byte) 0x91).put(PackStream.string(router));
   }
 
   private static ByteBuffer message(int tag) {

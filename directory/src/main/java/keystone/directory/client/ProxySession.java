@@ -1,6 +1,7 @@
 package keystone.directory.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
@@ -79,6 +80,7 @@ public final class ProxySession {
   private long nonce;
   private List<Long> pins = List.of();
   private long ticksSent;
+  private long tripMicros;
   private int proxies = 1;
   private boolean refused;
   private boolean closed;
@@ -253,6 +255,7 @@ public final class ProxySession {
         lane.take(lane.equals(work) ? outbox.commandBytes() : 0),
         late,
         link.hearsTooFewFollowers(),
+        tripMicros,
         image.version(),
         latest.decisions().batchCount(),
         oldest,
@@ -347,13 +350,18 @@ public final class ProxySession {
       fenceHistory = fenceHistory.followedBy(image.catalog().fenceHistory());
       latest =
           new ReadVersion(
-              reply.version(), session, image, latest.decisions().with(reply.decisions()));
+              reply.version(),
+              session,
+              image,
+              latest.decisions().with(reply.decisions()),
+              reply.slowProxies());
     }
     ReadVersion current = latest;
     if (!Tick.isForVersion(reply.number())) {
       outbox.settle(reply, current.decisions(), current.image().catalog().fenceVersion());
       return;
     }
+    tripMicros = NANOSECONDS.toMicros(versions.ageNanos(number));
     // A client that was told of an unknown outcome may be reading to find out.
     if (outbox.hasAbandoned()) {
       return;

@@ -1,5 +1,6 @@
 package keystone.directory.client;
 
+import java.util.List;
 import keystone.model.TransactionId;
 import keystone.wire.directory.ClusterImage;
 
@@ -8,9 +9,19 @@ import keystone.wire.directory.ClusterImage;
  * thread may use it, and it stays right even if its session expires.
  *
  * @param session the session that was live at this version, for new transaction ids
+ * @param slowProxies the sessions of those to which drivers should send no work (P17)
  */
 public record ReadVersion(
-    long version, long session, ClusterImage image, KnownDecisions decisions) {
+    long version,
+    long session,
+    ClusterImage image,
+    KnownDecisions decisions,
+    List<Long> slowProxies) {
+  /** One at which no proxy is slow. */
+  public ReadVersion(long version, long session, ClusterImage image, KnownDecisions decisions) {
+    this(version, session, image, decisions, List.of());
+  }
+
   /**
    * Judges a transaction that a replica lists as pending in a read at this version.
    *

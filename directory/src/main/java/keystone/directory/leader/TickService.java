@@ -1,5 +1,7 @@
 package keystone.directory.leader;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -18,6 +20,7 @@ import keystone.wire.directory.RecentOutliers;
 import keystone.wire.directory.Seat;
 import keystone.wire.directory.Tick;
 import keystone.wire.directory.TickReply;
+import keystone.wire.health.Laggards;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +39,7 @@ final class TickService {
     final Patience patience;
     @Nullable Peer peer;
     boolean heard;
+    boolean serving;
     long oldestSnapshot;
 
     Watch(Patience patience) {
@@ -51,6 +55,7 @@ final class TickService {
   private final ClusterClock clock;
   private final LogNotes logNotes;
   private final RecentDecisions decisions;
+  private final Laggards laggards;
   private final int position;
   private final Map<Long, Watch> watches = new HashMap<>();
   private final PinGrants pins = new PinGrants();
@@ -74,6 +79,7 @@ final class TickService {
     this.logNotes = logNotes;
     deadlines = new WorkDeadlines(loop, rounds);
     decisions = new RecentDecisions(state);
+    laggards = new Laggards(loop.nowNanos());
   }
 
   /** An entry has been applied. */
@@ -155,6 +161,9 @@ final class TickService {
       Watch watch = watch(session);
       watch.peer = from;
       watch.heard = true;
+      if (watch.serving) {
+        laggards.report(session.id(), MICROSECONDS.toNanos(tick.tripMicros()), loop.nowNanos());
+      }
       watch.patience.heard(loop.nowNanos());
       watch.oldestSnapshot = Math.max(watch.oldestSnapshot, tick.oldestSnapshot());
     }
@@ -182,6 +191,7 @@ final class TickService {
               state.mark(),
               clock.time(),
               deadlines.grant(),
+              laggards.relieved(),
               Deltas.NONE,
               0,
               List.of(),
@@ -211,6 +221,7 @@ final class TickService {
             state.mark(),
             clock.time(),
             deadlines.grant(),
+            laggards.relieved(),
             live ? deltas.since(tick.imageVersion()) : Deltas.NONE,
             session.firstResult(),
             session.results(),
@@ -235,6 +246,7 @@ final class TickService {
 
   void check() {
     long oldest = Math.min(state.version(), pins.review(loop.nowNanos()));
+    reviewLaggards();
     for (Session session : state.sessions().current()) {
       if (!session.isLive()) {
         continue;
@@ -253,6 +265,30 @@ final class TickService {
           Session session = state.sessions().get(id);
           return session == null || !session.isLive();
         });
+  }
+
+  private void reviewLaggards() {
+    watches.forEach((id, watch) -> {
+      watch.serving = servingProxy(id) != null;
+      if (!watch.serving) {
+        laggards.remove(id);
+      }
+    });
+    List<Long> before = laggards.relieved();
+    laggards.review(loop.nowNanos());
+    if (!laggards.relieved().equals(before)) {
+      LOG.warn(
+          "The proxies that lag, and are left out of routing tables, are now {}",
+          laggards.relieved().stream()
+              .map(id -> requireNonNull(servingProxy(id)).address())
+              .toList());
+    }
+  }
+
+  private @Nullable KnownProxy servingProxy(long id) {
+    Session session = state.sessions().get(id);
+    KnownProxy proxy = session != null && session.isLive() ? session.asProxy() : null;
+    return proxy != null && proxy.standing() == KnownProxy.Standing.SERVING ? proxy : null;
   }
 
   private long graceNanos(Session session, Watch watch) {

@@ -54,6 +54,7 @@ final class DeadConnections {
   private boolean hasRestarted(KnownProxy proxy) {
     return proxy.standing() == Standing.SERVING
         && !seen.contains(proxy)
+        && !seen.contains(new KnownProxy(proxy.address(), Standing.LEAVING, proxy.session()))
         && (!hasHadTable || seen.stream().anyMatch(earlier -> wasNamedAs(earlier, proxy)));
   }
 

@@ -1,5 +1,6 @@
 package keystone.proxy.cluster;
 
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import keystone.directory.client.ReadVersion;
 import keystone.model.TransactionId;
@@ -111,5 +112,10 @@ public final class Snapshot {
   /** Any thread may ask. */
   boolean isReleased() {
     return released;
+  }
+
+  /** As {@link ReadVersion#slowProxies}. */
+  public List<Long> slowProxies() {
+    return version.slowProxies();
   }
 }

@@ -18,6 +18,7 @@ import keystone.proxy.transaction.TransactionLimits;
 import keystone.proxy.transaction.TransactionOptions;
 import keystone.runtime.Fiber;
 import keystone.sim.cluster.Machine;
+import keystone.simkit.SimNetwork.Uplink;
 import keystone.simkit.SimProcess;
 import keystone.wire.Address;
 import keystone.wire.directory.KnownProxy;
@@ -101,6 +102,17 @@ final class ProxyTablesTest {
     asked.begin();
     runSeconds(2);
     assertThat(handedOver).isCompletedWithValue(true);
+  }
+
+  @Test
+  void amongSixOneThatLagsIsNamedAsIfItWereLeavingAndStillServes() {
+    List.of("a", "b", "c", "d").forEach(Proxy::new);
+    cluster.simulation.network().setUplink("other", new Uplink(Duration.ofMillis(30).toNanos(), 0));
+    runSeconds(6);
+
+    assertThat(asked.entryOf(other).standing()).isEqualTo(LEAVING);
+    assertThat(asked.entryOf(asked).standing()).isEqualTo(SERVING);
+    other.begin();
   }
 
   private void runSeconds(int seconds) {

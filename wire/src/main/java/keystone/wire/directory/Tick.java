@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param number even if it only asks for a version, and odd in the lane that carries work
  * @param late whether an earlier tick has waited too long, so that the leader is in doubt (T6)
  * @param wantsConfirmed the proxy hears too few followers, so the leader must ask them itself (T4)
+ * @param tripMicros how long its latest version took to come (P17)
  * @param decisionsHeld how many batches of decisions the proxy holds, as of its witness's mark
  * @param closing asks that the session expire now
  * @param replicated where the logs that hold its work's prepares and outcomes have reached (P7)
@@ -30,6 +31,7 @@ public record Tick(
     long number,
     boolean late,
     boolean wantsConfirmed,
+    long tripMicros,
     long imageVersion,
     int decisionsHeld,
     long oldestSnapshot,
@@ -67,6 +69,7 @@ public record Tick(
         in.readBoolean(),
         in.readBoolean(),
         in.readVarLong(),
+        in.readVarLong(),
         in.readVarInt(),
         in.readVarLong(),
         PinRequest.read(in),
@@ -86,6 +89,7 @@ public record Tick(
     out.writeVarLong(number);
     out.writeBoolean(late);
     out.writeBoolean(wantsConfirmed);
+    out.writeVarLong(tripMicros);
     out.writeVarLong(imageVersion);
     out.writeVarInt(decisionsHeld);
     out.writeVarLong(oldestSnapshot);

@@ -12,6 +12,7 @@ import keystone.wire.Message;
  *
  * @param term the one in which the sender leads
  * @param confirmed whether it follows such a round
+ * @param slowProxies the sessions of those to which drivers should send no work (P17)
  * @param delta for {@link ImageDelta#decode}
  * @param results those of the session's commands numbered from {@code firstResult}
  * @param decisions an expired session gets only its own
@@ -27,6 +28,7 @@ public record TickReply(
     Mark mark,
     ClusterTime time,
     WorkDeadline deadline,
+    List<Long> slowProxies,
     byte[] delta,
     long firstResult,
     List<CommandResult> results,
@@ -65,6 +67,7 @@ public record TickReply(
         Mark.read(in),
         ClusterTime.read(in),
         WorkDeadline.read(in),
+        in.readList(ByteReader::readVarLong),
         in.readBytes(),
         in.readVarLong(),
         in.readList(CommandResult::read),
@@ -84,6 +87,7 @@ public record TickReply(
     mark.write(out);
     time.write(out);
     deadline.write(out);
+    out.writeList(slowProxies, (slow, to) -> to.writeVarLong(slow));
     out.writeBytes(delta);
     out.writeVarLong(firstResult);
     out.writeList(results, CommandResult::write);

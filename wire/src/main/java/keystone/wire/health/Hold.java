@@ -7,11 +7,17 @@ public final class Hold {
   /** Slowness is a relapse if it returns within this many of the last hold's lengths. */
   private static final int RELAPSE_HOLDS = 4;
 
+  private final long firstNanos;
   private boolean on;
   private long lengthNanos;
   private long untilNanos;
 
   public Hold(long nowNanos) {
+    this(Thresholds.HOLD_NANOS, nowNanos);
+  }
+
+  Hold(long firstNanos, long nowNanos) {
+    this.firstNanos = firstNanos;
     untilNanos = nowNanos;
   }
 
@@ -23,13 +29,16 @@ public final class Hold {
   public void extend(long nowNanos) {
     if (!on) {
       boolean relapse = nowNanos - untilNanos < RELAPSE_HOLDS * lengthNanos;
-      lengthNanos =
-          relapse
-              ? Math.min(2 * lengthNanos, MOST_HOLDS * Thresholds.HOLD_NANOS)
-              : Thresholds.HOLD_NANOS;
+      lengthNanos = relapse ? Math.min(2 * lengthNanos, MOST_HOLDS * firstNanos) : firstNanos;
       on = true;
     }
     untilNanos = nowNanos + lengthNanos;
+  }
+
+  /** Ends it early, through no merit or fault of the peer, so the next is no relapse. */
+  void cancel() {
+    lengthNanos = on ? 0 : lengthNanos;
+    on = false;
   }
 
   public void endIfOver(long nowNanos) {

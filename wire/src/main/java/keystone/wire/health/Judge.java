@@ -111,6 +111,12 @@ public final class Judge {
     return Math.min(bestNanos, remedy.mostPatienceNanos());
   }
 
+  /** Whether a peer with this round trip should pass its work to others, as some already do. */
+  static boolean isWorthRelieving(long tripNanos, long usualNanos, int relieved, int peers) {
+    return tripNanos > 2 * Math.max(usualNanos, Thresholds.READ_MARGIN_NANOS)
+        && relieved < peers / Thresholds.PEERS_PER_RELIEVED_ONE;
+  }
+
   /** Whether late links are few enough to be blamed one by one. A single one has two ends. */
   public static boolean mayBlameLinks(Tally cluster) {
     return cluster.late <= Math.max(2, cluster.nodes / FEW);

@@ -47,6 +47,12 @@ public final class Thresholds {
   /** For this long, trouble counts as recent. */
   public static final long RECENT_NANOS = SECONDS.toNanos(15);
 
+  /** How long a peer that lags is relieved of work, unless it has relapsed. */
+  static final long RELIEF_NANOS = MINUTES.toNanos(1);
+
+  /** One peer in this many may be, which gives the others a fifth more. */
+  static final int PEERS_PER_RELIEVED_ONE = 6;
+
   /** One part in this many is a small share, of a group's peers or of one peer's time. */
   static final int FEW = 8;
 
