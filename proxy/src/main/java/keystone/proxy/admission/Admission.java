@@ -111,6 +111,8 @@ public final class Admission {
 
   private boolean sweep() {
     long nowNanos = loop.nowNanos();
+    concurrency.noteQueue(queue.isEmpty());
+    reviewConcurrency();
     queue.shedOverdue(
         nowNanos,
         waiter -> waiter.team.isOverloaded(nowNanos),
@@ -119,12 +121,18 @@ public final class Admission {
           waiter.team.noteRefusal(nowNanos);
           waiter.lifeline.wake();
         });
-    return !queue.isEmpty();
+    return !queue.isEmpty() || concurrency.isProbing();
   }
 
-  private void admitNext() {
+  private void reviewConcurrency() {
+    int before = concurrency.limit();
+    concurrency.advance(loop.epochMillis());
+    while (concurrency.limit() > before && admitNext()) {}
+  }
+
+  private boolean admitNext() {
     if (queue.isEmpty() || running >= 2 * concurrency.limit()) {
-      return;
+      return false;
     }
     long nowNanos = loop.nowNanos();
     Waiter oldest = queue.earliest().item();
@@ -136,6 +144,7 @@ public final class Admission {
       next.remove();
       next.item().team.admit(next.item());
     }
+    return next != null;
   }
 
   private static final class Waiter {
@@ -169,7 +178,9 @@ public final class Admission {
     }
 
     void noteStep(long waitedNanos) {
-      concurrency.noteStep(waitedNanos);
+      if (concurrency.noteStep(waitedNanos, running)) {
+        reviewConcurrency();
+      }
     }
 
     /** One statement can at most double the estimate, since the next is seldom like it. */
@@ -222,7 +233,7 @@ public final class Admission {
     void leave() {
       places--;
       running--;
-      admitNext();
+      var _ = admitNext();
     }
 
     private boolean hasRoom() {
@@ -246,7 +257,7 @@ public final class Admission {
         sweeper.ensureRunning();
       }
       everQueued++;
-      concurrency.noteQueued();
+
       return flow.add(waiter, waiter.sinceNanos + OVERLOADED_WAIT_NANOS);
     }
 

@@ -2,159 +2,168 @@ package keystone.proxy.admission;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.Arrays;
-
 /**
  * How many statements one loop runs at once.
  *
  * <p>A statement counts while it waits for hops, so the right number depends on the network and the
- * nodes, and is found by feedback. It rises while statements queue and those that run are quick. In
- * an overload it falls while they are slow. A stall alone never lowers it, since the queue that a
- * stall leaves must be worked off.
+ * nodes. It is the number at which waits would be a few times the least that they have lately been,
+ * if they grew in step with it. So however long the waits are, it rises until they do grow.
  *
- * <p>Statements may also be slow by nature, as with many hops over a long network. Cuts that do not
- * shorten the waits show that. They are undone, and such waits no longer count as slow. Cuts are
- * also undone if the waits leap up or down by themselves, since they then have another cause.
+ * <p>A lasting overload would make its own waits the least. So while a queue stands, a brief
+ * <em>probe</em> runs far fewer, and shows the waits without the crowd. Probes go by the time of
+ * day, since that crowd is made by all loops of all proxies together.
  */
 final class ConcurrencyLimit {
   private static final int FIRST = 64;
   private static final int LEAST = 8;
 
-  /** A statement that has waited this long once running will hardly be answered within 50 ms. */
-  private static final long SLOW_NANOS = MILLISECONDS.toNanos(36);
+  /** Any shorter mean wait counts as this, since a few times as long is still on time. */
+  private static final double SHORT_NANOS = 12e6;
 
-  private static final int STEPS_PER_REVIEW = 250;
+  private static final double WAIT_PER_LEAST = 2.5;
 
-  /**
-   * Too many at once make most statements slow. A few are slow at any load, for a cold key or a
-   * late node, and refusing others would not help them.
-   */
-  private static final int SLOW_STEPS_ALLOWED = STEPS_PER_REVIEW / 10;
+  /** More than {@link #WAIT_PER_LEAST}, so that probes bring down a limit which is too high. */
+  private static final int PLACES_PER_PROBED = 4;
 
-  /**
-   * Statements that wait for each other have a tail within this of their median. A longer one comes
-   * from stalls, as on busy cores, and fewer at once would only leave the time between those
-   * unused.
-   */
-  private static final int TAIL_PER_MEDIAN = 2;
+  /** So that one lucky round is not the measure for ever. */
+  private static final double LEAST_RISE_A_ROUND = 1.015;
 
-  /** How far above their natural length waits may be, before they count as slow. */
-  private static final double NATURAL_MARGIN = 1.5;
+  /** A probe that other loops have missed still meets their crowd. */
+  private static final double LEAST_RISE_A_PROBE = 1.5;
 
-  /** Halving the limit has helped if the waits fell to this part. */
-  private static final double HELPED = 0.75;
+  /** One slow round may be chance. Each that follows it may cut deeper. */
+  private static final double FIRST_CUT = 0.85;
 
-  /** From one review to the next, waits that only the limit governs vary by less than this. */
-  private static final double LEAP = 1.5;
+  private static final int LEAST_STEPS = 32;
+  private static final int LEAST_ROUNDS_A_CYCLE = 8;
+  private static final long LEAST_CYCLE_MILLIS = 1_024;
 
-  /** The least limit leaves no cut to judge, so this often it is doubled, and halved again. */
-  private static final int REVIEWS_PER_TRIAL = 20;
-
-  private static final double CUT = 0.9;
-  private static final double RISE = 1.25;
-  private static final double OVERLOADED_RISE = 1.02;
+  /** What a round is for. It lasts about as long as a wait. */
+  private enum Round {
+    USUAL,
+    DRAIN,
+    MEASURE,
+    REFILL
+  }
 
   private final int most;
   private double limit;
+  private double leastWaitNanos = Double.POSITIVE_INFINITY;
+  private double lastWaitNanos;
+  private double cut = FIRST_CUT;
+  private Round round = Round.USUAL;
+  private long roundMillis = roundMillisFor(0);
+  private long roundStartMillis;
+  private boolean queueStands;
+
+  // Of the current round.
   private int steps;
-  private final long[] waitsNanos = new long[STEPS_PER_REVIEW];
-  private long naturalNanos;
-
-  // Where the cuts that have yet to be judged began. The limit is 0 if there are none.
-  private double limitBeforeCuts;
-  private long waitBeforeCutsNanos;
-
-  // As of the last review.
-  private double lastLimit;
-  private long lastWaitNanos;
-
-  private long reviewsAtLeast;
-  private boolean onTrial;
-
+  private long waitedNanos;
+  private long places;
+  private boolean emptied;
   private boolean queued;
   private boolean refused;
 
   ConcurrencyLimit(int most) {
     this.most = most;
     this.limit = Math.min(most, FIRST);
-    this.lastLimit = limit;
   }
 
   int limit() {
-    return (int) limit;
+    return isProbing() ? Math.ceilDiv((int) limit, PLACES_PER_PROBED) : (int) limit;
   }
 
-  void noteQueued() {
-    queued = true;
+  boolean isProbing() {
+    return round == Round.DRAIN || round == Round.MEASURE;
   }
 
   void noteRefusal() {
     refused = true;
   }
 
-  /** Takes how long a statement, with its commit, waited for others once it was running. */
-  void noteStep(long waitedNanos) {
-    waitsNanos[steps++] = waitedNanos;
-    if (steps == STEPS_PER_REVIEW) {
-      Arrays.sort(waitsNanos);
-      long tailNanos = waitsNanos[STEPS_PER_REVIEW - 1 - SLOW_STEPS_ALLOWED];
-      review(Math.max(0, Math.min(tailNanos, TAIL_PER_MEDIAN * waitsNanos[STEPS_PER_REVIEW / 2])));
+  /** Call it, and {@link #advance}, every few milliseconds while statements queue or it probes. */
+  void noteQueue(boolean isEmpty) {
+    queued = true;
+    emptied = emptied || isEmpty;
+  }
+
+  /**
+   * Takes how long a statement, with its commit, waited for others once it was running, and how
+   * many others run. Returns whether it is time to {@link #advance}.
+   */
+  boolean noteStep(long nanos, int running) {
+    // One very long statement says nothing of the others.
+    waitedNanos += Math.clamp(nanos, 1, MILLISECONDS.toNanos(cycleMillis()));
+    places += Math.min(running + 1, limit());
+    return ++steps % LEAST_STEPS == 0;
+  }
+
+  void advance(long epochMillis) {
+    boolean probes =
+        round == Round.USUAL
+            && queueStands
+            && lastWaitNanos > SHORT_NANOS
+            && epochMillis / cycleMillis() != roundStartMillis / cycleMillis();
+    boolean ended =
+        epochMillis / roundMillis != roundStartMillis / roundMillis
+            && (steps >= LEAST_STEPS || round != Round.USUAL);
+    if (ended) {
+      endRound();
+    }
+    if (probes) {
+      round = Round.DRAIN;
+    }
+    if (ended || probes) {
+      roundStartMillis = epochMillis;
       steps = 0;
+      waitedNanos = 0;
+      places = 0;
+      emptied = false;
       queued = false;
       refused = false;
     }
   }
 
-  private void review(long waitNanos) {
-    boolean leapt = hasLeapt(waitNanos);
+  private void endRound() {
+    double waitNanos = steps == 0 ? lastWaitNanos : (double) waitedNanos / steps;
+    round =
+        switch (round) {
+          case USUAL -> {
+            review(waitNanos);
+            yield Round.USUAL;
+          }
+          case DRAIN -> Round.MEASURE;
+          case MEASURE -> {
+            leastWaitNanos =
+                limit <= LEAST
+                    ? waitNanos
+                    : Math.min(waitNanos, LEAST_RISE_A_PROBE * leastWaitNanos);
+            yield Round.REFILL;
+          }
+          case REFILL -> Round.USUAL;
+        };
+  }
+
+  /** A stall alone never lowers it, since the queue that a stall leaves must be worked off. */
+  private void review(double waitNanos) {
+    leastWaitNanos =
+        Math.max(SHORT_NANOS, Math.min(waitNanos, LEAST_RISE_A_ROUND * leastWaitNanos));
+    double allowedNanos = WAIT_PER_LEAST * leastWaitNanos;
+    cut = waitNanos > allowedNanos && lastWaitNanos > allowedNanos ? FIRST_CUT * cut : FIRST_CUT;
+    double floor = queued && !refused ? limit : Math.max(cut * limit, refused ? LEAST : FIRST);
+    limit = Math.min(most, Math.max(floor, allowedNanos / waitNanos * (double) places / steps));
     lastWaitNanos = waitNanos;
-    lastLimit = limit;
-    naturalNanos = Math.min(naturalNanos, waitNanos);
-    if (waitNanos <= Math.max(SLOW_NANOS, (long) (NATURAL_MARGIN * (double) naturalNanos))) {
-      limitBeforeCuts = 0;
-      onTrial = false;
-      boolean nearlySlow = waitNanos > SLOW_NANOS / 2;
-      scale(refused && nearlySlow ? OVERLOADED_RISE : refused || queued ? RISE : 1);
-    } else if (leapt) {
-      onTrial = false;
-      undoCuts(Math.max(limit, Math.min(most, FIRST)));
-    } else if (refused) {
-      cutOrUndo(waitNanos);
-    }
+    queueStands = refused || (queued && !emptied);
+    roundMillis = roundMillisFor((long) waitNanos);
   }
 
-  /** Whether the waits have changed by much more than the last change of the limit explains. */
-  private boolean hasLeapt(long waitNanos) {
-    double change = (double) waitNanos / (double) lastWaitNanos;
-    double explained = limit / lastLimit;
-    return change > LEAP * Math.max(1, explained) || change < Math.min(1, explained) / LEAP;
+  private long cycleMillis() {
+    return Math.max(LEAST_CYCLE_MILLIS, LEAST_ROUNDS_A_CYCLE * roundMillis);
   }
 
-  private void cutOrUndo(long waitNanos) {
-    boolean halved = limit <= limitBeforeCuts / 2;
-    if (halved && (double) waitNanos > HELPED * (double) waitBeforeCutsNanos) {
-      naturalNanos = waitNanos;
-      undoCuts(limit);
-    } else if (limit <= LEAST) {
-      limitBeforeCuts = 0;
-      onTrial = ++reviewsAtLeast % REVIEWS_PER_TRIAL == 0;
-      scale(onTrial ? 2 : 1);
-    } else {
-      if (halved || limitBeforeCuts == 0) {
-        limitBeforeCuts = limit;
-        waitBeforeCutsNanos = waitNanos;
-      }
-      scale(onTrial ? 0.5 : CUT);
-      onTrial = false;
-    }
-  }
-
-  private void undoCuts(double leastLimit) {
-    limit = Math.max(limitBeforeCuts, leastLimit);
-    limitBeforeCuts = 0;
-  }
-
-  private void scale(double factor) {
-    limit = Math.clamp(limit * factor, Math.min(LEAST, most), most);
+  /** A power of two, so that loops with unlike waits still probe together. */
+  private static long roundMillisFor(long waitNanos) {
+    return Math.max(
+        LEAST_CYCLE_MILLIS / 16, 2 * Long.highestOneBit(waitNanos / MILLISECONDS.toNanos(1)));
   }
 }

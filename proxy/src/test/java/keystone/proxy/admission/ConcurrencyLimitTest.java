@@ -3,121 +3,112 @@ package keystone.proxy.admission;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
+import java.util.function.DoubleSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-class ConcurrencyLimitTest {
-  private final ConcurrencyLimit limit = new ConcurrencyLimit(1024);
+/** Loops share nodes that do one statement at a time, behind a trip of uneven length. */
+final class ConcurrencyLimitTest {
+  private SimulatedLane lane = new SimulatedLane(1024, 2);
+  private double capacityPerMilli = 100;
+  private DoubleSupplier tripMillis = () -> 8;
+  private long idleAtNanos = Long.MIN_VALUE;
+  private int running;
+  private double due;
 
-  @Test
-  void itRisesOnlyWhileStatementsQueueAndAreQuick() {
-    serve(20, () -> {});
-    assertThat(limit.limit()).isEqualTo(64);
-    serve(60, limit::noteQueued);
-    assertThat(limit.limit()).isEqualTo(64);
-    serve(20, limit::noteQueued);
-    assertThat(limit.limit()).isEqualTo(1024);
+  @ParameterizedTest
+  @CsvSource({"1, 12, 8, 50", "8, 12, 8, 100", "2, 4.4, 8, 50", "4, 12, 25, 150"})
+  void anOverloadIsServedAtFullRateAndSoon(int loops, double rate, int trip, long p99Millis) {
+    lane = new SimulatedLane(1024, loops);
+    capacityPerMilli = 4;
+    tripMillis = () -> trip;
+    offer(2, 1_000);
+    assertOverloadSettles(rate, p99Millis);
+    offer(2, 1_000);
+    assertAllAreServed(2);
   }
 
   @Test
-  void anOverloadThatIsServedSlowlyLowersItHoweverHighItWas() {
-    serve(20, limit::noteQueued);
-    saturate();
-    assertThat(limit.limit()).isEqualTo(8);
-
-    int stepsAbove = 0;
-    for (int step = 0; step < 100_000; step++) {
-      stepSaturated();
-      stepsAbove += limit.limit() > 8 ? 1 : 0;
-    }
-    assertThat(stepsAbove).as("trials of a higher limit").isLessThanOrEqualTo(5000);
+  void longTripsAreNoReasonToRefuse() {
+    tripMillis = () -> 45;
+    assertAllAreServed(6);
   }
 
   @Test
-  void cutsThatDoNotShortenTheWaitsAreUndone() {
-    for (int step = 0; step < 20_000; step++) {
-      limit.noteRefusal();
-      limit.noteStep(MILLISECONDS.toNanos(100 + step % 10));
-      assertThat(limit.limit()).isGreaterThan(24);
-    }
-    assertThat(limit.limit()).isGreaterThanOrEqualTo(64);
+  void norAreWaitsThatGrowMoreSlowlyThanTheLoad() {
+    tripMillis = () -> 15 * Math.max(1, Math.sqrt(running / 24.0));
+    offer(1, 2_000);
+    offer(5, 2_000);
+    assertAllAreServed(5);
   }
 
   @Test
-  void itRisesFromTheLeastThoughStatementsAreSlowByNature() {
-    saturate();
-    serve(42, limit::noteRefusal);
-    assertThat(limit.limit()).isGreaterThan(32);
+  void itLearnsThatTripsHaveBecomeLongAndThenShortAgain() {
+    capacityPerMilli = 4;
+    offer(2, 1_000);
+    tripMillis = () -> 200;
+    offer(2, 12_000);
+    assertAllAreServed(2);
+
+    tripMillis = () -> 8;
+    offer(2, 1_000);
+    assertOverloadSettles(12, 50);
   }
 
   @Test
-  void itForgetsThatStatementsWereSlowByNature() {
-    serve(100, limit::noteRefusal);
-    serve(5, () -> {});
-    assertSettlesJustOnTime();
+  void nodesThatAreVerySlowGetFewAtOnce() {
+    capacityPerMilli = 0.2;
+    offer(2, 30_000);
+    assertOverloadSettles(2, 150);
   }
 
   @Test
-  void inAnOverloadItSettlesWhereStatementsAreJustOnTime() {
-    assertSettlesJustOnTime();
+  void aFewSlowStatementsDoNotKeepItDownAfterAnOverload() {
+    capacityPerMilli = 0.2;
+    offer(2, 10_000);
+    capacityPerMilli = 100;
+    tripMillis = () -> lane.simulation.random().nextInt(20) == 0 ? 60 : 15;
+    offer(10, 2_000);
+    assertAllAreServed(10);
   }
 
-  private void assertSettlesJustOnTime() {
-    for (int step = 0; step < 100_000; step++) {
-      limit.noteRefusal();
-      // Saturated: five statements a millisecond.
-      limit.noteStep(MILLISECONDS.toNanos(limit.limit()) / 5);
-    }
-    assertThat(limit.limit()).isBetween(160, 185);
+  private void assertOverloadSettles(double rate, long p99Millis) {
+    offer(rate, 6_000);
+    offer(rate, 3_000);
+    assertThat((double) lane.answers.size()).isGreaterThan(0.9 * 3_000 * capacityPerMilli);
+    assertThat(lane.latenciesOf("busy").stream().filter(millis -> millis > p99Millis).count())
+        .isLessThanOrEqualTo(lane.answers.size() / 100);
   }
 
-  @Test
-  void itRecoversFromAStallThoughAFewStatementsAreAlwaysSlow() {
-    saturate();
-    for (int step = 0; step < 40_000; step++) {
-      limit.noteRefusal();
-      limit.noteStep(MILLISECONDS.toNanos(step % 20 == 0 ? 60 : 15));
-    }
-
-    assertThat(limit.limit()).isGreaterThan(64);
+  private void assertAllAreServed(double rate) {
+    offer(rate, 5_000);
+    assertThat(lane.refusals.size()).isZero();
+    assertThat((double) lane.answers.size()).isGreaterThan(0.95 * 5_000 * rate);
   }
 
-  /** Both have 700 connections, and the nodes finish ten statements a millisecond. */
-  @Test
-  void aLoopWithRoomForAllItsConnectionsDoesNotCrowdOutAnother() {
-    serve(20, limit::noteQueued);
-    ConcurrencyLimit other = new ConcurrencyLimit(1024);
-    for (int trip = 0; trip < 1000; trip++) {
-      int running = Math.min(700, limit.limit()) + Math.min(700, other.limit());
-      for (ConcurrencyLimit each : List.of(limit, other)) {
-        for (int step = Math.min(700, each.limit()); step > 0; step--) {
-          if (each.limit() < 700) {
-            each.noteRefusal();
+  private void offer(double perMilli, int millis) {
+    lane.forget();
+    lane.eachMillisecond(
+        millis,
+        () -> {
+          for (due += perMilli; due >= 1; due--) {
+            lane.start(
+                "busy",
+                (_, lifeline) -> {
+                  running++;
+                  lifeline.sleep(drawWaitNanos());
+                  running--;
+                });
           }
-          each.noteStep(MILLISECONDS.toNanos(running) / 10);
-        }
-      }
-    }
-
-    assertThat(Math.min(limit.limit(), other.limit())).isGreaterThan(120);
+        });
   }
 
-  /** An overload in which each running statement adds 5 ms to the wait of all. */
-  private void saturate() {
-    for (int step = 0; step < 40_000; step++) {
-      stepSaturated();
-    }
-  }
-
-  private void stepSaturated() {
-    limit.noteRefusal();
-    limit.noteStep(MILLISECONDS.toNanos(5L * limit.limit()));
-  }
-
-  private void serve(long millisEach, Runnable beforeEach) {
-    for (int step = 0; step < 20_000; step++) {
-      beforeEach.run();
-      limit.noteStep(MILLISECONDS.toNanos(millisEach));
-    }
+  private long drawWaitNanos() {
+    long nowNanos = lane.loop.nowNanos();
+    long milli = MILLISECONDS.toNanos(1);
+    idleAtNanos = Math.max(idleAtNanos, nowNanos) + (long) (milli / capacityPerMilli);
+    double luck = Math.exp(0.3 * lane.simulation.random().nextGaussian());
+    return idleAtNanos - nowNanos + (long) (tripMillis.getAsDouble() * luck * milli);
   }
 }

@@ -36,7 +36,8 @@ final class SimulatedLane {
   final List<Refusal> refusals = new ArrayList<>();
 
   private final Watchdog watchdog = new Watchdog(loop);
-  private final Admission admission;
+  private final List<Admission> admissions;
+  private int started;
   private long version;
 
   private TeamLedger.Settings settings = new TeamLedger.Settings(Catalog.EMPTY, 1);
@@ -46,7 +47,15 @@ final class SimulatedLane {
   }
 
   SimulatedLane(int mostPlaces) {
-    admission = new Admission(loop, ledger, mostPlaces, () -> {});
+    this(mostPlaces, 1);
+  }
+
+  /** Stands for several loops, which get statements in turn. */
+  SimulatedLane(int mostPlaces, int loops) {
+    admissions =
+        Stream.generate(() -> new Admission(loop, ledger, mostPlaces, () -> {}))
+            .limit(loops)
+            .toList();
   }
 
   private TeamLedger.Settings settings() {
@@ -97,7 +106,8 @@ final class SimulatedLane {
         loop,
         () -> {
           Lifeline lifeline = watchdog.watch(0, () -> {});
-          TransactionMeter meter = admission.open(team, lifeline);
+          TransactionMeter meter =
+              admissions.get(started++ % admissions.size()).open(team, lifeline);
           setUp.accept(meter);
           try {
             meter.beginStep();

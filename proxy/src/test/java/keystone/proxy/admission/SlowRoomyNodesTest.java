@@ -2,13 +2,9 @@ package keystone.proxy.admission;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** A known issue, expected to fail: it is reported as skipped for as long as the issue shows. */
-@Tag("known-issue")
 final class SlowRoomyNodesTest {
   @Test
   void nothingIsRefusedWhileNodesAreSlowAndUnevenButHaveRoom() {
@@ -21,7 +17,6 @@ final class SlowRoomyNodesTest {
     }
 
     assertThat(lane.answers.size()).isPositive();
-    assumeTrue(
-        lane.refusals.isEmpty(), "Known issue: the limit does not rise while waits are long");
+    assertThat(lane.refusals.size()).isZero();
   }
 }
