@@ -111,7 +111,8 @@ final class TestClient {
             reply -> {
               boolean overloaded =
                   reply.status() == PrepareReply.Status.OVERLOADED
-                      || reply.status() == PrepareReply.Status.NO_ROOM;
+                      || reply.status() == PrepareReply.Status.NO_ROOM
+                      || reply.status() == PrepareReply.Status.NO_ROOM_SOON;
               overloadedReplies += overloaded ? 1 : 0;
               return !overloaded && reply.status() != PrepareReply.Status.NOT_PRIMARY;
             })

@@ -187,6 +187,10 @@ public final class Primaries {
     return peers;
   }
 
+  public void setFlushesStalled(boolean stalled) {
+    room.setFlushesStalled(stalled);
+  }
+
   WriteRoom room() {
     return room;
   }

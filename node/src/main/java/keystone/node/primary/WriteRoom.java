@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import keystone.model.TransactionId;
 import keystone.wire.storage.Prepare;
+import keystone.wire.storage.PrepareReply.Status;
 import keystone.wire.storage.Room;
 
 /**
@@ -41,6 +42,7 @@ final class WriteRoom {
   private final Map<TransactionId, Reservation> reservations = new HashMap<>();
   private double allHeldBytes;
   private long ticks;
+  private boolean flushesStalled;
 
   /** What one team has logged here and is still unflushed. */
   private final class Usage {
@@ -109,6 +111,15 @@ final class WriteRoom {
     Usage usage = usageOf(team);
     long held = Math.min(logBytes, (long) usage.heldBytes / Room.takenBy(1, 0));
     return usage.tryFit(pace, held + bytes, maxLogBytes - logBytes - bytes);
+  }
+
+  /** The answer to a prepare that does not fit yet. */
+  Status refusal() {
+    return flushesStalled ? Status.NO_ROOM_SOON : Status.NO_ROOM;
+  }
+
+  void setFlushesStalled(boolean stalled) {
+    flushesStalled = stalled;
   }
 
   void logged(int team, Pace pace, long bytes) {

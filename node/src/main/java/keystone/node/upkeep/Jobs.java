@@ -23,6 +23,9 @@ public final class Jobs {
 
   private static final int MAX_FLUSHES = 256;
 
+  /** Past this, writers are told not to wait for the room that a flush would make (W14). */
+  private static final int STALLED_FLUSH_TICKS = 20;
+
   /**
    * A backup or an erasure has every partition flushed. All at once, that would starve the queries.
    */
@@ -121,6 +124,7 @@ public final class Jobs {
             && node.pressure().usedShare() > REHEARSE_ABOVE_SHARE;
     Term longest = null;
     int led = 0;
+    boolean stalled = false;
     int flushes = 0;
     long flushingBytes = 0;
     List<Term> ready = new ArrayList<>();
@@ -132,6 +136,12 @@ public final class Jobs {
       led++;
       term.review(catalog());
       pins.releaseEnded(term.primary);
+      boolean heldUp = !bucketLeased || !term.failures(JobKind.FLUSH).mayStart(now);
+      term.owedFlushTicks =
+          term.flushing || ((heldUp || term.owedFlushTicks > 0) && needsFlush(term, now))
+              ? term.owedFlushTicks + 1
+              : 0;
+      stalled = stalled || term.owedFlushTicks > STALLED_FLUSH_TICKS;
       boolean installed = term.primary.copy().uninstalled().isEmpty();
       term.flushingBytes = term.flushing || !installed ? term.flushingBytes : 0;
       flushes += term.flushing && !term.proving ? 1 : 0;
@@ -157,6 +167,7 @@ public final class Jobs {
       toFlush.add(longest);
     }
     startFlushes(toFlush, flushes, flushingBytes);
+    primaries.setFlushesStalled(stalled);
     sweeps.tick();
     queues.forEach(queue -> queue.offer(ready));
   }
@@ -252,6 +263,9 @@ public final class Jobs {
         () -> {
           term.flushing = false;
           term.proving = false;
+          if (!copy.uninstalled().isEmpty()) {
+            term.owedFlushTicks = 0;
+          }
           term.flushedAtNanos = node.loop().nowNanos();
           primary.setUnflushable(term.failures(JobKind.FLUSH).setAside() != null);
           flushCount++;

@@ -28,6 +28,9 @@ final class Term implements JobOwner {
   private final long startNanos;
   boolean hasRunJobs;
   boolean flushing;
+
+  // Since a flush was first due or begun, with none logged since.
+  int owedFlushTicks;
   // Its flush has uploaded, and only waits for its proof, so it leaves room for another.
   boolean proving;
   // The log's size when its flush began, until that flush is installed.

@@ -165,6 +165,7 @@ public final class Admission {
   final class Team {
     final TeamAccount account;
     final DebtQueue debtQueue;
+    final RoomWaits roomWaits = new RoomWaits(loop.nowNanos());
     double usualCpuNanos = FIRST_GUESS_NANOS;
     double usualColdReads;
 
@@ -222,6 +223,11 @@ public final class Admission {
         throw refusal();
       }
       return loop.nowNanos() - waiter.sinceNanos;
+    }
+
+    void noteRefusalForRoom() {
+      account.refusals.increment();
+      backoff.excuse();
     }
 
     /** Takes a place at once, for work that was admitted before. */

@@ -18,6 +18,7 @@ final class RefusalBackoff {
 
   private long restedAtNanos;
   private boolean overShare;
+  private boolean excused;
 
   RefusalBackoff(long nowNanos) {
     restedAtNanos = nowNanos;
@@ -28,7 +29,16 @@ final class RefusalBackoff {
     overShare = true;
   }
 
+  /** That refusal is of a write that was admitted, and its client's reads need the connection. */
+  void excuse() {
+    excused = true;
+  }
+
   long nextNanos(long nowNanos) {
+    if (excused) {
+      excused = false;
+      return 0;
+    }
     long restNanos = Math.clamp(restedAtNanos - nowNanos, -BURST_NANOS, MAX_NANOS);
     restedAtNanos = nowNanos + restNanos + SPACING_NANOS;
     long leastNanos = overShare ? OVER_SHARE_NANOS : 0;

@@ -52,6 +52,7 @@ public final class TransactionMeter implements Meter {
   private boolean admitted;
   private boolean continues;
   private boolean running;
+  private boolean waitsForRoom;
 
   TransactionMeter(Loop loop, TeamLedger ledger, Admission.Team team, Lifeline lifeline) {
     this.loop = loop;
@@ -128,6 +129,10 @@ public final class TransactionMeter implements Meter {
 
   public void endStep() {
     stop();
+    if (waitsForRoom) {
+      waitsForRoom = false;
+      team.roomWaits.leave();
+    }
     long nowNanos = loop.nowNanos();
     addOwnWork(nowNanos);
     account.statements.increment();
@@ -139,6 +144,23 @@ public final class TransactionMeter implements Meter {
         account.lateStatements.increment();
       }
     }
+  }
+
+  /**
+   * Whether a write that has found no room may wait for some, until its step ends. Otherwise it
+   * must be refused.
+   */
+  public boolean tryToWaitForRoom(boolean lasting) {
+    stepExcused = true;
+    if (continues) {
+      return true;
+    }
+    waitsForRoom = waitsForRoom || (!lasting && team.roomWaits.tryEnter(loop.nowNanos()));
+    if (lasting || !waitsForRoom) {
+      team.noteRefusalForRoom();
+      return false;
+    }
+    return true;
   }
 
   /** The step is waiting for something that other teams have no part in. */

@@ -13,8 +13,19 @@ public final class NoRoom extends RetryReason {
   private static final long serialVersionUID = 1L;
   private static final long MEAN_PAUSE_NANOS = MILLISECONDS.toNanos(100);
 
-  public NoRoom() {
-    super(ErrorCode.OVERLOADED, "A storage node has no room for more unflushed writes");
+  private final boolean lasting;
+
+  /** Takes whether the node's flushes are stalled. */
+  public NoRoom(boolean lasting) {
+    super(
+        ErrorCode.OVERLOADED,
+        "A storage node has no room for more unflushed writes"
+            + (lasting ? ", and its flushes to the blob store are stalled" : ""));
+    this.lasting = lasting;
+  }
+
+  public boolean isLasting() {
+    return lasting;
   }
 
   /** About as long as a flush. Rivals that each got room at some nodes must not meet again. */

@@ -26,6 +26,7 @@ import keystone.proxy.read.Speculation;
 import keystone.proxy.read.SpeculativeRead;
 import keystone.proxy.records.IdempotencyKey;
 import keystone.proxy.retry.Conflict;
+import keystone.proxy.retry.NoRoom;
 import keystone.proxy.retry.RetryPolicy;
 import keystone.proxy.retry.RetryPolicy.Retry;
 import keystone.proxy.retry.RetryReason;
@@ -265,7 +266,10 @@ final class AttemptSeries {
     if (retries == null) {
       retries = new RetryPolicy(graph.loop());
     }
-    switch (history.isReplayable() ? retries.next(reason, ranNanos) : new Retry.GiveUp()) {
+    boolean mayRetry =
+        history.isReplayable()
+            && (!(reason instanceof NoRoom full) || meter.tryToWaitForRoom(full.isLasting()));
+    switch (mayRetry ? retries.next(reason, ranNanos) : new Retry.GiveUp()) {
       case Retry.Now() -> {}
       case Retry.After(long nanos) -> pause(nanos);
       case Retry.Behind(Conflict conflict, long nanos) -> {

@@ -48,7 +48,7 @@ import org.jspecify.annotations.Nullable;
 final class CalmCluster {
   private static final Duration LIMIT = Duration.ofMinutes(1);
 
-  final Simulation simulation = new Simulation(1);
+  final Simulation simulation;
 
   /**
    * What the proxies and the storage nodes have sent each other, but for probes and answers to
@@ -80,6 +80,11 @@ final class CalmCluster {
   }
 
   CalmCluster(int partitions, NodeSettings settings) {
+    this(1, partitions, settings);
+  }
+
+  CalmCluster(long seed, int partitions, NodeSettings settings) {
+    simulation = new Simulation(seed);
     Scenario scenario = new Scenario(3, 0, partitions, 2, false, List.of());
     cluster = new SimCluster(simulation, scenario, settings, observer, this::proxyStarted);
     simulation

@@ -6,16 +6,24 @@ import java.time.Duration;
 import java.util.Map;
 import keystone.node.replica.NodeSettings;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writers that wait for room must not keep flushes from making any. */
+@ParameterizedClass
+@ValueSource(ints = {1, 2, 3})
 class FullRoomTest {
   private static final String LINK = "CREATE (:Item {n: 1})-[:NEXT]->(:Item {n: 2})";
   private static final int WRITES_PER_SECOND = 200;
   private static final int CONNECTIONS = 800;
 
-  private final CalmCluster calm = new CalmCluster(8, NodeSettings.withMemory(256 << 10));
+  private final CalmCluster calm;
   private int waiting;
   private int committed;
+
+  FullRoomTest(int seed) {
+    calm = new CalmCluster(seed, NodeSettings.withMemory(256 << 10));
+  }
 
   @Test
   void writesRecoverAsSoonAsTheBlobStoreDoes() {
@@ -23,6 +31,7 @@ class FullRoomTest {
     calm.cluster.setBlobErrorRate(1);
     offerFor(3);
     assertThat(offerFor(1)).isZero();
+    assertThat(waiting).as("connections that refused writers hold").isLessThan(20);
     calm.cluster.setBlobErrorRate(0);
     offerFor(3);
 
@@ -47,6 +56,7 @@ class FullRoomTest {
       }
       calm.simulation.runFor(Duration.ofSeconds(1).dividedBy(WRITES_PER_SECOND));
     }
+
     return committed - before;
   }
 }

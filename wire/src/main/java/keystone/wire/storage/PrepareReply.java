@@ -53,7 +53,9 @@ public record PrepareReply(
     /** A change is one of the {@link keystone.model.change.Misfits}. Give up. */
     MISFIT,
     /** The partition has one copy, as an earlier release allowed. Give up until it has more. */
-    LONE_COPY
+    LONE_COPY,
+    /** As {@link #NO_ROOM}, and flushes are not getting through, so the wait would be long. */
+    NO_ROOM_SOON
   }
 
   public PrepareReply(Prepare answered, Status status, int coldReads, List<LogPosition> positions) {
