@@ -1,0 +1,24 @@
+# A write does not wait for room that is not coming
+
+**The problem.** When the bucket fails, the room for unflushed writes fills. Each write then waited for 20 s, and was replayed ten times a second. It held
+a connection meanwhile, so an application's pool filled with writers and its reads went unserved, though their data was cached.
+
+**Who can tell that the wait will be long.**
+
+| Option | Judgement |
+|---|---|
+| The proxy gives up after about 0.7 s | Not built. An idle transaction may rightly hold flushes back for 2 s, and a loader that is only slowed by flushes would begin to fail |
+| The node goes by its lease on the bucket | Not built. A bucket that answers 503 ends no lease for 10 s |
+| **The node says that a flush has been owed for 2 s** | Flushes begin at three eighths of the room, so in an outage that is usually known before the room is full |
+
+A crowd of writers whose flushes do get through is an overload like any other. Once a team's writes have been waiting for 1.5 s, only 64 may wait on a
+loop, which bounds the replays at about 640 a second. Neither refusal rests its connection, since the point is to free it.
+
+**Result.** In `FullRoomTest`, 200 writes a second meet an outage of 4 s. On each of ten seeds no writer was waiting in its last second, and the third second
+after it committed 199 to 201. [Before](bucket-lease.md#the-backoff-made-a-short-outage-longer), the backlog took 2.1 to 3.5 s to drain. The writes that
+had made up that backlog now get a retryable error. This was not measured on real processes.
+
+**Spilling flushes to the local disk was not built.** A flush that is not uploaded can trim no log, and the log is held in memory, where it counts for two
+of the three copies of each byte (`Room.takenBy`). So spilling segments would free the smaller part of the room, unless replication and joins also read the
+log from disk. A node with the full room of 512 MiB has half of it to spare when flushes stop. By estimate, at 400 bytes for each of the 1,800 halves a second
+that the main job brings a node, that lasts six minutes. The benchmark's small nodes last seconds.
