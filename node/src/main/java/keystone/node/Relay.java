@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import keystone.model.io.ByteReader;
 import keystone.model.io.FormatException;
+import keystone.runtime.Alarm;
 import keystone.runtime.Loop;
 import keystone.wire.Address;
 import keystone.wire.Message;
@@ -17,21 +18,20 @@ import keystone.wire.Network;
 import keystone.wire.Peer;
 import keystone.wire.Receiver;
 import keystone.wire.directory.ClusterImage;
-import keystone.wire.directory.NodeInfo;
 import keystone.wire.flow.FlowControl;
 import keystone.wire.storage.Relayed;
 import keystone.wire.storage.StorageTags;
 
 /**
- * Carries writes between a proxy and a primary that it cannot reach (R10), and reads between a
- * proxy and the nodes of a group (R12). It keeps only the way back, and may drop anything: the
+ * Carries writes between a proxy and a primary that it cannot reach (R10), and short reads and
+ * writes between a proxy and the nodes of a group (R12). It keeps only the way back, and may drop anything: the
  * proxy sends again. For one loop.
  */
 final class Relay {
   private static final long IDLE_NANOS = SECONDS.toNanos(10);
   private static final long MAX_BACKLOG_BYTES = 4 << 20;
 
-  /** Answers come from many nodes, and go back together at most this often. */
+  /** Answers come from many nodes, and go back together at most this often, or once a period. */
   private static final long GATHER_NANOS = MILLISECONDS.toNanos(1);
 
   private final Loop loop;
@@ -40,6 +40,7 @@ final class Relay {
   private final Map<Ends, Route> routes = new HashMap<>();
 
   private final List<Answer> gathered = new ArrayList<>();
+  private final Alarm returning;
   private long returnedAtNanos;
 
   private record Ends(Peer proxy, Address node) {}
@@ -50,6 +51,7 @@ final class Relay {
     this.loop = loop;
     this.network = new FlowControl(loop, network).networkOf(loop);
     this.image = image;
+    returning = new Alarm(loop, this::returnAnswers);
     returnedAtNanos = loop.nowNanos();
   }
 
@@ -57,15 +59,13 @@ final class Relay {
   void forward(Peer from, ByteReader body) {
     int node = body.readVarInt();
     int tag = body.readByte();
-    boolean read = tag == StorageTags.READ || tag == StorageTags.CANCEL_READ;
-    if (!read && tag != StorageTags.PREPARE && tag != StorageTags.OUTCOME) {
+    if (tag != StorageTags.READ && tag != StorageTags.CANCEL_READ && tag != StorageTags.PREPARE && tag != StorageTags.OUTCOME) {
       throw new FormatException("a message of the tag " + tag + " cannot be relayed");
     }
     if (node < 0 || node >= image.get().nodes().size()) {
       return;
     }
-    NodeInfo to = image.get().node(node);
-    Ends ends = new Ends(from, read ? to.readAddress() : to.coreAddress());
+    Ends ends = new Ends(from, image.get().node(node).coreAddress());
     Route route = routes.computeIfAbsent(ends, Route::new);
     route.used = true;
     if (route.link.backlogBytes() < MAX_BACKLOG_BYTES) {
@@ -93,7 +93,8 @@ final class Relay {
     @Override
     public void receive(Peer from, int tag, ByteReader body) {
       if (gathered.isEmpty()) {
-        loop.schedule(returnedAtNanos + GATHER_NANOS - loop.nowNanos(), Relay.this::returnAnswers);
+        long gapNanos = loop.pacer().periodAfter(returnedAtNanos) - returnedAtNanos;
+        returning.setNoLaterThan(returnedAtNanos + Math.max(gapNanos, GATHER_NANOS));
       }
       gathered.add(new Answer(ends.proxy, Relayed.Encoded.of(tag, body)));
     }

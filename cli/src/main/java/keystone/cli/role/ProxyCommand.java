@@ -93,7 +93,7 @@ public final class ProxyCommand implements Callable<Integer> {
       names = "--relays",
       paramLabel = "WHEN",
       description =
-          "Whether reads go through one node of each group, which saves packets and costs time: auto (default), always or never.")
+          "Whether reads and writes go through one node of each group, which saves packets and costs time: auto (default), always or never.")
   private RelayChoice.Mode relays = RelayChoice.Mode.AUTO;
 
   // Protects clients' passwords and data. Off because it needs a certificate that clients trust.

@@ -9,6 +9,7 @@ import keystone.proxy.cluster.DirectoryAccess;
 import keystone.proxy.cluster.Routing;
 import keystone.proxy.commit.CoreLinks.CoreLink;
 import keystone.wire.Message;
+import keystone.wire.Peer;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.CopyId;
 import keystone.wire.health.HedgeBudget;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gets one loop's prepares and outcomes to whichever node is each partition's primary by now. They
  * are idempotent, so any doubt is settled by sending again. While the way to a primary is silent,
- * they go through one of its backups (R10).
+ * they go through one of its backups (R10). A first try may go with the reads, through the relay of
+ * the primary's group (R12).
  */
 final class Primaries {
   private static final long FIRST_RESEND_NANOS = MILLISECONDS.toNanos(250);
@@ -36,11 +38,16 @@ final class Primaries {
   /** With this much unsent, a message waits here, since an overfull connection is dropped. */
   private static final long MAX_BACKLOG_BYTES = 16 << 20;
 
+  /** More than this would hold up the reads that take the same relay. */
+  private static final long SHARED_BYTES = 32 << 10;
+
   private final DirectoryAccess directory;
   private final CoreLinks links;
+  private final GroupRelays groups;
   private final HedgeBudget hedges = new HedgeBudget();
 
-  Primaries(CoreLinks links, DirectoryAccess directory) {
+  Primaries(CoreLinks links, DirectoryAccess directory, GroupRelays groups) {
+    this.groups = groups;
     this.links = links;
     this.directory = directory;
   }
@@ -104,12 +111,21 @@ final class Primaries {
     }
     if (link.peer.backlogBytes() >= MAX_BACKLOG_BYTES) {
       participant.resendAfterNanos = 0;
-    } else if (message instanceof Outcome
-        && participant.resendAfterNanos == FIRST_RESEND_NANOS
-        && !link.health.isLate()) {
-      link.peer.sendLazily(message);
+      return;
+    }
+    boolean routine = participant.resendAfterNanos == FIRST_RESEND_NANOS && !link.health.isLate();
+    int primary = routing.primaryNode(participant.partition);
+    Peer relay = routine ? groups.relayTo(routing.node(primary), link) : null;
+    Peer way = link.peer;
+    Message sent = message;
+    if (relay != null && relay.backlogBytes() + bytesOf(message) < SHARED_BYTES) {
+      way = relay;
+      sent = new Relayed(primary, message);
+    }
+    if (routine && message instanceof Outcome) {
+      way.sendLazily(sent);
     } else {
-      link.peer.send(message);
+      way.send(sent);
       link.expectAnswer(nowNanos);
     }
   }
@@ -125,10 +141,11 @@ final class Primaries {
     int[] copies = routing.copies(participant.partition);
     for (int at = 0; at < copies.length; at += 2) {
       CoreLink via = links.to(routing.node(copies[at]));
+      // A large message may be the very reason why its primary is late.
       if (copies[at] != primary
           && !via.health.isLate()
           && via.peer.backlogBytes() < BACKLOG_BYTES
-          && (direct.health.isBroken() || isSmall(message))) {
+          && (direct.health.isBroken() || bytesOf(message) < BACKLOG_BYTES)) {
         via.peer.send(new Relayed(primary, message));
         return true;
       }
@@ -148,11 +165,10 @@ final class Primaries {
         : null;
   }
 
-  /** A large message may be the very reason why its primary is late. */
-  private static boolean isSmall(Message message) {
+  private static long bytesOf(Message message) {
     ByteWriter out = ByteWriter.forMeasuring();
     message.write(out);
-    return out.size() < BACKLOG_BYTES;
+    return out.size();
   }
 
   private CoreLink link(Routing routing, int partition) {

@@ -59,7 +59,8 @@ public final class ProxyLoop implements Database {
     this.process = process;
     DirectoryAccess directory = new DirectoryAccess(loop, process.hub());
     reads = new ReadRouter(loop, network, process.hub()::routing, process.relays());
-    committer = new Committer(loop, network, directory, process.limits().roundBytes());
+    committer =
+        new Committer(loop, network, directory, reads::relayTo, process.limits().roundBytes());
     graph =
         new GraphServices(
             loop, directory, reads, new IdLeases(directory), process.memory(), process.outliers());

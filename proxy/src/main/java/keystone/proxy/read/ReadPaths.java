@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.function.Supplier;
 import keystone.proxy.cluster.Routing;
 import keystone.runtime.Loop;
-import keystone.runtime.Pacer;
 import keystone.wire.Message;
 import keystone.wire.Network;
 import keystone.wire.health.HealthMonitor;
@@ -17,9 +16,6 @@ import org.jspecify.annotations.Nullable;
  * Sends each of one loop's reads to one of its node's addresses (R13), or through a relay (R12).
  */
 final class ReadPaths {
-  /** A larger read fills packets of its own, and would hold up others at a relay. */
-  private static final int MAX_RELAYED_TARGETS = 64;
-
   /**
    * A read with more targets, or more items in its filters' lists, is worth a packet and a thread
    * of its own.
@@ -31,7 +27,6 @@ final class ReadPaths {
 
   private final Supplier<Routing> routing;
   private final HealthMonitor nodes;
-  private final Pacer pacer;
   private final RelayChoice choice;
   private final Relays relays;
   private long reportedAtNanos;
@@ -49,7 +44,6 @@ final class ReadPaths {
       Runnable onRelayFailure) {
     this.routing = routing;
     this.nodes = nodes;
-    pacer = loop.pacer();
     this.choice = choice;
     relays = new Relays(loop, network, onRelayFailure);
     reportedAtNanos = loop.nowNanos();
@@ -59,15 +53,13 @@ final class ReadPaths {
   void send(Part part, Read request, long nowNanos) {
     if (nowNanos - reportedAtNanos >= RelayChoice.PERIOD_NANOS) {
       int groups = relays.groupCount(routing.get().image().nodes());
-      // A relay cannot shorten the loop's own hold.
-      long delayNanos = Math.max(0, nodes.usualDelayNanos() - pacer.periodNanos());
-      choice.report(delayNanos, nodes.owing() / groups, nowNanos);
+      choice.report(nodes.usualDelayNanos(), nodes.owing() - groups, nowNanos);
       reportedAtNanos = nowNanos;
     }
     ReadLink link = part.share.link;
-    part.relay = choice.isRelayed() && isSmall(request) ? relayFor(link, nowNanos) : null;
+    part.way = isShort(part, request) ? link.forShortReads() : link.reads;
+    part.relay = part.way.equals(link.core) ? relayFor(link, nowNanos) : null;
     part.relayedRequest = part.relay == null ? null : request;
-    part.way = part.relay == null && isShort(part, request) ? link.forShortReads() : link.reads;
     follow(part, request);
     part.way.sent(request.requestId(), nowNanos);
   }
@@ -78,7 +70,7 @@ final class ReadPaths {
     if (part.relay == null) {
       part.way.peer.send(message);
     } else {
-      part.relay.wayTo(link).send(new Relayed(link.node.id(), message));
+      part.relay.wayFor(part.way.receiver).send(new Relayed(link.node.id(), message));
     }
   }
 
@@ -91,8 +83,13 @@ final class ReadPaths {
     }
   }
 
-  private Relays.@Nullable Relay relayFor(ReadLink link, long nowNanos) {
-    if (!link.health.isHealthy() || nowNanos - link.directUntilNanos < 0) {
+  boolean isRelayed() {
+    return choice.isRelayed();
+  }
+
+  /** Null if the node is to be asked directly. */
+  Relays.@Nullable Relay relayFor(ReadLink link, long nowNanos) {
+    if (!isRelayed() || !link.health.isHealthy() || nowNanos - link.directUntilNanos < 0) {
       return null;
     }
     Relays.Relay relay = relays.of(link.node, routing.get().image(), choice.session(), nowNanos);
@@ -106,11 +103,5 @@ final class ReadPaths {
         && !request.spec().isScan()
         && request.ownChanges().isEmpty()
         && request.serials().length + request.spec().comparedItems() <= MAX_SHORT_ITEMS;
-  }
-
-  private static boolean isSmall(Read request) {
-    return request.serials().length <= MAX_RELAYED_TARGETS
-        && request.ownChanges().isEmpty()
-        && !request.spec().isScan();
   }
 }

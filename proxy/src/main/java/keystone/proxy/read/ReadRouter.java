@@ -16,6 +16,9 @@ import keystone.proxy.cluster.Routing;
 import keystone.proxy.waiting.Sweeper;
 import keystone.runtime.Loop;
 import keystone.wire.Network;
+import keystone.wire.Peer;
+import keystone.wire.Receiver;
+import keystone.wire.directory.NodeInfo;
 import keystone.wire.health.HedgeBudget;
 import keystone.wire.storage.CancelRead;
 import keystone.wire.storage.Read;
@@ -76,6 +79,15 @@ public final class ReadRouter {
             new Hop(scan, ReadInput.NONE, List.of(), routing.get().partitionCount(), true));
     read.start(from, to);
     return read;
+  }
+
+  /**
+   * The relay that short reads for a node take now, or null (R12). It takes {@link
+   * keystone.wire.storage.Relayed} messages, and does not report its own failures.
+   */
+  public @Nullable Peer relayTo(NodeInfo node, Receiver answers) {
+    Relays.Relay relay = paths.isRelayed() ? paths.relayFor(links.to(node), loop.nowNanos()) : null;
+    return relay == null ? null : relay.wayFor(answers);
   }
 
   public ReadCounts counts() {

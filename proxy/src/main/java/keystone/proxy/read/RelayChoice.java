@@ -19,10 +19,10 @@ public final class RelayChoice {
   static final long PERIOD_NANOS = MILLISECONDS.toNanos(100);
 
   /** A relayed read makes two round trips and waits for three batches, so it beats no less. */
-  private static final long WORTH_TRYING_NANOS = MILLISECONDS.toNanos(6);
+  private static final long WORTH_TRYING_NANOS = MILLISECONDS.toNanos(12);
 
-  /** A relay sends its own packets and returns several, so it must stand for this many nodes. */
-  private static final int LEAST_NODES_A_RELAY = 8;
+  /** Relays must spare a loop the packets of this many nodes. */
+  private static final int LEAST_NODES_SPARED = 12;
 
   /** A way is judged by the best of this many periods, since one may hold a stall. */
   private static final int PERIODS = 3;
@@ -70,9 +70,9 @@ public final class RelayChoice {
    * Takes one loop's word, about once a period.
    *
    * @param delayNanos the median node's round trip
-   * @param nodesARelay how many nodes owe it an answer, for each group
+   * @param nodesSpared how many nodes owe it an answer, less the number of groups
    */
-  synchronized void report(long delayNanos, int nodesARelay, long nowNanos) {
+  synchronized void report(long delayNanos, int nodesSpared, long nowNanos) {
     if (nowNanos - periodStartNanos < PERIOD_NANOS || mode != Mode.AUTO) {
       return;
     }
@@ -81,7 +81,7 @@ public final class RelayChoice {
     delaysNanos[position] = delayNanos;
     long bestNanos = Arrays.stream(delaysNanos).min().orElseThrow();
     betweenTrials.endIfOver(nowNanos);
-    boolean promising = bestNanos > WORTH_TRYING_NANOS && nodesARelay >= LEAST_NODES_A_RELAY;
+    boolean promising = bestNanos > WORTH_TRYING_NANOS && nodesSpared >= LEAST_NODES_SPARED;
     if (trialPeriodsLeft == 0 && !betweenTrials.isOn() && (relayed || promising)) {
       beforeTrialNanos = bestNanos;
       trialPeriodsLeft = PERIODS;

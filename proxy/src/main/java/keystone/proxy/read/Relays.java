@@ -25,7 +25,11 @@ import org.jspecify.annotations.Nullable;
  * probes that they answer themselves, and more strictly than the nodes behind them.
  */
 final class Relays {
-  private static final int GROUP_NODES = 32;
+  /**
+   * A proxy sends a packet to each group, and a relay one to each node of its own. So a group is
+   * the root of the nodes, but a smaller one than this spares the proxy too few.
+   */
+  private static final int LEAST_GROUP_NODES = 16;
 
   /**
    * With more, a relay fills its packets to the nodes better, but returns more than it can send.
@@ -51,7 +55,7 @@ final class Relays {
     final NodeInfo node;
     final PeerHealth health;
     private final Network.Link peer;
-    private final Map<ReadLink, Network.Link> ways = new HashMap<>();
+    private final Map<Receiver, Network.Link> ways = new HashMap<>();
     private long probes;
     private boolean probedThisTurn;
 
@@ -75,13 +79,12 @@ final class Relays {
     }
 
     /** A break of the link that this returns is the relay's, and says nothing of the node. */
-    Peer wayTo(ReadLink link) {
+    Peer wayFor(Receiver answers) {
       return ways.computeIfAbsent(
-          link,
+          answers,
           _ ->
               network.connect(
-                  node.readAddress(),
-                  (from, tag, body) -> link.reads.receiver.receive(from, tag, body)));
+                  node.readAddress(), (from, tag, body) -> answers.receive(from, tag, body)));
     }
 
     /** A probe travels with each turn's reads, so a relay is found late before their nodes are. */
@@ -145,11 +148,12 @@ final class Relays {
     nodes = allNodes;
     groupCount = 0;
     groups.clear();
+    int groupNodes = Math.max(LEAST_GROUP_NODES, (int) Math.sqrt(allNodes.size()));
     Map<String, Integer> seen = new HashMap<>();
     Map<String, List<NodeInfo>> filling = new HashMap<>();
     for (NodeInfo node : allNodes) {
       String zone = node.profile().zone();
-      if (seen.merge(zone, 1, Integer::sum) % GROUP_NODES == 1) {
+      if (seen.merge(zone, 1, Integer::sum) % groupNodes == 1) {
         filling.remove(zone);
         groupCount++;
       }

@@ -13,20 +13,20 @@ final class RelayChoiceTest {
 
   @Test
   void cheapPacketsAStallAndAFewSlowNodesAreNoReasonToTryRelays() {
-    assertThat(relayedPeriods(20, 4, 1, WIDE)).isZero();
+    assertThat(relayedPeriods(20, 9, 1, WIDE)).isZero();
     assertThat(relayedPeriods(2, 50, 1, WIDE)).isZero();
     assertThat(relayedPeriods(20, 50, 1, 4)).isZero();
   }
 
   @Test
   void relaysAreKeptWhileTheyAreQuicker() {
-    assertThat(relayedPeriods(1000, 9, 6, WIDE)).isGreaterThan(960);
-    assertThat(relayedPeriods(1000, 3, 6, WIDE)).isLessThanOrEqualTo(160);
+    assertThat(relayedPeriods(1000, 18, 12, WIDE)).isGreaterThan(960);
+    assertThat(relayedPeriods(1000, 6, 12, WIDE)).isLessThanOrEqualTo(160);
   }
 
   @Test
   void relaysThatDoNotHelpAreTriedEverMoreSeldom() {
-    assertThat(relayedPeriods(1000, 9, 20, WIDE)).isBetween(3, 40);
+    assertThat(relayedPeriods(1000, 18, 40, WIDE)).isBetween(3, 40);
   }
 
   @Test
@@ -36,13 +36,13 @@ final class RelayChoiceTest {
     assertThat(relayedPeriods(1000, 40, 42, WIDE)).isLessThan(50);
   }
 
-  private int relayedPeriods(int periods, int directMillis, int relayedMillis, int nodesARelay) {
+  private int relayedPeriods(int periods, int directMillis, int relayedMillis, int nodesSpared) {
     int count = 0;
     for (int i = 0; i < periods; i++) {
       count += choice.isRelayed() ? 1 : 0;
       nowNanos += RelayChoice.PERIOD_NANOS;
       long delayNanos = MILLISECONDS.toNanos(choice.isRelayed() ? relayedMillis : directMillis);
-      choice.report(delayNanos, nodesARelay, nowNanos);
+      choice.report(delayNanos, nodesSpared, nowNanos);
     }
     return count;
   }

@@ -43,6 +43,17 @@ final class CensusTest {
         .doesNotContainKey(REQUEST_PACKETS + ", read address");
   }
 
+  @Test
+  void writesShareThePacketsOfRelayedReads() {
+    Census.Result result = Census.of(RELAYED, Trouble.NONE);
+
+    // Each of four proxies reaches three relays directly, at most once in a turn.
+    assertThat(count(result, REQUEST_PACKETS)).isLessThan(0.8);
+    assertThat(result.counts()).doesNotContainKey("packets: storage to storage, read address");
+    assertThat(result.writes().failures()).isZero();
+    assertThat(result.writes().p99Millis()).isLessThan(50);
+  }
+
   /** The first node relays for its zone, whose other nodes must not be blamed for it. */
   @ParameterizedTest
   @EnumSource(names = {"LATE", "PAUSE", "RESTART", "PROXY_CUT"})

@@ -5,8 +5,8 @@ import keystone.model.io.ByteWriter;
 import keystone.wire.Message;
 
 /**
- * Asks a node to pass a {@link Prepare} or an {@link Outcome} on to another, and the answer back
- * (R10).
+ * Asks a node to pass a write or a short read on to another's core address, and the answer back
+ * (R10, R12).
  *
  * <pre>
  * relayed = node:varint tag:byte body
