@@ -1,5 +1,7 @@
 # Pacing
 
+[Packets now have a gap of their own](packet-gaps.md), and the rule for the period has changed.
+
 Figures are measured, on 32-core virtual machines. Each is one step of 6 to 8 s in a running cluster unless it says otherwise, so compare only within a table.
 CPU is that of every server process, for a traversal and its 0.75 writes.
 
