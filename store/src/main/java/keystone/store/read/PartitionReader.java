@@ -8,6 +8,7 @@ import keystone.blob.Priority;
 import keystone.blob.Urgency;
 import keystone.model.TransactionId;
 import keystone.model.change.Change;
+import keystone.model.column.VertexColumn;
 import keystone.model.read.ReadSpec;
 import keystone.model.read.Rows;
 import keystone.store.column.Chunk;
@@ -15,6 +16,7 @@ import keystone.store.column.Shapes;
 import keystone.store.memory.EntryEncoder;
 import keystone.store.memory.MemoryTable;
 import keystone.store.memory.Visibility;
+import keystone.store.partition.Partition;
 import keystone.store.tier.Fetches;
 import keystone.store.tier.Tiers;
 import keystone.wire.storage.Read;
@@ -36,10 +38,10 @@ public final class PartitionReader {
    * A read of given vertices or edges that lacks only this much goes ahead of a storm: it is most
    * likely a write, or a warm query that met a dormant vertex.
    */
-  private static final int LOOKUP_PIECES = 4;
+  static final int LOOKUP_PIECES = 4;
 
   /** An early deadline puts a lookup ahead of warm hops. */
-  private static final int LOOKUP_MILLIS = 5000;
+  static final int LOOKUP_MILLIS = 5000;
 
   private static final int READS_PER_HEAT_SAMPLE = 16;
 
@@ -79,10 +81,7 @@ public final class PartitionReader {
       task.fetches = new Fetches(tiers);
     }
     Fetches fetches = task.fetches;
-    boolean sampled = ++reads % READS_PER_HEAT_SAMPLE == 0;
-    if (sampled) {
-      readCount.add(READS_PER_HEAT_SAMPLE);
-    }
+    boolean sampled = countRead();
     ReadAttempt attempt = newAttempt(task, fetches, sampled);
     if (!attempt.run()) {
       fetches.truncateWanted(0);
@@ -101,6 +100,23 @@ public final class PartitionReader {
     task.loading =
         fetches.loadIfRoom(urgencyOf(task, fetches), task.partialBytes(), task.keepsRoom);
     return null;
+  }
+
+  /** Makes a lookup, which counts as a read. */
+  public ExistenceLookup lookUp(Partition partition, long version, VertexColumn vertices) {
+    if (countRead()) {
+      partition.heat().sample();
+    }
+    return new ExistenceLookup(new Fetches(tiers), partition, version, vertices);
+  }
+
+  /** Returns whether this read is one that counts towards heat. */
+  private boolean countRead() {
+    boolean sampled = ++reads % READS_PER_HEAT_SAMPLE == 0;
+    if (sampled) {
+      readCount.add(READS_PER_HEAT_SAMPLE);
+    }
+    return sampled;
   }
 
   private ReadAttempt newAttempt(ReadTask task, Fetches fetches, boolean sampled) {
