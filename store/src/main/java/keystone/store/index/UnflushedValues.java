@@ -119,6 +119,14 @@ public final class UnflushedValues {
     }
   }
 
+  /** Loads what a search looks at first, without branching on it. */
+  public long touch(Sought sought) {
+    Stretch stretch = newest;
+    long[] listed = sought.listed();
+    return stretch.keys.length
+        + (listed == null || listed.length == 0 ? 0 : stretch.filter.touch(listed[0]));
+  }
+
   private void visitBetween(Stretch stretch, long low, long high, Consumer<Entry> visitor) {
     int to = high == Long.MAX_VALUE ? stretch.keys.length : stretch.firstFrom(high + 1);
     table.forEachAt(stretch.offsets, stretch.firstFrom(low), to, visitor);

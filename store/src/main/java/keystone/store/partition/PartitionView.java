@@ -151,18 +151,26 @@ public final class PartitionView {
 
   /** The means to search the memory table by a property. The latest few are kept. */
   public UnflushedValues unflushed(boolean onEdges, int labelOrTag, int property) {
-    UnflushedValues[] known = unflushed;
-    for (UnflushedValues values : known) {
+    UnflushedValues known = knownUnflushed(onEdges, labelOrTag, property);
+    if (known != null) {
+      return known;
+    }
+    UnflushedValues added = new UnflushedValues(memory, onEdges, labelOrTag, property);
+    unflushed =
+        Stream.concat(Stream.of(added), Stream.of(unflushed))
+            .limit(MOST_UNFLUSHED_SEARCHES)
+            .toArray(UnflushedValues[]::new);
+    return added;
+  }
+
+  /** The same, or null if no reader has lately asked for it. */
+  public @Nullable UnflushedValues knownUnflushed(boolean onEdges, int labelOrTag, int property) {
+    for (UnflushedValues values : unflushed) {
       if (values.isFor(onEdges, labelOrTag, property)) {
         return values;
       }
     }
-    UnflushedValues added = new UnflushedValues(memory, onEdges, labelOrTag, property);
-    unflushed =
-        Stream.concat(Stream.of(added), Stream.of(known))
-            .limit(MOST_UNFLUSHED_SEARCHES)
-            .toArray(UnflushedValues[]::new);
-    return added;
+    return null;
   }
 
   /** What its references to index files, and readers' searches of its table, take. Any thread. */

@@ -101,7 +101,8 @@ final class ReadAttempt {
     }
     int first = request.cursor().target();
     for (int target = first; target < task.partitions.length && next == null; target++) {
-      if ((target - first) % Prefetcher.BATCH == 0) {
+      // A scan learns from its first partition what the others will need.
+      if ((target - first) % Prefetcher.BATCH == (isScan ? 1 : 0)) {
         @Nullable PartitionView[] views = Prefetcher.views(task.partitions, target);
         if (isScan) {
           reader.prefetch(views);

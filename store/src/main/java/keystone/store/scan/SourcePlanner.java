@@ -6,17 +6,20 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
+import keystone.model.Direction;
 import keystone.model.read.Filter;
 import keystone.store.index.IndexFilters;
 import keystone.store.index.IndexObject;
 import keystone.store.index.IndexProbe;
 import keystone.store.index.IndexRun;
 import keystone.store.index.Sought;
+import keystone.store.index.UnflushedValues;
 import keystone.store.manifest.HashRange;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.manifest.SegmentRef.IndexFile;
 import keystone.store.partition.Layer;
 import keystone.store.partition.PartitionView;
+import keystone.store.segment.ListTag;
 import keystone.store.segment.SegmentFooter;
 import keystone.store.tier.Fetches;
 import org.jspecify.annotations.Nullable;
@@ -133,22 +136,46 @@ public final class SourcePlanner {
     return sought == null || cutoff == null ? sought : cutoff.narrow(sought);
   }
 
-  /** Pulls into the processor's cache what planning these partitions will look at first. */
+  /**
+   * Pulls into the processor's cache what reading these partitions will look at first, as far as
+   * earlier partitions have shown that.
+   */
   public void prefetch(@Nullable PartitionView[] views) {
-    if (soughtHashes == null) {
-      return;
+    long loaded = 0;
+    for (PartitionView view : views) {
+      loaded += view == null ? 0 : view.snapshotVersion() + view.memory().rowCount();
     }
+    touched[0] +=
+        loaded
+            + (soughtHashes == null ? 0 : touchFilters(views, soughtHashes[0]))
+            + (sought == null ? 0 : touchUnflushed(views, sought));
+  }
+
+  private long touchFilters(@Nullable PartitionView[] views, long hash) {
     @Nullable IndexFilters[] filters = new IndexFilters[views.length];
     for (int i = 0; i < views.length; i++) {
       PartitionView view = views[i];
-      if (view != null) {
-        filters[i] = filtersIn(view);
-        touched[0] += view.memory().rowCount();
-      }
+      filters[i] = view == null ? null : filtersIn(view);
     }
+    long loaded = 0;
     for (IndexFilters each : filters) {
-      touched[0] += each == null ? 0 : each.touch(soughtHashes[0]);
+      loaded += each == null ? 0 : each.touch(hash);
     }
+    return loaded;
+  }
+
+  private long touchUnflushed(@Nullable PartitionView[] views, Sought wanted) {
+    int labelOrTag = onEdges ? ListTag.of(labelOrType, Direction.OUT) : labelOrType;
+    @Nullable UnflushedValues[] values = new UnflushedValues[views.length];
+    for (int i = 0; i < views.length; i++) {
+      PartitionView view = views[i];
+      values[i] = view == null ? null : view.knownUnflushed(onEdges, labelOrTag, wanted.property());
+    }
+    long loaded = 0;
+    for (UnflushedValues each : values) {
+      loaded += each == null ? 0 : each.touch(wanted);
+    }
+    return loaded;
   }
 
   private @Nullable IndexFilters filtersIn(PartitionView view) {
