@@ -33,6 +33,7 @@ public final class PartitionLog {
   private final long originIndex;
   // The sealed manifests, of which only the last counts.
   private final List<Span> manifests = new ArrayList<>(1);
+  private int manifestBytes;
   private long baseIndex;
   private long baseTerm;
   private byte[] bytes;
@@ -65,7 +66,7 @@ public final class PartitionLog {
     index(allBytes - sealedBytes);
     Records sealed = sealedRecords();
     if (sealed.next()) {
-      manifests.add(new Span(0, sealed.end()));
+      addManifest(new Span(0, sealed.end()));
     }
   }
 
@@ -140,7 +141,7 @@ public final class PartitionLog {
 
   /** The size of the record of the manifest at the base. */
   public int manifestBytes() {
-    return manifests.isEmpty() ? 0 : manifests.getLast().length();
+    return manifestBytes;
   }
 
   /** With its spare room. */
@@ -240,7 +241,7 @@ public final class PartitionLog {
   public void sealInPlace(long manifestIndex) {
     baseTerm = termAt(manifestIndex);
     baseIndex = manifestIndex;
-    manifests.add(new Span(offsetAfter(manifestIndex - 1), offsetAfter(manifestIndex)));
+    addManifest(new Span(offsetAfter(manifestIndex - 1), offsetAfter(manifestIndex)));
   }
 
   /**
@@ -260,6 +261,11 @@ public final class PartitionLog {
           found.add(new Undecided(id, body.readVarLong(), prepare.size(), indexAt(first.start)));
         });
     return found;
+  }
+
+  private void addManifest(Span record) {
+    manifests.add(record);
+    manifestBytes = record.length();
   }
 
   /** Matches a range's outcomes with their prepares, and returns the prepares that have none. */

@@ -142,10 +142,15 @@ public final class Primaries {
     long ledBytes = 0;
     for (Primary primary : byPartition) {
       if (primary != null) {
+        touched[0] += primary.touch();
+        ledBytes += parts.replicas().get(primary.partition()).memoryBytes();
+      }
+    }
+    for (Primary primary : byPartition) {
+      if (primary != null) {
         primary.tick();
         removals.check(primary);
         joins.consider(primary);
-        ledBytes += primary.copy().memoryBytes();
       }
     }
     room.tick(ledBytes);

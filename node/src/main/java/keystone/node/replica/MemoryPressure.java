@@ -41,13 +41,10 @@ public final class MemoryPressure {
     long writtenBytes = 0;
     logBytes = 0;
     for (Replica replica : replicas.all()) {
-      Copy copy = replica.copy();
-      if (copy != null) {
-        logBytes += copy.log().sizeBytes();
-        if (copy.flushableBytes() > IDLE_LOG_BYTES) {
-          writtenBytes += copy.flushableBytes();
-          logs.add(copy.flushableBytes());
-        }
+      logBytes += replica.logBytes();
+      if (replica.flushableBytes() > IDLE_LOG_BYTES) {
+        writtenBytes += replica.flushableBytes();
+        logs.add(replica.flushableBytes());
       }
     }
     long excessBytes = usedBytes() - budgetBytes / 8 * 3;

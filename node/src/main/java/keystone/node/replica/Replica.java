@@ -22,7 +22,11 @@ public final class Replica {
   private int lastSerial;
   private @Nullable Copy copy;
   private long imageFile;
+  // These repeat what the copy knows, so that a tick touches only this object for each partition.
   private long memoryBytes;
+  private int logBytes;
+  private int flushableBytes;
+  private boolean hasUninstalled;
   private long manifestIndex;
   private int reads;
   private volatile @Nullable Served served;
@@ -67,6 +71,24 @@ public final class Replica {
 
   public @Nullable Copy copy() {
     return copy;
+  }
+
+  /** As {@link Copy#memoryBytes}, or 0. */
+  public long memoryBytes() {
+    return memoryBytes;
+  }
+
+  /** Whether it has a copy with a manifest that is not yet in effect. */
+  public boolean hasUninstalled() {
+    return hasUninstalled;
+  }
+
+  int logBytes() {
+    return logBytes;
+  }
+
+  int flushableBytes() {
+    return flushableBytes;
   }
 
   /** The copy of a replica that is known to have one. */
@@ -204,6 +226,9 @@ public final class Replica {
     long now = copy == null ? 0 : copy.memoryBytes();
     node.addMemory(now - memoryBytes);
     memoryBytes = now;
+    logBytes = copy == null ? 0 : copy.log().sizeBytes();
+    flushableBytes = copy == null ? 0 : copy.flushableBytes();
+    hasUninstalled = copy != null && !copy.uninstalled().isEmpty();
     if (copy != null && copy.latestManifestIndex() != manifestIndex) {
       manifestIndex = copy.latestManifestIndex();
       node.manifestChanged();

@@ -58,8 +58,10 @@ public final class Installer {
         long flushed = primary.copy().data().manifest().version();
         primary.floor().raise(Math.min(flushed, horizon.reach(false)));
       }
-      installIfReady(replica);
-      warmIfDue(replica);
+      if (replica.hasUninstalled()) {
+        installIfReady(replica);
+        warmIfDue(replica);
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package keystone.node.upkeep;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import keystone.directory.client.NodeAgent;
 import keystone.node.replica.NodeParts;
@@ -21,6 +22,8 @@ public final class LeadOffers {
   private final NodeParts node;
   private final NodeAgent agent;
   private Map<Integer, Offer> offers = Map.of();
+  private List<Placement> reviewedPlacements = List.of();
+  private List<Replica> reviewedCopies = List.of();
 
   private static final class Offer {
     final WarmthWait wait;
@@ -42,6 +45,9 @@ public final class LeadOffers {
    * @param warming whether proxies are being told to pass this whole node over
    */
   public void tick(boolean warming) {
+    if (offers.isEmpty() && !hasNews()) {
+      return;
+    }
     Map<Integer, Offer> standing = new HashMap<>();
     for (Replica replica : node.replicas().all()) {
       Placement placement = agent.image().placement(replica.partition());
@@ -55,6 +61,14 @@ public final class LeadOffers {
       }
     }
     offers = standing;
+    reviewedPlacements = agent.image().placements();
+    reviewedCopies = node.replicas().all();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Each list is replaced when it changes.
+  private boolean hasNews() {
+    return reviewedPlacements != agent.image().placements()
+        || reviewedCopies != node.replicas().all();
   }
 
   private boolean isNextToLead(Placement placement) {
