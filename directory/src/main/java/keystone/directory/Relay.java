@@ -35,9 +35,8 @@ final class Relay implements Receiver {
     this.ticks = ticks;
 
     this.receiver = receiver;
-    // Only the sockets' loop hears its clients' periods.
-    inward = new Crossing(sockets, core, () -> core.pacer().follow(sockets.pacer().periodNanos()));
-    outward = new Crossing(core, sockets, () -> {});
+    inward = new Crossing(sockets, core);
+    outward = new Crossing(core, sockets);
   }
 
   @Override
@@ -97,11 +96,9 @@ final class Relay implements Receiver {
   private static final class Crossing {
     private final Loop from;
     private final Loop to;
-    private final Runnable arrived;
     private List<Runnable> tasks = new ArrayList<>();
 
-    Crossing(Loop from, Loop to, Runnable arrived) {
-      this.arrived = arrived;
+    Crossing(Loop from, Loop to) {
       this.from = from;
       this.to = to;
     }
@@ -111,10 +108,7 @@ final class Relay implements Receiver {
         from.atEndOfTurn(() -> {
           List<Runnable> batch = tasks;
           tasks = new ArrayList<>();
-          to.execute(() -> {
-            arrived.run();
-            batch.forEach(Runnable::run);
-          });
+          to.execute(() -> batch.forEach(Runnable::run));
         });
       }
       tasks.add(task);

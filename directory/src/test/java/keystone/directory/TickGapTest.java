@@ -1,0 +1,58 @@
+package keystone.directory;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import keystone.directory.client.ProxySession;
+import keystone.simkit.SimNetwork.Uplink;
+import keystone.simkit.SimProcess;
+import keystone.wire.directory.Tick;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The leader's packets must not grow in step with the number of busy proxies. */
+final class TickGapTest {
+  private final SimulatedCluster cluster = SimulatedCluster.ofNodes(4, 3);
+  private int ticks;
+  private int unanswered;
+
+  @ParameterizedTest
+  @CsvSource({"1, 1, 3", "1, 5, 3", "50, 1, 5", "50, 5, 8"})
+  void ticksAreFurtherApartAmongManyProxiesAndASlowNetwork(
+      int proxies, int delayMillis, int gapMillis) {
+    for (int i = 1; i < proxies; i++) {
+      cluster.startProxy("other-" + i, () -> Long.MAX_VALUE);
+    }
+    cluster.simulation.setMaxTurnNanos(10_000);
+    ProxySession session = cluster.startProxy("busy", () -> Long.MAX_VALUE);
+    cluster.process("busy").imagineCrowd(MILLISECONDS.toNanos(100));
+    cluster
+        .simulation
+        .network()
+        .setUplink("busy", new Uplink(MILLISECONDS.toNanos(delayMillis), 0));
+    askForASecond(session);
+    String leader = "d" + cluster.group.leader();
+    cluster
+        .simulation
+        .network()
+        .setTap((from, to, message) -> {
+          ticks += from.equals("busy") && to.equals(leader) && message instanceof Tick ? 1 : 0;
+          return true;
+        });
+
+    askForASecond(session);
+    cluster.runMillis(30);
+
+    assertThat(Math.round(1000.0 / ticks)).isEqualTo(gapMillis);
+    assertThat(unanswered).isZero();
+  }
+
+  private void askForASecond(ProxySession session) {
+    SimProcess process = cluster.process("busy");
+    for (int millis = 0; millis < 1000; millis++) {
+      unanswered++;
+      process.execute(() -> session.nextVersion(_ -> unanswered--));
+      cluster.runMillis(1);
+    }
+  }
+}
