@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import keystone.blob.s3.S3Settings;
+import keystone.node.replica.HistorySettings;
 import keystone.wire.Address;
 import keystone.wire.directory.NodeProfile;
 
@@ -28,7 +29,8 @@ public record StorageSettings(
     long memoryBytes,
     long diskCacheBytes,
     long blobBytesPerSecond,
-    Duration eraseWithin) {
+    Duration eraseWithin,
+    HistorySettings history) {
   public static final long MIN_MEMORY_BYTES = 8 << 20;
 
   /** What the heap must have beside the data: for requests, replies, fetched bytes and jobs. */

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import keystone.model.catalog.Unique;
 import keystone.model.io.Level;
+import keystone.node.replica.HistorySettings;
 import keystone.node.replica.NodeSettings;
 import keystone.proxy.transaction.Database;
 import keystone.runtime.Fiber;
@@ -80,7 +81,13 @@ public final class Run {
     crowdIdleNanos = CROWD_IDLE_NANOS[Math.floorMod(seed, CROWD_IDLE_NANOS.length)];
     this.trace = text -> trace.accept("%10.4f %s".formatted(simulation.nowNanos() / 1e9, text));
     cluster =
-        new SimCluster(simulation, scenario, NodeSettings.tiny(), observer, this::proxyStarted);
+        new SimCluster(
+            simulation,
+            scenario,
+            NodeSettings.tiny().with(HistorySettings.tiny()),
+            observer,
+            this::proxyStarted);
+    observer.history().watch(cluster.bucket());
     simulation
         .network()
         .setTap((from, to, message) -> {
@@ -115,6 +122,7 @@ public final class Run {
 
     cluster.calm();
     recover();
+    restoreFromTheBucket();
     if (scenario.faults().contains(Fault.UPGRADE)) {
       finishUpgrade();
     }
@@ -137,6 +145,7 @@ public final class Run {
     }
     recover();
     HistoryCheck.run(history, observer.commits());
+    restoreFromTheBucket();
     return new Tally(
         simulation.eventCount(),
         nemesis.faultCount(),
@@ -187,6 +196,14 @@ public final class Run {
     demandService();
     slowness.end(node, simulation.network());
     recover();
+  }
+
+  private void restoreFromTheBucket() {
+    demand("the archive has every commit", observer.history()::isUpToDate);
+    CompletableFuture<Boolean> restoring =
+        observer.history().startRestores(simulation.newProcess("restore"));
+    demand("the history is restored", restoring::isDone);
+    restoring.join();
   }
 
   private List<Machine> nodesToRoll() {

@@ -105,7 +105,8 @@ public final class Main implements Callable<Integer> {
   // measured. See journal/verification.md.
   @Option(
       names = "--copies",
-      description = "Also export and back up all the time, and check each copy in a new cluster.")
+      description =
+          "Also export, back up and restore from the history all the time, and check each copy in a new cluster.")
   boolean copies;
 
   // Checks that an import is all or nothing. It is off because imports take cores from the other

@@ -38,6 +38,10 @@ final class SoakCommand extends WorkloadCommand.Churning {
           "a soak takes no --no-expiry, --tls or --at, and its --seconds must divide by "
               + SoakLog.PERIODS);
     }
+    // The history must come and go within the run, as the edges do, or the bucket would only grow.
+    if (servers.upFlags.stream().noneMatch(flag -> flag.startsWith("--history"))) {
+      servers.upFlags.add("--history=" + Math.max(60, seconds / 12) + "s");
+    }
     super.prepare();
   }
 

@@ -69,8 +69,7 @@ record Copies(BackupFolder folder) {
     CRC32C checksum = new CRC32C();
     try (FileChannel file = FileChannel.open(target, CREATE, TRUNCATE_EXISTING, WRITE)) {
       for (long offset = 0; offset < sizeBytes; offset += PIECE_BYTES) {
-        int length = (int) Math.min(PIECE_BYTES, sizeBytes - offset);
-        byte[] piece = await(blobs.get(name, offset, length, PATIENT));
+        byte[] piece = piece(blobs, name, offset, sizeBytes);
         checksum.update(piece);
         Channels.newOutputStream(file).write(piece);
       }
@@ -93,6 +92,24 @@ record Copies(BackupFolder folder) {
       sink.abort();
       throw e;
     }
+  }
+
+  /** Copies an object from one store to another. */
+  static void transfer(BlobStore from, String name, long sizeBytes, BlobStore to, String newName) {
+    BlobSink sink = new BlobSink(to, newName, Priority.DURABILITY, Copies::await);
+    try {
+      for (long offset = 0; offset < sizeBytes; offset += PIECE_BYTES) {
+        sink.write(piece(from, name, offset, sizeBytes));
+      }
+      sink.finish();
+    } catch (RuntimeException e) {
+      sink.abort();
+      throw e;
+    }
+  }
+
+  private static byte[] piece(BlobStore blobs, String name, long offset, long sizeBytes) {
+    return await(blobs.get(name, offset, (int) Math.min(PIECE_BYTES, sizeBytes - offset), PATIENT));
   }
 
   boolean isWhole(Copy copy) throws IOException {
@@ -129,7 +146,7 @@ record Copies(BackupFolder folder) {
     return (int) checksum.getValue() == copy.checksum();
   }
 
-  private static <T> T await(CompletableFuture<T> request) {
+  static <T> T await(CompletableFuture<T> request) {
     try {
       return request.join();
     } catch (CompletionException e) {

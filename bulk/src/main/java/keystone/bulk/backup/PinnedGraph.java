@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import keystone.bulk.Progress;
 import keystone.bulk.cluster.ClusterSession;
+import keystone.directory.client.ManifestPoll;
 import keystone.model.catalog.Catalog;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
@@ -32,7 +33,10 @@ public record PinnedGraph(long version, long nextId, Catalog catalog, List<Manif
           // The lease is also an entry after the version, which an idle cluster needs to pass it.
           long nextId = cluster.leaseIds(0);
           List<Manifest> manifests =
-              new ManifestPoll(session.network(), cluster::image, pinned.version()).run(progress);
+              new ManifestPoll(session.network(), cluster::image, pinned.version())
+                  .run(share -> progress.update("Flushing", share)).stream()
+                      .map(bytes -> Manifest.read(new ByteReader(bytes)))
+                      .toList();
           PinnedGraph graph =
               new PinnedGraph(pinned.version(), nextId, pinned.catalog(), manifests);
           return Fiber.await(

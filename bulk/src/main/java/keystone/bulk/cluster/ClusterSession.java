@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import keystone.directory.client.AdminClient;
+import keystone.directory.client.HistoryClient;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.proxy.core.ProxyCore;
@@ -39,6 +40,7 @@ public final class ClusterSession implements AutoCloseable {
   private final ProxyCore core;
   private final ProxyLoop proxyLoop;
   private final AdminClient admin;
+  private final HistoryClient history;
 
   public ClusterSession(List<Address> directory) {
     this.directory = directory;
@@ -50,6 +52,7 @@ public final class ClusterSession implements AutoCloseable {
                     home, new NettyNetwork(home), directory, null, TransactionLimits.DEFAULT));
     proxyLoop = on(loop, () -> core.newLoop(loop, network));
     admin = on(loop, () -> new AdminClient(loop, network, directory));
+    history = on(loop, () -> new HistoryClient(loop, network, directory, core::clusterId));
   }
 
   /** The point that the directory's history has reached. */
@@ -89,6 +92,11 @@ public final class ClusterSession implements AutoCloseable {
   /** For the work of a {@link #call} to talk to storage nodes by. */
   public Network network() {
     return network;
+  }
+
+  /** For the work of a {@link #call}. */
+  public HistoryClient history() {
+    return history;
   }
 
   /** The loop of that network. */

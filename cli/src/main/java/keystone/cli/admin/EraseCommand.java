@@ -10,7 +10,9 @@ import keystone.bulk.cluster.ClusterSession;
 import keystone.cli.CommandFailure;
 import keystone.cli.Units;
 import keystone.cli.local.ClusterTarget;
+import keystone.directory.client.HistoryErasure;
 import keystone.node.upkeep.ErasurePoll;
+import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.NodeInfo;
 import keystone.wire.storage.BucketResidue;
 import org.jspecify.annotations.Nullable;
@@ -60,14 +62,23 @@ final class EraseCommand implements Callable<Integer> {
     startNanos = System.nanoTime();
     reportedNanos = startNanos;
     try (ClusterSession session = new ClusterSession(target.directory())) {
+      HistoryErasure history = new HistoryErasure(session.history(), this::waiting);
+      session.run(cluster -> {
+        ClusterImage image = cluster.read(_ -> cluster.image());
+        skipped.forEach(name -> requireDown(name, image.nodeNamed(name)));
+        history.begin();
+      });
       long version = session.call(cluster -> cluster.readPinned(pinned -> pinned.version()));
       ErasurePoll done =
           session.call(cluster -> {
             // An entry after the version, which an idle cluster needs to pass it.
             cluster.leaseIds(0);
-            skipped.forEach(name -> requireDown(name, cluster.image().nodeNamed(name)));
+
             ErasurePoll poll = new ErasurePoll(session.network(), cluster::image, version, skipped);
+            poll.awaitRewrites(this::waiting);
+            history.renew(version).ifPresent(this::reportLost);
             poll.run(this::waiting);
+            history.finish();
             return poll;
           });
       if (done.mayReturn() > 0) {
@@ -107,6 +118,14 @@ final class EraseCommand implements Callable<Integer> {
       throw new CommandFailure(
           "the store keeps copies of deleted objects. The erasure is not complete until those are gone");
     }
+  }
+
+  private void reportLost(Duration history) {
+    spec.commandLine()
+        .getOut()
+        .printf(
+            "The history begins afresh: no time in the last %d minutes can be restored any more.%n",
+            history.toMinutes() + 1);
   }
 
   private static void requireDown(String name, @Nullable NodeInfo node) {

@@ -11,6 +11,7 @@ import keystone.blob.lease.Markers;
 import keystone.blob.lease.Standing;
 import keystone.cli.CommandFailure;
 import keystone.directory.client.AdminClient;
+import keystone.node.replica.NodeSettings;
 import keystone.wire.directory.AdminCommand;
 import keystone.wire.directory.ClusterImage;
 import keystone.wire.directory.OwnerRecord;
@@ -43,6 +44,20 @@ public final class HandOver {
     this.blobs = blobs;
     this.ownerRecord = ownerRecord;
     this.markers = new Markers(blobs, clusterId);
+  }
+
+  /**
+   * Takes the bucket from a cluster for good, on behalf of another that is restored in its place
+   * (K8).
+   */
+  public static void retire(long clusterId, OwnerRecord ofHeir, BlobStore blobs) {
+    try {
+      new HandOver(clusterId, ofHeir, _ -> {}, blobs)
+          .run(true, NodeSettings.withMemory(0).bucketLease());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CommandFailure("interrupted", e);
+    }
   }
 
   /**

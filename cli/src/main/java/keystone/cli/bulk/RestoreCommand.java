@@ -1,5 +1,7 @@
 package keystone.cli.bulk;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -8,14 +10,23 @@ import java.util.Locale;
 import java.util.concurrent.Callable;
 import keystone.blob.BlobStore;
 import keystone.blob.s3.S3BlobStore;
+import keystone.blob.s3.S3Settings;
+import keystone.blob.schedule.BlobScheduler;
 import keystone.bulk.BulkException;
 import keystone.bulk.backup.BackupSummary;
+import keystone.bulk.backup.HistoryRestore;
+import keystone.bulk.backup.PointChoice;
 import keystone.bulk.backup.Restore;
 import keystone.bulk.cluster.ClusterSession;
 import keystone.cli.CommandFailure;
 import keystone.cli.Units;
+import keystone.cli.admin.HandOver;
 import keystone.cli.local.ClusterTarget;
 import keystone.cli.role.BlobOptions;
+import keystone.store.history.RestorePoint;
+import keystone.wire.history.ChangeFileRef;
+import keystone.wire.netty.NettyLoop;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -26,7 +37,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "restore",
     description =
-        "Load a backup into a new cluster, of as many partitions and any number of nodes.",
+        "Load a backup, or a time in the bucket's history, into a new cluster of as many partitions.",
     sortOptions = false,
     abbreviateSynopsis = true)
 public final class RestoreCommand implements Callable<Integer> {
@@ -35,14 +46,16 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Option(
       names = "--from",
-      required = true,
       paramLabel = "PATH",
       description = "A folder of backups, for its latest, or one .backup file in it.")
-  private Path path;
+  private @Nullable Path path;
+
+  @Mixin private HistoryFlags history;
 
   @Option(
       names = "--check",
-      description = "Only read the backup through, and describe it. Needs no cluster.")
+      description =
+          "Only read the backup through, or find the point in the history. Needs no cluster.")
   private boolean checkOnly;
 
   // Restores a backup that was dated by a fast clock; there is nothing to measure. Off because a
@@ -58,10 +71,58 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    PointChoice choice = history.choice(path != null);
+    return choice != null ? fromHistory(choice) : fromBackup(requireNonNull(path));
+  }
+
+  private int fromHistory(PointChoice choice) {
+    ConsoleProgress progress = new ConsoleProgress(command.commandLine().getErr());
+    S3Settings own = blob.settings(cluster.blobEndpoints());
+    RestorePoint point;
+    try (progress;
+        NettyLoop loop = new NettyLoop("blobs");
+        BlobStore source = S3BlobStore.open(history.source(own), loop);
+        BlobStore target = S3BlobStore.open(own, loop);
+        HistoryRestore restore =
+            new HistoryRestore(new BlobScheduler(source, loop), choice, progress)) {
+      point = checkOnly ? restore.find() : load(restore, new BlobScheduler(target, loop));
+    } catch (BulkException e) {
+      throw new CommandFailure(String.valueOf(e.getMessage()), e);
+    }
+    command
+        .commandLine()
+        .getOut()
+        .printf(
+            Locale.ROOT,
+            "%s the graph of %s (version %d of cluster %016x: the checkpoint '%s' and %s of changes, in %d partitions) in %s.%n",
+            checkOnly ? "Found" : "Restored",
+            Instant.ofEpochMilli(point.timeMillis()),
+            point.version(),
+            point.layout().clusterId(),
+            point.checkpoint().name(),
+            Units.formatBytes(point.files().stream().mapToLong(ChangeFileRef::sizeBytes).sum()),
+            point.checkpoint().manifests().size(),
+            progress.elapsed());
+    return 0;
+  }
+
+  private RestorePoint load(HistoryRestore restore, BlobStore target) {
+    try (ClusterSession session = new ClusterSession(cluster.directory())) {
+      return history.inPlace()
+          ? restore.inPlace(
+              session,
+              other -> HandOver.retire(other, session.ownerRecord(), target),
+              Instant.now(),
+              ignoreBackupTime)
+          : restore.copyInto(session, target, Instant.now(), ignoreBackupTime);
+    }
+  }
+
+  private int fromBackup(Path file) throws IOException {
     ConsoleProgress progress = new ConsoleProgress(command.commandLine().getErr());
     BackupSummary backup;
     try (progress) {
-      Restore restore = new Restore(path, progress);
+      Restore restore = new Restore(file, progress);
       backup = checkOnly ? restore.check() : load(restore);
     } catch (BulkException e) {
       throw new CommandFailure(String.valueOf(e.getMessage()), e);

@@ -30,6 +30,7 @@ record RoleArguments(Layout layout, Member member, Path dataFolder) {
         add(words, "--memory", dataMemoryBytes());
         pass(words, Tuning.DISK_CACHE, "--disk-cache");
         pass(words, Tuning.ERASE_WITHIN, "--erase-within");
+        pass(words, Tuning.HISTORY, "--history");
         add(words, "--threads", threads(Tuning.STORAGE_THREADS, 4));
       }
       case PROXY -> {

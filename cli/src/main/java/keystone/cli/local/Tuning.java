@@ -7,6 +7,8 @@ import java.util.TreeMap;
 import keystone.cli.BadFlags;
 import keystone.cli.Units;
 import keystone.node.StorageSettings;
+import keystone.node.replica.HistorySettings;
+import keystone.store.StoreSettings;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -15,6 +17,7 @@ final class Tuning {
   static final String MEMORY = "--memory";
   static final String DISK_CACHE = "--disk-cache";
   static final String ERASE_WITHIN = "--erase-within";
+  static final String HISTORY = "--history";
   static final String BLOB_LATENCY = "--blob-latency";
   static final String BLOB_BANDWIDTH = "--blob-bandwidth";
   static final String BLOB_ERROR_RATE = "--blob-error-rate";
@@ -42,6 +45,13 @@ final class Tuning {
       converter = Units.Time.class,
       description = "How long deleted data may stay in the bucket and on disk.")
   private @Nullable Duration eraseWithin;
+
+  @Option(
+      names = HISTORY,
+      paramLabel = "TIME",
+      converter = Units.Time.class,
+      description = "How far back a restore can reach; 0s for no archive.")
+  private @Nullable Duration history;
 
   // This option and the next two make the local service as slow and as unreliable as a real object
   // store. They only do harm, so they are off, and there is no gain to measure. Turn them on in
@@ -95,6 +105,9 @@ final class Tuning {
             return within.toSeconds() + "s";
           }));
     }
+    if (history != null) {
+      values.put(HISTORY, history.toSeconds() + "s");
+    }
     if (blobLatency != null) {
       if (blobLatency.size() != 2 || blobLatency.getFirst().compareTo(blobLatency.getLast()) > 0) {
         throw new BadFlags(
@@ -108,6 +121,16 @@ final class Tuning {
               + "us");
     }
     return values;
+  }
+
+  /** Checks what the flags must fit together, whether they were given now or saved before. */
+  static void checkTogether(Map<String, String> values) {
+    Units.Time time = new Units.Time();
+    Duration within =
+        time.convert(values.getOrDefault(ERASE_WITHIN, StoreSettings.DEFAULT_ERASE_DAYS + "d"));
+    String span = values.get(HISTORY);
+    BadFlags.checking(
+        () -> HistorySettings.within(within, span == null ? null : time.convert(span)));
   }
 
   static void checkRange(String flag, Number value, long min, long max) {

@@ -76,7 +76,7 @@ public final class UpCommand implements Callable<Integer> {
     folder.certificates().ifPresent(Security::useCertificates);
     // Planned once before the lock, which would create the folder, so that a refusal leaves
     // nothing.
-    plan(folder);
+    Tuning.checkTogether(plan(folder).tuning());
     try (var _ = folder.lock()) {
       Layout layout = plan(folder);
       protect(folder, layout);

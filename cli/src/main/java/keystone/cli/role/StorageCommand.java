@@ -10,6 +10,7 @@ import keystone.cli.Units;
 import keystone.model.VertexId;
 import keystone.node.StorageServer;
 import keystone.node.StorageSettings;
+import keystone.node.replica.HistorySettings;
 import keystone.runtime.Loop;
 import keystone.store.Store;
 import keystone.store.StoreSettings;
@@ -124,6 +125,14 @@ public final class StorageCommand implements Callable<Integer> {
           "How long deleted data may stay in the bucket and on disk. Default: ${DEFAULT-VALUE}.")
   private Duration eraseWithin;
 
+  @Option(
+      names = "--history",
+      paramLabel = "TIME",
+      converter = Units.Time.class,
+      description =
+          "How far back a restore can reach; 0s for no archive. Default: 1d, or a seventh of --erase-within if that is less.")
+  private @Nullable Duration history;
+
   @Mixin private BlobOptions blobs;
 
   @Mixin private MonitorOptions monitor;
@@ -147,7 +156,8 @@ public final class StorageCommand implements Callable<Integer> {
                 memoryBytes,
                 diskCacheBytes,
                 blobBytesPerSecond,
-                eraseWithin));
+                eraseWithin,
+                HistorySettings.within(eraseWithin, history)));
     Preloading.modulesOf(
         VertexId.class,
         Loop.class,

@@ -88,12 +88,8 @@ public final class NodeAgent {
      */
     void horizonMoved(long horizon, long version);
 
-    /**
-     * Comes just before {@link #horizonMoved}.
-     *
-     * @param leader tells one leader's term of office from another's
-     */
-    default void pinsHeard(List<Long> versions, long leader) {}
+    /** Tells what flushes must keep. It comes just before {@link #horizonMoved}. */
+    default void pinsHeard(NodeUpdate update) {}
 
     void verdict(Verdict verdict);
 
@@ -465,7 +461,7 @@ public final class NodeAgent {
     while (now - samples.getFirst().atNanos > SNAPSHOT_AGE_LIMIT_NANOS) {
       horizon = Math.max(horizon, samples.remove().version);
     }
-    listener.pinsHeard(update.pins(), update.leader());
+    listener.pinsHeard(update);
     listener.horizonMoved(horizon, version);
   }
 

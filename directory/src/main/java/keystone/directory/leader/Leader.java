@@ -32,6 +32,7 @@ import keystone.wire.directory.RetentionAge;
 import keystone.wire.directory.Tick;
 import keystone.wire.directory.Witness;
 import keystone.wire.directory.WrongLevel;
+import keystone.wire.history.HistoryRequest;
 
 /** One term of office. It routes clients' messages to its services, and runs their one timer. */
 public final class Leader implements Receiver {
@@ -51,6 +52,7 @@ public final class Leader implements Receiver {
   private final TickService ticks;
   private final NodeService nodes;
   private final AdminService admin;
+  private final HistoryService checkpoints;
   private final Retentions retentions;
   private final StalledJobs stalledJobs;
   private final HeardNodes heardNodes;
@@ -100,6 +102,7 @@ public final class Leader implements Receiver {
     LogNotes logNotes = new LogNotes(loop, state, rounds);
     ticks = new TickService(loop, state, rounds, deltas, logNotes, clock, position);
     nodes = new NodeService(loop, state, rounds, deltas, logNotes, ticks, balancer, detector);
+    checkpoints = new HistoryService(loop, state, rounds, deltas, clock);
     retentions = new Retentions(loop, state, rounds, clock);
     retentions.hear(retentionAges);
     stalledJobs = new StalledJobs(loop, state, balancer);
@@ -171,6 +174,12 @@ public final class Leader implements Receiver {
         BarrierRequest request = BarrierRequest.read(body);
         if (belongs(from, request.clusterId())) {
           nodes.barrier(from, request);
+        }
+      }
+      case HistoryRequest.TAG -> {
+        HistoryRequest request = HistoryRequest.read(body);
+        if (belongs(from, request.clusterId()) && offersOnlyOwnNodes()) {
+          checkpoints.receive(from, request);
         }
       }
       case AdminRequest.TAG -> {
@@ -259,6 +268,7 @@ public final class Leader implements Receiver {
       ticks.check();
       nodes.check();
       retentions.check();
+      checkpoints.check();
       stalledJobs.check();
       // The first placement makes the image large, and so slow to reach a node that still lacks it.
       if (state.image().partitionCount() > 0 || detector.allHeard()) {
@@ -269,7 +279,10 @@ public final class Leader implements Receiver {
   }
 
   private List<String> describeStalledJobs() {
-    return Stream.concat(stalledJobs.describe(), retentions.stalled().stream()).toList();
+    return Stream.of(
+            stalledJobs.describe(), retentions.stalled().stream(), checkpoints.stalled().stream())
+        .flatMap(lines -> lines)
+        .toList();
   }
 
   private void propose(List<Command> plan) {

@@ -265,13 +265,21 @@ final class NodeService {
         state.mark(),
         ticks.oldestSnapshot(),
         leader,
-        ticks.pins(),
+        pins(),
+        state.history().bounds(state.version()),
         newestReports.newest(),
         bucketReach.faultyEndpoints(),
         state.barriers().all(),
         doubted,
         delta,
         verdicts);
+  }
+
+  /** Those of readers, and the checkpoints (K1). */
+  private List<Long> pins() {
+    List<Long> pins = new ArrayList<>(ticks.pins());
+    state.history().state().checkpoints().forEach(checkpoint -> pins.add(checkpoint.version()));
+    return pins;
   }
 
   void disconnected(Peer peer) {

@@ -10,6 +10,7 @@ import keystone.wire.directory.Registration;
 import keystone.wire.directory.SessionWork;
 import keystone.wire.directory.Slowness;
 import keystone.wire.directory.UploadBarrier;
+import keystone.wire.history.HistoryCommand;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,4 +110,8 @@ public sealed interface Command {
 
   /** Raises the share of partitions that have built an index. */
   record IndexProgress(int index, int percent) implements Command {}
+
+  /** Changes the checkpoints or the archive, at the time that the leader has added. */
+  record ChangeHistory(HistoryCommand command, long timeMillis, long membersSeconds)
+      implements Command {}
 }

@@ -54,6 +54,7 @@ public final class DirectoryState {
   private final OutlierLog outliers = new OutlierLog();
   private final BitSet anchored = new BitSet();
   private final BarrierTable barriers = new BarrierTable();
+  private final HistoryTable history = new HistoryTable();
   private List<NotedObject> newestObjects = List.of();
   private ClusterImage image;
   private Catalog catalog;
@@ -126,6 +127,23 @@ public final class DirectoryState {
     return newestObjects;
   }
 
+  public HistoryTable history() {
+    return history;
+  }
+
+  /** Above every id that has been leased. */
+  public long nextId() {
+    return nextId;
+  }
+
+  /**
+   * Neither the graph nor the catalog has changed since. It is only a bound, and members may differ
+   * in it.
+   */
+  public long changedAt() {
+    return Math.max(recentCommits.latestVersion(), catalog.version());
+  }
+
   public BarrierTable barriers() {
     return barriers;
   }
@@ -191,6 +209,7 @@ public final class DirectoryState {
     for (Command command : EntryFormat.decode(entry)) {
       apply(command);
     }
+    history.endEntry(version, catalog);
     if (sessions.takeChanged()
         || nodes.changed()
         || placements.changed()
@@ -218,6 +237,7 @@ public final class DirectoryState {
       case Command.Change(PartitionRequest request) -> change(request);
       case Command.TakeOffice(long office) -> offices.begin(office, version);
       case Command.Found found -> found(found);
+      case Command.ChangeHistory change -> history.apply(change, version, ownerRecord.ownerEpoch());
       case Command.RaiseLevel(int next) -> raiseLevel(next);
       case Command.Maintain maintain -> nodes.maintain(maintain.zone(), version);
       case Command.KeyIds(long secret) -> edit(editor -> editor.keyIds(secret));
@@ -526,6 +546,7 @@ public final class DirectoryState {
     sessions.write(out);
     offices.write(out);
     out.writeVarLong(lastSettingVersion);
+    history.write(out);
     return out.toArray();
   }
 
@@ -568,6 +589,10 @@ public final class DirectoryState {
     if (format > 2) {
       state.lastSettingVersion = in.readVarLong();
     }
+    if (format >= 5) {
+      state.history.read(in);
+    }
+
     return state;
   }
 }

@@ -15,13 +15,14 @@ import keystone.wire.directory.Registration;
 import keystone.wire.directory.SessionWork;
 import keystone.wire.directory.Slowness;
 import keystone.wire.directory.UploadBarrier;
+import keystone.wire.history.HistoryCommand;
 
 /**
  * A log entry: a format byte, its level (from format 5), a count, and for each command a kind byte
  * and its fields in order.
  */
 public final class EntryFormat {
-  private static final int FORMAT = 5;
+  private static final int FORMAT = 6;
 
   private EntryFormat() {}
 
@@ -61,6 +62,12 @@ public final class EntryFormat {
       case Command.Maintain maintain -> {
         out.writeByte(61);
         out.writeOptional(maintain.zone(), (zone, to) -> to.writeString(zone));
+      }
+      case Command.ChangeHistory(HistoryCommand change, long timeMillis, long membersSeconds) -> {
+        out.writeByte(70);
+        change.write(out);
+        out.writeLong(timeMillis);
+        out.writeLong(membersSeconds);
       }
       case Command.KeyIds(long secret) -> {
         out.writeByte(50);
@@ -225,6 +232,7 @@ public final class EntryFormat {
       case 22 -> new Command.RestartRetentions(in.readSignedVarLong());
       case 23 -> new Command.MoveCutoff(in.readVarInt(), in.readSignedVarLong());
       case 20 -> new Command.TakeOffice(in.readLong());
+      case 70 -> new Command.ChangeHistory(HistoryCommand.read(in), in.readLong(), in.readLong());
       case 50 -> new Command.KeyIds(in.readLong());
       default -> throw new FormatException("unknown directory command: " + kind);
     };

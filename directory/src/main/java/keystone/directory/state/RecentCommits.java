@@ -40,6 +40,11 @@ public final class RecentCommits {
     return version <= knownAfterVersion || requested.contains(version);
   }
 
+  /** Nothing has committed after this version. */
+  long latestVersion() {
+    return requested.isEmpty() ? knownAfterVersion : requested.last();
+  }
+
   void noteRequest(long version) {
     requested.add(version);
     if (requested.size() > KEPT) {

@@ -307,6 +307,26 @@ public record Catalog(
         fenceHistory);
   }
 
+  /** This one with another's users and teams. */
+  public Catalog withAccountsOf(Catalog other) {
+    return new Catalog(
+        version,
+        fenceVersion,
+        labels,
+        types,
+        properties,
+        keys,
+        timeProperties,
+        fences,
+        indexes,
+        uniques,
+        other.users,
+        other.teams,
+        idSecret,
+        locks,
+        fenceHistory);
+  }
+
   /** This one with no index's {@link CommonValue}. Proxies declare again those that still hold. */
   public Catalog withoutCommonValues() {
     return new Catalog(

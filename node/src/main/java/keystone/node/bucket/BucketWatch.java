@@ -177,14 +177,18 @@ public final class BucketWatch {
     return job.whenCompleteAsync(
             (edit, failure) -> uploads.jobEnded(failure == null && !edit.objectNames().isEmpty()),
             loop)
-        .thenCompose(edit -> confirmUploads(partition, edit.objectNames()).thenApply(_ -> edit));
+        .thenCompose(edit -> confirmUploads(partition, edit).thenApply(_ -> edit));
   }
 
-  private CompletableFuture<Void> confirmUploads(int partition, List<String> names) {
-    return parts()
-        .lease
-        .confirm(names)
-        .thenRun(() -> names.forEach(name -> parts().newest.uploaded(partition, name)));
+  /** The same for objects that no manifest's segments name. */
+  public CompletableFuture<Void> confirm(List<String> names) {
+    return parts().lease.confirm(names);
+  }
+
+  private CompletableFuture<Void> confirmUploads(int partition, ManifestEdit edit) {
+    return confirm(edit.uploads())
+        .thenRun(
+            () -> edit.objectNames().forEach(name -> parts().newest.uploaded(partition, name)));
   }
 
   private Parts parts() {

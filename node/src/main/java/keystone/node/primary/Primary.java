@@ -108,6 +108,10 @@ public final class Primary {
     return commits.shareThrough(version) >= 0.5;
   }
 
+  public boolean hasNearlyAllCommitsThrough(long version) {
+    return commits.shareThrough(version) >= 0.9;
+  }
+
   /** Says whether flushes are set aside. The partition must not then fill its nodes' memory. */
   public void setUnflushable(boolean setAside) {
     unflushable = setAside;

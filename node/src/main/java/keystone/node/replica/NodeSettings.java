@@ -23,7 +23,39 @@ public record NodeSettings(
     int transferBytes,
     Duration inquireAfter,
     Duration abortAfter,
-    Duration deletionGrace) {
+    Duration deletionGrace,
+    HistorySettings history) {
+  /** Without history. */
+  public NodeSettings(
+      long unflushedBytes,
+      int partitionLogBytes,
+      int walFileBytes,
+      int transferBytes,
+      Duration inquireAfter,
+      Duration abortAfter,
+      Duration deletionGrace) {
+    this(
+        unflushedBytes,
+        partitionLogBytes,
+        walFileBytes,
+        transferBytes,
+        inquireAfter,
+        abortAfter,
+        deletionGrace,
+        HistorySettings.NONE);
+  }
+
+  public NodeSettings with(HistorySettings other) {
+    return new NodeSettings(
+        unflushedBytes,
+        partitionLogBytes,
+        walFileBytes,
+        transferBytes,
+        inquireAfter,
+        abortAfter,
+        deletionGrace,
+        other);
+  }
 
   /** How long a lease on the bucket lasts (B2). */
   public Duration bucketLease() {

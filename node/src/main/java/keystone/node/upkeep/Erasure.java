@@ -43,6 +43,10 @@ public final class Erasure {
   private static final int SWEEPS_A_REQUEST = 64;
   private static final long NONE = -1;
 
+  /** The obstacle of a node that has rewritten all that it must. */
+  static final String KEEPS_A_VERSION =
+      "keeps an earlier version for a backup, an export, a checkpoint or a long transaction";
+
   private final NodeParts node;
   private final NodeAgent agent;
   private final Primaries primaries;
@@ -175,14 +179,13 @@ public final class Erasure {
     long unflushed = manifests.stream().filter(each -> each.version() < asked.version).count();
     long unpurged = manifests.stream().filter(isUnpurged).count();
     boolean pinned =
-        manifests.stream().flatMap(each -> each.pinned().stream()).anyMatch(isUnpurged);
+        manifests.stream().flatMap(each -> each.pinned().stream()).anyMatch(isUnpurged)
+            || manifests.stream().anyMatch(each -> each.history().hasImportThrough(asked.version));
     if (unpurged > 0 || pinned) {
       asked.firstCleanJob = NONE;
       return unflushed > 0
           ? "has " + unflushed + " partitions to flush"
-          : unpurged > 0
-              ? "has " + unpurged + " partitions to rewrite"
-              : "keeps an earlier version for a backup, an export or a long transaction";
+          : unpurged > 0 ? "has " + unpurged + " partitions to rewrite" : KEEPS_A_VERSION;
     }
     if (asked.firstCleanJob == NONE) {
       asked.firstCleanJob = jobs.running().next();

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -71,6 +72,12 @@ public final class ErasurePoll {
    * @param waiting is told, several times a second, one thing that remains. It may throw to give up
    */
   public void run(Consumer<String> waiting) {
+    poll(waiting, this::remaining);
+  }
+
+  private void poll(
+      Consumer<String> waiting,
+      BiFunction<ClusterImage, List<NodeInfo>, Optional<String>> remaining) {
     try {
       while (true) {
         ClusterImage image = images.get();
@@ -78,7 +85,7 @@ public final class ErasurePoll {
             image.nodes().stream().filter(node -> !skipped.contains(node.name())).toList();
         ask(image, nodes);
         Fiber.sleep(ROUND_NANOS);
-        Optional<String> left = remaining(image, nodes);
+        Optional<String> left = remaining.apply(image, nodes);
         if (left.isEmpty()) {
           return;
         }
@@ -87,6 +94,14 @@ public final class ErasurePoll {
     } finally {
       links.values().forEach(Network.Link::close);
     }
+  }
+
+  /**
+   * As {@link #run}, but only until no partition's latest version holds anything deleted. A
+   * checkpoint that is taken afterwards is clean (K9).
+   */
+  public void awaitRewrites(Consumer<String> waiting) {
+    poll(waiting, (_, nodes) -> obstacle(nodes, Set.of("", Erasure.KEEPS_A_VERSION)));
   }
 
   /** How many deleted objects an upload that was never answered may yet bring back for a moment. */
@@ -110,15 +125,23 @@ public final class ErasurePoll {
     return allErased && residue == null ? Optional.of("asking the store what it keeps") : left;
   }
 
-  private Optional<String> leftToErase(ClusterImage image, List<NodeInfo> nodes) {
+  private Optional<String> obstacle(List<NodeInfo> nodes, Set<String> ignored) {
     for (NodeInfo node : nodes) {
       ErasureReport report = reports.get(node.id());
       if (!scrubbed.get(node.id()) && (report == null || !node.alive())) {
         return Optional.of(node.name() + (node.alive() ? " has not answered" : " is down"));
       }
-      if (!scrubbed.get(node.id()) && report != null && !report.obstacle().isEmpty()) {
+      if (!scrubbed.get(node.id()) && report != null && !ignored.contains(report.obstacle())) {
         return Optional.of(node.name() + " " + report.obstacle());
       }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<String> leftToErase(ClusterImage image, List<NodeInfo> nodes) {
+    Optional<String> obstacle = obstacle(nodes, Set.of(""));
+    if (obstacle.isPresent()) {
+      return obstacle;
     }
     allPurged = true;
     int unswept = image.partitionCount() - swept.cardinality();

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import keystone.blob.BlobException;
 import keystone.blob.BlobInfo;
 import keystone.blob.BlobStore;
@@ -35,6 +36,7 @@ public final class Garbage {
   private final BlobStore blobs;
   private final BooleanSupplier permitted;
   private final long graceNanos;
+  private final Predicate<String> mayDelete;
   private final ArrayDeque<Doomed> queue = new ArrayDeque<>();
   private final LateUploads lateUploads = new LateUploads();
   private final Map<String, String> refusals = new LinkedHashMap<>();
@@ -48,8 +50,15 @@ public final class Garbage {
    * Makes an empty queue.
    *
    * @param permitted whether the bucket is known to be this cluster's now (B2)
+   * @param mayDelete false for the objects that an earlier cluster's history still needs (K8)
    */
-  public Garbage(Loop loop, BlobStore blobs, BooleanSupplier permitted, long graceNanos) {
+  public Garbage(
+      Loop loop,
+      BlobStore blobs,
+      BooleanSupplier permitted,
+      Predicate<String> mayDelete,
+      long graceNanos) {
+    this.mayDelete = mayDelete;
     this.permitted = permitted;
     this.loop = loop;
     this.blobs = blobs;
@@ -134,7 +143,8 @@ public final class Garbage {
     add(names, () -> {});
   }
 
-  void add(Collection<String> names, Runnable onAllDeleted) {
+  void add(Collection<String> unused, Runnable onAllDeleted) {
+    List<String> names = unused.stream().filter(mayDelete).toList();
     long dueNanos = loop.nowNanos() + graceNanos;
     int[] left = {names.size()};
     Runnable onDeleted =

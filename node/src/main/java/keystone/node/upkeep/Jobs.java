@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import keystone.directory.client.NodeAgent;
 import keystone.model.catalog.Catalog;
 import keystone.node.bucket.BucketWatch;
+import keystone.node.history.Spills;
 import keystone.node.primary.Primaries;
 import keystone.node.primary.Primary;
 import keystone.node.replica.Copy;
@@ -50,6 +51,7 @@ public final class Jobs {
   private @Nullable Term[] terms = new Term[0];
   private final FlushHorizon horizon;
   private final Pins pins;
+  private final Spills spills;
   private final RunningJobs running = new RunningJobs();
   private final Sweeps sweeps;
   private long ticks;
@@ -63,7 +65,9 @@ public final class Jobs {
       Garbage garbage,
       BucketWatch bucket,
       FlushHorizon horizon,
-      Pins pins) {
+      Pins pins,
+      Spills spills) {
+    this.spills = spills;
     this.pins = pins;
     this.horizon = horizon;
     this.node = node;
@@ -71,7 +75,7 @@ public final class Jobs {
     this.primaries = primaries;
 
     this.bucket = bucket;
-    this.sweeps = new Sweeps(node, agent, garbage, running);
+    this.sweeps = new Sweeps(node, agent, garbage, running, spills::bounds);
     runner = new JobRunner(node, garbage, bucket, running, sweeps);
     queues =
         JobKind.BACKGROUND.stream().map(kind -> new BackgroundQueue(kind, node, runner)).toList();
@@ -112,6 +116,7 @@ public final class Jobs {
   /** Starts the jobs that are due, if the bucket is known to be this cluster's now. */
   public void tick() {
     boolean bucketLeased = bucket.permitsWrites();
+    flushThrough = Math.max(flushThrough, spills.bounds().inheritedAt());
     if (terms.length == 0) {
       terms = new Term[node.replicas().count()];
     }
@@ -142,6 +147,7 @@ public final class Jobs {
               ? term.owedFlushTicks + 1
               : 0;
       stalled = stalled || term.owedFlushTicks > STALLED_FLUSH_TICKS;
+      spills.releaseImports(term.primary);
       boolean installed = term.primary.copy().uninstalled().isEmpty();
       term.flushingBytes = term.flushing || !installed ? term.flushingBytes : 0;
       flushes += term.flushing && !term.proving ? 1 : 0;
@@ -241,7 +247,8 @@ public final class Jobs {
     for (Copy.Pending pending : copy.pending().values()) {
       reach = Math.min(reach, pending.snapshot());
     }
-    long version = reach;
+    long version =
+        isAwaited(term) || copy.hasUnsettledImport() ? reach : spills.cheapestEnd(primary, reach);
     boolean worthIt =
         primary.isWorthFlushingAt(version)
             || (hurry && primary.hasCommitsThrough(version))
@@ -257,8 +264,11 @@ public final class Jobs {
         term,
         JobKind.FLUSH,
         prefix ->
-            node.store()
-                .flush(copy.data(), version, pins.versions(), prefix, catalog())
+            spills
+                .beside(
+                    node.store().flush(copy.data(), version, pins.versions(), prefix, catalog()),
+                    copy,
+                    version)
                 .whenCompleteAsync((_, _) -> term.proving = true, node.loop()),
         () -> {
           term.flushing = false;

@@ -51,12 +51,14 @@ public final class Pins {
 
   /**
    * Takes a leader's list. A pin that the same leader has stopped naming has ended. One that it has
-   * never named may belong to a reader that it has yet to hear from (F6).
+   * never named may belong to a reader that it has yet to hear from (F6). A leader that has been
+   * deposed may not know of a checkpoint at all (K1).
    */
-  public void heard(List<Long> versions, long leader) {
+  public void heard(List<Long> versions, long leader, long leadersVersion) {
     long now = loop.nowNanos();
     versions.forEach(version -> pins.put(version, new Heard(leader, now)));
-    pins.values()
+    pins.headMap(leadersVersion, true)
+        .values()
         .removeIf(last ->
             now - last.atNanos
                 > (last.leader == leader ? LINGER_NANOS : PinRequest.PATIENCE_NANOS));

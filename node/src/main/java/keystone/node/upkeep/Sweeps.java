@@ -6,12 +6,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import keystone.directory.client.NodeAgent;
 import keystone.node.primary.Primary;
 import keystone.node.replica.NodeParts;
 import keystone.store.manifest.BucketLayout;
 import keystone.store.manifest.Manifest;
+import keystone.wire.history.HistoryBounds;
 
 /**
  * Lists partitions' folders, and deletes what a crash, a deposed primary or a failed job has left
@@ -22,6 +24,7 @@ final class Sweeps {
   private final NodeAgent agent;
   private final Garbage garbage;
   private final RunningJobs jobs;
+  private final Supplier<HistoryBounds> bounds;
   private final ArrayDeque<Due> unhurried = new ArrayDeque<>();
   private final Map<Primary, YoungTerm> youngTerms = new LinkedHashMap<>();
 
@@ -40,7 +43,13 @@ final class Sweeps {
     }
   }
 
-  Sweeps(NodeParts node, NodeAgent agent, Garbage garbage, RunningJobs jobs) {
+  Sweeps(
+      NodeParts node,
+      NodeAgent agent,
+      Garbage garbage,
+      RunningJobs jobs,
+      Supplier<HistoryBounds> bounds) {
+    this.bounds = bounds;
     this.node = node;
     this.agent = agent;
     this.garbage = garbage;
@@ -143,8 +152,46 @@ final class Sweeps {
               doomed,
               () -> {
                 forgetRetired(primary, doomed);
-                ended.accept(true);
+                sweepInherited(primary, ended);
               });
+        },
+        () -> ended.accept(false));
+  }
+
+  /**
+   * Only a restore adds another cluster's objects to a manifest, so one that is past it names all
+   * that are needed (K8).
+   */
+  private void sweepInherited(Primary primary, Consumer<Boolean> ended) {
+    int partition = primary.partition();
+    List<String> folders =
+        bounds.get().released().stream()
+            .map(cluster -> new BucketLayout(cluster, 0))
+            .flatMap(other ->
+                Stream.concat(
+                    other.partitionFolders(partition).stream(),
+                    other.importRoots(partition).stream()))
+            .toList();
+    if (folders.isEmpty()) {
+      ended.accept(true);
+      return;
+    }
+    garbage.list(
+        folders,
+        found -> {
+          Set<String> needed = Garbage.namedBy(primary.copy());
+          if (primary.copy().data().manifest().version() < bounds.get().inheritedAt()) {
+            ended.accept(false);
+            return;
+          }
+          garbage.add(
+              found.stream()
+                  .filter(name ->
+                      !BucketLayout.isImported(name)
+                          || BucketLayout.leadingNumber(name) == partition)
+                  .filter(name -> !needed.contains(name))
+                  .toList(),
+              () -> ended.accept(true));
         },
         () -> ended.accept(false));
   }

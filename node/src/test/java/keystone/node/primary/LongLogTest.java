@@ -33,6 +33,7 @@ import keystone.simkit.SimProcess;
 import keystone.simkit.Simulation;
 import keystone.store.Store;
 import keystone.store.StoreSettings;
+import keystone.store.manifest.KeptHistory;
 import keystone.store.manifest.Manifest;
 import keystone.store.memory.MemoryTable;
 import keystone.wire.storage.Outcome;
@@ -238,7 +239,8 @@ final class LongLogTest {
   private long logManifest(long version) {
     long index = copy().log().lastIndex() + 1;
     ByteWriter body = new ByteWriter();
-    new Manifest(version, List.of(), List.of(), List.of("before " + index)).write(body);
+    new Manifest(version, List.of(), List.of(), List.of("before " + index), KeptHistory.NONE)
+        .write(body);
     append(RecordKind.MANIFEST, body);
     undoUnreplicated.clear();
     copy().noteReplicated(index);

@@ -5,10 +5,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import keystone.directory.client.CommitOutcome;
 import keystone.directory.client.FailedJobs;
+import keystone.directory.client.HistoryClient;
 import keystone.model.TransactionId;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.FenceHistory;
@@ -20,6 +23,7 @@ import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.LogPosition;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.WorkDeadline;
+import keystone.wire.history.HistoryReply;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -158,6 +162,11 @@ public final class DirectoryAccess {
     }
   }
 
+  /** Keeps the routing up to date until a snapshot that the hub did not give is released. */
+  void followMovesDuring(Snapshot snapshot) {
+    toHome.send(() -> hub.followMovesDuring(snapshot));
+  }
+
   public void replicated(List<LogPosition> positions) {
     toHome.send(() -> hub.session().replicated(positions));
   }
@@ -221,6 +230,34 @@ public final class DirectoryAccess {
       throw e;
     }
     return result.getFirst();
+  }
+
+  /** Makes a call about checkpoints, and waits. It is made again for as long as the wait lasts. */
+  public HistoryReply askHistory(
+      Function<HistoryClient, CompletableFuture<HistoryReply>> call, Lifeline lifeline) {
+    CompletableFuture<HistoryReply> result = new CompletableFuture<>();
+    var _ = result.thenRunAsync(lifeline::wake, loop);
+    toHome.send(() -> askUntilDone(call, result));
+    try {
+      lifeline.awaitCluster(result::isDone, "the directory to answer");
+      return result.join();
+    } finally {
+      result.cancel(false);
+    }
+  }
+
+  private void askUntilDone(
+      Function<HistoryClient, CompletableFuture<HistoryReply>> call,
+      CompletableFuture<HistoryReply> result) {
+    var _ =
+        call.apply(hub.history())
+            .whenComplete((reply, failure) -> {
+              if (failure == null) {
+                result.complete(reply);
+              } else if (!result.isDone()) {
+                askUntilDone(call, result);
+              }
+            });
   }
 
   private void request(Waiters waiters) {

@@ -1,8 +1,10 @@
 package keystone.proxy.cluster;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import keystone.directory.client.HistoryClient;
 import keystone.directory.client.OutlierListener;
 import keystone.directory.client.ProxySession;
 import keystone.directory.client.ReadVersion;
@@ -26,9 +28,11 @@ public final class DirectoryHub {
   private final Loop home;
   private final @Nullable Address boltAddress;
   private final ProxySession session;
+  private final HistoryClient history;
   private final RunningSnapshots running = new RunningSnapshots();
   private final Editions catalogs = Editions.withCutoffs();
   private final Editions schemas = Editions.withoutCutoffs();
+  private final List<Snapshot> ofCheckpoints = new ArrayList<>();
   private List<Long> sentPins = List.of();
   private volatile Numbering numbering = new Numbering(0, new AtomicLong(FIRST_SEQUENCE));
   private volatile Routing routing = Routing.EMPTY;
@@ -51,6 +55,7 @@ public final class DirectoryHub {
     this.boltAddress = boltAddress;
     this.session = new ProxySession(home, network, members, boltAddress, this::oldestSnapshot);
     session.tellOfOutliers(outliers);
+    history = new HistoryClient(home, network, members, () -> latestImage().clusterId());
   }
 
   /** At least as new as every snapshot and command result handed out. Any thread may call. */
@@ -103,6 +108,10 @@ public final class DirectoryHub {
     return home;
   }
 
+  HistoryClient history() {
+    return history;
+  }
+
   ProxySession session() {
     return session;
   }
@@ -124,6 +133,10 @@ public final class DirectoryHub {
             && latest.image().partitionCount() > 0
             && latest.image().version() <= routing.image().version();
     return usable ? snapshotAt(latest, current) : null;
+  }
+
+  void followMovesDuring(Snapshot snapshot) {
+    ofCheckpoints.add(snapshot);
   }
 
   void updateRouting() {
@@ -154,7 +167,8 @@ public final class DirectoryHub {
       sentPins = List.copyOf(pins);
       session.setPins(pins);
     }
-    if (!pins.isEmpty()) {
+    ofCheckpoints.removeIf(Snapshot::isReleased);
+    if (!pins.isEmpty() || !ofCheckpoints.isEmpty()) {
       // A long read may be the process's only work, and must still follow moves.
       updateRouting();
     }

@@ -103,6 +103,11 @@ public final class ProxyCore {
     return shared.hub().latestImage().nodes().size();
   }
 
+  /** It is 0 until the directory has answered. Any thread may call. */
+  public long clusterId() {
+    return shared.hub().latestImage().clusterId();
+  }
+
   public OutlierFilters outliers() {
     return shared.outliers();
   }

@@ -12,6 +12,7 @@ import keystone.proxy.access.RightsNews;
 import keystone.proxy.admission.Admission;
 import keystone.proxy.admission.TeamAccount;
 import keystone.proxy.attempt.GraphServices;
+import keystone.proxy.cluster.CheckpointSnapshots;
 import keystone.proxy.cluster.DirectoryAccess;
 import keystone.proxy.cluster.IdLeases;
 import keystone.proxy.commit.Committer;
@@ -82,6 +83,7 @@ public final class ProxyLoop implements Database {
             watchdog,
             admission,
             new RightsNews(loop, directory, process.teams()),
+            new CheckpointSnapshots(directory),
             process.planning(),
             new StatementHabits(),
             transactions,

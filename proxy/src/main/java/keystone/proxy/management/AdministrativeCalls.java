@@ -82,9 +82,13 @@ public final class AdministrativeCalls {
 
   /** The edit that a call asks for, as it was planned when the client first made the call. */
   CatalogEdit hold(List<?> call, Supplier<CatalogEdit> plan) {
+    requireWritable();
+    return held.once(call, plan);
+  }
+
+  void requireWritable() {
     if (readOnly) {
       throw writeInReadMode();
     }
-    return held.once(call, plan);
   }
 }

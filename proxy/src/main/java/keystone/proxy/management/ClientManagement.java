@@ -29,6 +29,7 @@ import keystone.proxy.schema.CatalogCommit;
 import keystone.proxy.schema.ExpiryChanges;
 import keystone.proxy.schema.SchemaChanges;
 import keystone.proxy.system.Administration;
+import keystone.query.graph.Checkpoints;
 import keystone.query.graph.ExpiryChange;
 import keystone.query.graph.Footprint;
 import keystone.query.graph.Management;
@@ -40,7 +41,7 @@ import keystone.wire.directory.Accounts;
 /** A client's changes to the schema, users and teams, within its rights, and with an audit line. */
 record ClientManagement(ManagementServices services, Attempt attempt, ClientContext caller)
     implements Management, AccountEdit.Holder {
-  private static final long CATALOG_POLL_NANOS = MILLISECONDS.toNanos(100);
+  static final long CATALOG_POLL_NANOS = MILLISECONDS.toNanos(100);
 
   @Override
   public boolean changeSchema(SchemaCommand command) {
@@ -122,6 +123,11 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
   }
 
   @Override
+  public Checkpoints checkpoints() {
+    return new ClientCheckpoints(this);
+  }
+
+  @Override
   public Teams teams() {
     return new TeamChanges(caller.identity(), rights(), this);
   }
@@ -191,7 +197,7 @@ record ClientManagement(ManagementServices services, Attempt attempt, ClientCont
     }
   }
 
-  private boolean once(List<?> call, Supplier<Boolean> action) {
+  boolean once(List<?> call, Supplier<Boolean> action) {
     attempt.checkpoint();
     attempt.charge(Footprint.of(call.toString()));
     return caller.calls().makeOnce(call, action);

@@ -49,6 +49,7 @@ final class AttemptSeries {
   private final TransactionServices services;
   private final GraphServices graph;
   private final @Nullable IdempotencyKey idempotencyKey;
+  private final @Nullable String checkpoint;
   private AttemptMode mode = AttemptMode.READ_ONLY;
   private @Nullable Attempt attempt;
   private DirectoryAccess.@Nullable Request nextSnapshot;
@@ -63,6 +64,7 @@ final class AttemptSeries {
   AttemptSeries(TransactionServices services, TransactionOptions options, Identity identity) {
     this.services = services;
     this.graph = services.graph();
+    this.checkpoint = options.checkpoint();
     this.inputs = new Inputs(graph);
     this.idempotencyKey =
         options.readOnly() ? null : IdempotencyKey.of(identity.team(), options.metadata());
@@ -146,7 +148,10 @@ final class AttemptSeries {
   /** The attempt that a statement or a commit may build on, which is begun if need be. */
   Attempt current() {
     if (attempt == null) {
-      Snapshot snapshot = requestSnapshot().await();
+      Snapshot snapshot =
+          checkpoint == null
+              ? requestSnapshot().await()
+              : services.checkpoints().open(checkpoint, lifeline);
       nextSnapshot = null;
       version = snapshot.version();
       return begin(snapshot, null);
@@ -164,6 +169,9 @@ final class AttemptSeries {
    * Asks for the version. Returns a way to run without it, for {@link #begin}, if one would gain.
    */
   @Nullable Speculation speculate(boolean writes) {
+    if (checkpoint != null) {
+      return null;
+    }
     DirectoryAccess.Request request = requestSnapshot();
     meter.start();
     Snapshot known = graph.directory().newestKnown();

@@ -1,6 +1,8 @@
 package keystone.proxy.transaction;
 
 import java.util.Map;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,4 +20,23 @@ public record TransactionOptions(
 
   public static final TransactionOptions DEFAULT =
       new TransactionOptions(false, DEFAULT_TIMEOUT, Map.of());
+
+  private static final String AS_OF = "asOf";
+
+  /** A transaction that reads a checkpoint cannot write. */
+  public TransactionOptions {
+    readOnly |= metadata.get(AS_OF) != null;
+  }
+
+  /** The name of the checkpoint to read, if any. */
+  @Nullable String checkpoint() {
+    return switch (metadata.get(AS_OF)) {
+      case null -> null;
+      case String name -> name;
+      default ->
+          throw new KeystoneException(
+              ErrorCode.ARGUMENT,
+              "The metadata's asOf must be the name of a checkpoint. CALL keystone.checkpoints() lists them");
+    };
+  }
 }

@@ -3,6 +3,7 @@ package keystone.proxy.transaction;
 import keystone.proxy.access.RightsNews;
 import keystone.proxy.admission.Admission;
 import keystone.proxy.attempt.GraphServices;
+import keystone.proxy.cluster.CheckpointSnapshots;
 import keystone.proxy.commit.Committer;
 import keystone.proxy.commit.Contention;
 import keystone.proxy.management.ManagementServices;
@@ -22,6 +23,7 @@ public record TransactionServices(
     Watchdog watchdog,
     Admission admission,
     RightsNews rights,
+    CheckpointSnapshots checkpoints,
     Planning planning,
     StatementHabits habits,
     Roster.Page open,

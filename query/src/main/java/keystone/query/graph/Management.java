@@ -34,6 +34,10 @@ public interface Management {
     throw KeystoneException.unsupported("Managing teams here");
   }
 
+  default Checkpoints checkpoints() {
+    throw KeystoneException.unsupported("Managing checkpoints here");
+  }
+
   default Users users() {
     throw KeystoneException.unsupported("Managing users");
   }

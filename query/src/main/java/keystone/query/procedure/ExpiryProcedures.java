@@ -138,7 +138,7 @@ final class ExpiryProcedures {
   }
 
   /** A fraction of a second is rounded up, so that nothing expires early. */
-  private static long seconds(CypherDuration length) {
+  static long seconds(CypherDuration length) {
     double seconds =
         (double) length.days() * CypherDuration.SECONDS_PER_DAY
             + (double) length.seconds()

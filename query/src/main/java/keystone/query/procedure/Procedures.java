@@ -16,6 +16,7 @@ public final class Procedures {
 
   static {
     Stream.of(
+            CheckpointProcedures.ALL,
             ExpiryProcedures.ALL,
             IndexProcedures.ALL,
             SchemaProcedures.ALL,

@@ -24,6 +24,7 @@ public final class Observer {
   private final SoundLogs logs = new SoundLogs(nodes);
   private Supplier<List<String>> objects = List::of;
   private Supplier<Stream<ActiveLevel>> levels = Stream::empty;
+  private final SoundHistory history = new SoundHistory();
   private boolean checks = true;
 
   /** Makes one that only follows the log, since the checks are too slow for a wide cluster. */
@@ -63,6 +64,7 @@ public final class Observer {
     }
     order.onSend(message);
     preparedFirst.onSend(message);
+    history.onSend(message);
   }
 
   /** Call it before any member applies an entry. Only the first call for each version counts. */
@@ -74,6 +76,7 @@ public final class Observer {
         return;
       }
       logs.onEntry(truth);
+      history.onEntry(truth);
       SoundLevels.check(truth, levels.get());
       completeCopies.onEntry(before, truth);
       order.onCatalog(before.catalog(), truth.image().catalog());
@@ -86,6 +89,10 @@ public final class Observer {
   /** The cluster as of the latest committed entry, whatever any member believes. */
   public ClusterImage image() {
     return truth.image();
+  }
+
+  public SoundHistory history() {
+    return history;
   }
 
   public List<CommitOrder.Commit> commits() {

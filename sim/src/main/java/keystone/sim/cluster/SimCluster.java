@@ -164,6 +164,10 @@ public final class SimCluster {
     return members;
   }
 
+  public MemoryBlobStore bucket() {
+    return blobs;
+  }
+
   public MemoryLogGroup consensus() {
     return consensus;
   }

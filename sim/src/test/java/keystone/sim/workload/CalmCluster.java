@@ -37,6 +37,7 @@ import keystone.wire.directory.CommandResult;
 import keystone.wire.directory.Outliers;
 import keystone.wire.directory.SessionCommand;
 import keystone.wire.directory.Tick;
+import keystone.wire.history.HistoryState;
 import keystone.wire.storage.Outcome;
 import keystone.wire.storage.Prepare;
 import keystone.wire.storage.Read;
@@ -168,6 +169,10 @@ final class CalmCluster {
         simulation.network().cut(other.name(), name);
       }
     }
+  }
+
+  HistoryState history() {
+    return observer.history().state();
   }
 
   Catalog catalog() {

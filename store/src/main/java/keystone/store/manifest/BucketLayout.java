@@ -1,6 +1,9 @@
 package keystone.store.manifest;
 
+import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Names a cluster's objects, so that none is ever used twice (F3).
@@ -23,6 +26,7 @@ import java.util.List;
  */
 public record BucketLayout(long clusterId, int ownerEpoch) {
   private static final int CLUSTER_DIGITS = 16;
+  private static final Pattern CLUSTER_FOLDER = Pattern.compile("(?:^|/)([0-9a-f]{16})/");
 
   /** The start of the names of one job's objects. A term's one primary numbers its jobs. */
   public String jobPrefix(int partition, long term, long job, long nonce) {
@@ -65,6 +69,12 @@ public record BucketLayout(long clusterId, int ownerEpoch) {
     return name.contains("%016x/".formatted(clusterId));
   }
 
+  /** The cluster in whose folder a name is, or 0. */
+  public static long clusterOf(String name) {
+    Matcher folder = CLUSTER_FOLDER.matcher(name);
+    return folder.find() ? HexFormat.fromHexDigitsToLong(folder.group(1)) : 0;
+  }
+
   /** The session of a name in an import's folder, or -1. */
   public static long sessionOf(String name) {
     return isImported(name) ? leadingNumber(name.substring(0, name.lastIndexOf('/'))) : -1;
@@ -86,7 +96,7 @@ public record BucketLayout(long clusterId, int ownerEpoch) {
     return Long.toUnsignedString(nonce, Character.MAX_RADIX) + "-";
   }
 
-  static boolean isImported(String name) {
+  public static boolean isImported(String name) {
     return name.contains("/import/");
   }
 

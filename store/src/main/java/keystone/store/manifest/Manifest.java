@@ -26,15 +26,20 @@ import org.jspecify.annotations.Nullable;
  *     share is written once, and they give its number
  * @param retired imported objects that merges have replaced, and that may not be deleted yet. No
  *     listing could tell them from those of an import under way. Absent from version 1
+ * @param history absent before version 4
  */
 public record Manifest(
-    long version, List<SegmentRef> segments, List<Manifest> pinned, List<String> retired) {
+    long version,
+    List<SegmentRef> segments,
+    List<Manifest> pinned,
+    List<String> retired,
+    KeptHistory history) {
   public static final Manifest EMPTY = new Manifest(0, List.of());
 
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
 
   public Manifest(long version, List<SegmentRef> segments) {
-    this(version, segments, List.of(), List.of());
+    this(version, segments, List.of(), List.of(), KeptHistory.NONE);
   }
 
   public static Manifest read(ByteReader in) {
@@ -45,7 +50,8 @@ public record Manifest(
         version,
         segments,
         format < 3 ? in.readList(Manifest::read) : readPinned(in, segments),
-        format == 1 ? List.of() : in.readList(ByteReader::readString));
+        format == 1 ? List.of() : in.readList(ByteReader::readString),
+        format < 4 ? KeptHistory.NONE : KeptHistory.read(in));
   }
 
   private static List<Manifest> readPinned(ByteReader in, List<SegmentRef> segments) {
@@ -62,6 +68,7 @@ public record Manifest(
     out.writeList(segments, SegmentRef::write);
     writePinned(out);
     out.writeList(retired, (name, to) -> to.writeString(name));
+    history.write(out);
   }
 
   private void writePinned(ByteWriter out) {
@@ -103,7 +110,8 @@ public record Manifest(
         version,
         segments,
         pinned.stream().filter(earlier -> isStillPinned.test(earlier.version)).toList(),
-        retired);
+        retired,
+        history);
   }
 
   /** This manifest, without the retired objects that have now been deleted. */
@@ -112,7 +120,8 @@ public record Manifest(
         version,
         segments,
         pinned,
-        retired.stream().filter(name -> !deleted.contains(name)).toList());
+        retired.stream().filter(name -> !deleted.contains(name)).toList(),
+        history);
   }
 
   /** The next manifest after this one, which retires the imported objects that it leaves out. */
@@ -122,14 +131,24 @@ public record Manifest(
         segment.objectNames().stream().filter(BucketLayout::isImported).forEach(gone::add));
     nextSegments.forEach(segment -> segment.objectNames().forEach(gone::remove));
     return new Manifest(
-        nextVersion, List.copyOf(nextSegments), List.copyOf(nextPinned), List.copyOf(gone));
+        nextVersion,
+        List.copyOf(nextSegments),
+        List.copyOf(nextPinned),
+        List.copyOf(gone),
+        history);
   }
 
-  /** Every object that the snapshot and its pinned ones need. */
+  public Manifest with(KeptHistory other) {
+    return new Manifest(version, segments, pinned, retired, other);
+  }
+
+  /** Every object that the snapshot, its pinned ones and its kept imports need. */
   public List<String> objectNames() {
-    return Stream.concat(Stream.of(this), pinned.stream())
-        .flatMap(snapshot -> snapshot.segments.stream())
-        .flatMap(segment -> segment.objectNames().stream())
+    return Stream.concat(
+            Stream.concat(Stream.of(this), pinned.stream())
+                .flatMap(snapshot -> snapshot.segments.stream())
+                .flatMap(segment -> segment.objectNames().stream()),
+            history.imports().stream().flatMap(each -> each.objects().stream()))
         .distinct()
         .toList();
   }

@@ -6,6 +6,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import keystone.wire.history.ChangeFileRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,11 @@ public sealed interface ManifestEdit {
 
   /** The objects that the job uploaded, which are garbage unless the edited manifest names them. */
   List<String> objectNames();
+
+  /** Those, and any that it uploaded for the archive. */
+  default List<String> uploads() {
+    return objectNames();
+  }
 
   /** The same edit, with the time in the segments that its job wrote. */
   ManifestEdit writtenAt(long epochMillis);
@@ -88,6 +95,31 @@ public sealed interface ManifestEdit {
    * exactly to a pinned version. Only pinned snapshots have those that the flush wrote for it.
    */
   record Cut(long version, List<SegmentRef> added) {}
+
+  /** A flush, with what it keeps for the archive. */
+  record Keep(ManifestEdit flush, KeptHistory kept) implements ManifestEdit {
+    @Override
+    public @Nullable Manifest applyTo(Manifest current) {
+      Manifest next = flush.applyTo(current);
+      return next == null ? null : next.with(next.history().followedBy(kept));
+    }
+
+    @Override
+    public List<String> objectNames() {
+      return flush.objectNames();
+    }
+
+    @Override
+    public List<String> uploads() {
+      return Stream.concat(objectNames().stream(), kept.spills().stream().map(ChangeFileRef::name))
+          .toList();
+    }
+
+    @Override
+    public ManifestEdit writtenAt(long epochMillis) {
+      return new Keep(flush.writtenAt(epochMillis), kept);
+    }
+  }
 
   /** Changes the references of those of some segments that are still there. */
   record Amend(Map<String, UnaryOperator<SegmentRef>> byName, List<String> objectNames)

@@ -80,6 +80,14 @@ public final class Partition implements AutoCloseable {
     return version >= current.snapshotVersion() ? current : pinned.at(version);
   }
 
+  /** The imported segments that a flush through this version takes into the manifest. */
+  public List<SegmentRef> importsThrough(long version) {
+    return view.imports().stream()
+        .filter(layer -> isCommittedBy(version, layer))
+        .map(Layer::ref)
+        .toList();
+  }
+
   public Heat heat() {
     return heat;
   }

@@ -91,18 +91,17 @@ public final class Workload {
     }
   }
 
-  /**
-   * Exports and backs up in turn until the load stops, and after that if either has yet to work.
-   */
+  /** Copies in each way in turn until the load stops, and after that if any has yet to work. */
   public void startCopies(Proxies.Copies copies) {
     spawn(() -> {
-      Set<Way> missing = EnumSet.of(Way.EXPORTED, Way.RESTORED);
+      List<Way> ways = List.of(Way.EXPORTED, Way.REPLAYED, Way.RESTORED);
+      Set<Way> missing = EnumSet.copyOf(ways);
       boolean last = false;
       while (!last && !(stopped && missing.isEmpty())) {
         last = stopped;
-        for (Way way : List.of(Way.EXPORTED, Way.RESTORED)) {
+        for (Way way : ways) {
           Thread.sleep(BETWEEN_COPIES);
-          List<Operation> others = way == Way.RESTORED ? onRestored() : List.of();
+          List<Operation> others = way != Way.EXPORTED ? onRestored() : List.of();
           if (proxies.sendToCopy(copies, auditor.nextCopy(way), others).outcome() == Outcome.DONE) {
             missing.remove(way);
           }

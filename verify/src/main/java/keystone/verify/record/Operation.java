@@ -74,7 +74,9 @@ public sealed interface Operation
       /** In a new cluster, from an export that begins when the request is sent. */
       EXPORTED,
       /** The same, from a backup. */
-      RESTORED
+      RESTORED,
+      /** The same, from the bucket's history, once that has passed the time of the request. */
+      REPLAYED
     }
   }
 

@@ -161,6 +161,19 @@ public record ClusterImage(
         level);
   }
 
+  public ClusterImage withCatalog(Catalog other) {
+    return new ClusterImage(
+        version,
+        clusterId,
+        nodes,
+        placements,
+        other,
+        knownProxies,
+        expiredSessions,
+        ownerRecord,
+        level);
+  }
+
   /** Applies a delta, or returns this same image if the delta is no newer or leaves a gap. */
   public ClusterImage with(@Nullable ImageDelta delta) {
     if (delta == null || delta.version() <= version || delta.baseVersion() > version) {

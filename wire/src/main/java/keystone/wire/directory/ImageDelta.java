@@ -29,7 +29,7 @@ public record ImageDelta(
   /**
    * The directory's snapshots hold a delta, and share this version with it. 2 added the owner
    * record, and each node's slowness. 3 holds a catalog of format 3. 4 added levels and
-   * maintenance.
+   * maintenance, and 5 the recent commits and history.
    */
   public static final int FORMAT = 5;
 

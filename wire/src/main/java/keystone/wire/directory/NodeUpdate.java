@@ -4,6 +4,7 @@ import java.util.List;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import keystone.wire.Message;
+import keystone.wire.history.HistoryBounds;
 
 /**
  * From the leader to a storage node, in answer to a heartbeat or when its partitions change.
@@ -22,6 +23,7 @@ public record NodeUpdate(
     long oldestSnapshot,
     long leader,
     List<Long> pins,
+    HistoryBounds history,
     NewestOfAll newest,
     List<Integer> faultyEndpoints,
     List<UploadBarrier> barriers,
@@ -42,6 +44,7 @@ public record NodeUpdate(
         in.readVarLong(),
         in.readLong(),
         in.readList(ByteReader::readVarLong),
+        HistoryBounds.read(in),
         NewestOfAll.read(in),
         in.readList(ByteReader::readVarInt),
         in.readList(UploadBarrier::read),
@@ -56,6 +59,7 @@ public record NodeUpdate(
     out.writeVarLong(oldestSnapshot);
     out.writeLong(leader);
     out.writeList(pins, (pin, to) -> to.writeVarLong(pin));
+    history.write(out);
     newest.write(out);
     out.writeList(faultyEndpoints, (endpoint, to) -> to.writeVarInt(endpoint));
     out.writeList(barriers, UploadBarrier::write);

@@ -36,5 +36,11 @@ public final class StorageTags {
   public static final int ERASE = 106;
   public static final int ERASE_REPLY = 107;
 
+  // Between the nodes that write the archive.
+  public static final int READ_CHANGES = 120;
+  public static final int CHANGES_REPLY = 121;
+  public static final int SHARD_ORDER = 122;
+  public static final int SHARD_REPLY = 123;
+
   private StorageTags() {}
 }

@@ -1,4 +1,4 @@
-package keystone.bulk.backup;
+package keystone.directory.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -7,14 +7,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.DoubleConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import keystone.bulk.BulkException;
-import keystone.bulk.Progress;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
 import keystone.model.io.ByteReader;
 import keystone.runtime.Fiber;
-import keystone.store.manifest.Manifest;
 import keystone.wire.Address;
 import keystone.wire.Network;
 import keystone.wire.Peer;
@@ -22,7 +22,7 @@ import keystone.wire.directory.ClusterImage;
 import keystone.wire.storage.PinnedManifests;
 
 /** Asks each partition's current primary for its manifest at a pinned version, until all have. */
-final class ManifestPoll {
+public final class ManifestPoll {
   private static final int ROUND_MILLIS = 100;
 
   /** A writer's open transaction can hold flushes back for one minute. */
@@ -32,24 +32,28 @@ final class ManifestPoll {
   private final Supplier<ClusterImage> images;
   private final long version;
   private final Map<Address, Network.Link> links = new HashMap<>();
-  private final Map<Integer, Manifest> found = new TreeMap<>();
+  private final Map<Integer, byte[]> found = new TreeMap<>();
   private int quietRounds;
   private boolean lost;
 
-  ManifestPoll(Network network, Supplier<ClusterImage> images, long version) {
+  public ManifestPoll(Network network, Supplier<ClusterImage> images, long version) {
     this.network = network;
     this.images = images;
     this.version = version;
   }
 
-  /** Blocks the calling fiber. Returns the manifests at their partitions. */
-  List<Manifest> run(Progress progress) {
+  /**
+   * Blocks the calling fiber. Returns the encoded manifests at their partitions.
+   *
+   * @param progress is told the share that has come. It may throw to give up
+   */
+  public List<byte[]> run(DoubleConsumer progress) {
     int count = images.get().partitionCount();
     try {
       while (found.size() < count) {
         requireHope(count);
         ask(images.get());
-        progress.update("Flushing", (double) found.size() / count);
+        progress.accept((double) found.size() / count);
         Fiber.sleep(MILLISECONDS.toNanos(ROUND_MILLIS));
       }
     } finally {
@@ -58,12 +62,20 @@ final class ManifestPoll {
     return new ArrayList<>(found.values());
   }
 
+  /** Whether a partition has been flushed past the version without the pin. */
+  public boolean isLost() {
+    return lost;
+  }
+
   private void requireHope(int count) {
     if (lost) {
-      throw new BulkException("the cluster no longer has version " + version + ". Run it again.");
+      throw new KeystoneException(
+          ErrorCode.UNAVAILABLE,
+          "the cluster no longer has version " + version + ". Run it again.");
     }
     if (++quietRounds * ROUND_MILLIS > PATIENCE_SECONDS * 1000) {
-      throw new BulkException(
+      throw new KeystoneException(
+          ErrorCode.UNAVAILABLE,
           "%d partitions did not flush in %d s. 'keystone status' shows whether they are down, or the blob store is."
               .formatted(count - found.size(), PATIENCE_SECONDS));
     }
@@ -90,7 +102,7 @@ final class ManifestPoll {
     PinnedManifests reply = PinnedManifests.read(body);
     lost |= reply.lost();
     for (PinnedManifests.Entry entry : reply.found()) {
-      found.put(entry.partition(), Manifest.read(new ByteReader(entry.manifest())));
+      found.put(entry.partition(), entry.manifest());
       quietRounds = 0;
     }
   }

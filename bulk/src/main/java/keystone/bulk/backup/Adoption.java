@@ -1,0 +1,163 @@
+package keystone.bulk.backup;
+
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import keystone.blob.BlobStore;
+import keystone.bulk.BulkException;
+import keystone.bulk.cluster.ClusterSession;
+import keystone.bulk.cluster.CommandLease;
+import keystone.model.KeystoneException;
+import keystone.model.VertexId;
+import keystone.model.catalog.Catalog;
+import keystone.model.change.Change;
+import keystone.proxy.system.Administration;
+import keystone.store.manifest.BucketLayout;
+import keystone.store.manifest.Manifest;
+import keystone.store.manifest.SegmentRef;
+
+/**
+ * Gives a new cluster a whole graph, as an import of ready-made segments (C2). The cluster is
+ * unchanged until every object is in its bucket. Then it takes the catalog, and one transaction
+ * attaches the segments.
+ */
+final class Adoption {
+  /**
+   * The graph's source cannot know the ids that were given out after it, nor those of another
+   * cluster that was restored from it. So a restored cluster starts from a line that rises with the
+   * clock, faster than any cluster uses ids (W10).
+   */
+  private static final long IDS_PER_SECOND = 1 << 24;
+
+  private static final Instant LINE_STARTS = Instant.parse("2026-01-01T00:00:00Z");
+
+  private static final int[] NO_TYPES = {};
+
+  /** A partition takes the segments that it is sent, so the change's vertex is never looked at. */
+  private static final VertexId ANY_VERTEX = VertexId.of(Catalog.UNLABELLED, 0);
+
+  private final ClusterSession session;
+  private final BlobStore blobs;
+  private final Instant vouched;
+  private final Catalog.Fence uploading;
+  private final BucketLayout layout;
+  private final long nonce = new SecureRandom().nextLong();
+
+  /**
+   * Checks the clocks and the bucket, and readies the cluster for uploads.
+   *
+   * @param taken the time of the graph
+   */
+  Adoption(ClusterSession session, BlobStore blobs, Instant now, Instant taken) {
+    this.session = session;
+    this.blobs = blobs;
+    RestoreClock.requireNoLongStep(session.call(Administration::time));
+    vouched = RestoreClock.vouch(now, RestoreClock.of(session), taken);
+    CommandLease.require(session, blobs);
+    // The session's end sweeps its objects away. The fence ends with it, and so stops the attach.
+    uploading =
+        session.call(cluster -> cluster.closeNames(new int[] {Catalog.UNLABELLED}, NO_TYPES));
+    layout = session.bucketLayout();
+  }
+
+  /**
+   * Saves an upload that would be in vain. The directory has the last word.
+   *
+   * @param source such as "the backup"
+   */
+  static void requireFit(ClusterSession session, String source, int level, int partitions) {
+    int active = session.level();
+    if (level > active) {
+      throw new BulkException(
+          "%s is at format level %d, and the cluster at %d. Make the cluster with this release, or run 'keystone admin finalize'."
+              .formatted(source, level, active));
+    }
+    int found = session.call(Administration::partitionCount);
+    if (found != partitions) {
+      throw new BulkException(
+          "%s has %d partitions, and the cluster %d. Make a cluster with --partitions %d."
+              .formatted(source, partitions, found, partitions));
+    }
+    if (session.call(Administration::catalog).hasNames()) {
+      throw new BulkException("the cluster has been written to. Restore into a new one.");
+    }
+  }
+
+  /** Starts the names of what is uploaded for a partition. */
+  String prefix(int partition) {
+    return layout.uploadPrefix(uploading.session(), partition, nonce);
+  }
+
+  /**
+   * The segments under new names, which this adds to the map, for the objects that are to be
+   * copied.
+   */
+  List<List<SegmentRef>> rename(
+      List<List<SegmentRef>> segments, Predicate<String> isCopied, Map<String, String> names) {
+    return IntStream.range(0, segments.size())
+        .mapToObj(partition ->
+            segments.get(partition).stream()
+                .map(ref ->
+                    ref.renamed(old ->
+                        isCopied.test(old)
+                            ? names.computeIfAbsent(old, _ -> prefix(partition) + names.size())
+                            : old))
+                .toList())
+        .toList();
+  }
+
+  /** Takes each partition's segments, oldest first. */
+  void publish(Catalog catalog, long nextId, List<List<SegmentRef>> segments) {
+    SortedMap<Integer, List<Change>> attachments = new TreeMap<>();
+    for (int partition = 0; partition < segments.size(); partition++) {
+      for (SegmentRef ref : segments.get(partition)) {
+        attachments
+            .computeIfAbsent(partition, _ -> new ArrayList<>())
+            .add(ref.attachment(ANY_VERTEX));
+      }
+    }
+    CommandLease.confirm(
+        session, blobs, attachments.values().stream().flatMap(List::stream).toList());
+    Catalog.Fence everything =
+        session.call(cluster -> cluster.adoptCatalog(catalog, firstId(nextId, vouched)));
+    try {
+      session.run(cluster -> cluster.commit(List.of(everything), attachments));
+    } catch (KeystoneException e) {
+      throw new BulkException(
+          "the cluster took the schema, but perhaps not the graph (%s). Discard that cluster, and restore into a new one."
+              .formatted(e.getMessage()),
+          e);
+    }
+    session.run(cluster -> cluster.reopen(everything));
+  }
+
+  private static long firstId(long nextId, Instant now) {
+    return Math.max(nextId, IDS_PER_SECOND * Duration.between(LINE_STARTS, now).toSeconds());
+  }
+
+  /**
+   * Each partition's segments, without the files of dropped indexes, whose ids the new cluster may
+   * give to others. Inline files go too, since they would swell the one transaction, and are
+   * quickly made again.
+   */
+  static List<List<SegmentRef>> segmentsOf(List<Manifest> manifests, Catalog catalog) {
+    return manifests.stream()
+        .map(manifest ->
+            manifest.segments().stream().map(ref -> withKeptFiles(ref, catalog)).toList())
+        .toList();
+  }
+
+  private static SegmentRef withKeptFiles(SegmentRef segment, Catalog catalog) {
+    return segment.withIndexFiles(
+        segment.indexFiles().stream()
+            .filter(file -> !file.isInline() && catalog.index(file.indexId()) != null)
+            .toList());
+  }
+}

@@ -1,0 +1,90 @@
+package keystone.directory.client;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import keystone.wire.history.Checkpoint;
+import keystone.wire.history.HistoryCommand;
+import keystone.wire.history.HistoryReply;
+
+/**
+ * Takes what was deleted by a version out of the history, which costs all history from before then
+ * (K9). Its methods block the calling fiber.
+ */
+public final class HistoryErasure {
+  private final HistoryClient directory;
+  private final Consumer<String> waiting;
+
+  /**
+   * Makes one that has done nothing.
+   *
+   * @param waiting is told, several times a second, what remains. It may throw to give up
+   */
+  public HistoryErasure(HistoryClient directory, Consumer<String> waiting) {
+    this.directory = directory;
+    this.waiting = waiting;
+  }
+
+  /** Comes before the version is chosen. It throws if there is a named checkpoint. */
+  public void begin() {
+    List<String> named =
+        look("the directory has not answered", _ -> true).state().listed().stream()
+            .filter(each -> !each.isScheduled())
+            .map(each -> "'" + each.name() + "'")
+            .toList();
+    if (!named.isEmpty()) {
+      throw new KeystoneException(
+          ErrorCode.ARGUMENT,
+          "deleted data may be in the checkpoint "
+              + String.join(" and ", named)
+              + ". Drop it first, with CALL keystone.dropCheckpoint(name)");
+    }
+    apply(new HistoryCommand.Release());
+  }
+
+  /**
+   * Replaces the scheduled checkpoints, once the partitions have been rewritten. Returns how much
+   * history that has cost, if there is any.
+   */
+  public Optional<Duration> renew(long version) {
+    List<Checkpoint> earlier =
+        look("the archive is catching up", now -> !now.archiveLacks(version)).state().scheduled();
+    if (earlier.isEmpty()) {
+      return Optional.empty();
+    }
+    Checkpoint last = earlier.getLast();
+    apply(new HistoryCommand.Schedule(last.version(), last.keepSeconds(), true));
+    HistoryReply ready =
+        look(
+            "a new checkpoint is being taken",
+            now ->
+                now.state().scheduled().stream()
+                    .anyMatch(each -> each.isReady() && each.version() > last.version()));
+    earlier.forEach(each -> apply(new HistoryCommand.Drop(each.version(), each.name())));
+    return Optional.of(Duration.ofMillis(ready.timeMillis() - earlier.getFirst().timeMillis()));
+  }
+
+  /** Waits until the history that was given up has left the bucket. */
+  public void finish() {
+    look(
+        "the earlier history is being deleted",
+        now ->
+            now.state().checkpoints().stream().noneMatch(Checkpoint::isDropped)
+                && now.state().archive().swept() >= now.state().archive().start());
+  }
+
+  private void apply(HistoryCommand command) {
+    HistoryClient.repeat(
+        () -> directory.apply(command),
+        _ -> true,
+        () -> waiting.accept("the directory has not answered"));
+  }
+
+  private HistoryReply look(String what, Predicate<HistoryReply> done) {
+    return HistoryClient.repeat(directory::look, done, () -> waiting.accept(what));
+  }
+}

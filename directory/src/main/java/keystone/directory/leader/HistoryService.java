@@ -1,0 +1,102 @@
+package keystone.directory.leader;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import keystone.directory.consensus.ReplicatedLog;
+import keystone.directory.state.Command;
+import keystone.directory.state.DirectoryState;
+import keystone.runtime.Loop;
+import keystone.wire.Peer;
+import keystone.wire.directory.Decisions;
+import keystone.wire.history.HistoryReply;
+import keystone.wire.history.HistoryRequest;
+
+/** Logs changes of the checkpoints and the archive, and tells their state. */
+final class HistoryService {
+  private static final Decisions NO_DECISIONS = new Decisions(List.of());
+
+  private final Loop loop;
+  private final DirectoryState state;
+  private final Rounds rounds;
+  private final Deltas deltas;
+  private final ClusterClock clock;
+  private long frontier;
+  private long upToDateAtNanos;
+
+  HistoryService(
+      Loop loop, DirectoryState state, Rounds rounds, Deltas deltas, ClusterClock clock) {
+    this.loop = loop;
+    this.state = state;
+    this.rounds = rounds;
+    this.deltas = deltas;
+    this.clock = clock;
+    upToDateAtNanos = loop.nowNanos();
+  }
+
+  void receive(Peer from, HistoryRequest request) {
+    if (clock.time().membersSeconds() == 0) {
+      return;
+    }
+    ReplicatedLog.Completion answer =
+        succeeded -> {
+          if (succeeded && !Deltas.isStillSending(from)) {
+            from.send(reply(request));
+          }
+        };
+    if (request.command() == null) {
+      rounds.afterConfirmation(answer);
+    } else {
+      rounds.propose(
+          new Command.ChangeHistory(
+              request.command(), timeMillis(), clock.time().membersSeconds()));
+      rounds.afterNext(answer);
+    }
+  }
+
+  void check() {
+    long latest = state.history().bounds(state.version()).frontier();
+    if (latest != frontier || latest >= state.changedAt()) {
+      frontier = latest;
+      upToDateAtNanos = loop.nowNanos();
+    }
+  }
+
+  /** What operators are told of an archive that has not moved for a minute. */
+  Optional<String> stalled() {
+    Duration behind = Duration.ofNanos(loop.nowNanos() - upToDateAtNanos);
+    return behind.toMinutes() == 0
+        ? Optional.empty()
+        : Optional.of(
+            "The archive lacks the writes of the last "
+                + behind.toSeconds()
+                + " s. It needs every partition, and the bucket");
+  }
+
+  private HistoryReply reply(HistoryRequest request) {
+    boolean routes = request.imageVersion() != HistoryRequest.NO_IMAGE;
+    return new HistoryReply(
+        request.id(),
+        state.version(),
+        state.changedAt(),
+        timeMillis(),
+        clock.time(),
+        state.nextId(),
+        state.history().state(),
+        state.history().catalogOf(request.catalogOf()),
+        routes ? deltas.since(request.imageVersion()) : Deltas.NONE,
+        routes ? state.sessions().decisions() : NO_DECISIONS);
+  }
+
+  /**
+   * The cluster's time is in whole seconds, and a moment old. This member's clock only refines it.
+   */
+  private long timeMillis() {
+    long own = loop.epochMillis();
+    long seconds = clock.time().nearestTo(MILLISECONDS.toSeconds(own));
+    return Math.clamp(own, SECONDS.toMillis(seconds), SECONDS.toMillis(seconds + 2));
+  }
+}

@@ -1,0 +1,173 @@
+package keystone.directory.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import keystone.model.catalog.Catalog;
+import keystone.model.io.ByteReader;
+import keystone.model.io.ByteWriter;
+import keystone.wire.history.Checkpoint;
+import keystone.wire.history.HistoryBounds;
+import keystone.wire.history.HistoryCommand;
+import keystone.wire.history.HistoryState;
+import org.jspecify.annotations.Nullable;
+
+/** The checkpoints with their catalogs, and how far the archive reaches (K1, A5). */
+public final class HistoryTable {
+  private final Map<Long, Catalog> catalogs = new TreeMap<>();
+  private final List<Checkpoint> checkpoints = new ArrayList<>();
+  private long maxKeepSeconds;
+  private HistoryState.Archive archive = HistoryState.NONE.archive();
+  private HistoryState.Inheritance inheritance = HistoryState.Inheritance.NONE;
+  private HistoryState state = HistoryState.NONE;
+  private boolean archiving;
+
+  public HistoryState state() {
+    return state;
+  }
+
+  /** The catalog of the checkpoint at this version, if there is one. */
+  public @Nullable Catalog catalogOf(long version) {
+    return catalogs.get(version);
+  }
+
+  /** The bounds, given the latest version. An archive that begins later needs nothing before it. */
+  public HistoryBounds bounds(long version) {
+    return new HistoryBounds(
+        archiving ? archive.start() : version,
+        archiving ? archive.frontier() : version,
+        inheritance.released() ? inheritance.clusters() : List.of(),
+        inheritance.version());
+  }
+
+  void apply(Command.ChangeHistory change, long version, int ownerEpoch) {
+    switch (change.command()) {
+      case HistoryCommand.Limit(long seconds) -> maxKeepSeconds = seconds;
+      case HistoryCommand.Take(String name, long keepSeconds) -> {
+        if (state.named(name).isEmpty() && keepSeconds <= maxKeepSeconds && !state.isFull()) {
+          checkpoints.add(
+              new Checkpoint(
+                  version,
+                  name,
+                  Checkpoint.Stage.TAKING,
+                  true,
+                  ownerEpoch,
+                  change.timeMillis(),
+                  change.membersSeconds(),
+                  keepSeconds));
+        }
+      }
+      case HistoryCommand.Schedule(long after, long keepSeconds, boolean prompt) -> {
+        if (state.scheduled().stream().allMatch(each -> each.version() <= after)) {
+          checkpoints.add(
+              new Checkpoint(
+                  version,
+                  Checkpoint.SCHEDULED + version,
+                  Checkpoint.Stage.TAKING,
+                  prompt,
+                  ownerEpoch,
+                  change.timeMillis(),
+                  change.membersSeconds(),
+                  keepSeconds));
+          beginArchive(version);
+        }
+      }
+      case HistoryCommand.Describe(long at, String name) ->
+          checkpoints.replaceAll(each ->
+              each.is(at, name) && !each.isDropped() ? each.in(Checkpoint.Stage.READY) : each);
+      case HistoryCommand.Drop(long at, String name) ->
+          checkpoints.replaceAll(
+              each -> each.is(at, name) ? each.in(Checkpoint.Stage.DROPPING) : each);
+      case HistoryCommand.Forget forget -> forget(forget, version);
+      case HistoryCommand.Advance(long after, long through, String header) -> {
+        if (after == archive.frontier()) {
+          archive = new HistoryState.Archive(archive.swept(), archive.start(), through, header);
+        }
+      }
+      case HistoryCommand.Swept(long through) ->
+          archive =
+              new HistoryState.Archive(
+                  Math.max(archive.swept(), through),
+                  archive.start(),
+                  archive.frontier(),
+                  archive.header());
+      case HistoryCommand.Inherit(List<Long> clusters) -> {
+        if (inheritance.clusters().isEmpty()) {
+          inheritance =
+              new HistoryState.Inheritance(clusters, version, change.membersSeconds(), false);
+        }
+      }
+      case HistoryCommand.Release() -> release(version);
+      case HistoryCommand.Pass() -> {}
+    }
+    publish();
+  }
+
+  /** Comes after the last command of an entry, since any of them may have changed the catalog. */
+  void endEntry(long version, Catalog catalog) {
+    if (!checkpoints.isEmpty() && checkpoints.getLast().version() == version) {
+      catalogs.put(version, catalog);
+    }
+  }
+
+  private void beginArchive(long version) {
+    if (!archiving) {
+      archive =
+          new HistoryState.Archive(
+              archive.start() == 0 ? version : archive.swept(), version, version, "");
+    }
+  }
+
+  private void forget(HistoryCommand.Forget forget, long version) {
+    checkpoints.removeIf(each -> each.isDropped() && each.is(forget.version(), forget.name()));
+    catalogs.keySet().retainAll(checkpoints.stream().map(Checkpoint::version).toList());
+    if (archiving) {
+      long start =
+          checkpoints.stream()
+              .filter(Checkpoint::isScheduled)
+              .mapToLong(Checkpoint::version)
+              .findFirst()
+              .orElse(version);
+      archive =
+          new HistoryState.Archive(archive.swept(), start, archive.frontier(), archive.header());
+    }
+  }
+
+  /** Their history goes with the next sweep, which without an archive nothing else would bring. */
+  private void release(long version) {
+    if (!archiving && !inheritance.released()) {
+      archive = new HistoryState.Archive(archive.swept(), version, version, "");
+    }
+    inheritance =
+        new HistoryState.Inheritance(
+            inheritance.clusters(), inheritance.version(), inheritance.sinceSeconds(), true);
+  }
+
+  private void publish() {
+    state = new HistoryState(List.copyOf(checkpoints), maxKeepSeconds, archive, inheritance);
+    archiving = state.isArchiving();
+  }
+
+  void read(ByteReader in) {
+    HistoryState saved = HistoryState.read(in);
+    checkpoints.addAll(saved.checkpoints());
+    maxKeepSeconds = saved.maxKeepSeconds();
+    archive = saved.archive();
+    inheritance = saved.inheritance();
+    for (int left = in.readCount(); left > 0; left--) {
+      catalogs.put(in.readVarLong(), Catalog.read(in));
+    }
+    publish();
+  }
+
+  void write(ByteWriter out) {
+    state.write(out);
+    out.writeList(
+        catalogs.entrySet(),
+        (entry, to) -> {
+          to.writeVarLong(entry.getKey());
+          entry.getValue().write(to);
+        });
+  }
+}

@@ -1,0 +1,81 @@
+package keystone.node.history;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import keystone.node.replica.HistorySettings;
+import keystone.wire.directory.ClusterTime;
+import keystone.wire.history.Checkpoint;
+import keystone.wire.history.HistoryCommand;
+import keystone.wire.history.HistoryState;
+
+/** Decides when checkpoints are taken and dropped (K4, K9). */
+record CheckpointSchedule(HistorySettings settings) {
+  /** More than the schedule needs, unless clocks are wrong. */
+  private static final int MAX_SCHEDULED = 12;
+
+  /** The commands that are due. */
+  List<HistoryCommand> review(HistoryState state, ClusterTime time, int ownerEpoch) {
+    List<HistoryCommand> due = new ArrayList<>();
+    long maxKeepSeconds = settings.maxKeep().toSeconds();
+    if (state.maxKeepSeconds() != maxKeepSeconds) {
+      due.add(new HistoryCommand.Limit(maxKeepSeconds));
+    }
+    next(state.scheduled(), time, ownerEpoch).ifPresent(due::add);
+    state.listed().stream()
+        .filter(each -> isOver(each, state.scheduled(), time))
+        .forEach(each -> due.add(new HistoryCommand.Drop(each.version(), each.name())));
+    if (!state.inheritance().released()
+        && time.certainSeconds() - state.inheritance().sinceSeconds() >= maxKeepSeconds) {
+      due.add(new HistoryCommand.Release());
+    }
+    return due;
+  }
+
+  /**
+   * One that nobody waits for first lets the partitions that are written to flush in their own
+   * time.
+   */
+  Optional<Checkpoint> toDescribe(HistoryState state, ClusterTime time) {
+    long waitSeconds = settings.interval().dividedBy(60).toSeconds();
+    return state.checkpoints().stream()
+        .filter(each -> each.stage() == Checkpoint.Stage.TAKING)
+        .filter(each -> each.prompt() || ageSeconds(each, time) >= waitSeconds)
+        .findFirst();
+  }
+
+  /** The archive of a new owner epoch can be replayed only from a checkpoint of its own. */
+  private Optional<HistoryCommand> next(
+      List<Checkpoint> scheduled, ClusterTime time, int ownerEpoch) {
+    Checkpoint last = scheduled.isEmpty() ? null : scheduled.getLast();
+    boolean prompt = last == null || last.ownerEpoch() != ownerEpoch;
+    boolean due =
+        last != null && last.isReady() && ageSeconds(last, time) >= settings.interval().toSeconds();
+    return settings.span().isZero() || !(prompt || due)
+        ? Optional.empty()
+        : Optional.of(
+            new HistoryCommand.Schedule(
+                last == null ? 0 : last.version(), settings.lifetime().toSeconds(), prompt));
+  }
+
+  /** However old it is, a scheduled one stays until a later one is ready. */
+  private boolean isOver(Checkpoint checkpoint, List<Checkpoint> scheduled, ClusterTime time) {
+    long certainAgeSeconds = time.certainSeconds() - checkpoint.takenSeconds();
+    if (!checkpoint.isScheduled()) {
+      return certainAgeSeconds
+          >= Math.min(checkpoint.keepSeconds(), settings.maxKeep().toSeconds());
+    }
+    long later =
+        scheduled.stream()
+            .filter(other -> other.isReady() && other.version() > checkpoint.version())
+            .count();
+    return settings.span().isZero()
+        || later >= MAX_SCHEDULED
+        || (later > 0 && certainAgeSeconds >= settings.lifetime().toSeconds());
+  }
+
+  /** A stamp from a clock that was ahead must not put anything off for as long. */
+  private static long ageSeconds(Checkpoint checkpoint, ClusterTime time) {
+    return Math.abs(time.membersSeconds() - checkpoint.takenSeconds());
+  }
+}

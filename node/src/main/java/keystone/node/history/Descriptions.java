@@ -1,0 +1,80 @@
+package keystone.node.history;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
+import keystone.directory.client.ManifestPoll;
+import keystone.model.KeystoneException;
+import keystone.model.catalog.Catalog;
+import keystone.runtime.Fiber;
+import keystone.store.history.Description;
+import keystone.store.history.HistoryLayout;
+import keystone.wire.history.Checkpoint;
+import keystone.wire.history.HistoryCommand;
+
+/**
+ * Puts checkpoints' descriptions in the bucket, and takes them out (K2, K3). Its methods block the
+ * calling fiber.
+ */
+final class Descriptions {
+  private Descriptions() {}
+
+  /**
+   * Has every partition flushed past a checkpoint, and makes it ready.
+   *
+   * @param isWanted is asked while it waits
+   */
+  static void write(
+      Coordinator turn, Checkpoint checkpoint, ManifestPoll poll, BooleanSupplier isWanted) {
+    Catalog catalog = Fiber.await(turn.directory().lookWithCatalogOf(checkpoint)).catalog();
+    if (catalog == null) {
+      return;
+    }
+    turn.log(new HistoryCommand.Pass());
+    List<byte[]> manifests;
+    try {
+      manifests =
+          poll.run(_ -> {
+            if (!isWanted.getAsBoolean()) {
+              throw new CancellationException();
+            }
+          });
+    } catch (KeystoneException e) {
+      if (poll.isLost()) {
+        turn.log(new HistoryCommand.Drop(checkpoint.version(), checkpoint.name()));
+      }
+      throw e;
+    }
+    // The level may have risen while the partitions were flushed.
+    ByteBuffer description =
+        Description.encode(
+            turn.uploads().loop().level().number(),
+            checkpoint,
+            turn.now().nextId(),
+            catalog,
+            manifests);
+    HistoryLayout layout = new HistoryLayout(turn.image().clusterId(), checkpoint.ownerEpoch());
+    turn.confirm(
+        List.of(
+            turn.uploads()
+                .put(
+                    nonce ->
+                        layout.description(checkpoint.version(), checkpoint.timeMillis(), nonce),
+                    description)));
+    turn.log(new HistoryCommand.Describe(checkpoint.version(), checkpoint.name()));
+  }
+
+  /** Ends the pins of dropped checkpoints, but only once no restore can find them. */
+  static void removeDropped(Coordinator turn) {
+    List<Checkpoint> dropped =
+        turn.state().checkpoints().stream().filter(Checkpoint::isDropped).toList();
+    if (!dropped.isEmpty()) {
+      List<Long> listed = turn.state().listed().stream().map(Checkpoint::version).toList();
+      turn.delete(
+          turn.layout().descriptionFolder(),
+          entry -> entry.through() <= turn.now().version() && !listed.contains(entry.through()));
+      dropped.forEach(each -> turn.log(new HistoryCommand.Forget(each.version(), each.name())));
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package keystone.node.history;
+
+import java.nio.ByteBuffer;
+import java.util.function.LongFunction;
+import keystone.blob.BlobStore;
+import keystone.blob.Priority;
+import keystone.runtime.Fiber;
+import keystone.runtime.Loop;
+import keystone.store.history.ChangeFile;
+import keystone.store.history.HistoryLayout;
+import keystone.wire.history.ChangeFileRef;
+
+/**
+ * Uploads the objects of history. Its methods block the calling fiber. What they leave in vain is
+ * swept with the archive.
+ */
+record HistoryUploads(Loop loop, BlobStore blobs) {
+  /** Returns the object's name, which is made from a nonce. */
+  String put(LongFunction<String> names, ByteBuffer content) {
+    String name;
+    do {
+      name = names.apply(loop.random().nextLong());
+    } while (blobs.avoids(name));
+    Fiber.await(blobs.put(name, content, Priority.DURABILITY));
+    return name;
+  }
+
+  ChangeFileRef put(HistoryLayout layout, ChangeFile file, long after, long through) {
+    return file.ref(
+        put(nonce -> layout.changes(after, through, nonce), file.bytes()), after, through);
+  }
+}

@@ -1,0 +1,113 @@
+package keystone.node.history;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import keystone.blob.BlobStore;
+import keystone.directory.client.NodeAgent;
+import keystone.node.primary.Primary;
+import keystone.node.replica.Copy;
+import keystone.node.replica.NodeParts;
+import keystone.runtime.Fiber;
+import keystone.store.history.ChangeFile;
+import keystone.store.history.HistoryLayout;
+import keystone.store.manifest.KeptHistory;
+import keystone.store.manifest.Manifest;
+import keystone.store.manifest.ManifestEdit;
+import keystone.wire.history.ChangeFileRef;
+import keystone.wire.history.ChangesReply;
+import keystone.wire.history.HistoryBounds;
+
+/**
+ * Keeps for the archive what a flush would take out of its reach (A6 to A8). Call it on the node's
+ * loop only.
+ */
+public final class Spills {
+  /** A spill's objects are this many times as large as a message. */
+  private static final int TRANSFERS_A_FILE = 4;
+
+  private final NodeParts node;
+  private final NodeAgent agent;
+  private final HistoryUploads uploads;
+  private HistoryBounds bounds = HistoryBounds.UNKNOWN;
+
+  public Spills(NodeParts node, NodeAgent agent, BlobStore blobs) {
+    this.node = node;
+    this.agent = agent;
+    this.uploads = new HistoryUploads(node.loop(), blobs);
+  }
+
+  /** Takes them from the update that also lets flushes reach further. */
+  public void heard(HistoryBounds latest) {
+    bounds = bounds.orLater(latest);
+  }
+
+  public HistoryBounds bounds() {
+    return bounds;
+  }
+
+  /**
+   * Where a flush had better end than at this version: at the frontier, if that spares it a spill
+   * for little.
+   */
+  public long cheapestEnd(Primary primary, long version) {
+    long frontier = bounds.frontier();
+    return frontier < version
+            && frontier > primary.copy().data().manifest().version()
+            && primary.hasNearlyAllCommitsThrough(frontier)
+        ? frontier
+        : version;
+  }
+
+  /** Runs beside a flush that has just begun, and adds to its result. */
+  public CompletableFuture<ManifestEdit> beside(
+      CompletableFuture<ManifestEdit> flush, Copy copy, long version) {
+    long since = Math.min(bounds.frontier(), version);
+    long after = Math.max(since, copy.data().manifest().version());
+    List<KeptHistory.Import> imports =
+        copy.data().importsThrough(version).stream()
+            .filter(ref -> ref.version() > bounds.start())
+            .map(ref -> new KeptHistory.Import(ref.version(), ref.objectNames()))
+            .toList();
+    CompletableFuture<List<ChangeFileRef>> spilled =
+        after == version
+            ? CompletableFuture.completedFuture(List.of())
+            : Fiber.submit(node.loop(), () -> spill(copy, after, version));
+    return flush.thenCombine(
+        spilled,
+        (edit, spills) -> new ManifestEdit.Keep(edit, new KeptHistory(since, spills, imports)));
+  }
+
+  /**
+   * Logs a manifest without the imports that no restore can replay any more, if the latest has any.
+   */
+  public void releaseImports(Primary primary) {
+    Manifest manifest = primary.copy().latestManifest();
+    if (manifest.history().hasImportThrough(bounds.start())) {
+      primary.logManifest(manifest.with(manifest.history().withoutImportsThrough(bounds.start())));
+    }
+  }
+
+  /**
+   * Only this flush can cut the log while its primary leads, and afterwards its result is not used.
+   */
+  private List<ChangeFileRef> spill(Copy copy, long after, long through) {
+    HistoryLayout layout =
+        new HistoryLayout(agent.image().clusterId(), agent.image().ownerRecord().ownerEpoch());
+    List<ChangeFileRef> spills = new ArrayList<>();
+    for (long from = after; from < through; ) {
+      ChangesReply.Chunk chunk =
+          CommitScan.run(
+              copy, from, through, Map.of(), TRANSFERS_A_FILE * node.settings().transferBytes());
+      ChangeFile file = new ChangeFile();
+      file.add(copy.data().id(), chunk.commits());
+      long reached = chunk.through();
+      if (!file.isEmpty()) {
+        spills.add(uploads.put(layout, file, from, reached));
+      }
+      from = reached;
+    }
+    return spills;
+  }
+}

@@ -1,0 +1,170 @@
+package keystone.proxy.management;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import keystone.directory.client.HistoryClient;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import keystone.model.catalog.User;
+import keystone.proxy.access.Audit;
+import keystone.proxy.cluster.CheckpointSnapshots;
+import keystone.proxy.retry.WaitEnded;
+import keystone.query.graph.Checkpoints;
+import keystone.wire.history.Checkpoint;
+import keystone.wire.history.HistoryCommand;
+import keystone.wire.history.HistoryReply;
+import keystone.wire.history.HistoryState;
+import org.jspecify.annotations.Nullable;
+
+/** A client's calls about checkpoints. */
+record ClientCheckpoints(ClientManagement client) implements Checkpoints {
+  private static final int MAX_NAME_CHARS = 200;
+
+  @Override
+  public List<Listed> list() {
+    HistoryState state = look();
+    return state.listed().stream().map(each -> describe(each, state)).toList();
+  }
+
+  @Override
+  public Listed take(String name, @Nullable Duration keep) {
+    require("take a checkpoint");
+    boolean[] waited = {false};
+    client.once(
+        List.of("checkpoint", name),
+        () -> {
+          takeAndWait(name, keep);
+          waited[0] = true;
+          return true;
+        });
+    if (waited[0]) {
+      throw new WaitEnded();
+    }
+    HistoryState state = look();
+    return describe(find(name, state), state);
+  }
+
+  @Override
+  public void drop(String name) {
+    require("drop a checkpoint");
+    client.once(
+        List.of("dropCheckpoint", name),
+        () -> {
+          Checkpoint checkpoint = find(name, look());
+          if (checkpoint.isScheduled()) {
+            throw refusal(
+                "Restores need the scheduled checkpoints. They end by themselves, or with 'keystone admin erase'");
+          }
+          change(
+              new HistoryCommand.Drop(checkpoint.version(), name),
+              "dropped the checkpoint " + name,
+              _ -> {});
+          return true;
+        });
+  }
+
+  private void takeAndWait(String name, @Nullable Duration keep) {
+    if (name.startsWith(Checkpoint.SCHEDULED) || name.length() > MAX_NAME_CHARS) {
+      throw refusal(
+          "A checkpoint's name has at most %d characters, and does not begin with '%s'"
+              .formatted(MAX_NAME_CHARS, Checkpoint.SCHEDULED));
+    }
+    if (!client.attempt().isUntouched()) {
+      throw refusal("Take a checkpoint before the transaction reads or writes anything");
+    }
+    HistoryState before = look();
+    // A new cluster has no limit until it has chosen its bucket.
+    while (before.maxKeepSeconds() == 0) {
+      client.caller().lifeline().sleep(ClientManagement.CATALOG_POLL_NANOS);
+      before = look();
+    }
+    if (before.named(name).isPresent()) {
+      throw refusal("There is already a checkpoint named '" + name + "'");
+    }
+    long keepSeconds = keep == null ? before.maxKeepSeconds() : keep.toSeconds();
+    requireRoom(before, keepSeconds);
+    // It would hold back the flushes that the checkpoint needs.
+    client.attempt().releaseSnapshot();
+    change(
+        new HistoryCommand.Take(name, keepSeconds),
+        "took the checkpoint " + name,
+        after -> {
+          if (after.named(name).isEmpty()) {
+            requireRoom(after, keepSeconds);
+          }
+        });
+    while (!find(name, look()).isReady()) {
+      client.caller().lifeline().sleep(ClientManagement.CATALOG_POLL_NANOS);
+    }
+  }
+
+  private static void requireRoom(HistoryState state, long keepSeconds) {
+    if (keepSeconds > state.maxKeepSeconds()) {
+      throw refusal(
+          "A checkpoint keeps deleted data, so it may be kept for at most %s. To raise that, raise the storage nodes' --erase-within"
+              .formatted(Duration.ofSeconds(state.maxKeepSeconds())));
+    }
+    if (state.isFull()) {
+      throw new KeystoneException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "There may be at most " + Checkpoint.MAX_NAMED + " named checkpoints. Drop one first");
+    }
+  }
+
+  private void change(HistoryCommand command, String action, Consumer<HistoryState> check) {
+    Audit.recording(
+        client.caller().identity(),
+        List.of(action),
+        () -> {
+          check.accept(apply(command));
+          return true;
+        });
+    client.caller().effects().note(LastingEffects.Extent.ADMINISTRATIVE_CALL);
+  }
+
+  private HistoryState apply(HistoryCommand command) {
+    try {
+      return ask(history -> history.apply(command));
+    } catch (KeystoneException e) {
+      throw new KeystoneException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "The directory did not answer. The change may or may not have been made",
+          e);
+    }
+  }
+
+  private void require(String action) {
+    client.caller().clearance().require(User.Role.ADMIN, action);
+    client.caller().calls().requireWritable();
+  }
+
+  private HistoryState look() {
+    return ask(HistoryClient::look);
+  }
+
+  private HistoryState ask(Function<HistoryClient, CompletableFuture<HistoryReply>> call) {
+    return client.services().directory().askHistory(call, client.caller().lifeline()).state();
+  }
+
+  private static Checkpoint find(String name, HistoryState state) {
+    return state.named(name).orElseThrow(() -> CheckpointSnapshots.missing(name));
+  }
+
+  private static Listed describe(Checkpoint checkpoint, HistoryState state) {
+    Instant time = Instant.ofEpochMilli(checkpoint.timeMillis());
+    return new Listed(
+        checkpoint.name(),
+        checkpoint.version(),
+        time,
+        time.plusSeconds(Math.min(checkpoint.keepSeconds(), state.maxKeepSeconds())),
+        checkpoint.isReady());
+  }
+
+  private static KeystoneException refusal(String message) {
+    return new KeystoneException(ErrorCode.ARGUMENT, message);
+  }
+}

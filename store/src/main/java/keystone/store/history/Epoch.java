@@ -1,0 +1,60 @@
+package keystone.store.history;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import keystone.model.catalog.Catalog;
+import keystone.model.io.ByteReader;
+import keystone.wire.history.ChangeFileRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The header of all that committed after one version and through another (A4). It is written after
+ * its files, so any that exists is whole and true, whether or not the directory has logged it. It
+ * is {@link Framed}, with the fields in order.
+ *
+ * @param timeMillis the directory's time of day, when the epoch's end was its latest version
+ * @param nextId above every id that had been given out
+ * @param previous the name of the header that ends where this begins, or nothing at the archive's
+ *     start
+ * @param catalog that at its end, if it has changed since its beginning
+ * @param files in an order in which each partition's versions rise
+ */
+public record Epoch(
+    int level,
+    long after,
+    long through,
+    long timeMillis,
+    long nextId,
+    String previous,
+    @Nullable Catalog catalog,
+    List<ChangeFileRef> files) {
+  private static final int FORMAT = 1;
+
+  public static Epoch decode(byte[] object, String name) {
+    ByteReader in = Framed.open(object, name, FORMAT);
+    return new Epoch(
+        in.level(),
+        in.readVarLong(),
+        in.readVarLong(),
+        in.readLong(),
+        in.readVarLong(),
+        in.readString(),
+        in.readOptional(Catalog::read),
+        in.readList(ChangeFileRef::read));
+  }
+
+  public ByteBuffer encode() {
+    return Framed.encode(
+        FORMAT,
+        level,
+        out -> {
+          out.writeVarLong(after);
+          out.writeVarLong(through);
+          out.writeLong(timeMillis);
+          out.writeVarLong(nextId);
+          out.writeString(previous);
+          out.writeOptional(catalog, Catalog::write);
+          out.writeList(files, ChangeFileRef::write);
+        });
+  }
+}

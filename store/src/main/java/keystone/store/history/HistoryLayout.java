@@ -1,0 +1,108 @@
+package keystone.store.history;
+
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import keystone.blob.BlobInfo;
+import keystone.store.manifest.BucketLayout;
+
+/**
+ * Names the objects of a cluster's history. A listing alone tells which are needed for a time, and
+ * which are garbage.
+ *
+ * <pre>
+ * history/checkpoints/CLUSTER/FIELDS  a {@link Description}
+ * history/epochs/CLUSTER/FIELDS       an {@link Epoch}
+ * H/CLUSTER/changes/FIELDS            a {@link ChangeFile}, under a random hex digit
+ * history/heirs/CLUSTER/SOURCE        one byte: the cluster was restored in place from that one
+ *
+ * FIELDS = OWNER_EPOCH-THROUGH-AFTER-MILLISECONDS-NONCE
+ * </pre>
+ */
+public record HistoryLayout(long clusterId, int ownerEpoch) {
+  static final String CHECKPOINTS = "history/checkpoints/";
+  static final String HEIRS = "history/heirs/";
+
+  private static final int CHANGE_FOLDERS = 16;
+  private static final Pattern FIELDS =
+      Pattern.compile(".*/(\\d{1,9})-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-[0-9a-z]+");
+
+  /** An object, which is about the versions after one and through another. */
+  public record Entry(
+      BlobInfo object, HistoryLayout layout, long through, long after, long timeMillis) {}
+
+  /** Leaves out whatever has another kind of name. */
+  public static List<Entry> parse(List<BlobInfo> listing) {
+    List<Entry> entries = new ArrayList<>();
+    for (BlobInfo object : listing) {
+      Matcher fields = FIELDS.matcher(object.name());
+      if (fields.matches()) {
+        entries.add(
+            new Entry(
+                object,
+                new HistoryLayout(
+                    BucketLayout.clusterOf(object.name()), Integer.parseInt(fields.group(1))),
+                Long.parseLong(fields.group(2)),
+                Long.parseLong(fields.group(3)),
+                Long.parseLong(fields.group(4))));
+      }
+    }
+    return entries;
+  }
+
+  public String descriptionFolder() {
+    return CHECKPOINTS + folder();
+  }
+
+  String epochFolder() {
+    return "history/epochs/" + folder();
+  }
+
+  /** The epochs' first, so that a sweep leaves no header without its files. */
+  public List<String> archiveFolders() {
+    return Stream.concat(
+            Stream.of(epochFolder()),
+            IntStream.range(0, CHANGE_FOLDERS).mapToObj(this::changeFolder))
+        .toList();
+  }
+
+  public String description(long version, long timeMillis, long nonce) {
+    return descriptionFolder() + fields(version, version, timeMillis, nonce);
+  }
+
+  public String epoch(Epoch epoch, long nonce) {
+    return epochFolder() + fields(epoch.after(), epoch.through(), epoch.timeMillis(), nonce);
+  }
+
+  public String changes(long after, long through, long nonce) {
+    return changeFolder(Math.floorMod(nonce, CHANGE_FOLDERS)) + fields(after, through, 0, nonce);
+  }
+
+  public static String heir(long heir, long source) {
+    return HEIRS + "%016x/%016x".formatted(heir, source);
+  }
+
+  private String changeFolder(int digit) {
+    return Integer.toHexString(digit) + "/" + folder() + "changes/";
+  }
+
+  private String folder() {
+    return HexFormat.of().toHexDigits(clusterId) + "/";
+  }
+
+  private String fields(long after, long through, long timeMillis, long nonce) {
+    return ownerEpoch
+        + "-"
+        + through
+        + "-"
+        + after
+        + "-"
+        + Math.max(0, timeMillis)
+        + "-"
+        + Long.toUnsignedString(nonce, Character.MAX_RADIX);
+  }
+}

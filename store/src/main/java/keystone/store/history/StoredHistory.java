@@ -1,0 +1,179 @@
+package keystone.store.history;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import keystone.blob.BlobInfo;
+import keystone.blob.BlobStore;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import keystone.runtime.Fiber;
+import keystone.store.history.HistoryLayout.Entry;
+import keystone.store.manifest.BucketLayout;
+
+/** The history that a bucket holds, read with no cluster's help. Call it on a fiber. */
+public final class StoredHistory {
+  /** Clocks may be wrong, so times choose a point and never order two. */
+  private static final Comparator<Entry> IN_ORDER =
+      Comparator.comparingInt((Entry entry) -> entry.layout().ownerEpoch())
+          .thenComparingLong(Entry::through);
+
+  private final BlobStore blobs;
+  private final List<Entry> checkpoints;
+  private final Map<Long, List<Entry>> epochs = new HashMap<>();
+
+  /** The times that one cluster can be restored to. */
+  public record Span(long clusterId, Instant from, Instant to) {}
+
+  /**
+   * Lists the checkpoints.
+   *
+   * @param blobs tries failed reads again
+   */
+  public StoredHistory(BlobStore blobs) {
+    this.blobs = blobs;
+    checkpoints = list(HistoryLayout.CHECKPOINTS);
+  }
+
+  /** Those that have a checkpoint here. */
+  public List<Long> clusters() {
+    return checkpoints.stream().map(entry -> entry.layout().clusterId()).distinct().toList();
+  }
+
+  public Span span(long cluster) {
+    List<Entry> points = points(cluster);
+    return new Span(
+        cluster,
+        Instant.ofEpochMilli(points.getFirst().timeMillis()),
+        Instant.ofEpochMilli(points.getLast().timeMillis()));
+  }
+
+  /** A cluster, and all that restores in place have joined it to. They may share objects (K8). */
+  public Set<Long> family(long cluster) {
+    List<List<Long>> pairs =
+        Fiber.await(blobs.list(HistoryLayout.HEIRS)).stream()
+            .map(BlobInfo::name)
+            .map(name ->
+                List.of(
+                    BucketLayout.clusterOf(name),
+                    HexFormat.fromHexDigitsToLong(name.substring(name.lastIndexOf('/') + 1))))
+            .toList();
+    Set<Long> family = new TreeSet<>(Set.of(cluster));
+    for (int round = 0; round < pairs.size(); round++) {
+      pairs.stream().filter(pair -> !Collections.disjoint(pair, family)).forEach(family::addAll);
+    }
+    return family;
+  }
+
+  /** The latest checkpoint of that name. */
+  public Optional<RestorePoint> named(long cluster, String name) {
+    return checkpointsOf(cluster).reversed().stream()
+        .map(entry -> RestorePoint.of(entry.layout(), describe(entry), List.of()))
+        .filter(point -> point.checkpoint().name().equals(name))
+        .findFirst();
+  }
+
+  /**
+   * The last point at or before a time. It throws if the bucket lacks an epoch on the way there.
+   */
+  public Optional<RestorePoint> at(long cluster, Instant time) {
+    return points(cluster).reversed().stream()
+        .filter(point -> !Instant.ofEpochMilli(point.timeMillis()).isAfter(time))
+        .findFirst()
+        .map(end ->
+            reach(
+                checkpointsOf(cluster).stream()
+                    .filter(base -> leadsTo(base, end))
+                    .toList()
+                    .getLast(),
+                end));
+  }
+
+  /** The latest point that each checkpoint leads to, from the one of this version on. */
+  public List<RestorePoint> fromEachCheckpoint(long cluster, long fromVersion) {
+    return checkpointsOf(cluster).stream()
+        .filter(base -> base.through() >= fromVersion)
+        .map(base ->
+            reach(
+                base,
+                epochsOf(cluster).reversed().stream()
+                    .filter(epoch -> leadsTo(base, epoch))
+                    .findFirst()
+                    .orElse(base)))
+        .toList();
+  }
+
+  private static boolean leadsTo(Entry checkpoint, Entry end) {
+    return checkpoint.layout().equals(end.layout()) && checkpoint.through() <= end.through();
+  }
+
+  private RestorePoint reach(Entry base, Entry end) {
+    List<Entry> chain = new ArrayList<>();
+    long from = end.through();
+    for (Entry epoch : epochsOf(base.layout().clusterId()).reversed()) {
+      if (from > base.through()
+          && leadsTo(epoch, end)
+          && epoch.through() >= from
+          && epoch.after() < from) {
+        chain.add(epoch);
+        from = epoch.after();
+      }
+    }
+    if (from > base.through()) {
+      throw new KeystoneException(
+          ErrorCode.ARGUMENT,
+          "the bucket lacks the archive from just before %s, so only a time before that gap can be restored, such as the checkpoint of %s"
+              .formatted(
+                  Instant.ofEpochMilli(chain.getLast().timeMillis()),
+                  Instant.ofEpochMilli(base.timeMillis())));
+    }
+    List<Epoch> headers = new ArrayList<>();
+    ReadAhead.forEach(
+        chain.reversed(),
+        this::fetch,
+        (entry, bytes) -> headers.add(Epoch.decode(bytes, entry.object().name())));
+    return RestorePoint.of(base.layout(), describe(base), headers);
+  }
+
+  /** The checkpoints, and the ends of the epochs that follow one. */
+  private List<Entry> points(long cluster) {
+    List<Entry> bases = checkpointsOf(cluster);
+    return Stream.concat(
+            bases.stream(),
+            epochsOf(cluster).stream()
+                .filter(epoch -> bases.stream().anyMatch(base -> leadsTo(base, epoch))))
+        .sorted(IN_ORDER)
+        .toList();
+  }
+
+  private List<Entry> checkpointsOf(long cluster) {
+    return checkpoints.stream().filter(entry -> entry.layout().clusterId() == cluster).toList();
+  }
+
+  private List<Entry> epochsOf(long cluster) {
+    return epochs.computeIfAbsent(cluster, _ -> list(new HistoryLayout(cluster, 0).epochFolder()));
+  }
+
+  private Description describe(Entry checkpoint) {
+    return Description.decode(Fiber.await(fetch(checkpoint)), checkpoint.object().name());
+  }
+
+  private List<Entry> list(String folder) {
+    return HistoryLayout.parse(Fiber.await(blobs.list(folder))).stream().sorted(IN_ORDER).toList();
+  }
+
+  private CompletableFuture<byte[]> fetch(Entry entry) {
+    return blobs.get(
+        entry.object().name(), 0, Math.toIntExact(entry.object().sizeBytes()), Replay.PATIENT);
+  }
+}

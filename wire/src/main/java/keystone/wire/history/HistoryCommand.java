@@ -1,0 +1,141 @@
+package keystone.wire.history;
+
+import java.util.List;
+import keystone.model.io.ByteReader;
+import keystone.model.io.ByteWriter;
+import keystone.model.io.FormatException;
+
+/**
+ * A change of the {@link HistoryState}. Repeating one does no harm, and its sender looks at the
+ * state to see what it did.
+ */
+public sealed interface HistoryCommand {
+  void write(ByteWriter out);
+
+  /** Sets {@link HistoryState#maxKeepSeconds}. */
+  record Limit(long maxKeepSeconds) implements HistoryCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(0);
+      out.writeVarLong(maxKeepSeconds);
+    }
+  }
+
+  /**
+   * Begins a checkpoint, unless the name is taken, there are too many, or it would live too long.
+   */
+  record Take(String name, long keepSeconds) implements HistoryCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(1);
+      out.writeString(name);
+      out.writeVarLong(keepSeconds);
+    }
+  }
+
+  /** Begins a scheduled checkpoint, unless there is one after this version. */
+  record Schedule(long afterVersion, long keepSeconds, boolean prompt) implements HistoryCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(2);
+      out.writeVarLong(afterVersion);
+      out.writeVarLong(keepSeconds);
+      out.writeBoolean(prompt);
+    }
+  }
+
+  /** Says that a checkpoint's description is in the bucket (K3). */
+  record Describe(long version, String name) implements HistoryCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(3);
+      out.writeVarLong(version);
+      out.writeString(name);
+    }
+  }
+
+  /** Takes a checkpoint out of use. Its pin stays. */
+  record Drop(long version, String name) implements HistoryCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(4);
+      out.writeVarLong(version);
+      out.writeString(name);
+    }
+  }
+
+  /** Ends the pin of a dropped checkpoint, whose description has been deleted. */
+  record Forget(long version, String name) implements HistoryCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(5);
+      out.writeVarLong(version);
+      out.writeString(name);
+    }
+  }
+
+  /** Adds an epoch, if the frontier is still where that begins (A5). */
+  record Advance(long after, long through, String header) implements HistoryCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(6);
+      out.writeVarLong(after);
+      out.writeVarLong(through);
+      out.writeString(header);
+    }
+  }
+
+  /** Says that the archive's objects through a version have been deleted. */
+  record Swept(long version) implements HistoryCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(7);
+      out.writeVarLong(version);
+    }
+  }
+
+  /** Takes other clusters' objects over, unless this one has done so before (K8). */
+  record Inherit(List<Long> clusters) implements HistoryCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(8);
+      out.writeList(clusters, (cluster, to) -> to.writeLong(cluster));
+    }
+  }
+
+  /** Gives up those clusters' history. */
+  record Release() implements HistoryCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(9);
+    }
+  }
+
+  /**
+   * Changes nothing. An idle cluster needs an entry after a version before it can flush past it.
+   */
+  record Pass() implements HistoryCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(10);
+    }
+  }
+
+  static HistoryCommand read(ByteReader in) {
+    int kind = in.readByte();
+    return switch (kind) {
+      case 0 -> new Limit(in.readVarLong());
+      case 1 -> new Take(in.readString(), in.readVarLong());
+      case 2 -> new Schedule(in.readVarLong(), in.readVarLong(), in.readBoolean());
+      case 3 -> new Describe(in.readVarLong(), in.readString());
+      case 4 -> new Drop(in.readVarLong(), in.readString());
+      case 5 -> new Forget(in.readVarLong(), in.readString());
+      case 6 -> new Advance(in.readVarLong(), in.readVarLong(), in.readString());
+      case 7 -> new Swept(in.readVarLong());
+      case 8 -> new Inherit(in.readList(ByteReader::readLong));
+      case 9 -> new Release();
+      case 10 -> new Pass();
+      default -> throw new FormatException("unknown history command: " + kind);
+    };
+  }
+}

@@ -1,0 +1,72 @@
+package keystone.wire.history;
+
+import keystone.model.catalog.Catalog;
+import keystone.model.io.ByteReader;
+import keystone.model.io.ByteWriter;
+import keystone.wire.Message;
+import keystone.wire.directory.ClusterTime;
+import keystone.wire.directory.Decisions;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The directory at one version, which holds all that was acknowledged before the request.
+ *
+ * @param changedAt neither the graph nor the catalog has changed after this version
+ * @param timeMillis the time of day, as checkpoints and epochs show it
+ * @param nextId above every id that has been given out
+ * @param catalog that of the checkpoint asked for, unless that has gone
+ * @param delta for {@code ImageDelta.decode}
+ * @param decisions the unfinished ones (R5)
+ */
+public record HistoryReply(
+    long id,
+    long version,
+    long changedAt,
+    long timeMillis,
+    ClusterTime time,
+    long nextId,
+    HistoryState state,
+    @Nullable Catalog catalog,
+    byte[] delta,
+    Decisions decisions)
+    implements Message {
+  public static final int TAG = 51;
+
+  /** Whether there is an archive, and it may lack a change from this version or before. */
+  public boolean archiveLacks(long through) {
+    return state.isArchiving() && state.archive().frontier() < Math.min(through, changedAt);
+  }
+
+  @Override
+  public int tag() {
+    return TAG;
+  }
+
+  public static HistoryReply read(ByteReader in) {
+    return new HistoryReply(
+        in.readLong(),
+        in.readVarLong(),
+        in.readVarLong(),
+        in.readLong(),
+        ClusterTime.read(in),
+        in.readVarLong(),
+        HistoryState.read(in),
+        in.readOptional(Catalog::read),
+        in.readBytes(),
+        Decisions.read(in));
+  }
+
+  @Override
+  public void write(ByteWriter out) {
+    out.writeLong(id);
+    out.writeVarLong(version);
+    out.writeVarLong(changedAt);
+    out.writeLong(timeMillis);
+    time.write(out);
+    out.writeVarLong(nextId);
+    state.write(out);
+    out.writeOptional(catalog, Catalog::write);
+    out.writeBytes(delta);
+    decisions.write(out);
+  }
+}

@@ -1,0 +1,85 @@
+package keystone.wire.history;
+
+import java.util.List;
+import java.util.Optional;
+import keystone.model.io.ByteReader;
+import keystone.model.io.ByteWriter;
+
+/**
+ * The directory's record of the history that is in the bucket.
+ *
+ * @param checkpoints oldest first
+ * @param maxKeepSeconds the longest that the deadline for erasure lets one live (K9), or 0 until a
+ *     storage node has said
+ */
+public record HistoryState(
+    List<Checkpoint> checkpoints, long maxKeepSeconds, Archive archive, Inheritance inheritance) {
+  public static final HistoryState NONE =
+      new HistoryState(List.of(), 0, new Archive(0, 0, 0, ""), Inheritance.NONE);
+
+  /**
+   * How far the archive reaches.
+   *
+   * @param swept the objects that end at or before this version have been deleted
+   * @param start the oldest scheduled checkpoint's version. Nothing that ends by then is needed
+   * @param frontier the last epoch's end
+   * @param header the name of that epoch's header, or nothing
+   */
+  public record Archive(long swept, long start, long frontier, String header) {}
+
+  /**
+   * The clusters whose objects this one has taken over, by a restore in place (K8).
+   *
+   * @param sinceSeconds when, by the members' time
+   * @param released whether their history has been given up, so that their objects may be deleted
+   */
+  public record Inheritance(
+      List<Long> clusters, long version, long sinceSeconds, boolean released) {
+    public static final Inheritance NONE = new Inheritance(List.of(), 0, 0, true);
+  }
+
+  /** The archive is written for as long as there is a scheduled checkpoint. */
+  public boolean isArchiving() {
+    return checkpoints.stream().anyMatch(Checkpoint::isScheduled);
+  }
+
+  /** Those that have not been dropped. */
+  public List<Checkpoint> listed() {
+    return checkpoints.stream().filter(each -> !each.isDropped()).toList();
+  }
+
+  public List<Checkpoint> scheduled() {
+    return listed().stream().filter(Checkpoint::isScheduled).toList();
+  }
+
+  /** Whether users may name no more. */
+  public boolean isFull() {
+    return listed().size() - scheduled().size() >= Checkpoint.MAX_NAMED;
+  }
+
+  public Optional<Checkpoint> named(String name) {
+    return listed().stream().filter(each -> each.name().equals(name)).findAny();
+  }
+
+  public static HistoryState read(ByteReader in) {
+    return new HistoryState(
+        in.readList(Checkpoint::read),
+        in.readVarLong(),
+        new Archive(in.readVarLong(), in.readVarLong(), in.readVarLong(), in.readString()),
+        new Inheritance(
+            in.readList(ByteReader::readLong), in.readVarLong(), in.readLong(), in.readBoolean()));
+  }
+
+  public void write(ByteWriter out) {
+    out.writeList(checkpoints, Checkpoint::write);
+    out.writeVarLong(maxKeepSeconds);
+    out.writeVarLong(archive.swept);
+    out.writeVarLong(archive.start);
+    out.writeVarLong(archive.frontier);
+    out.writeString(archive.header);
+    out.writeList(inheritance.clusters, (cluster, to) -> to.writeLong(cluster));
+    out.writeVarLong(inheritance.version);
+    out.writeLong(inheritance.sinceSeconds);
+    out.writeBoolean(inheritance.released);
+  }
+}
