@@ -49,6 +49,15 @@ final class WideCommand implements Callable<Integer> {
       description = "Neo4j's peak for each workload, if known (default: search for it).")
   List<Double> peaks = new ArrayList<>();
 
+  @Option(
+      names = "--clients",
+      paramLabel = "N",
+      description = "In place of set rates, so many clients that each wait for their answers.")
+  int clients;
+
+  @Option(names = "--managed", description = "Send reads as managed transactions, like writes.")
+  boolean managed;
+
   @Option(names = "--seconds", description = "Of each measured run (default: ${DEFAULT-VALUE}).")
   double seconds = 30;
 
@@ -74,6 +83,9 @@ final class WideCommand implements Callable<Integer> {
     }
     if (!(seconds > 0 && warmUpSeconds > 0) || !peaks.stream().allMatch(rate -> rate > 0)) {
       throw new IllegalArgumentException("--seconds, --warmup and --peak must be positive");
+    }
+    if (clients < 0 || (clients > 0 && !peaks.isEmpty())) {
+      throw new IllegalArgumentException("--clients must be positive, and excludes --peak");
     }
     Bank bank = new Bank(customers, seed);
     List<List<RequestKind>> chosen = new ArrayList<>();
@@ -102,9 +114,13 @@ final class WideCommand implements Callable<Integer> {
 
   private boolean measure(Comparison comparison, int workload)
       throws IOException, InterruptedException {
-    double known = peaks.isEmpty() ? 0 : peaks.get(workload);
-    comparison.warmUp(known, warmUpSeconds);
-    comparison.report(known > 0 ? known : comparison.findNeo4jPeak(), seconds);
+    if (clients > 0) {
+      comparison.reportClosedLoop(warmUpSeconds, seconds);
+    } else {
+      double known = peaks.isEmpty() ? 0 : peaks.get(workload);
+      comparison.warmUp(known, warmUpSeconds);
+      comparison.report(known > 0 ? known : comparison.findNeo4jPeak(), seconds);
+    }
     return comparison.check();
   }
 
@@ -135,7 +151,8 @@ final class WideCommand implements Callable<Integer> {
   }
 
   private Client connect(Product product, String uri) {
-    return new Client(uri, product.connections(serverCores.count()));
+    return new Client(
+        uri, clients > 0 ? clients : product.connections(serverCores.count()), managed);
   }
 
   private static void finishSchema(Client client) {

@@ -22,8 +22,8 @@ import org.neo4j.driver.exceptions.Neo4jException;
 import org.neo4j.driver.exceptions.TransientException;
 
 /**
- * An application on the official driver. A read is an auto-commit statement, and a write a managed
- * transaction, which the driver retries.
+ * An application on the official driver. A write is a managed transaction, which the driver
+ * retries. A read is one too, or else an auto-commit statement.
  */
 public final class Client implements AutoCloseable {
   private static final SessionConfig SESSION = SessionConfig.forDatabase("neo4j");
@@ -35,7 +35,7 @@ public final class Client implements AutoCloseable {
   /**
    * How a run's requests fared, each at its place.
    *
-   * @param latencyNanos from when it was due, or {@link #FAILED}
+   * @param latencyNanos from when it was due, or in a closed loop sent; or {@link #FAILED}
    * @param errors how often each code reached the application
    */
   public record Played(long[] latencyNanos, long[] digests, Map<String, Long> errors) {
@@ -44,8 +44,10 @@ public final class Client implements AutoCloseable {
 
   private final Driver driver;
   private final Semaphore connections;
+  private final boolean managedReads;
 
-  public Client(String uri, int connectionCount) {
+  public Client(String uri, int connectionCount, boolean managedReads) {
+    this.managedReads = managedReads;
     DRIVER_LOG.setLevel(Level.SEVERE);
     driver =
         GraphDatabase.driver(
@@ -64,19 +66,23 @@ public final class Client implements AutoCloseable {
     }
   }
 
-  /** Sends each request when it is due, however many are waiting, and drops none. */
-  Played play(List<Request> run) {
+  /**
+   * Sends each request when it is due, however many are waiting, and drops none. In a closed loop,
+   * one is due as soon as a connection is free.
+   */
+  Played play(List<Request> run, boolean closedLoop) {
     Played played =
         new Played(new long[run.size()], new long[run.size()], new ConcurrentHashMap<>());
     long startNanos = System.nanoTime();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       for (int i = 0; i < run.size(); i++) {
         int place = i;
-        long dueNanos = startNanos + run.get(i).dueNanos();
-        while (System.nanoTime() - dueNanos < 0) {
-          LockSupport.parkNanos(dueNanos - System.nanoTime());
+        long plannedNanos = startNanos + (closedLoop ? 0 : run.get(i).dueNanos());
+        while (System.nanoTime() - plannedNanos < 0) {
+          LockSupport.parkNanos(plannedNanos - System.nanoTime());
         }
         connections.acquireUninterruptibly();
+        long dueNanos = closedLoop ? System.nanoTime() : plannedNanos;
         threads.execute(() -> {
           boolean answered = send(run.get(place), played, place);
           played.latencyNanos[place] = answered ? System.nanoTime() - dueNanos : Played.FAILED;
@@ -90,8 +96,11 @@ public final class Client implements AutoCloseable {
   /** Returns the digest of its rows and of the changes that it made. */
   long ask(Request request) {
     try (Session session = driver.session(SESSION)) {
-      return request.kind().writes()
-          ? session.executeWrite(transaction -> digest(transaction, request))
+      if (request.kind().writes()) {
+        return session.executeWrite(transaction -> digest(transaction, request));
+      }
+      return managedReads
+          ? session.executeRead(transaction -> digest(transaction, request))
           : digest(session, request);
     }
   }

@@ -22,11 +22,21 @@ public final class Comparison {
   private static final double FIRST_RATE = 500;
   private static final double PROBE_SECONDS = 4;
   private static final int QUIET_REQUESTS = 500;
+  private static final List<Double> WARM_UP_SHARES = List.of(0.1, 0.3, 0.6);
 
   /** A database, with the processes whose CPU counts. */
   public record Side(Client client, List<ServerProcess> processes) {}
 
-  private record Half(List<Request> run, Client.Played played, Map<String, Double> cores) {
+  private record Half(
+      List<Request> run, Client.Played played, Map<String, Double> cores, double seconds) {
+    double rate() {
+      return run.size() / seconds;
+    }
+
+    double cpuMicros() {
+      return 1e6 * allCores() / rate();
+    }
+
     Latencies latencies(Predicate<RequestKind> kinds) {
       Latencies latencies = new Latencies();
       for (int i = 0; i < run.size(); i++) {
@@ -66,7 +76,7 @@ public final class Comparison {
 
   /** Lets both compile their code, at rates that rise towards the peak if that is known. */
   public void warmUp(double peakRate, double seconds) {
-    for (double share : new double[] {0.1, 0.3, 0.6}) {
+    for (double share : WARM_UP_SHARES) {
       play(peakRate > 0 ? peakRate * share : FIRST_RATE, seconds / 3);
     }
   }
@@ -101,6 +111,49 @@ public final class Comparison {
     reportCpu(peakRate, seconds);
   }
 
+  /**
+   * Prints the rate and the CPU of clients that wait for their answers. Each run is sized by the
+   * slower system's rate in the run before.
+   */
+  public void reportClosedLoop(double warmUpSeconds, double seconds) {
+    double rate = FIRST_RATE;
+    for (double share : WARM_UP_SHARES) {
+      rate = playClosedLoop("Warming up", rate, warmUpSeconds * share);
+    }
+    playClosedLoop("Measured", rate, seconds);
+  }
+
+  /** Returns the slower system's rate. */
+  private double playClosedLoop(String title, double rate, double seconds) {
+    List<Request> run = requests.draw(rate, seconds);
+    Pair pair = new Pair(playClosedLoop(keystone, run), playClosedLoop(neo4j, run));
+    print(
+        "%s: Keystone takes %.2f of Neo4j's CPU for a request%n  Keystone %s%n  Neo4j    %s",
+        title,
+        pair.keystone.cpuMicros() / pair.neo4j.cpuMicros(),
+        closedLoopSummary(pair.keystone),
+        closedLoopSummary(pair.neo4j));
+    compare(run, pair);
+    return Math.min(pair.keystone.rate(), pair.neo4j.rate());
+  }
+
+  private static Half playClosedLoop(Side side, List<Request> run) {
+    CpuMeter meter = new CpuMeter(side.processes);
+    long startNanos = System.nanoTime();
+    Client.Played played = side.client.play(run, true);
+    long nanos = System.nanoTime() - startNanos;
+    return new Half(run, played, meter.busyCores(nanos), (double) nanos / 1e9);
+  }
+
+  private static String closedLoopSummary(Half half) {
+    return String.format(
+        Locale.ROOT,
+        "%,.0f a second, %,.0f us of CPU each, %s",
+        half.rate(),
+        half.cpuMicros(),
+        summary(half));
+  }
+
   private void reportCpu(double rate, double seconds) {
     Pair pair = play(rate, seconds);
     print(
@@ -130,6 +183,11 @@ public final class Comparison {
     print(
         "%,7.0f a second: Keystone %s; Neo4j %s",
         rate, summary(pair.keystone), summary(pair.neo4j));
+    compare(run, pair);
+    return pair;
+  }
+
+  private void compare(List<Request> run, Pair pair) {
     List<Request> differing = new ArrayList<>();
     for (int i = 0; i < run.size(); i++) {
       if (pair.keystone.played.digests()[i] != pair.neo4j.played.digests()[i]) {
@@ -140,14 +198,13 @@ public final class Comparison {
     raced += differing.size();
     // The two may have seen different writes. Now that all have landed, they must agree.
     differing.stream().filter(request -> !request.kind().writes()).forEach(this::compareQuietly);
-    return pair;
   }
 
   /** CPU is over the planned time, so that falling behind does not look like thrift. */
   private static Half play(Side side, List<Request> run, double seconds) {
     CpuMeter meter = new CpuMeter(side.processes);
-    Client.Played played = side.client.play(run);
-    return new Half(run, played, meter.busyCores((long) (seconds * 1e9)));
+    Client.Played played = side.client.play(run, false);
+    return new Half(run, played, meter.busyCores((long) (seconds * 1e9)), seconds);
   }
 
   private void compareQuietly(Request request) {
