@@ -111,9 +111,10 @@ final class QueryStatement implements PreparedStatement {
           Map.of(), Explanation.of(plan, columns, null), null, plan.warnings(graph.catalog()));
     }
     checkGiven(plan.parameters(), parameters);
-    int stamp = CreationStamps.token(graph.catalog());
+    Catalog before = graph.catalog();
     plan = chosen.readyFor(graph);
-    if (statement.batches() && CreationStamps.token(graph.catalog()) != stamp) {
+    if (statement.batches()
+        && CreationStamps.token(graph.catalog()) != CreationStamps.token(before)) {
       // Whatever is created after the statement's version must get a stamp.
       graph.batches().startAgain();
     }

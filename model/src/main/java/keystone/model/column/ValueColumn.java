@@ -129,6 +129,23 @@ public final class ValueColumn implements Column {
     }
   }
 
+  /** Adds one value so many times. */
+  public void addCopies(@Nullable Object value, int count) {
+    if (count == 0) {
+      return;
+    }
+    int first = size;
+    add(value);
+    extend(count - 1);
+    Arrays.fill(bits, first, size, bits[first]);
+    if (kinds != null) {
+      Arrays.fill(kinds, first, size, kinds[first]);
+    }
+    if (objects != null) {
+      Arrays.fill(objects, first, size, objects[first]);
+    }
+  }
+
   public void addFrom(ValueColumn source, int row) {
     byte kind = source.kind(row);
     addUnboxed(kind, source.bits[row]);

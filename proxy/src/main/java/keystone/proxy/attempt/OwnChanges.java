@@ -1,14 +1,13 @@
 package keystone.proxy.attempt;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import keystone.model.PropertyMap;
 import keystone.model.change.Change;
 import keystone.model.change.ChangeCodec;
 import keystone.model.io.ByteWriter;
-import keystone.model.read.Filter;
 import keystone.model.read.ReadSpec;
 import org.jspecify.annotations.Nullable;
 
@@ -50,9 +49,8 @@ final class OwnChanges {
   }
 
   private static int[] propertiesOf(ReadSpec spec) {
-    IntStream.Builder used = IntStream.builder();
-    Arrays.stream(spec.projection().properties()).forEach(used);
-    spec.filters().stream().mapToInt(Filter::property).forEach(used);
+    IntArrayList used = new IntArrayList(spec.projection().properties());
+    spec.filters().forEach(filter -> used.add(filter.property()));
     spec.expiries().forEach(expiry -> used.add(expiry.property()));
     switch (spec) {
       case ReadSpec.Fetch _ -> {}
@@ -65,7 +63,9 @@ final class OwnChanges {
         }
       }
     }
-    return used.build().sorted().toArray();
+    int[] sorted = used.toIntArray();
+    Arrays.sort(sorted);
+    return sorted;
   }
 
   private static Change narrowed(Change change, int[] used) {

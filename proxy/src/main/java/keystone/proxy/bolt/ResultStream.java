@@ -108,7 +108,7 @@ final class ResultStream implements RowSink {
       awaitDemand();
     }
     if (setAside != null) {
-      memory.charge(Footprint.of(Arrays.asList(values)));
+      memory.charge(Footprint.ofRow(values));
       setAside.add(values);
     } else if (discarding && wantedRows == Request.Demand.ALL && mayEndEarly()) {
       throw new Transaction.NoMoreRowsWanted();

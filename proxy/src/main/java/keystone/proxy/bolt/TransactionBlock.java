@@ -61,8 +61,11 @@ final class TransactionBlock {
     Transaction own = mode == Mode.EXPLICIT ? requireNonNull(active) : beginTransaction();
     long queryId = statementCount++;
     ResultStream result = new ResultStream(outlet, own, own.prepare(run.text()), mode, queryId);
-    openResults.put(queryId, result);
-    endRequest(queryId, result.run(run.parameters()));
+    boolean consumed = result.run(run.parameters());
+    if (!consumed) {
+      openResults.put(queryId, result);
+    }
+    endRequest(queryId, consumed);
   }
 
   void resume(Request.Demand demand) {

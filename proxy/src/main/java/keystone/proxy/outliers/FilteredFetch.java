@@ -104,10 +104,10 @@ public final class FilteredFetch implements Read {
           next++;
           continue;
         }
-        for (int i = 0; i < row.length; i++) {
-          rows.property(i).add(row[i]);
-        }
         rows.endGroup(vertex, 1);
+      }
+      for (int i = 0; i < row.length; i++) {
+        rows.property(i).addCopies(row[i], asked.length - count);
       }
     }
     view.filters.spared.add(asked.length - count);

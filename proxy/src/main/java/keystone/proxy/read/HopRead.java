@@ -16,6 +16,7 @@ import keystone.model.read.Rows;
 import keystone.proxy.read.ReplicaChooser.Share;
 import keystone.proxy.read.ReplicaChooser.Unhealthy;
 import keystone.proxy.retry.StaleSnapshot;
+import keystone.query.batch.Columns;
 import keystone.wire.storage.Read;
 import keystone.wire.storage.ReadCursor;
 import keystone.wire.storage.ReadReply;
@@ -73,11 +74,7 @@ final class HopRead implements keystone.query.graph.Read, BooleanSupplier {
 
   /** Asks for a range of the targets. */
   void start(int from, int to) {
-    int[] targets = new int[to - from];
-    for (int i = 0; i < targets.length; i++) {
-      targets[i] = from + i;
-    }
-    ask(targets, Part.FROM_THE_START, NO_NODES, Reason.WRONG_COPY);
+    ask(Columns.sequence(from, to), Part.FROM_THE_START, NO_NODES, Reason.WRONG_COPY);
   }
 
   @Override

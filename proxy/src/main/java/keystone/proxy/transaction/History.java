@@ -69,7 +69,7 @@ final class History {
       return;
     }
     unfinishedRows.add(row);
-    rowBytes += Footprint.of(Arrays.asList(row));
+    rowBytes += Footprint.ofRow(row);
     if (rowBytes > MAX_ROW_BYTES) {
       lose();
     }

@@ -1,7 +1,6 @@
 package keystone.proxy.transaction;
 
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import keystone.proxy.attempt.Attempt;
 import keystone.proxy.read.Speculation;
 import keystone.query.graph.Footprint;
@@ -58,7 +57,7 @@ final class ResultBuffer implements RowSink {
       rows = new ArrayDeque<>();
     }
     rows.add(row);
-    long rowBytes = Footprint.of(Arrays.asList(row));
+    long rowBytes = Footprint.ofRow(row);
     bytes += rowBytes;
     if (hold == Hold.UNTIL_COMMIT) {
       attempt.charge(rowBytes);

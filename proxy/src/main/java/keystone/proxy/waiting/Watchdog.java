@@ -80,9 +80,13 @@ public final class Watchdog {
   private boolean sweep() {
     long nowNanos = loop.nowNanos();
     // A copy, since each fiber that is woken may begin and end transactions.
-    for (Lifeline overdue : watched.stream().filter(each -> each.isOverdue(nowNanos)).toList()) {
-      overdue.endOverdueWait(nowNanos);
+    List<Lifeline> overdue = new ArrayList<>();
+    for (Lifeline each : watched) {
+      if (each.isOverdue(nowNanos)) {
+        overdue.add(each);
+      }
     }
+    overdue.forEach(each -> each.endOverdueWait(nowNanos));
     return !watched.isEmpty();
   }
 }

@@ -2,7 +2,6 @@ package keystone.query.batch;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 import keystone.model.column.Column;
 import keystone.model.column.VertexColumn;
@@ -88,7 +87,11 @@ public final class Batch {
   }
 
   public Column[] columns(int[] slots) {
-    return Arrays.stream(slots).mapToObj(this::column).toArray(Column[]::new);
+    Column[] chosen = new Column[slots.length];
+    for (int i = 0; i < slots.length; i++) {
+      chosen[i] = column(slots[i]);
+    }
+    return chosen;
   }
 
   public void setEach(int[] slots, Column[] values) {

@@ -1,6 +1,5 @@
 package keystone.query.batch;
 
-import java.util.Arrays;
 import java.util.Objects;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -18,23 +17,30 @@ public final class Columns {
 
   /** The numbers from 0 up to {@code count}. */
   public static int[] sequence(int count) {
-    int[] numbers = new int[count];
-    for (int i = 0; i < count; i++) {
-      numbers[i] = i;
+    return sequence(0, count);
+  }
+
+  /** The numbers from {@code from} up to {@code to}. */
+  public static int[] sequence(int from, int to) {
+    int[] numbers = new int[to - from];
+    for (int i = 0; i < numbers.length; i++) {
+      numbers[i] = from + i;
     }
     return numbers;
   }
 
+  /** A column that counts up from a number. */
+  public static ValueColumn counting(long from, int size) {
+    long[] numbers = new long[size];
+    for (int i = 0; i < size; i++) {
+      numbers[i] = from + i;
+    }
+    return new ValueColumn(numbers, size);
+  }
+
   public static ValueColumn filled(@Nullable Object value, int size) {
-    if (value instanceof Long number) {
-      long[] numbers = new long[size];
-      Arrays.fill(numbers, number);
-      return new ValueColumn(numbers, size);
-    }
     ValueColumn column = new ValueColumn(size);
-    for (int row = 0; row < size; row++) {
-      column.add(value);
-    }
+    column.addCopies(value, size);
     return column;
   }
 

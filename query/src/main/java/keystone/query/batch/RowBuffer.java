@@ -58,8 +58,11 @@ public final class RowBuffer {
       }
       all.set(slot, column.build());
     }
-    long[] weights =
-        batches.stream().anyMatch(batch -> batch.weights() != null) ? new long[size] : null;
+    boolean weighted = false;
+    for (Batch batch : batches) {
+      weighted |= batch.weights() != null;
+    }
+    long[] weights = weighted ? new long[size] : null;
     int[] origins = batches.getFirst().origins() != null ? new int[size] : null;
     int at = 0;
     for (Batch batch : batches) {

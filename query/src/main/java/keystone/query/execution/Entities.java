@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -86,11 +87,11 @@ public final class Entities {
    * Fetches those of these vertices that are not yet known, in one round for each batch of them.
    */
   public void load(List<VertexId> vertices) {
-    if (vertices.stream().noneMatch(this::isMissing)) {
+    if (missingAmong(vertices).isEmpty()) {
       return;
     }
     makeRoom();
-    List<VertexId> missing = vertices.stream().filter(this::isMissing).distinct().toList();
+    List<VertexId> missing = List.copyOf(new LinkedHashSet<>(missingAmong(vertices)));
     for (int from = 0; from < missing.size(); from += Batch.ROWS) {
       List<VertexId> some = missing.subList(from, Math.min(missing.size(), from + Batch.ROWS));
       try (Read read =
@@ -108,9 +109,19 @@ public final class Entities {
   /** As {@link #load}, for vertices that may no longer exist. */
   void loadOrMarkDeleted(List<VertexId> vertices) {
     // What is known already may be forgotten to make room, and is not missing for that.
-    List<VertexId> missing = vertices.stream().filter(this::isMissing).toList();
+    List<VertexId> missing = missingAmong(vertices);
     load(missing);
     missing.stream().filter(this::isMissing).forEach(this::markGone);
+  }
+
+  private List<VertexId> missingAmong(List<VertexId> vertices) {
+    List<VertexId> missing = new ArrayList<>();
+    for (VertexId vertex : vertices) {
+      if (isMissing(vertex)) {
+        missing.add(vertex);
+      }
+    }
+    return missing;
   }
 
   private boolean isMissing(VertexId vertex) {

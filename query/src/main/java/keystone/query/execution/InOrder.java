@@ -1,8 +1,6 @@
 package keystone.query.execution;
 
-import java.util.stream.LongStream;
 import keystone.model.KeystoneException;
-import keystone.model.column.ValueColumn;
 import keystone.query.batch.Batch;
 import keystone.query.batch.Columns;
 import keystone.query.batch.RowBuffer;
@@ -73,8 +71,7 @@ final class InOrder {
     @Override
     public boolean accept(Batch batch) {
       if (byPosition) {
-        batch.set(
-            rankSlot, new ValueColumn(LongStream.range(0, batch.size()).toArray(), batch.size()));
+        batch.set(rankSlot, Columns.counting(0, batch.size()));
       }
       long[] ranks = ranksOf(batch);
       for (int from = 0; from < batch.size(); ) {

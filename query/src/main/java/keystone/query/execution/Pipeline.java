@@ -1,11 +1,12 @@
 package keystone.query.execution;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import keystone.cypher.Optimisation;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
@@ -23,14 +24,27 @@ public final class Pipeline {
   private final @Nullable Pipeline outer;
   private final Predicate<Optimisation> allowed;
   private final BitSet ownSlots = new BitSet();
-  // How many columns of its input each step and later ones read.
-  private final IdentityHashMap<Step, Integer> widths = new IdentityHashMap<>();
+
   // For steps whose results could leave the order of their rows, the slot of those rows' ranks.
   private final IdentityHashMap<Step, Integer> rankSlots = new IdentityHashMap<>();
-  private final IdentityHashMap<Step, InOrder> keptInOrder = new IdentityHashMap<>();
+  // The steps that have something to do, from the last to the first.
+  private Prepared @Nullable [] prepared;
   private final BitSet stableAfter = new BitSet();
   private int slotCount;
   private boolean used;
+
+  /**
+   * A step as it runs.
+   *
+   * @param width how many columns of its input it and later steps read
+   */
+  private record Prepared(Step step, @Nullable InOrder inOrder, int width) {
+    Sink open(Execution execution, Batch argument, Sink next) {
+      return inOrder == null
+          ? step.open(execution, argument, next)
+          : inOrder.open(execution, argument, next);
+    }
+  }
 
   /** Takes the test of whether the plan may use an optimisation. */
   public Pipeline(@Nullable Pipeline outer, Predicate<Optimisation> allowed) {
@@ -102,6 +116,7 @@ public final class Pipeline {
   /** Turns a demand on its output into the demand on its argument. */
   public void require(Demand demand) {
     used = true;
+    List<Prepared> working = new ArrayList<>();
     for (int count = steps.size(); count > 0; count--) {
       Step step = steps.get(count - 1);
       stableAfter.set(count, demand.isStable());
@@ -112,15 +127,19 @@ public final class Pipeline {
         demand.consumeAll(demand.duplicates());
       }
       Integer rankSlot = rankSlots.get(step);
+      InOrder inOrder = null;
       if (rankSlot != null && demand.isStable()) {
-        keptInOrder.put(step, InOrder.ofPositions((StreamingStep) step, newSlot(), demand));
+        inOrder = InOrder.ofPositions((StreamingStep) step, newSlot(), demand);
       } else if (rankSlot != null && rankSlot >= 0 && demand.isOrdered()) {
-        keptInOrder.put(step, InOrder.ofRanks((StreamingStep) step, rankSlot, demand));
+        inOrder = InOrder.ofRanks((StreamingStep) step, rankSlot, demand);
       } else {
         step.require(demand);
       }
-      widths.put(step, demand.liveSlots().length);
+      if (!step.isIdle()) {
+        working.add(new Prepared(step, inOrder, demand.liveSlots().length));
+      }
     }
+    prepared = working.toArray(Prepared[]::new);
   }
 
   /** Like {@link #run}. Returns false if the output came to want no more rows. */
@@ -143,17 +162,12 @@ public final class Pipeline {
     execution.checkpoint();
     Profile profile = execution.profile();
     Sink sink = profile == null ? output : profile.returningToCaller(output);
-    for (int i = steps.size() - 1; i >= 0; i--) {
-      Step step = steps.get(i);
-      InOrder inOrder = keptInOrder.get(step);
-      UnaryOperator<Sink> open =
-          next ->
-              inOrder == null
-                  ? step.open(execution, argument, next)
-                  : inOrder.open(execution, argument, next);
-      sink = profile == null ? open.apply(sink) : profile.open(step, open, sink);
-
-      sink = new ScopedSink(execution.memory(), widths.getOrDefault(step, 0), sink);
+    for (Prepared each : requireNonNull(prepared)) {
+      Sink opened =
+          profile == null
+              ? each.open(execution, argument, sink)
+              : profile.open(each.step(), next -> each.open(execution, argument, next), sink);
+      sink = new ScopedSink(execution.memory(), each.width(), opened);
     }
     return sink;
   }

@@ -19,6 +19,11 @@ public interface Step {
    */
   Sink open(Execution execution, Batch argument, Sink next);
 
+  /** Whether the demand has left it only to pass its rows on, so that it need not run. */
+  default boolean isIdle() {
+    return false;
+  }
+
   /** For EXPLAIN. Null for a step that turned out to have nothing to do. */
   @Nullable Description describe();
 

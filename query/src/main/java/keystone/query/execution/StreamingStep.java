@@ -1,8 +1,8 @@
 package keystone.query.execution;
 
-import java.util.stream.IntStream;
 import keystone.model.KeystoneException;
 import keystone.query.batch.Batch;
+import keystone.query.batch.Columns;
 
 /** A step that handles each batch by itself, and so has no state. */
 public abstract class StreamingStep implements Step {
@@ -88,6 +88,6 @@ public abstract class StreamingStep implements Step {
   }
 
   protected static Batch slice(Batch batch, int from, int to) {
-    return batch.select(IntStream.range(from, to).toArray(), to - from);
+    return batch.select(Columns.sequence(from, to), to - from);
   }
 }

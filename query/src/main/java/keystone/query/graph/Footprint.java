@@ -72,6 +72,16 @@ public final class Footprint {
     return new Footprint().add(value);
   }
 
+  /** The expanded size of a result's row. */
+  public static long ofRow(@Nullable Object[] row) {
+    Footprint footprint = new Footprint();
+    long bytes = ofList(row.length);
+    for (Object value : row) {
+      bytes = Math.min(MAX_BYTES, bytes + footprint.add(value));
+    }
+    return bytes;
+  }
+
   /** What a chunk of a read's result takes. */
   public static long ofChunk(Rows rows) {
     Footprint footprint = new Footprint();
@@ -148,6 +158,9 @@ public final class Footprint {
     if (value instanceof String text && text.length() < LARGE_BYTES / 2) {
       return measure(text);
     }
+    if (value instanceof VertexId vertex) {
+      return own(OBJECT_BYTES) + add(vertex.text());
+    }
     Long known = largeParts == null ? null : largeParts.get(value);
     if (known != null) {
       return known;
@@ -166,7 +179,7 @@ public final class Footprint {
   private long measure(Object value) {
     return switch (value) {
       case String text -> measure(text);
-      case VertexId vertex -> own(OBJECT_BYTES) + add(vertex.text());
+
       case IntegerRange range ->
           own(OBJECT_BYTES + SLOT_BYTES) + (long) range.size() * (SLOT_BYTES + NUMBER_BYTES);
       case List<?> list -> own(ofList(list.size())) + addAll(list);

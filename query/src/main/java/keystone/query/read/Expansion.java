@@ -1,5 +1,6 @@
 package keystone.query.read;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -173,14 +174,19 @@ final class Expansion {
   /** A query that keeps to a recent window must not count old edges either: they may be cold. */
   private List<Filter> windowFilters() {
     List<TimeProperty> times = execution.catalog().timeProperties();
-    return times.isEmpty()
-        ? List.of()
-        : PushedFilter.resolve(hop.filters(), execution).stream()
-            .filter(filter ->
-                times.stream()
-                    .anyMatch(
-                        time -> time.recentWindow() > 0 && time.property() == filter.property()))
-            .toList();
+    if (times.isEmpty()) {
+      return List.of();
+    }
+    List<Filter> window = new ArrayList<>(1);
+    for (Filter filter : PushedFilter.resolve(hop.filters(), execution)) {
+      for (TimeProperty time : times) {
+        if (time.recentWindow() > 0 && time.property() == filter.property()) {
+          window.add(filter);
+          break;
+        }
+      }
+    }
+    return window;
   }
 
   private boolean count(Sink next) {

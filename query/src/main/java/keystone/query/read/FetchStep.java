@@ -44,6 +44,11 @@ public final class FetchStep extends StreamingStep {
   }
 
   @Override
+  public boolean isIdle() {
+    return targets.isEmpty();
+  }
+
+  @Override
   protected boolean process(Execution execution, Batch batch, Sink next) {
     try (Memory.Scope _ = execution.memory().enter()) {
       List<Fetch> fetches = fetch(execution, batch);
@@ -74,7 +79,9 @@ public final class FetchStep extends StreamingStep {
       }
       return fetches;
     } finally {
-      fetches.forEach(Fetch::close);
+      for (Fetch fetch : fetches) {
+        fetch.close();
+      }
     }
   }
 
@@ -99,7 +106,7 @@ public final class FetchStep extends StreamingStep {
 
   @Override
   public @Nullable Description describe() {
-    return targets.isEmpty()
+    return isIdle()
         ? null
         : new Description(
             "Fetch", targets.stream().map(VertexRead::toString).collect(Collectors.joining(", ")));

@@ -69,6 +69,11 @@ public final class ProjectStep extends StreamingStep {
   }
 
   @Override
+  public boolean isIdle() {
+    return items.isEmpty();
+  }
+
+  @Override
   protected boolean process(Execution execution, Batch batch, Sink next) {
     for (List<Item> group : groups) {
       if (group.size() == 1) {
@@ -84,7 +89,7 @@ public final class ProjectStep extends StreamingStep {
 
   @Override
   public @Nullable Description describe() {
-    return items.isEmpty()
+    return isIdle()
         ? null
         : new Description(
             "Projection", items.stream().map(Item::name).collect(Collectors.joining(", ")));

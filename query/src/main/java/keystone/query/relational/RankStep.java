@@ -1,8 +1,7 @@
 package keystone.query.relational;
 
-import java.util.stream.LongStream;
-import keystone.model.column.ValueColumn;
 import keystone.query.batch.Batch;
+import keystone.query.batch.Columns;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Execution;
 import keystone.query.execution.Sink;
@@ -33,9 +32,8 @@ public final class RankStep implements Step {
 
       @Override
       public boolean accept(Batch batch) {
-        long[] ranks = LongStream.range(count, count + batch.size()).toArray();
-        count += ranks.length;
-        batch.set(slot, new ValueColumn(ranks, ranks.length));
+        batch.set(slot, Columns.counting(count, batch.size()));
+        count += batch.size();
         return next.accept(batch);
       }
 

@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import keystone.query.batch.Batch;
+import keystone.query.batch.Columns;
 import keystone.query.batch.RowBuffer;
 import keystone.query.execution.Demand;
 import keystone.query.execution.Execution;
@@ -109,9 +109,7 @@ public abstract class WritingStep implements Step {
       execution.checkpoint();
       to = endOfPiece(execution, input, from);
       Batch piece =
-          to - from == input.size()
-              ? input
-              : input.select(IntStream.range(from, to).toArray(), to - from);
+          to - from == input.size() ? input : input.select(Columns.sequence(from, to), to - from);
       replacements.update(piece, isHeld, atStart);
       int before = replacements.count();
       writeAndHold(execution, piece, output, memory);
