@@ -93,3 +93,60 @@ pause of a node, a first scan of every edge and a killed leader. There were thre
 Recompiling after the faults took back whatever had been saved. The parallel collector would save the proxy about 5%, but one client's large transaction would
 then stop everybody for a full collection. The larger lesson was that a cheaper loop at a fixed rate mostly takes smaller batches, which led to
 [fewer loops](active-loops.md).
+
+## The flags, a third time
+
+The trap limit went from 0 to 1, inlining grew, loops are no longer unrolled, and code is compiled sooner. G1 stays. This reverses the review above.
+
+These figures are from a 32-core Intel Xeon virtual machine whose load average was 40 to 150. Proxies with different flags took
+[waves of `recent`](request-path.md#the-measure) in turn, so compare only within a table. CPU is the loop's, in µs for a traversal and its writes.
+
+| After 100,000 traversals | CPU | The compilers' seconds so far |
+|---|---|---|
+| The old flags | 227 | 7.5 |
+| Trap limits of 1 | 203 | 8.8 |
+| That, and the JVM's inlining sizes | 190 | 14.9 |
+| Trap limits of 1, and the parallel collector | 197 | 8.4 |
+
+With no compiler flags at all, another trial had 195 against 234. The next two tables have the changes of [request-path.md](request-path.md) too.
+
+| Limits of 1, the JVM's inlining, and thresholds scaled by 0.3 | CPU | The compilers' seconds |
+|---|---|---|
+| Nothing else | 156 | 8.9 |
+| No unrolling, vectors or strip mining | 152 | 7.0 |
+| That, five rounds of loop optimisations, no unswitching, peeling or range-check elimination, and no AVX-512 | 153 | 8.1 |
+| `InlineSmallCode=1000` | 155 | 7.3 |
+
+So it is `FreqInlineSize` that matters, and the other limit can stay low.
+
+| | The first 30,000 traversals: loop, compilers | After 110,000 | A node's core loop over the whole trial, s | Its read loops | Its C2 |
+|---|---|---|---|---|---|
+| Trap limits of 1 | 383, 193 | 175 | 24.2 | 18.3 | 11.2 |
+| And `FreqInlineSize=325`, without unrolling | 374, 245 | 170 | 24.0 | 19.3 | 10.7 |
+| And the importer's thresholds for C2 | 342, 282 | 169 | 23.2 | 17.3 | 9.6 |
+| **Or all thresholds scaled by 0.15** | 250, 193 | 165 | 20.9 | 17.5 | 10.7 |
+
+I had lowered the thresholds only to make my trials converge sooner. With the old ones, a proxy was still getting faster after 120,000 traversals: what runs once in
+a turn, or for one statement in fifty, stays in profiled code for minutes. Each of the four nodes had one row's flags. The directory takes the same flags, and was
+not measured by itself.
+
+**What it costs.**
+
+- A limit of 1 protects less than 0. In one run of `churn`, a node with the old flags met 10 traps while it warmed up and 6 later. Three with the new met about 580
+  and then 66 to 93: at most 5 at a first scan, 23 at a first pause of a node, and 3 at the leader's death.
+- Whether that shows in the worst second is **not known**. Three runs of `churn` with those faults, at 8,000 to 10,000 a second on 8 cores, were all overloaded, with
+  the old flags and with the new, and all refused requests as they warmed up. The old flags took 912 µs and lost 65,144 requests, and limits of 1 with the JVM's inlining
+  took 782 and lost 9,367. But the first was refusing for 18 s after its start, and the second for 27. The third had the final flags and no start-up cache. It
+  too refused for 27 s, by when its compilers had taken over a third of all its CPU.
+- A restart of everything on two crowded cores took 72 and 63 s of CPU with the old flags, 102 and 68 with the new, and 83 and 62 with a scale of 0.3. [Quiet machines](start-up.md)
+  took 6 to 7 s in all, so this only says that it may be somewhat slower.
+
+**The collector.** The parallel one saved the proxy's loop 3%. In the overloaded run, the nodes' young pauses were:
+
+| Collector | Median, ms | Longest |
+|---|---|---|
+| G1, on two nodes | 23, 23 | 62, 66 |
+| G1 with two threads, promoting after one collection | 31 | 58 |
+| Parallel, for which `HeapToucher` does nothing | 47 | 260 |
+
+**Not tried:** the start-up cache's method profiles. They would be those of the rehearsal, which runs each statement once, and a rehearsal under load would lengthen every build.
