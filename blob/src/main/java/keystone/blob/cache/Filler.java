@@ -167,7 +167,11 @@ final class Filler {
     queues.forEach(this::fill);
   }
 
+  /** It waits until it can ask for several blocks, which the scheduler joins into one request. */
   private void fill(Queue queue) {
+    if (queue.demands.isEmpty() && queue.inFlight > MAX_IN_FLIGHT / 2) {
+      return;
+    }
     while (!paused && !queue.failing && queue.inFlight < MAX_IN_FLIGHT) {
       if (!queue.demands.isEmpty()) {
         Demand demand = queue.demands.removeLast();

@@ -69,7 +69,8 @@ final class Fetch extends Transfer {
     boolean covered = span == sizeBytes;
     boolean near =
         span <= MAX_MERGED_BYTES && span <= (long) sizeBytes + waiter.length + MAX_GAP_BYTES;
-    if (wanted != lane || !(covered || (near && !started))) {
+    if (wanted != lane
+        || !(covered || (near && !started && lane.mayGrowTo(span, reads.dispatcher.nowNanos())))) {
       return false;
     }
     waiters.add(waiter);

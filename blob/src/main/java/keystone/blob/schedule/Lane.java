@@ -145,6 +145,13 @@ final class Lane {
     return queue.size();
   }
 
+  /**
+   * One transfer may always start, so background work would take a larger share by joining reads.
+   */
+  boolean mayGrowTo(long sizeBytes, long nowNanos) {
+    return priority != Priority.BACKGROUND || sizeBytes <= window.sizeBytes(nowNanos);
+  }
+
   boolean canStart(long nowNanos) {
     return !queue.isEmpty() && inFlight < maxInFlight && inFlightBytes < window.sizeBytes(nowNanos);
   }

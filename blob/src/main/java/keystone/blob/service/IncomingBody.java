@@ -25,7 +25,7 @@ final class IncomingBody implements AutoCloseable {
   private static final Pattern SHA_256 = Pattern.compile("\\p{XDigit}{64}");
 
   private final Path path;
-  private final FileChannel file;
+  private @Nullable FileChannel file;
   private final HttpHeaders headers;
   private final @Nullable AwsChunkedDecoder chunks;
   private final CRC32 checksum = new CRC32();
@@ -36,9 +36,8 @@ final class IncomingBody implements AutoCloseable {
 
   private long sizeBytes;
 
-  IncomingBody(Path path, HttpHeaders headers) throws IOException {
+  IncomingBody(Path path, HttpHeaders headers) {
     this.path = path;
-    this.file = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
     this.headers = headers;
     this.payload = headers.get(Signature.PAYLOAD_HEADER, "");
     boolean chunked =
@@ -56,7 +55,7 @@ final class IncomingBody implements AutoCloseable {
   }
 
   /** Checks the whole body against what its sender said of it, and returns the file. */
-  Path verify() {
+  Path verify() throws IOException {
     String declaredBytes = headers.get("x-amz-decoded-content-length");
     if ((chunks != null && !chunks.isComplete())
         || (declaredBytes != null && !declaredBytes.equals(Long.toString(sizeBytes)))) {
@@ -73,6 +72,7 @@ final class IncomingBody implements AutoCloseable {
       throw new S3Error(
           400, "XAmzContentSHA256Mismatch", "The body is not the one that was signed");
     }
+    file();
     return path;
   }
 
@@ -83,8 +83,18 @@ final class IncomingBody implements AutoCloseable {
   /** Deletes the scratch file, unless it has been moved into place. */
   @Override
   public void close() throws IOException {
-    file.close();
-    Files.deleteIfExists(path);
+    if (file != null) {
+      file.close();
+      Files.deleteIfExists(path);
+    }
+  }
+
+  /** Made on first use, since a delete has no body. */
+  private FileChannel file() throws IOException {
+    if (file == null) {
+      file = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+    }
+    return file;
   }
 
   private void store(ByteBuf bytes) throws IOException {
@@ -96,7 +106,7 @@ final class IncomingBody implements AutoCloseable {
     checksum.update(buffer.duplicate());
     digest.update(buffer.duplicate());
     while (buffer.hasRemaining()) {
-      file.write(buffer);
+      file().write(buffer);
     }
   }
 }

@@ -19,6 +19,7 @@ import keystone.blob.MemoryBlobStore;
 import keystone.blob.Priority;
 import keystone.blob.SimulatedLink;
 import keystone.blob.Urgency;
+import keystone.blob.schedule.BlobScheduler;
 import keystone.runtime.Disk;
 import keystone.simkit.SimDisk;
 import keystone.simkit.SimProcess;
@@ -45,6 +46,21 @@ class DiskCacheTest {
     checkRead("a", 262_000, 5000);
     await(cache.keep("a", MIB + 12_345));
     assertThat(link.gets).isZero();
+  }
+
+  @Test
+  void aFillAsksForSeveralBlocksInEachRequest() {
+    cache =
+        new DiskCache(
+            new BlobScheduler(link, process),
+            simulation.newDisk(),
+            32 * MIB,
+            process,
+            process.newWorker(100_000));
+
+    await(keep("a", 64 * DiskCache.BLOCK_BYTES));
+
+    assertThat(link.gets).isLessThanOrEqualTo(32);
   }
 
   @Test

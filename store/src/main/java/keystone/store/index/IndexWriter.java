@@ -268,7 +268,9 @@ public final class IndexWriter {
   private static LongArrayList hashesOf(long[] values, int[] order, int count) {
     LongArrayList hashes = new LongArrayList();
     for (int i = 0; i < count; i++) {
-      addUnlessRepeated(ValueHash.ofLong(values[order[i]]), hashes);
+      if (i == 0 || values[order[i]] != values[order[i - 1]]) {
+        hashes.add(ValueHash.ofLong(values[order[i]]));
+      }
     }
     return hashes;
   }

@@ -38,7 +38,7 @@ public final class JobContext {
   private static final int BYTES_PER_ROW = 256;
 
   /** A few seconds at a busy node's pace, which is all that a change of primary may undo. */
-  private static final int WORK_BETWEEN_EDITS = 1_000_000;
+  private static final int WORK_BETWEEN_EDITS = 500_000;
 
   final Tiers tiers;
   final Shapes shapes;

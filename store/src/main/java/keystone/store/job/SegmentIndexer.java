@@ -92,7 +92,8 @@ final class SegmentIndexer {
     for (boolean more = cursor.seek(fromHash);
         more && Long.compareUnsigned(cursor.vertex.hash(), toHash) <= 0;
         more = cursor.next()) {
-      while (record.next()) {
+      // A row comes first in its record.
+      for (boolean hasPart = record.next(); hasPart; hasPart = pass.needsEdges() && record.next()) {
         int tag = record.tag();
         if (pass.wants(cursor.vertex.label(), tag)) {
           cursor.forEachChunk(

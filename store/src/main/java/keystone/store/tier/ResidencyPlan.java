@@ -62,6 +62,10 @@ final class ResidencyPlan {
   private enum Use {
     PINNED,
     SERVED,
+    /**
+     * Served, but not read yet. While it arrives, its footers must not displace a window in use.
+     */
+    ARRIVING,
     STANDING_IN,
     /** A traversal meets most nodes, so one that stalls would send most traversals here. */
     SUCCESSOR,
@@ -134,7 +138,7 @@ final class ResidencyPlan {
       return Use.PINNED;
     }
     if (!heat.isStandby()) {
-      return Use.SERVED;
+      return heat.level() < unread ? Use.ARRIVING : Use.SERVED;
     }
     if (heat.level() > Math.max(1, unread)) {
       return Use.STANDING_IN;
@@ -152,7 +156,7 @@ final class ResidencyPlan {
     double footerShare = spare ? SPARE_FOOTER_SHARE : FOOTER_SHARE;
     addFooters(objects, canWait.negate(), footerShare, share);
     boolean inWindow = hasWindow && !unread;
-    double otherShare = use == Use.SERVED ? CHANGES_SHARE : SPARE_SHARE;
+    double otherShare = use == Use.SERVED || use == Use.ARRIVING ? CHANGES_SHARE : SPARE_SHARE;
     for (StoredObject object : objects) {
       if (use == Use.PINNED) {
         addBody(object, RESIDENT_SHARE);

@@ -21,6 +21,17 @@ class ResidencyPlanTest {
     assertThat(plan.footers).containsExactlyInAnyOrder(old, recent, flushed);
   }
 
+  @Test
+  void theFootersOfAnArrivingPartitionDisplaceNoWindowThatIsBeingRead() {
+    Segment arriving = segment(10_000_000, Age.OLD);
+    arriving.footerMemoryBytes = 300_000;
+    Segment recent = segment(800_000, Age.RECENT);
+    recent.heat.restore(100);
+
+    assertThat(new ResidencyPlan(List.of(arriving, recent), 1_000_000).bodies)
+        .containsExactly(recent);
+  }
+
   private static Segment segment(long sizeBytes, Age age) {
     return new Segment(
         new SegmentRef(
