@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import keystone.blob.ForwardingBlobStore;
 import keystone.blob.Urgency;
 import keystone.model.Direction;
+import keystone.model.PropertyMap;
 import keystone.model.VertexId;
 import keystone.model.catalog.TimeProperty;
 import keystone.model.change.Change;
@@ -22,6 +23,7 @@ import keystone.store.job.ExpiredRows;
 import keystone.store.job.PurgeSchedule;
 import keystone.store.manifest.HashRange;
 import keystone.store.manifest.Manifest;
+import keystone.store.manifest.ManifestEdit;
 import keystone.store.manifest.SegmentRef;
 import keystone.store.manifest.SegmentRef.Age;
 import keystone.store.manifest.Span;
@@ -101,6 +103,29 @@ final class MergeStepsTest {
 
     assertThat(rows(Age.RECENT)).isBetween(EDGES / 11L, EDGES / 9L + vertexCount);
     assertThat(rows(Age.RECENT) + rows(Age.OLD)).isEqualTo(EDGES + vertexCount);
+  }
+
+  /** The flush is that of a primary whose term ended, and the job that of the next. */
+  @Test
+  void aMergeKeepsAnInputThatAFlushHadClaimed() {
+    load(3_000);
+    delete(LongStream.range(0, EDGES).filter(id -> id % 1000 == 0));
+    test.store.borrow(1 << 20);
+    test.store.maintain();
+    test.settle();
+    test.store.hurryPurges(test.version);
+    ManifestEdit firstJob = test.await(test.startMerge());
+    test.restart(store -> store.borrow(1 << 20));
+    test.store.maintain();
+    test.settle();
+    test.commit(List.of(new Change.PutVertex(vertices.getFirst(), PropertyMap.EMPTY)));
+    var flush = (ManifestEdit.Append) test.await(test.startFlush(test.version));
+    assertThat(flush.absorbed()).isNotEmpty();
+
+    test.install(CompletableFuture.completedFuture(firstJob));
+
+    assertThat(flush.applyTo(test.partition.manifest())).isNull();
+    runJobs(() -> {});
   }
 
   private SegmentRef load(int vertexCount) {

@@ -44,8 +44,9 @@ public final class JobPlanner {
                 || running.stream().anyMatch(job -> job.replaces(layer));
     List<Layer> all = partition.view().layers();
     List<Run> mergeable = Run.of(partition.mergeableLayers());
+    // It needs all its inputs. A flush that has claimed one of them is void.
     MergePlan begun =
-        kind.takesSteps() ? MergePlan.unfinished(mergeable, kind == JobKind.PURGE) : null;
+        kind.takesSteps() ? MergePlan.unfinished(Run.of(all), kind == JobKind.PURGE) : null;
     if (begun != null) {
       return new JobPlan(kind, begun.layers(), begun);
     }

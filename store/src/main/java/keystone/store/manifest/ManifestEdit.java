@@ -30,8 +30,9 @@ public sealed interface ManifestEdit {
   /** The same edit, with the time in the segments that its job wrote. */
   ManifestEdit writtenAt(long epochMillis);
 
-  private static List<String> namesOf(List<SegmentRef> segments) {
-    return segments.stream().map(SegmentRef::name).toList();
+  /** A job is void if another has replaced one of its segments, or has begun to (F7). */
+  private static List<Map.Entry<String, Span>> placesOf(List<SegmentRef> segments) {
+    return segments.stream().map(ref -> Map.entry(ref.name(), ref.span())).toList();
   }
 
   private static List<SegmentRef> stamp(List<SegmentRef> added, List<String> own, long millis) {
@@ -74,8 +75,8 @@ public sealed interface ManifestEdit {
       int kept = current.segments().size() - absorbed.size();
       if (current.version() != fromVersion
           || kept < 0
-          || !namesOf(current.segments().subList(kept, current.segments().size()))
-              .equals(namesOf(absorbed))) {
+          || !placesOf(current.segments().subList(kept, current.segments().size()))
+              .equals(placesOf(absorbed))) {
         return null;
       }
       List<SegmentRef> segments = new ArrayList<>(current.segments().subList(0, kept));
@@ -154,19 +155,15 @@ public sealed interface ManifestEdit {
 
     @Override
     public @Nullable Manifest applyTo(Manifest current) {
-      int first = Collections.indexOfSubList(namesOf(current.segments()), namesOf(removed));
+      int first = Collections.indexOfSubList(placesOf(current.segments()), placesOf(removed));
       if (first < 0) {
         return null;
       }
       List<SegmentRef> segments = new ArrayList<>(current.segments());
+      List<SegmentRef> found = segments.subList(first, first + removed.size());
       Map<String, SegmentRef> amended = new HashMap<>();
-      for (SegmentRef planned : removed) {
-        SegmentRef found = segments.remove(first);
-        if (!found.span().equals(planned.span())) {
-          return null;
-        }
-        amended.put(found.name(), found);
-      }
+      found.forEach(ref -> amended.put(ref.name(), ref));
+      found.clear();
       segments.addAll(
           first,
           added.stream()
