@@ -66,6 +66,23 @@ Where a row has one figure for the core loops, reads had gone to the read loops 
 about 60, and the other 380 of its core loop are paid for each message. Three turns were chosen because latency, and not CPU, ended the runs on many machines. On 4 nodes and 8 quiet cores at 13,000 a second, the best steps'
 writes had a median of 18 to 20 ms with three turns, and 21 to 24 with two. That rate was at the edge, and half of the steps of every setting were lost to one long backlog, so it is weak evidence.
 
+## Group commit for a few clients
+
+Sixteen clients that wait for each answer are never paced, so few writes share a round of the directory. I expected them to fall into step, and to take about 250 µs a write, if a commit's tick
+waited for the transactions that were still being prepared. [The patch](group-commit.patch) does that. It ran on 3 nodes, with one new edge a write and a hand-written Bolt client, in three steps of 2.5 s for each
+setting. The machine's load was about 95 on 32 cores, so the rates say little. The CPU leaves out the compilers, and cannot be compared with the 980 µs that were measured before.
+
+| With 16 clients, a tick waits | Until this long after the last | µs a write | Of those, the directory's | Writes a second |
+|---|---|---|---|---|
+| **Never** | | 841, 779, 657 | 269, 297, 237 | 2,317, 1,940, 1,959 |
+| While more are being prepared than wait, and under 8 wait | 3 ms | 799, 795, 710 | 262, 291, 252 | 1,932, 1,563, 1,466 |
+| The same, and all ticks are 1.5 ms apart | 3 ms | 784, 626, 685 | 294, 213, 250 | 1,493, 3,224, 1,486 |
+| While any is being prepared, and under 16 wait | 3 ms | 1,123, 619, 729 | 314, 208, 264 | 1,266, 2,539, 1,504 |
+| The same | 6 ms | 717, 546, 482 | 264, 175, 153 | 1,543, 2,611, 2,438 |
+
+Only the last row gained, by about a quarter. It was not kept: one long prepare would make every other write wait up to 6 ms, and a full machine hides what waiting costs on an idle one. It is worth
+another run there. The aim of 400 µs is missed.
+
 ## Not done
 
 | Idea | Why not |

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import keystone.model.io.ByteWriter;
+import keystone.runtime.Alarm;
 import keystone.runtime.Pacer;
 import keystone.simkit.PacketQueues;
 import keystone.simkit.SimProcess;
@@ -135,6 +136,23 @@ class FlowControlTest {
 
     assertThat(heldNanos).hasSize(1);
     assertThat(heldNanos.getFirst()).isBetween(Peer.LAZY_NANOS, MILLISECONDS.toNanos(30));
+  }
+
+  @Test
+  void aPacedLoopsAlarmFindsWhatItsTurnHasGathered() {
+    crowd(2);
+    List<String> order = new ArrayList<>();
+    Alarm alarm = new Alarm(proxy, () -> order.add("alarm"));
+
+    proxy.execute(() -> {
+      long dueNanos = proxy.pacer().periodAfter(proxy.nowNanos());
+      proxy.schedule(
+          dueNanos - proxy.nowNanos(), () -> proxy.atEndOfTurn(() -> order.add("gathered")));
+      alarm.setNoLaterThan(dueNanos);
+    });
+    simulation.runFor(ofMillis(10));
+
+    assertThat(order).containsExactly("gathered", "alarm");
   }
 
   private void repeat(long delayNanos, List<Long> lateNanos) {
