@@ -56,13 +56,4 @@ added PUTs, which were already at 0.0064 before the column copies.  Uploads were
 A build is now held back by its pace and by round trips, no longer by reading. It still runs all the time, so making it cheaper partly just makes more builds. The pace
 was left at 250,000 rows a second. No burst was found that could be tied to p99, on a machine that was mostly too busy to show one.
 
-## Not built: jobs by range of the hash
-
-A purge is still one job for a whole partition, so it never ends if the primary changes more often than it takes. By the rate above that is about 90 s for
-5.6 GB on a busy core. What the work so far suggests for cutting it up:
-
-- Edits already know segments by name, and `SegmentCursor.seek` starts at any hash. So a purge of one range can read whole segments as they are.
-- It cannot drop a range's tombstones while the older rows are still named. So a reference needs a *live range*, which the purge narrows in each input,
-  in the same manifest that adds its output. An input goes when its range is empty, and only then is it erased.
-- Readers would have to skip a segment by that range. A stack would otherwise be 22 times as deep, at 256 MB a job.
-- Index files belong to one segment, so their hits need the same test.
+A purge was still one job for a whole partition. [It was cut up later](merges-in-steps.md), and [the pace was changed](deep-partitions.md).
