@@ -22,7 +22,7 @@ Its shape cannot show that it will meet a hub, so the core loop ends its reply a
 turn, and those that remain are set aside for later turns.
 
 A node says with each answer whether its core loop is busy. It is so from when that loop has worked for 75% of a tick, has 256 reads waiting, or has been sent a message of 256 KiB.
-It stays so until a second has passed in which all its loops together took under 60% of one. The sum matters: judged by the core loop alone, a large node would take
+It stays so until a second has passed in which all its loops together took under 60% of one ([both shares were raised later](node-loops.md#each-change)). The sum matters: judged by the core loop alone, a large node would take
 all its reads back as soon as it had shed them. Both shares are guesses, and were not tuned.
 
 A node's health rested on its answering in order, which holds only within a connection. A quick answer from the core loop would have excused a read address that had gone silent. So an answer now settles
