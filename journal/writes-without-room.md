@@ -16,7 +16,17 @@ loop, which bounds the replays at about 640 a second. Neither refusal rests its 
 
 **Result.** In `FullRoomTest`, 200 writes a second meet an outage of 4 s. On each of ten seeds no writer was waiting in its last second, and the third second
 after it committed 199 to 201. [Before](bucket-lease.md#the-backoff-made-a-short-outage-longer), the backlog took 2.1 to 3.5 s to drain. The writes that
-had made up that backlog now get a retryable error. This was not measured on real processes.
+had made up that backlog now get a retryable error.
+
+On real processes, three nodes of 64 MiB took 50 reads and 50 writes of 12 kB a second from JavaScript's driver, with a pool of 100. The bucket then answered
+503 to everything for 15 s. These are single runs on a very busy machine, whose slowest read without a fault took up to 97 ms.
+
+| During the outage | Slowest read | Writes |
+|---|---|---|
+| Before | 4,530 ms | All 750 committed, the slowest after 8.3 s |
+| Now | 266 ms | 479 committed. 271 were refused, within 195 ms |
+
+Another 68 were refused after it, which is 1.4 s of them. With half of the answers 503, neither build refused any at that rate.
 
 **Spilling flushes to the local disk was not built.** A flush that is not uploaded can trim no log, and the log is held in memory, where it counts for two
 of the three copies of each byte (`Room.takenBy`). So spilling segments would free the smaller part of the room, unless replication and joins also read the

@@ -53,7 +53,7 @@ whose page shows a `MATCH` that consulted one is planned both ways, and where th
 |---|---|
 | Only scans and single hops | Takes the index, and sorts by the keys of the plain order. Before a `LIMIT` or an `ORDER BY`, only the first rows are held |
 | A variable-length link, whose order no key gives | Takes the index only to find the plain route's starts that have matches, and follows that route from them |
-| A start from a list of keys or ids, or such a link after another start | Is the plain one |
+| A start from a list of keys or ids, such a link after another start, or one whose paths are too many to list, as with `*2..` | Is the plain one |
 
 These were weighed and not built:
 
@@ -65,8 +65,11 @@ These were weighed and not built:
 **Cost.** Where an index moves the start, a `LIMIT` no longer ends the reading early. Other statements have the plans that they had. Not measured.
 
 `ReplannedPagesTest` compares 28 statements before and after four changes of the schema. It caught one mistake: the sort told earlier steps that their
-order did not matter, though it ranks their rows. A search over several long links still starts from an end that a unique constraint names. The one such
-statement in the test kept its order, which we did not prove for all.
+order did not matter, though it ranks their rows.
+
+A search over several long links at first still started from an end that a unique constraint names, since the one such statement in the test kept its order.
+Of eight more, four did not, all with arrows. Before a page it now goes by keys and bound ends alone. The exception is a search for one path between two
+named ends, which has no order to keep, though it may choose another among equally short ones.
 
 ## Keeping the benchmark out of it
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import keystone.cypher.ast.Clause;
+import keystone.cypher.ast.PathPattern;
 import keystone.model.VertexId;
 import keystone.query.execution.Evaluator;
 import keystone.query.expression.Call;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class PageOrder {
   private static final String NAME = "page order";
+
+  private static final int FEW_HOPS = 3;
 
   private final Builder builder;
   private final MatchPattern pattern;
@@ -88,6 +91,7 @@ final class PageOrder {
         || !plain
         || !detour.startsWithVertices()
         || !route.moves.isEmpty()
+        || !pattern.links.stream().allMatch(this::canBeExhausted)
         || pattern.predicates.stream().anyMatch(term -> Mentions.of(term).unrepeatable)) {
       return false;
     }
@@ -101,6 +105,21 @@ final class PageOrder {
     builder.add(new ApplyStep(inner.pipeline, false));
     builder.scope.bind(node, inner.vertex(node));
     return true;
+  }
+
+  /** Otherwise only a LIMIT would end the listing of its paths, and the detour has none. */
+  private boolean canBeExhausted(Link link) {
+    PathPattern.Repeat repeat = link.repeat();
+    if (repeat == null || repeat.max() <= FEW_HOPS) {
+      return true;
+    }
+    // Its distinct ends are then found breadth first.
+    return pattern.links.size() == 1
+        && repeat.min() <= 1
+        && link.syntax() instanceof PathPattern.Relationship
+        && pattern.predicates.stream()
+            .flatMap(term -> Mentions.of(term).variables.stream())
+            .allMatch(name -> pattern.nodes.contains(name) || !pattern.fresh.contains(name));
   }
 
   private void sortAtEndOfDetour() {

@@ -1,12 +1,14 @@
 package keystone.query.plan;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import keystone.cypher.ast.BinaryOperator;
+import keystone.cypher.ast.Clause;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expressions;
 import keystone.cypher.ast.PathPattern;
@@ -42,17 +44,26 @@ final class PatternSearchPlanner {
   private final List<Integer> givenEnds = new ArrayList<>();
   // The variables that the search binds.
   private final Set<String> sought = new HashSet<>();
+  private final Clause.Match source;
   private boolean namesRepeat;
+  private boolean ignoresConstraints;
 
   /** Takes a pattern that has a name, as have all its parts. */
-  PatternSearchPlanner(Builder builder, PathPattern pattern, @Nullable Expression where) {
+  PatternSearchPlanner(
+      Builder builder, Clause.Match source, PathPattern pattern, @Nullable Expression where) {
     this.builder = builder;
     this.pattern = pattern;
     this.path = Objects.requireNonNull(pattern.variable());
     this.terms = Expressions.conjuncts(where);
     this.last = pattern.links().size();
+    this.source = source;
+    // Where it starts decides the order of pages, unless it finds at most one path.
+    Routes routes = builder.context.routes;
+    this.ignoresConstraints =
+        (routes.plain || routes.detourOf(source) != null)
+            && !(areBothNamed() && pattern.selector().keepsOne());
     int preference = selectivity(last).compareTo(selectivity(0));
-    boolean bothNamed = selectivity(0) == Selectivity.ONE && selectivity(last) == Selectivity.ONE;
+    boolean bothNamed = areBothNamed();
     this.fromBothEnds = bothNamed && canGoBack();
     // A search from one end follows the arrows if it has the choice, as a MATCH does.
     this.reversed =
@@ -78,6 +89,10 @@ final class PatternSearchPlanner {
     NONE,
     SOME,
     ONE
+  }
+
+  private boolean areBothNamed() {
+    return selectivity(0) == Selectivity.ONE && selectivity(last) == Selectivity.ONE;
   }
 
   boolean suits() {
@@ -106,6 +121,16 @@ final class PatternSearchPlanner {
   }
 
   void plan() {
+    Route route = new Route(builder.pipeline);
+    route.mayBeDetour = !builder.context.catalog.uniques().isEmpty();
+    givenEnds.forEach(
+        end -> route.moves.add(new Route.Move(Route.Kind.UNSORTABLE, end, new BitSet())));
+    builder.context.routes.put(source, route);
+    addSteps();
+    route.end();
+  }
+
+  private void addSteps() {
     new MatchPlanner(
             builder,
             givenEnds.stream().map(end -> alone(pattern.nodes().get(end))).toList(),
@@ -298,8 +323,9 @@ final class PatternSearchPlanner {
             node.labels() == null ? List.of() : List.of(node.labels()));
     if (builder.scope.has(name)
         || equated.stream().anyMatch(key -> builder.context.isKey(label, key))
-        || builder.context.catalog.uniques().stream()
-            .anyMatch(unique -> unique.label() == label && isNamedBy(unique, equated))) {
+        || (!ignoresConstraints
+            && builder.context.catalog.uniques().stream()
+                .anyMatch(unique -> unique.label() == label && isNamedBy(unique, equated)))) {
       return Selectivity.ONE;
     }
     return equated.isEmpty() ? Selectivity.NONE : Selectivity.SOME;

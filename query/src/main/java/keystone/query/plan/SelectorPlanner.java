@@ -68,7 +68,7 @@ final class SelectorPlanner {
     BitSet searched = SearchedLinks.of(builder, named, where);
     if (builder.context.uses(Optimisation.MEETING_SEARCHES)
         && SearchedLinks.leaveLongLink(named, searched)) {
-      PatternSearchPlanner whole = new PatternSearchPlanner(builder, named, where);
+      PatternSearchPlanner whole = new PatternSearchPlanner(builder, source, named, where);
       if (whole.suits()) {
         whole.plan();
         return;

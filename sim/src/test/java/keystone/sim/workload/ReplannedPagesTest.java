@@ -109,6 +109,33 @@ final class ReplannedPagesTest {
         .doesNotContain("page order");
   }
 
+  @Test
+  void aLimitStillEndsPathsThatAreTooManyToList() {
+    cluster.run(0, "CREATE INDEX FOR (b:B) ON (b.code)");
+    String page = "MATCH (:A {g: 1})-[*2..]-(b:B {code: 103}) RETURN b.code LIMIT 1";
+    assertThat(planOf(page)).doesNotContain("page order");
+    assertThat(cluster.run(0, page)).isEqualTo("[103]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SHORTEST 9 (:A {id: 1})-[:S]-+()-[:R]-+(:B {code: 103})",
+        "SHORTEST 9 (:A {id: 1})-[:R]->+()-[:S]->+()-[:R]->+(:B {code: 103})",
+        "SHORTEST 9 (:B {code: 101})-[:R]->+()-[:S]->+()-[:R]->+(:B {id: 3})",
+        "SHORTEST 9 (:B {code: 103})<-[:R]-+()<-[:S]-+()<-[:R]-+(:B {code: 101})",
+        "SHORTEST 3 (:B {code: 103})<-[:R]-+()<-[:S]-+()<-[:R]-+(:A {g: 1})",
+        "SHORTEST 3 (:A {g: 1})<-[:S]-+()-[:R]->+(:B {code: 103})",
+        "SHORTEST 3 (:A {g: 1})-[:R]->+()-[:S]->+()-[:R]->+(:B {code: 103})",
+        "ALL SHORTEST (:A {g: 1})-[:R]-+(:B)-[:S]-+(:B {code: 103})"
+      })
+  void aSearchOverSeveralLongLinksKeepsItsOrderToo(String pattern) {
+    String page = "MATCH p = " + pattern + " RETURN [e IN relationships(p) | e.id] SKIP 0";
+    String before = cluster.run(0, page);
+    cluster.run(0, "CREATE CONSTRAINT FOR (b:B) REQUIRE b.code IS UNIQUE");
+    assertThat(cluster.run(0, page)).isNotEmpty().isEqualTo(before);
+  }
+
   private String planOf(String text) {
     return cluster.await(
         cluster.start(
