@@ -59,6 +59,8 @@ With 16 clients that wait for their answers, nothing is paced. `bench wide`'s th
 400 to 640 in the directory, on that crowded machine and without Neo4j beside them. Sockets and wake-ups were 28% of the proxy, and the executor with its reads 32%. Counting
 values' memory was 3%. On a node, a quarter went to index lookups that visit all 1,024 partitions, and a tenth to ticks that do the same.
 
+One short run of `payments` with `--clients 16 --managed` took 1.46 of Neo4j's CPU, where the aim is 0.5. It had 4,000 requests, so both systems were still compiling.
+
 ## The load generator
 
 Against a stand-in that answered after 10 ms, it held 12,000 traversals a second with a p99 of 10.7 ms. Offered 24,000, it got 20,011 answers on 0.95 of its four cores.
