@@ -61,3 +61,5 @@ Also seen:
 - Refusals at 19,200 lasted for the first 90 s, with every JVM mostly idle. The limit on concurrency seems to rise too slowly where trips are long and noisy.
 
 My guess from the first run, that the tail was cold reads after benchings, was wrong.
+
+[The next run](wide-after-fixes.md) tries the fixes.
