@@ -49,6 +49,9 @@ Trials begin at a round trip of 12 ms and not 6, since a healthy proxy there has
 
 Longer gaps made a fault test fail: the nodes behind a paused relay were blamed before it was. A relay was probed only once it had answered the last probe. It now gets one with each turn's reads.
 
+I had left a write that a relay lost to R10. But any later answer makes a primary look healthy, so it waited for the resend at 250 ms: with a relay cut off from its group, writes' p99 was 268 ms.
+Such a write is now sent again when the reads leave its relay, which makes that 41.
+
 ## Real processes
 
 `churn --size 2 --nodes 12` at 4,800 a second, on a machine that other work had overloaded, with the first version of the gap. Each setting was switched on twice for 6 s in one running cluster

@@ -76,7 +76,9 @@ final class Primaries {
     }
     if (routing.term(participant.partition) != participant.term
         || (broke && ageNanos > AFTER_BREAK_NANOS)
-        || (participant.onlyRelayed && !link.health.isLate())) {
+        || (participant.onlyRelayed && !link.health.isLate())
+        || (participant.groupRelay != null
+            && !participant.groupRelay.equals(groupRelay(participant, routing, link)))) {
       transmit(participant, routing, link, nowNanos);
     } else if (ageNanos > participant.resendAfterNanos
         && link.peer.backlogBytes() < BACKLOG_BYTES) {
@@ -97,6 +99,7 @@ final class Primaries {
     participant.linkBreaks = link.breaks;
     participant.relayed = false;
     participant.onlyRelayed = false;
+    participant.groupRelay = null;
     Message message = addressed(participant, routing);
     if (message == null) {
       return;
@@ -114,13 +117,13 @@ final class Primaries {
       return;
     }
     boolean routine = participant.resendAfterNanos == FIRST_RESEND_NANOS && !link.health.isLate();
-    int primary = routing.primaryNode(participant.partition);
-    Peer relay = routine ? groups.relayTo(routing.node(primary), link) : null;
+    Peer relay = routine ? groupRelay(participant, routing, link) : null;
     Peer way = link.peer;
     Message sent = message;
     if (relay != null && relay.backlogBytes() + bytesOf(message) < SHARED_BYTES) {
       way = relay;
-      sent = new Relayed(primary, message);
+      participant.groupRelay = relay;
+      sent = new Relayed(routing.primaryNode(participant.partition), message);
     }
     if (routine && message instanceof Outcome) {
       way.sendLazily(sent);
@@ -128,6 +131,10 @@ final class Primaries {
       way.send(sent);
       link.expectAnswer(nowNanos);
     }
+  }
+
+  private @Nullable Peer groupRelay(Participant participant, Routing routing, CoreLink link) {
+    return groups.relayTo(routing.node(routing.primaryNode(participant.partition)), link);
   }
 
   /** Sends the message through a backup of its partition, and returns whether one would do. */

@@ -60,7 +60,8 @@ final class CensusTest {
   void readsLeaveATroubledRelayAndStayWithTheNodesBehindIt(Trouble trouble) {
     Census.Result result = Census.of(RELAYED, trouble);
 
-    assertThat(result.traversals().failures()).isZero();
+    assertThat(result.traversals().failures() + result.writes().failures()).isZero();
+    assertThat(result.writes().p99Millis()).as("well before a timed resend").isLessThan(100);
     assertThat(result.traversals().p99Millis()).isLessThan(50);
     assertThat(count(result, "reads: relayed")).isGreaterThan(0.8 * count(result, "reads"));
     assertThat(count(result, "reads: hedged")).isLessThan(0.005 * count(result, "reads"));
@@ -70,7 +71,8 @@ final class CensusTest {
   void aNodeThatItsRelayCannotReachIsAskedDirectly() {
     Census.Result result = Census.of(RELAYED, Trouble.NEIGHBOURS_CUT);
 
-    assertThat(result.traversals().failures()).isZero();
+    assertThat(result.traversals().failures() + result.writes().failures()).isZero();
+    assertThat(result.writes().p99Millis()).as("well before a timed resend").isLessThan(100);
     assertThat(result.traversals().p99Millis()).isLessThan(50);
     assertThat(count(result, "reads: hedged")).isLessThan(0.015 * count(result, "reads"));
   }
