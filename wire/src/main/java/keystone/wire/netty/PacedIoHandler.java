@@ -5,7 +5,8 @@ import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongBinaryOperator;
+import java.util.function.LongConsumer;
 import keystone.runtime.Pacer;
 
 /**
@@ -14,13 +15,19 @@ import keystone.runtime.Pacer;
  */
 final class PacedIoHandler implements IoHandler {
   private final IoHandler handler;
-  private final Pacer pacer;
+  private final LongBinaryOperator holds;
+  private final LongConsumer sleep;
   private final AtomicLong busyNanos;
   private long activeNanos;
   private long lastRunEndNanos = System.nanoTime();
 
-  PacedIoHandler(IoHandler handler, Pacer pacer, AtomicLong busyNanos) {
-    this.pacer = pacer;
+  /**
+   * @param holds as {@link Pacer#holdNanos}
+   */
+  PacedIoHandler(
+      IoHandler handler, LongBinaryOperator holds, LongConsumer sleep, AtomicLong busyNanos) {
+    this.holds = holds;
+    this.sleep = sleep;
     this.handler = handler;
     this.busyNanos = busyNanos;
   }
@@ -75,10 +82,10 @@ final class PacedIoHandler implements IoHandler {
    * polled before any timer runs, so an answer that came meanwhile is never found missing.
    */
   private void hold(IoHandlerContext context, long nowNanos) {
-    long holdNanos = pacer.holdNanos(lastRunEndNanos - activeNanos, nowNanos);
+    long holdNanos = holds.applyAsLong(lastRunEndNanos - activeNanos, nowNanos);
     if (holdNanos > 0) {
       // Without a timer the delay is a second.
-      LockSupport.parkNanos(Math.min(holdNanos, context.delayNanos(nowNanos)));
+      sleep.accept(Math.min(holdNanos, context.delayNanos(nowNanos)));
     }
   }
 

@@ -1,39 +1,46 @@
 package keystone.wire.netty;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 import java.util.concurrent.CompletableFuture;
-import keystone.runtime.Pacer;
-import org.junit.jupiter.api.Test;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** A busy machine only makes this take longer: it waits for what a wrong loop would never do. */
+/**
+ * The loop is Netty's own, since only that shows a hold which reads the wrong one of its clocks.
+ * Times are hours, and are noted and not slept.
+ */
 @Timeout(60)
 final class PacedIoHandlerTest {
-  private static final int TIMERS = 4;
+  private final CompletableFuture<Long> sleptNanos = new CompletableFuture<>();
+  private long holdNanos;
 
-  private final NettyLoop loop = new NettyLoop("paced");
-  private final CompletableFuture<Boolean> done = new CompletableFuture<>();
+  @ParameterizedTest
+  @CsvSource({"8, 4, 4", "4, 8, 4"})
+  void aHoldLastsUntilItsEndOrTheNextTimer(int hold, int timer, int slept) throws Exception {
+    EventLoopGroup loop =
+        new MultiThreadIoEventLoopGroup(
+            1,
+            executor ->
+                new PacedIoHandler(
+                    Sockets.ioHandlers().newHandler(executor),
+                    (_, _) -> holdNanos,
+                    sleptNanos::complete,
+                    new AtomicLong()));
+    try {
+      loop.execute(() -> {
+        var _ = loop.schedule(() -> {}, timer, HOURS);
+        holdNanos = HOURS.toNanos(hold);
+      });
 
-  @Test
-  void timersWakeALoopSeveralTimesInOnePeriod() {
-    try (loop) {
-      loop.execute(() -> ring(0, 0));
-
-      assertThat(done.join()).isTrue();
-    }
-  }
-
-  private void ring(long lastEndNanos, int inPeriod) {
-    Pacer pacer = loop.pacer();
-    pacer.follow(Pacer.MAX_PERIOD_NANOS);
-    long endNanos = pacer.turnAtOrAfter(loop.nowNanos());
-    int count = pacer.periodNanos() > 0 && endNanos == lastEndNanos ? inPeriod + 1 : 0;
-    if (count == TIMERS) {
-      done.complete(true);
-    } else {
-      loop.schedule(MILLISECONDS.toNanos(1) / 5, () -> ring(endNanos, count));
+      assertThat(sleptNanos.get()).isBetween(HOURS.toNanos(slept - 1), HOURS.toNanos(slept));
+    } finally {
+      var _ = loop.shutdownGracefully(0, 0, HOURS);
     }
   }
 }
