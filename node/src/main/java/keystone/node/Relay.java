@@ -24,8 +24,8 @@ import keystone.wire.storage.StorageTags;
 
 /**
  * Carries writes between a proxy and a primary that it cannot reach (R10), and short reads and
- * writes between a proxy and the nodes of a group (R12). It keeps only the way back, and may drop anything: the
- * proxy sends again. For one loop.
+ * writes between a proxy and the nodes of a group (R12). It keeps only the way back, and may drop
+ * anything: the proxy sends again. For one loop.
  */
 final class Relay {
   private static final long IDLE_NANOS = SECONDS.toNanos(10);
@@ -59,7 +59,10 @@ final class Relay {
   void forward(Peer from, ByteReader body) {
     int node = body.readVarInt();
     int tag = body.readByte();
-    if (tag != StorageTags.READ && tag != StorageTags.CANCEL_READ && tag != StorageTags.PREPARE && tag != StorageTags.OUTCOME) {
+    if (tag != StorageTags.READ
+        && tag != StorageTags.CANCEL_READ
+        && tag != StorageTags.PREPARE
+        && tag != StorageTags.OUTCOME) {
       throw new FormatException("a message of the tag " + tag + " cannot be relayed");
     }
     if (node < 0 || node >= image.get().nodes().size()) {

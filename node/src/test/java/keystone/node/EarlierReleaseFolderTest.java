@@ -134,6 +134,7 @@ final class EarlierReleaseFolderTest {
     }
     new Ledger(other).write(20);
     outrun(other);
+    cluster.forgetRecentCommits();
     replaceFirstLogAndStart(other);
     abortTransactions(20);
 
@@ -188,6 +189,7 @@ final class EarlierReleaseFolderTest {
   void alsoIfOtherNodesHaveTheLastCommit() throws IOException {
     use(new SimCluster(1, 8, 8, NO_FLUSHES));
     writeTwoFilesAndStop();
+    cluster.forgetRecentCommits();
     startWithoutNewestFilesOfPartition0();
 
     assertThat(isDown()).isTrue();
@@ -299,6 +301,7 @@ final class EarlierReleaseFolderTest {
   private void startWithALogOf(SimCluster other) throws IOException {
     // Its directory has come further than the other's, or that alone would stop it (T8).
     ledger.write(400);
+    cluster.forgetRecentCommits();
     replaceFirstLogAndStart(other);
   }
 
