@@ -43,7 +43,6 @@ class CompileTest {
           INSERT (:A)                                     @ UNSUPPORTED @ insert clause
           CREATE DATABASE d                               @ UNSUPPORTED @ create database
           CREATE TEXT INDEX FOR (a:A) ON a.x              @ UNSUPPORTED @ TEXT index
-          MATCH p = ACYCLIC (a)-->+(b) RETURN p           @ UNSUPPORTED @ ACYCLIC
           MATCH ANY SHORTEST (a)-->+(b), (c) RETURN c     @ SYNTAX @ the only one in its MATCH
           MATCH SHORTEST 0 (a)-->+(b) RETURN a            @ SYNTAX @ greater than 0
           RETURN 1 IS :: INTEGER NOT NULL | STRING        @ SYNTAX @ must be nullable

@@ -97,6 +97,11 @@ public final class Evaluation implements Environment {
   }
 
   @Override
+  public @Nullable Object asMap(@Nullable Object value) {
+    return value;
+  }
+
+  @Override
   public String typeName(int token) {
     return "TYPE" + token;
   }

@@ -17,7 +17,17 @@ public interface PreparedStatement {
     READ_WRITE,
     SCHEMA,
     /** Writes no data, but changes users or teams, or ends transactions. It must run to its end. */
-    ADMINISTRATIVE
+    ADMINISTRATIVE;
+
+    /** How clients are told of it. */
+    public String code() {
+      return switch (this) {
+        case READ -> "r";
+        case WRITE -> "w";
+        case READ_WRITE -> "rw";
+        case SCHEMA, ADMINISTRATIVE -> "s";
+      };
+    }
   }
 
   Kind kind();

@@ -89,6 +89,72 @@ final class PrunedPathsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void whatAPathRecallsAgreesWithListing(int seed) {
+    Random random = new Random(seed);
+    MemoryDatabase database = randomGraph(random);
+    database.run("MATCH (a)-[r]->(b) SET r.at = nullIf((a.k * 5 + b.k * 3 + id(r)) % 9, 4)");
+    for (String link :
+        List.of(
+            "((y)-[r:R]->()){1,3}",
+            "((y)-[r:R]-()){0,3}",
+            "(()<-[r:R]-(y))+",
+            "(()-[r:R]-(y)--()){1,2}")) {
+      for (String test :
+          List.of(
+              "true",
+              "all(e IN r WHERE e.ok)",
+              "none(v IN y WHERE v.k = 2)",
+              "all(v IN nodes(p) WHERE v.open)",
+              "all(v IN nodes(p)[1..-1] WHERE v.open)",
+              "all(i IN range(0, size(r) - 2) WHERE r[i].at < r[i + 1].at)",
+              "all(i IN range(1, size(y) - 1) WHERE y[i - 1].k <= y[i].k + r[i - 1].at)",
+              "all(i IN range(1, length(p) - 1) WHERE relationships(p)[i - 1].at <= relationships(p)[i].at)",
+              "allReduce(s = {at: 0}, e IN r | {at: e.at, ok: e.at > s.at}, s.ok)",
+              "allReduce(s = {}, e IN r | {was: s.at, at: e.at}, s.was IS NULL OR s.was < s.at)",
+              "allReduce(at = a.k, e IN relationships(p) | CASE WHEN e.at >= at THEN e.at END, at IS NOT NULL)",
+              "allReduce(n = 0, y IN y | n + y.k, 0 <= n - 1 < 7 AND y.open) AND allReduce(n = 0, e IN r | n + 1, n <= b.k)")) {
+        for (String match :
+            List.of(
+                "p = #(a) @ (b)",
+                "(b) WITH b SKIP 0 MATCH p = #(a) @ (b)",
+                "(a) WITH a, a AS b MATCH p = #(a) @ (b)")) {
+          agree(
+              database,
+              "MATCH %s WHERE %s RETURN %s"
+                  .formatted(
+                      match
+                          .replace("@", link)
+                          .replace("#", any(List.of("", "", "ACYCLIC "), random)),
+                      test,
+                      any(List.of("DISTINCT a.k, b.k", "a.k, b.k, [e IN r | id(e)]"), random)));
+        }
+      }
+    }
+  }
+
+  /** Fourteen accounts that have all paid each other have millions of paths of seven payments. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "all(i IN range(0, size(r) - 2) WHERE r[i].at < r[i + 1].at)",
+        "all(i IN range(1, size(y) - 1) WHERE y[i - 1].k < y[i].k)",
+        "allReduce(at = -1, e IN r | CASE WHEN e.at > at THEN e.at END, at IS NOT NULL)"
+      })
+  void aRingInTimeOrderListsOnlyPathsInThatOrder(String inOrder) {
+    MemoryDatabase database = new MemoryDatabase(1);
+    database.run("UNWIND range(0, 13) AS k CREATE ({k: k})");
+    database.run("MATCH (a), (b) WHERE a <> b CREATE (a)-[:R {at: a.k}]->(b)");
+    database.limitCheckpoints(400_000);
+    assertThat(
+            database
+                .run(
+                    "MATCH (a {k: 0}) ((y)-[r:R]->()){7} (a) WHERE " + inOrder + " RETURN count(*)")
+                .rows())
+        .hasToString("[[1716]]");
+  }
+
+  @ParameterizedTest
   @CsvSource(
       delimiter = ';',
       value = {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import keystone.acceptance.Servers;
 import keystone.acceptance.differential.Verdicts.Verdict;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,34 @@ class DifferentialTest {
           verdicts.agree("seed " + seed, servers.differenceInValue(call.text(), call.parameters()));
         }
       }
+      assertThat(verdicts.of(Verdict.DIFFERENT)).isEmpty();
+    }
+  }
+
+  @Test
+  void pathModesAndReductionsAgreeWithNeo4j() throws IOException {
+    try (Servers servers = Servers.start()) {
+      servers.onBoth("UNWIND range(0, 5) AS i CREATE (:$(['A', 'B'][i % 2]) {k: i})");
+      servers.onBoth(
+          "UNWIND range(1, 14) AS i MATCH (a {k: i % 6}), (b {k: i * i % 11 % 6}) CREATE (a)-[:$(['R', 'R', 'S'][i % 3]) {at: nullIf(i * 5 % 9, 4)}]->(b)");
+      for (String statement :
+          List.of(
+              "MATCH p = ACYCLIC (a)--{0,4}(b) RETURN [n IN nodes(p) | n.k]",
+              "MATCH ACYCLIC (a)-->(b) (()-->()--(y)){1,2} (c) RETURN *",
+              "MATCH p = ALL SHORTEST ACYCLIC (a)-->{2,}(b) RETURN [n IN nodes(p) | n.k]",
+              "MATCH (a) (()-[r]->()){1,5} (a) WHERE allReduce(s = {at: 0}, e IN r | {at: e.at, ok: e.at >= s.at}, s.ok) RETURN a.k, [e IN r | e.at]",
+              "MATCH (a) ((y)--()){0,3} () WHERE allReduce(n = a.k, v IN y | n + v.k, n < 8) RETURN a.k, [v IN y | v.k]",
+              "MATCH ()-[r]->{3}() RETURN [e IN r | e.at], allReduce(s = 0, e IN r | e.at, s > 1)",
+              "MATCH (a), (b) RETURN round(vector.similarity.cosine([a.k, 1], [3, b.k]), 4), round(vector.similarity.euclidean([a.k, 0.1], [3, b.k]), 4)",
+              "UNWIND ['é', 'ﬁ', '한', null] AS s RETURN normalize(s, NFD), normalize(s, NFKC), s IS NFKD NORMALIZED")) {
+        verdicts.agree("listed", servers.difference(statement, Map.of(), false));
+      }
+      // Neo4j finds nothing for the first of these.
+      String byRow =
+          "MATCH (a) MATCH (a)-[:$any(['R', 'S'][..a.k % 3])]-(b:$(labels(a))) RETURN a.k, b.k";
+      String byFilter =
+          "MATCH (a)-[r]-(b) WHERE type(r) IN ['R', 'S'][..a.k % 3] AND labels(b) = labels(a) RETURN a.k, b.k";
+      verdicts.judgeRead("listed", servers.askKeystone(byRow, Map.of(), false), byRow, byFilter);
       assertThat(verdicts.of(Verdict.DIFFERENT)).isEmpty();
     }
   }

@@ -83,6 +83,19 @@ public sealed interface Expression {
       implements Expression {}
 
   /**
+   * {@code allReduce(accumulator = initial, variable IN list | step, test)}: whether the test holds
+   * after every step.
+   */
+  record AllReduce(
+      String accumulator,
+      Expression initial,
+      String variable,
+      Expression list,
+      Expression step,
+      Expression test)
+      implements Expression {}
+
+  /**
    * {@code subject {.*, .name, key: value, variable}}: null if the subject is null, and otherwise
    * the entries, laid over the subject's properties if {@code allProperties} is set.
    */

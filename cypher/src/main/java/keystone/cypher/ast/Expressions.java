@@ -76,6 +76,7 @@ public final class Expressions {
               r.variable(),
               f.apply(r.list()),
               f.apply(r.step()));
+      case Expression.AllReduce all -> mapChildrenInScope(all, (child, _) -> f.apply(child));
       case MapProjection(var subject, var all, var entries) ->
           new MapProjection(f.apply(subject), all, mapValues(entries, f));
     };
@@ -104,6 +105,14 @@ public final class Expressions {
               name,
               f.apply(list, List.of()),
               f.apply(step, List.of(total, name)));
+      case Expression.AllReduce(var total, var initial, var name, var list, var step, var test) ->
+          new Expression.AllReduce(
+              total,
+              f.apply(initial, List.of()),
+              name,
+              f.apply(list, List.of()),
+              f.apply(step, List.of(total, name)),
+              f.apply(test, List.of(total, name)));
       default -> mapChildren(e, child -> f.apply(child, List.of()));
     };
   }
@@ -117,7 +126,9 @@ public final class Expressions {
           operator == BinaryOperator.SUBSCRIPT && !(index instanceof Literal(Long _));
       case MapProjection projection -> projection.allProperties();
       case FunctionCall(var function, _) ->
-          function == ScalarFunction.KEYS || function == ScalarFunction.PROPERTIES;
+          function.readsElements()
+              || function == ScalarFunction.KEYS
+              || function == ScalarFunction.PROPERTIES;
       default -> false;
     };
   }

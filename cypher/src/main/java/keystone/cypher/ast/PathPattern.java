@@ -3,6 +3,7 @@ package keystone.cypher.ast;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import keystone.cypher.function.ScalarFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,13 @@ import org.jspecify.annotations.Nullable;
  */
 public record PathPattern(
     @Nullable String variable, Selector selector, List<Node> nodes, List<Link> links) {
+
+  /** The predicate that the mode {@code ACYCLIC} puts on a path. */
+  public static Expression isAcyclic(String path) {
+    return new Expression.Unary(
+        UnaryOperator.ALL_DIFFERENT,
+        new Expression.FunctionCall(ScalarFunction.NODES, List.of(new Expression.Variable(path))));
+  }
 
   /** The same, with each dynamic label and type replaced. */
   public PathPattern mapDynamic(Function<LabelExpression.Dynamic, LabelExpression> f) {

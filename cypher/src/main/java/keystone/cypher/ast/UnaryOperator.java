@@ -6,5 +6,7 @@ public enum UnaryOperator {
   NEGATE,
   PLUS,
   IS_NULL,
-  IS_NOT_NULL
+  IS_NOT_NULL,
+  /** Whether a list has no vertex twice. No text has it, but {@code ACYCLIC} becomes it. */
+  ALL_DIFFERENT
 }

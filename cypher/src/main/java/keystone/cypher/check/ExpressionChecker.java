@@ -197,6 +197,7 @@ final class ExpressionChecker {
             new Quantified(quantifier, variable, source.expression(), test), StaticType.BOOLEAN);
       }
       case Reduce reduce -> reduce(reduce);
+      case Expression.AllReduce all -> allReduce(all);
       case Subquery subquery -> subquery(subquery);
     };
   }
@@ -290,6 +291,22 @@ final class ExpressionChecker {
     return new Typed(
         new Reduce(e.accumulator(), initial, e.variable(), source.expression(), step.expression()),
         StaticType.ANY);
+  }
+
+  private Typed allReduce(Expression.AllReduce e) {
+    Expression initial = check(e.initial()).expression();
+    Typed source = expect(e.list(), StaticType.LIST);
+    ExpressionChecker body =
+        with(e.accumulator(), StaticType.ANY).with(e.variable(), source.type().element());
+    return new Typed(
+        new Expression.AllReduce(
+            e.accumulator(),
+            initial,
+            e.variable(),
+            source.expression(),
+            body.check(e.step()).expression(),
+            body.predicate(e.test())),
+        StaticType.BOOLEAN);
   }
 
   private Typed subquery(Subquery subquery) {

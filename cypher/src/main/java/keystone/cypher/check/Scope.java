@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import keystone.cypher.ast.Expression;
 import keystone.cypher.type.StaticType;
 import org.jspecify.annotations.Nullable;
 
@@ -91,7 +92,10 @@ final class Scope {
 
   /** What a star stands for, in alphabetical order. */
   List<String> ownNames() {
-    return own.keySet().stream().sorted().toList();
+    return own.keySet().stream()
+        .filter(name -> !new Expression.Variable(name).isHidden())
+        .sorted()
+        .toList();
   }
 
   /** Every visible name, in alphabetical order. */
@@ -100,6 +104,6 @@ final class Scope {
     if (outer != null) {
       outer.allNames().stream().filter(this::has).forEach(names::add);
     }
-    return List.copyOf(names);
+    return names.stream().filter(name -> !new Expression.Variable(name).isHidden()).toList();
   }
 }

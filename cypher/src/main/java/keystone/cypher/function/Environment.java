@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import keystone.model.VertexId;
+import org.jspecify.annotations.Nullable;
 
 /** What functions take from outside their arguments. The executor has one for each statement. */
 public interface Environment {
@@ -27,6 +28,9 @@ public interface Environment {
 
   /** The labels that a vertex has now. */
   List<String> labels(VertexId vertex);
+
+  /** The properties that a vertex or an edge has now. Any other value as it is. */
+  @Nullable Object asMap(@Nullable Object value);
 
   String typeName(int token);
 

@@ -47,6 +47,9 @@ public final class Functions {
     if (function == ScalarFunction.NULL_IF) {
       return Boolean.TRUE.equals(Values.equal(arguments[0], arguments[1])) ? null : arguments[0];
     }
+    if (function.apocFamily() != null) {
+      return Apoc.apply(function, arguments, environment);
+    }
     Signature signature = function.signature();
     Object[] present = new Object[arguments.length];
     for (int i = 0; i < arguments.length; i++) {
@@ -118,6 +121,9 @@ public final class Functions {
           Lists.map((List<?>) arguments[0], e -> Conversions.toInteger(e, true), environment);
       case TO_FLOAT_LIST -> Lists.map((List<?>) arguments[0], Conversions::toFloat, environment);
       case TO_STRING_LIST -> Lists.map((List<?>) arguments[0], Conversions::toText, environment);
+      case NORMALIZE -> NormalForms.of((String) arguments[0], (String) arguments[1], environment);
+      case COSINE_SIMILARITY, EUCLIDEAN_SIMILARITY ->
+          Vectors.similarity(function, (List<?>) arguments[0], (List<?>) arguments[1]);
       case E -> Math.E;
       case PI -> Math.PI;
       case RAND -> environment.random().nextDouble();

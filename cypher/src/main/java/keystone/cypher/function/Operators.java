@@ -1,6 +1,7 @@
 package keystone.cypher.function;
 
 import java.time.temporal.Temporal;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import keystone.cypher.ast.BinaryOperator;
@@ -22,6 +23,7 @@ public final class Operators {
       case IS_NULL -> operand == null;
       case IS_NOT_NULL -> operand != null;
       case NOT -> not(truth(operand));
+      case ALL_DIFFERENT -> new HashSet<>(asList(operand)).size() == asList(operand).size();
       case NEGATE -> operand == null ? null : Arithmetic.negate(operand);
       case PLUS -> {
         if (operand != null && !(operand instanceof Number || operand instanceof CypherDuration)) {

@@ -1,5 +1,7 @@
 package keystone.cypher.function;
 
+import java.util.function.Function;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import keystone.model.ErrorCode;
@@ -7,7 +9,7 @@ import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
 import keystone.model.value.ValueTooLarge;
 
-/** The {@code =~} operator. Every step of a match is counted, so no pattern can hold a thread. */
+/** Regular expressions. Every step of a match is counted, so no pattern can hold a thread. */
 final class Regex {
   private static final long FREE_STEPS = 2_000_000;
   private static final long STEPS_PER_CHAR = 100;
@@ -38,6 +40,12 @@ final class Regex {
   }
 
   static boolean matches(String text, String regex, Environment environment) {
+    return search(text, regex, environment, Matcher::matches);
+  }
+
+  /** Gives some work a matcher, whose steps all count against one limit. */
+  static <T> T search(
+      String text, String regex, Environment environment, Function<Matcher, T> work) {
     if (regex.length() > MAX_PATTERN_CHARS) {
       throw tooComplex();
     }
@@ -47,11 +55,11 @@ final class Regex {
         compiled = new Regex(regex);
         LAST.set(compiled);
       }
-      return compiled
-          .pattern
-          .matcher(compiled.new Metered(text, environment))
-          .useTransparentBounds(true)
-          .matches();
+      return work.apply(
+          compiled
+              .pattern
+              .matcher(compiled.new Metered(text, environment))
+              .useTransparentBounds(true));
     } catch (PatternSyntaxException e) {
       throw new KeystoneException(
           ErrorCode.SEMANTIC, GqlStatus.INVALID_DATA, "Invalid Regex: " + e.getDescription());

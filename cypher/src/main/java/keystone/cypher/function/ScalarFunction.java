@@ -85,6 +85,75 @@ public enum ScalarFunction {
   REPLACE("replace(STRING, STRING, STRING): STRING"),
   SPLIT("split(STRING, STRING|LIST): LIST<STRING>"),
   CHAR_LENGTH("char_length(STRING): INTEGER"),
+  NORMALIZE("normalize(STRING, STRING): STRING"),
+
+  COSINE_SIMILARITY("vector.similarity.cosine(LIST, LIST): FLOAT"),
+  EUCLIDEAN_SIMILARITY("vector.similarity.euclidean(LIST, LIST): FLOAT"),
+
+  TEXT_CLEAN("apoc.text.clean(STRING): STRING"),
+  TEXT_COMPARE_CLEANED("apoc.text.compareCleaned(STRING, STRING): BOOLEAN"),
+  TEXT_DISTANCE("apoc.text.distance(STRING, STRING): INTEGER"),
+  TEXT_LEVENSHTEIN_DISTANCE("apoc.text.levenshteinDistance(STRING, STRING): INTEGER"),
+  TEXT_LEVENSHTEIN_SIMILARITY("apoc.text.levenshteinSimilarity(STRING, STRING): FLOAT"),
+  TEXT_FUZZY_MATCH("apoc.text.fuzzyMatch(STRING, STRING): BOOLEAN"),
+  TEXT_HAMMING_DISTANCE("apoc.text.hammingDistance(STRING, STRING): INTEGER"),
+  TEXT_JARO_WINKLER_DISTANCE("apoc.text.jaroWinklerDistance(STRING, STRING): FLOAT"),
+  TEXT_SORENSEN_DICE_SIMILARITY("apoc.text.sorensenDiceSimilarity(STRING, STRING, STRING?): FLOAT"),
+  TEXT_PHONETIC("apoc.text.phonetic(STRING): STRING"),
+  TEXT_DOUBLE_METAPHONE("apoc.text.doubleMetaphone(STRING): STRING"),
+  TEXT_JOIN("apoc.text.join(LIST, STRING): STRING"),
+  TEXT_REPLACE("apoc.text.replace(STRING, STRING, STRING): STRING"),
+  TEXT_REGREPLACE("apoc.text.regreplace(STRING, STRING, STRING): STRING"),
+  TEXT_SPLIT("apoc.text.split(STRING, STRING, INTEGER?): LIST<STRING>"),
+  TEXT_REGEX_GROUPS("apoc.text.regexGroups(STRING, STRING): LIST"),
+  TEXT_CAPITALIZE("apoc.text.capitalize(STRING): STRING"),
+  TEXT_CAPITALIZE_ALL("apoc.text.capitalizeAll(STRING): STRING"),
+  TEXT_DECAPITALIZE("apoc.text.decapitalize(STRING): STRING"),
+  TEXT_LPAD("apoc.text.lpad(STRING, INTEGER, STRING?): STRING"),
+  TEXT_RPAD("apoc.text.rpad(STRING, INTEGER, STRING?): STRING"),
+
+  UTIL_MD5("apoc.util.md5(LIST): STRING"),
+  UTIL_SHA1("apoc.util.sha1(LIST): STRING"),
+  UTIL_SHA256("apoc.util.sha256(LIST): STRING"),
+  UTIL_SHA512("apoc.util.sha512(LIST): STRING"),
+
+  COLL_SUM("apoc.coll.sum(LIST): FLOAT"),
+  COLL_AVG("apoc.coll.avg(LIST): FLOAT"),
+  COLL_MIN("apoc.coll.min(LIST): ANY"),
+  COLL_MAX("apoc.coll.max(LIST): ANY"),
+  COLL_SORT("apoc.coll.sort(LIST): LIST"),
+  COLL_CONTAINS("apoc.coll.contains(LIST, ANY): BOOLEAN"),
+  COLL_CONTAINS_ALL("apoc.coll.containsAll(LIST, LIST): BOOLEAN"),
+  COLL_INDEX_OF("apoc.coll.indexOf(LIST, ANY): INTEGER"),
+  COLL_OCCURRENCES("apoc.coll.occurrences(LIST, ANY): INTEGER"),
+  COLL_TO_SET("apoc.coll.toSet(LIST): LIST"),
+  COLL_UNION("apoc.coll.union(LIST, LIST): LIST"),
+  COLL_UNION_ALL("apoc.coll.unionAll(LIST, LIST): LIST"),
+  COLL_INTERSECTION("apoc.coll.intersection(LIST, LIST): LIST"),
+  COLL_SUBTRACT("apoc.coll.subtract(LIST, LIST): LIST"),
+  COLL_REMOVE_ALL("apoc.coll.removeAll(LIST, LIST): LIST"),
+  COLL_DISJUNCTION("apoc.coll.disjunction(LIST, LIST): LIST"),
+  COLL_DUPLICATES("apoc.coll.duplicates(LIST): LIST"),
+  COLL_FREQUENCIES("apoc.coll.frequencies(LIST): LIST"),
+  COLL_FLATTEN("apoc.coll.flatten(LIST, BOOLEAN?): LIST"),
+  COLL_PAIRS("apoc.coll.pairs(LIST): LIST"),
+  COLL_PAIRS_MIN("apoc.coll.pairsMin(LIST): LIST"),
+  COLL_ZIP("apoc.coll.zip(LIST, LIST): LIST"),
+
+  MAP_GET("apoc.map.get(MAP|NODE|RELATIONSHIP, STRING, ANY?, BOOLEAN?): ANY"),
+  MAP_SUBMAP("apoc.map.submap(MAP|NODE|RELATIONSHIP, LIST, LIST?, BOOLEAN?): MAP"),
+  MAP_MERGE("apoc.map.merge(MAP|NODE|RELATIONSHIP, MAP|NODE|RELATIONSHIP): MAP"),
+  MAP_MERGE_LIST("apoc.map.mergeList(LIST): MAP"),
+  MAP_SET_KEY("apoc.map.setKey(MAP|NODE|RELATIONSHIP, STRING, ANY): MAP"),
+  MAP_REMOVE_KEY("apoc.map.removeKey(MAP|NODE|RELATIONSHIP, STRING, MAP?): MAP"),
+  MAP_REMOVE_KEYS("apoc.map.removeKeys(MAP|NODE|RELATIONSHIP, LIST, MAP?): MAP"),
+  MAP_CLEAN("apoc.map.clean(MAP|NODE|RELATIONSHIP, LIST, LIST): MAP"),
+  MAP_FROM_PAIRS("apoc.map.fromPairs(LIST): MAP"),
+  MAP_FROM_LISTS("apoc.map.fromLists(LIST, LIST): MAP"),
+
+  CONVERT_TO_JSON("apoc.convert.toJson(ANY): STRING"),
+  CONVERT_FROM_JSON_MAP("apoc.convert.fromJsonMap(STRING): MAP"),
+  CONVERT_FROM_JSON_LIST("apoc.convert.fromJsonList(STRING): LIST"),
 
   TIMESTAMP("timestamp(): INTEGER"),
   DATE("date(STRING|MAP|INSTANT?): DATE"),
@@ -137,7 +206,10 @@ public enum ScalarFunction {
   @SuppressWarnings("ImmutableEnumChecker") // A record of unmodifiable lists.
   private final Signature signature;
 
+  private final Apoc.@Nullable Family family;
+
   ScalarFunction(String signature) {
+    this.family = Apoc.Family.of(signature);
     this.signature = Signature.parse(signature);
   }
 
@@ -145,6 +217,15 @@ public enum ScalarFunction {
   public static @Nullable ScalarFunction named(String name) {
     String lower = name.toLowerCase(Locale.ROOT);
     return BY_NAME.containsKey(lower) ? BY_NAME.get(lower) : BY_OTHER_NAME.get(lower);
+  }
+
+  /** Whether it reads the properties of any vertex or edge within its arguments by itself. */
+  public boolean readsElements() {
+    return this == CONVERT_TO_JSON || family == Apoc.Family.MAP;
+  }
+
+  Apoc.@Nullable Family apocFamily() {
+    return family;
   }
 
   public Signature signature() {

@@ -29,6 +29,7 @@ import keystone.cypher.ast.Quantifier;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.jspecify.annotations.Nullable;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Lexer;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.AllReduceExpressionContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.CaseAlternativeContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.CaseExpressionContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.CountStarContext;
@@ -44,6 +45,7 @@ import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.LiteralContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.MapContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.MapProjectionContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.MapProjectionElementContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.NormalizeFunctionContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.NumberLiteralContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ParameterContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ParenthesizedExpressionContext;
@@ -94,12 +96,27 @@ final class AtomConverter {
                   conversion.name(reduce.variable(1)),
                   conversion.expression(reduce.expression(1)),
                   conversion.expression(reduce.expression(2)));
+          case AllReduceExpressionContext all -> allReduce(all);
+          case NormalizeFunctionContext call ->
+              CallConverter.normalized(conversion.expression(call.expression()), call.normalForm());
           case CountStarContext _ -> new Aggregate(AggregateFunction.COUNT, false, List.of());
           case FunctionInvocationContext call -> new CallConverter(conversion).function(call);
           case TrimFunctionContext trim -> new CallConverter(conversion).trim(trim);
           default -> new SubqueryConverter(conversion).convert(rule);
         };
     return conversion.at(rule, converted);
+  }
+
+  private Expression allReduce(AllReduceExpressionContext context) {
+    var parts = context.allReduceExpressionValidArguments();
+    if (parts == null) {
+      throw conversion.invalid(
+          context, "Write allReduce(accumulator = initial, x IN list | step, predicate)");
+    }
+    return new Expression.AllReduce(
+        conversion.name(parts.variable(0)), conversion.expression(parts.expression(0)),
+        conversion.name(parts.variable(1)), conversion.expression(parts.expression(1)),
+        conversion.expression(parts.expression(2)), conversion.expression(parts.expression(3)));
   }
 
   private Expression literal(LiteralContext context) {

@@ -1,6 +1,7 @@
 package keystone.cypher.parse;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import keystone.cypher.aggregate.AggregateFunction;
 import keystone.cypher.ast.Clause;
@@ -24,6 +25,7 @@ import keystone.cypher.ast.UnaryOperator;
 import keystone.cypher.function.ScalarFunction;
 import keystone.cypher.function.Signature;
 import org.antlr.v4.runtime.tree.ParseTree;
+import org.jspecify.annotations.Nullable;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.CallClauseContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.FunctionInvocationContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.FunctionNameContext;
@@ -93,6 +95,11 @@ final class CallConverter {
         : new FunctionCall(function, arguments);
   }
 
+  static Expression normalized(Expression text, @Nullable ParseTree form) {
+    String name = form == null ? "NFC" : form.getText().toUpperCase(Locale.ROOT);
+    return new FunctionCall(ScalarFunction.NORMALIZE, List.of(text, new Expression.Literal(name)));
+  }
+
   /** A fallback that could fail or be costly is put in a CASE, so that it runs only if needed. */
   private Expression coalesce(List<Expression> arguments) {
     List<Expression> fallbacks = arguments.subList(1, arguments.size());
@@ -144,6 +151,10 @@ final class CallConverter {
     }
     ProcedureNameContext written = context.procedureName();
     String name = conversion.qualifiedName(written.namespace(), written.symbolicNameString());
+    Clause write = new ApocWrites(conversion, context).convert(name);
+    if (write != null) {
+      return write;
+    }
     Procedure procedure = conversion.procedure(written, name);
     List<Expression> arguments =
         context.procedureArgument().stream()

@@ -36,6 +36,7 @@ import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.Expression9Context;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ExpressionContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.IndexPostfixContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.LabelComparisonContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.NormalFormComparisonContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.NullComparisonContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.PostFixContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.PropertyPostfixContext;
@@ -204,7 +205,25 @@ final class OperatorConverter {
             new Expression.HasType(subject, new TypeConverter(conversion).convert(test.type()));
         yield test.NOT() == null ? hasType : new Unary(UnaryOperator.NOT, hasType);
       }
-      default -> throw conversion.unsupported(context, "IS NORMALIZED");
+      case NormalFormComparisonContext test ->
+          shared(
+              subject,
+              value -> {
+                // Only a string starts with anything. For other values the answer is null.
+                Expression isText =
+                    new Binary(BinaryOperator.STARTS_WITH, value, new Expression.Literal(""));
+                Expression same =
+                    new Binary(
+                        test.NOT() == null ? BinaryOperator.EQUAL : BinaryOperator.NOT_EQUAL,
+                        value,
+                        CallConverter.normalized(
+                            new Expression.FunctionCall(
+                                ScalarFunction.TO_STRING_OR_NULL, List.of(value)),
+                            test.normalForm()));
+                return new Expression.Case(
+                    List.of(new Expression.When(isText, same)), new Expression.Literal(null));
+              });
+      default -> throw conversion.unsupported(context);
     };
   }
 

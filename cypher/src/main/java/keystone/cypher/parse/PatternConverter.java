@@ -2,6 +2,7 @@ package keystone.cypher.parse;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.Expressions;
@@ -78,14 +79,11 @@ final class PatternConverter {
       throw conversion.invalid(prefix, "A path selector cannot be used to CREATE or MERGE");
     }
     PathModeContext mode = prefix.getRuleContext(PathModeContext.class, 0);
-    if (mode != null && mode.TRAIL() == null) {
-      throw conversion.unsupported(mode, "The path mode " + conversion.source(mode));
-    }
     if (prefix instanceof AllPathContext) {
-      return unprefixed(context);
+      return inMode(context, mode);
     }
     PatternConverter inner = new PatternConverter(conversion, true);
-    PathPattern path = inner.unprefixed(context);
+    PathPattern path = inner.inMode(context, mode);
     if (!path.selector().keepsAll() || context.getParent() instanceof ParenthesizedPathContext) {
       throw conversion.invalid(prefix, "A path selector must stand alone, before a whole pattern");
     }
@@ -98,6 +96,19 @@ final class PatternConverter {
             inner.where(null));
     return conversion.at(
         context, new PathPattern(path.variable(), selector, path.nodes(), path.links()));
+  }
+
+  /** A MATCH never repeats an edge, so a WALK is a TRAIL. */
+  private PathPattern inMode(PatternContext context, @Nullable PathModeContext mode) {
+    PathPattern path = unprefixed(context);
+    if (mode == null || mode.ACYCLIC() == null) {
+      return path;
+    }
+    String name =
+        Objects.requireNonNullElseGet(path.variable(), () -> conversion.hiddenName(context));
+    predicates.add(PathPattern.isAcyclic(name));
+    return conversion.at(
+        context, new PathPattern(name, path.selector(), path.nodes(), path.links()));
   }
 
   private Expression pathCount(@Nullable NonNegativeIntegerSpecificationContext context) {

@@ -299,6 +299,11 @@ public final class Execution implements Environment, AutoCloseable {
   }
 
   @Override
+  public @Nullable Object asMap(@Nullable Object value) {
+    return entities().asMap(value);
+  }
+
+  @Override
   public String typeName(int token) {
     return catalog().types().name(token);
   }

@@ -13,16 +13,27 @@ import keystone.query.execution.Execution;
 import keystone.query.execution.Memory;
 import org.jspecify.annotations.Nullable;
 
-/** {@code reduce}. It takes each list's first element together, then each second, and so on. */
+/**
+ * {@code reduce}. It takes each list's first element together, then each second, and so on.
+ *
+ * @param test for {@code allReduce}, whose value is whether this holds after every step
+ */
 public record Reduction(
-    Evaluator initial, int accumulatorSlot, Evaluator list, int elementSlot, Evaluator step)
+    Evaluator initial,
+    int accumulatorSlot,
+    Evaluator list,
+    int elementSlot,
+    Evaluator step,
+    @Nullable Evaluator test)
     implements Evaluator {
   @Override
   public Column evaluate(Batch batch, Execution execution) {
     Column lists = list.evaluate(batch, execution);
     Column initials = initial.evaluate(batch, execution);
     @Nullable Object[] totals = new Object[batch.size()];
+    @Nullable Object[] values = test == null ? totals : new Object[batch.size()];
     for (int row = 0; row < totals.length; row++) {
+      values[row] = lists.isNull(row) ? null : true;
       totals[row] = lists.isNull(row) ? null : initials.value(row);
     }
     Memory memory = execution.memory();
@@ -32,7 +43,7 @@ public record Reduction(
     for (int position = 0; !active.isEmpty(); position++) {
       execution.checkpoint();
       try (Memory.Scope _ = memory.enter()) {
-        active = advance(batch, execution, lists, totals, active, position);
+        active = advance(batch, execution, lists, totals, values, active, position);
         for (int i = 0; i < active.size(); i++) {
           int row = active.getInt(i);
           long bytes = memory.sizeOf(totals[row]);
@@ -42,8 +53,8 @@ public record Reduction(
       }
     }
     ColumnBuilder results = new ColumnBuilder(totals.length);
-    for (Object total : totals) {
-      results.add(total);
+    for (Object value : values) {
+      results.add(value);
     }
     return results.build();
   }
@@ -51,18 +62,22 @@ public record Reduction(
   @Override
   public void require(Demand demand) {
     step.require(demand);
+    if (test != null) {
+      test.require(demand);
+    }
     demand.define(accumulatorSlot);
     demand.define(elementSlot);
     initial.require(demand);
     list.require(demand);
   }
 
-  /** Takes in the elements at one position, and returns the rows that had one. */
+  /** Takes in the elements at one position, and returns the rows that may go on. */
   private IntArrayList advance(
       Batch batch,
       Execution execution,
       Column lists,
       @Nullable Object[] totals,
+      @Nullable Object[] values,
       IntArrayList candidates,
       int position) {
     IntArrayList rows = new IntArrayList(candidates.size());
@@ -85,7 +100,26 @@ public record Reduction(
       for (int i = 0; i < rows.size(); i++) {
         totals[rows.getInt(i)] = results.value(i);
       }
+      if (test != null) {
+        current.set(accumulatorSlot, results);
+        return undecided(rows, test.evaluate(current, execution), values);
+      }
     }
     return rows;
+  }
+
+  private static IntArrayList undecided(
+      IntArrayList rows, Column truths, @Nullable Object[] values) {
+    IntArrayList open = new IntArrayList(rows.size());
+    for (int i = 0; i < rows.size(); i++) {
+      Boolean truth = Truth.at(truths, i);
+      if (truth == null || !truth) {
+        values[rows.getInt(i)] = truth;
+      }
+      if (truth == null || truth) {
+        open.add(rows.getInt(i));
+      }
+    }
+    return open;
   }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import keystone.model.column.Column;
 import keystone.model.column.ValueColumn;
 import keystone.model.column.VertexColumn;
@@ -35,6 +36,7 @@ public final class RepeatStep extends StreamingStep {
   private final Repetition link;
   private final Stride first;
   private final Stride stride;
+  private final Stride last;
   private final Cycles.@Nullable Crossing crossing;
   private int[] liveLists = {};
   // The live lists, and then the items that the next repetition recalls.
@@ -51,13 +53,19 @@ public final class RepeatStep extends StreamingStep {
    *
    * @param first the first repetition, if the others differ from it by comparing their edge with
    *     the one before
+   * @param last the repetition that reaches the upper bound
    * @param crossing how the stride's edge is crossed, or null if every path must be listed
    */
   public RepeatStep(
-      Repetition link, @Nullable Stride first, Stride stride, Cycles.@Nullable Crossing crossing) {
+      Repetition link,
+      @Nullable Stride first,
+      Stride stride,
+      Stride last,
+      Cycles.@Nullable Crossing crossing) {
     this.first = first == null ? stride : first;
     this.link = link;
     this.stride = stride;
+    this.last = last;
     this.crossing = crossing;
   }
 
@@ -100,7 +108,7 @@ public final class RepeatStep extends StreamingStep {
   }
 
   private List<Stride> strides() {
-    return first.equals(stride) ? List.of(stride) : List.of(first, stride);
+    return Stream.of(first, stride, last).distinct().toList();
   }
 
   @Override
@@ -148,7 +156,7 @@ public final class RepeatStep extends StreamingStep {
   }
 
   private boolean advance(Execution execution, Batch batch, Paths paths, Predicate<Paths> reached) {
-    Stride taken = paths.length() == 0 ? first : stride;
+    Stride taken = paths.length() == 0 ? first : paths.length() + 1 == link.max() ? last : stride;
     Batch argument = taken.argument(batch, paths.rows().elements(), paths.ends());
     for (int i = 0; i < taken.recalledSlots().length; i++) {
       int item = liveLists.length + i;

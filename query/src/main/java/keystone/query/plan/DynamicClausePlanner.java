@@ -290,7 +290,7 @@ final class DynamicClausePlanner {
             bound.putAll(variant.scope.variables());
             bound
                 .keySet()
-                .removeIf(name -> inputs.containsKey(name) || name.startsWith(Text.HIDDEN));
+                .removeIf(name -> inputs.containsKey(name) || name.startsWith(Text.ANONYMOUS));
             outputs.addAll(bound.keySet());
             return columns(variant, row);
           });

@@ -235,7 +235,8 @@ final class Effects {
         expression instanceof Expression.Subquery
             || expression instanceof Expression.ListComprehension
             || expression instanceof Expression.Quantified
-            || expression instanceof Expression.Reduce;
+            || expression instanceof Expression.Reduce
+            || expression instanceof Expression.AllReduce;
     if (expression instanceof Expression.Subquery subquery) {
       nested(subquery.query(), bound);
     } else if (expression instanceof Expression.Property(var subject, String key)
@@ -246,7 +247,8 @@ final class Effects {
     } else if (expression instanceof Expression.HasLabel
         || expression instanceof Expression.HasDynamicLabels
         || (expression instanceof Expression.FunctionCall call
-            && call.function() == ScalarFunction.LABELS)) {
+            && (call.function() == ScalarFunction.LABELS
+                || call.function() == ScalarFunction.CONVERT_TO_JSON))) {
       read.add(new Part(Kind.LABEL, null));
     }
     Expressions.children(expression).forEach(this::add);

@@ -121,7 +121,9 @@ final class ExpressionCompiler {
         yield new Quantification(
             quantifier, compile(list), slot, with(variable, slot).compile(predicate));
       }
-      case Reduce reduce -> reduction(reduce);
+      case Reduce reduce -> reduction(reduce, null);
+      case Expression.AllReduce(var total, var initial, var name, var list, var step, var test) ->
+          reduction(new Reduce(total, initial, name, list, step), test);
       case MapProjection projection -> mapProjection(projection);
       case Subquery subquery -> subquery(subquery);
       case Aggregate aggregate ->
@@ -300,6 +302,13 @@ final class ExpressionCompiler {
           subject -> function == ScalarFunction.KEYS && subject instanceof VertexId,
           apply);
     }
+    if (function.readsElements()) {
+      if (function == ScalarFunction.CONVERT_TO_JSON) {
+        context.noteLabelTest(new LabelExpression.Wildcard());
+      }
+      List<Evaluator> compiled = compileAll(arguments);
+      return folded(new Call(compiled, apply, true, true, false), compiled);
+    }
     return function.deterministic()
         ? pure(arguments, apply)
         : new Call(compileAll(arguments), apply, false, false, false);
@@ -372,7 +381,7 @@ final class ExpressionCompiler {
         inner.compile(comprehension.result()));
   }
 
-  private Evaluator reduction(Reduce reduce) {
+  private Evaluator reduction(Reduce reduce, @Nullable Expression test) {
     int accumulator = builder.newSlot();
     int element = builder.newSlot();
     ExpressionCompiler inner =
@@ -382,7 +391,8 @@ final class ExpressionCompiler {
         accumulator,
         compile(reduce.list()),
         element,
-        inner.compile(reduce.step()));
+        inner.compile(reduce.step()),
+        test == null ? null : inner.compile(test));
   }
 
   private Evaluator subquery(Subquery subquery) {

@@ -57,10 +57,22 @@ record Link(
         && oriented(relationship.arrow(), reversed) == PathPattern.Arrow.RIGHT;
   }
 
-  /** Whether the expression is the list of its edges. */
+  /** Whether each repetition crosses one edge. */
+  boolean hasSingleEdges() {
+    return !(syntax instanceof PathPattern.Group group) || group.body().links().size() == 1;
+  }
+
+  /** Whether the expression is the list of its edges, one for each repetition. */
   boolean isItsEdges(Expression list) {
-    return (repeat() != null && list.equals(new Expression.Variable(name)))
-        || isOfItsPath(ScalarFunction.RELATIONSHIPS, list);
+    String edges =
+        syntax instanceof PathPattern.Group group
+            ? ((PathPattern.Relationship) group.body().links().getFirst()).variable()
+            : name;
+    return hasSingleEdges()
+        && ((repeat() != null
+                && list instanceof Expression.Variable(String named)
+                && named.equals(edges))
+            || isOfItsPath(ScalarFunction.RELATIONSHIPS, list));
   }
 
   /** Whether the expression is this function of the path that it is the whole of. */

@@ -57,7 +57,10 @@ final class Mentions {
       case Expression.Variable(String name) -> variables.add(name);
       case Expression.Property property -> properties.add(property.key());
       case Expression.FunctionCall(var function, _) -> unrepeatable |= !function.deterministic();
-      case Expression.ListComprehension _, Expression.Quantified _, Expression.Reduce _ ->
+      case Expression.ListComprehension _,
+          Expression.Quantified _,
+          Expression.Reduce _,
+          Expression.AllReduce _ ->
           locals = true;
       case Expression.Subquery inner -> {
         subquery = true;

@@ -177,7 +177,7 @@ final class PlanContext {
 
   /** A variable name that no text can hold. */
   String hiddenName() {
-    return Text.HIDDEN + "anon_" + hiddenNames++;
+    return Text.ANONYMOUS + hiddenNames++;
   }
 
   /** Notes that a write may change any element that the plan has bound so far. */

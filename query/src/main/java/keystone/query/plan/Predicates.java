@@ -133,6 +133,14 @@ final class Predicates {
     return pendingByVariable.getOrDefault(variable, List.of());
   }
 
+  /** The names of the paths that a link is part of. */
+  List<String> pathsOf(Link link) {
+    return pattern.paths.stream()
+        .filter(path -> path.links().contains(link.name()))
+        .map(MatchPattern.NamedPath::name)
+        .toList();
+  }
+
   List<Term> pending() {
     return List.copyOf(pending);
   }

@@ -71,10 +71,18 @@ final class RepeatPlanner {
       builder.confirm(link.from(reversed));
     }
     StridePlanner strides = new StridePlanner(builder.context, link, predicates);
+    if (builder.context.uses(Optimisation.STEPWISE_CONDITIONS)) {
+      strides.takeOverTotals(builder.context, predicates, reversed);
+    }
     Stride first = strides.comparesEdges() ? strides.plan(builder, reversed, true) : null;
     Stride stride = strides.plan(builder, reversed, false);
+    boolean closes =
+        first != null
+            && builder.scope.has(link.to(reversed))
+            && repeatOf(link).max() != PathPattern.Repeat.UNBOUNDED;
+    Stride last = closes ? strides.planLast(builder, reversed) : stride;
     Repetition repetition = bind(link, reversed, strides.listNames());
-    builder.add(new RepeatStep(repetition, first, stride, crossingOf(link)));
+    builder.add(new RepeatStep(repetition, first, stride, last, crossingOf(link)));
     uniqueness.addTrail(repetition.trailSlot(), stride.edges());
   }
 

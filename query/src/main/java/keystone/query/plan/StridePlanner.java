@@ -8,6 +8,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import keystone.cypher.Optimisation;
 import keystone.cypher.ast.BinaryOperator;
 import keystone.cypher.ast.Expression;
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It takes over predicates such as {@code all(r IN relationships(p) WHERE r.ts > $t)}, so that a
  * path is dropped at its first bad edge, by the storage node where it can. It does the same for a
- * {@link Succession}.
+ * {@link Succession}, and for a {@link RunningTotal}.
  */
 final class StridePlanner {
   /** A condition on part of a path, written for a variable of this name. */
@@ -43,11 +45,12 @@ final class StridePlanner {
   private final List<Partial> partials = new ArrayList<>();
   private final String reached;
   private final List<Succession> successions = new ArrayList<>();
+  private final List<RunningTotal> totals = new ArrayList<>();
   private @Nullable Uniqueness avoided;
 
   StridePlanner(PlanContext context, Link link, Predicates predicates) {
     this(context, link);
-    if (link.syntax() instanceof PathPattern.Relationship
+    if ((link.syntax() instanceof PathPattern.Relationship || !link.isShortest())
         && context.uses(Optimisation.STEPWISE_CONDITIONS)) {
       predicates.pending().forEach(term -> takeOver(term, predicates));
     }
@@ -88,15 +91,59 @@ final class StridePlanner {
     avoided = pattern;
   }
 
-  /** Whether each repetition but the first has to look at the edge before it. */
+  /** Takes over the predicates that a walk in this direction can test as it lists paths. */
+  void takeOverTotals(PlanContext context, Predicates predicates, boolean reversed) {
+    List<Expression> acyclic =
+        predicates.pathsOf(link).stream().map(PathPattern::isAcyclic).toList();
+    for (Predicates.Term term : predicates.pending()) {
+      if (acyclic.contains(term.expression)) {
+        List<String> vertices =
+            IntStream.range(0, body.nodes().size())
+                .mapToObj(i -> Patterns.nodeName(body, i))
+                .toList();
+        totals.add(RunningTotal.ofVisits(reversed ? vertices.reversed() : vertices, context));
+        if (link.path() != null) {
+          predicates.remove(term);
+        }
+      } else if (!reversed
+          && !term.mentions.unrepeatable
+          && term.expression instanceof Expression.AllReduce all) {
+        String element = elementOf(all.list());
+        if (element != null
+            && !all.accumulator().equals(all.variable())
+            && predicates.areBound(Mentions.of(all.initial()).variables, Set.of())
+            && predicates.areBound(
+                Mentions.of(all.step()).add(all.test()).variables,
+                Set.of(all.accumulator(), all.variable()))) {
+          totals.add(new RunningTotal(all, element));
+          predicates.remove(term);
+        }
+      }
+    }
+  }
+
+  /** Whether each repetition but the first has to recall something of those before it. */
   boolean comparesEdges() {
-    return !successions.isEmpty();
+    return !successions.isEmpty() || !totals.isEmpty();
   }
 
   Stride plan(Builder outer, boolean reversed, boolean first) {
+    return plan(outer, reversed, first, null);
+  }
+
+  /** Plans a later repetition that must end at the link's far end, which is bound. */
+  Stride planLast(Builder outer, boolean reversed) {
+    return plan(outer, reversed, false, outer.vertex(link.to(reversed)));
+  }
+
+  private Stride plan(
+      Builder outer, boolean reversed, boolean first, Binding.@Nullable Vertex target) {
     Builder inner = outer.nested(outer.scope.copy());
     int last = body.nodes().size() - 1;
     String end = Patterns.nodeName(body, reversed ? 0 : last);
+    if (target != null) {
+      inner.scope.bind(end, target);
+    }
     int startSlot = inner.newSlot();
     inner.scope.bind(
         Patterns.nodeName(body, reversed ? last : 0),
@@ -104,21 +151,33 @@ final class StridePlanner {
     List<Expression> all = new ArrayList<>(conditions);
     onVertices.forEach(condition -> all.add(renamed(condition, reached, end)));
     partials.forEach(partial -> all.addAll(impliedBy(partial, outer.scope, reversed)));
-    Expression edge = new Expression.Variable(Patterns.edgeNames(body).getFirst());
-    Map<String, Expression> recalled = new LinkedHashMap<>();
+    Map<Expression, Expression> recalled = new LinkedHashMap<>();
     for (Succession succession : successions) {
       Expression condition =
           succession.condition(
               reversed,
-              edge,
-              key ->
+              property ->
                   recalled.computeIfAbsent(
-                      key, _ -> new Expression.Variable(outer.context.hiddenName())));
+                      property, _ -> new Expression.Variable(outer.context.hiddenName())));
       if (!first) {
         all.addAll(Expressions.conjuncts(condition));
       }
     }
-    int[] recalledSlots = first ? new int[0] : bindAll(inner, recalled.values());
+    List<Expression.Variable> before =
+        totals.stream().map(_ -> new Expression.Variable(outer.context.hiddenName())).toList();
+    int[] recalledSlots =
+        first
+            ? new int[0]
+            : bindAll(inner, Stream.concat(recalled.values().stream(), before.stream()).toList());
+    for (int i = 0; i < totals.size(); i++) {
+      Expression.AllReduce reduction = totals.get(i).reduction();
+      if (first) {
+        inner.scope.bind(
+            before.get(i).name(),
+            inner.bindingFor(reduction.initial(), inner.scope, reduction.accumulator()));
+      }
+      all.addAll(totals.get(i).bounds(before.get(i)));
+    }
     Expression where = all.isEmpty() ? null : Expressions.join(BinaryOperator.AND, all);
     new MatchPlanner(inner, List.of(body), where).plan();
 
@@ -129,6 +188,10 @@ final class StridePlanner {
     if (avoided != null) {
       avoided.keepOff(inner, edges);
     }
+    List<Evaluator> after =
+        IntStream.range(0, totals.size())
+            .mapToObj(i -> totals.get(i).advance(inner, inner.scope.get(before.get(i).name())))
+            .toList();
     List<Evaluator> crossed = edges.stream().map(EdgeSlots::value).toList();
     List<Evaluator> items = new ArrayList<>();
     items.add(
@@ -136,7 +199,8 @@ final class StridePlanner {
             ? crossed.getFirst()
             : Call.pure(crossed, (values, _) -> Arrays.asList(values.clone())));
     listNames().stream().skip(1).forEach(name -> items.add(inner.scope.get(name).value()));
-    recalled.keySet().forEach(key -> items.add(inner.compile(new Expression.Property(edge, key))));
+    recalled.keySet().forEach(property -> items.add(inner.compile(property)));
+    items.addAll(after);
     return new Stride(
         inner.pipeline, startSlot, inner.vertex(end).slot(), edges, items, recalledSlots);
   }
@@ -202,7 +266,7 @@ final class StridePlanner {
     }
     Expression condition =
         quantifier == Quantifier.ALL ? test : new Expression.Unary(UnaryOperator.NOT, test);
-    Succession succession = Succession.of(element, list, condition, link);
+    Succession succession = Succession.of(element, list, condition, link, this::elementOf);
     if (succession != null && predicates.areBound(succession.otherVariables(), Set.of())) {
       successions.add(succession);
       predicates.remove(term);
@@ -211,21 +275,39 @@ final class StridePlanner {
     if (!predicates.areBound(mentions.variables, Set.of(element))) {
       return;
     }
-    PathPart part = PathPart.of(list, link);
+    // A search for ends alone takes an undirected edge to be as good either way.
+    String own = elementOf(list);
+    if (own != null
+        && (link.isItsEdges(list)
+            || !link.hasSingleEdges()
+            || ((PathPattern.Relationship) body.links().getFirst()).arrow()
+                != PathPattern.Arrow.EITHER)) {
+      conditions.add(renamed(condition, element, own));
+      predicates.remove(term);
+      return;
+    }
+    PathPart part = link.hasSingleEdges() ? PathPart.of(list, link) : null;
     if (part == null) {
       return;
     }
     if (!part.isWhole()) {
       partials.add(new Partial(part, element, condition));
-    } else if (!part.ofVertices()) {
-      conditions.add(renamed(condition, element, Patterns.edgeNames(body).getFirst()));
-      predicates.remove(term);
     } else {
       onVertices.add(renamed(condition, element, reached));
       predicates.remove(term);
       predicates.add(renamed(condition, element, link.left()));
       predicates.add(renamed(condition, element, link.right()));
     }
+  }
+
+  /** As {@link Succession.Elements}. */
+  private @Nullable String elementOf(Expression list) {
+    if (link.isItsEdges(list)) {
+      return Patterns.edgeNames(body).getFirst();
+    }
+    return list instanceof Expression.Variable(String name) && listNames().indexOf(name) > 0
+        ? name
+        : null;
   }
 
   private static Expression withNoneForNotAny(Expression term) {

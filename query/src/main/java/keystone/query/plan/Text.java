@@ -13,6 +13,9 @@ final class Text {
   /** Starts the names of variables that the text does not have. */
   static final String HIDDEN = "\0";
 
+  /** Starts those of them that the planner makes up. */
+  static final String ANONYMOUS = HIDDEN + "anon_";
+
   private Text() {}
 
   static String name(String variable) {

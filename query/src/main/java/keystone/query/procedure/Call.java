@@ -2,6 +2,7 @@ package keystone.query.procedure;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import keystone.cypher.ast.Procedure;
 import keystone.model.catalog.Catalog;
 import keystone.model.value.ValueType;
@@ -10,9 +11,17 @@ import keystone.query.execution.Execution;
 import keystone.query.graph.Management;
 import org.jspecify.annotations.Nullable;
 
-/** One call of a procedure, whose arguments have the types that its signature gives. */
-record Call(Execution execution, List<@Nullable Object> arguments) {
-  static Call checked(Procedure procedure, Execution execution, List<@Nullable Object> arguments) {
+/**
+ * One call of a procedure, whose arguments have the types that its signature gives.
+ *
+ * @param read the columns that the query uses
+ */
+record Call(Execution execution, List<@Nullable Object> arguments, Set<String> read) {
+  static Call checked(
+      Procedure procedure,
+      Execution execution,
+      List<@Nullable Object> arguments,
+      Set<String> read) {
     for (int i = 0; i < arguments.size(); i++) {
       Procedure.Field parameter = procedure.parameters().get(i);
       Object argument = arguments.get(i);
@@ -22,7 +31,7 @@ record Call(Execution execution, List<@Nullable Object> arguments) {
         throw Columns.mismatch(parameter.type() + " for " + parameter.name(), argument);
       }
     }
-    return new Call(execution, arguments);
+    return new Call(execution, arguments, read);
   }
 
   /** With the transaction's own changes. */

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -29,7 +30,7 @@ final class IndexProcedures {
               "keystone.indexes() (id: INTEGER, name: STRING, state: STRING,"
                   + " populationPercent: FLOAT, type: STRING, entityType: STRING,"
                   + " labelsOrTypes: LIST<STRING>, properties: LIST<STRING>,"
-                  + " owningConstraint: STRING OR NULL)",
+                  + " owningConstraint: STRING OR NULL, options: MAP)",
               "What SHOW INDEXES calls.",
               call -> list(call.catalog())),
           Definition.action(
@@ -53,7 +54,7 @@ final class IndexProcedures {
         ofConstraints(catalog).map(index -> describe(index, index.name(), catalog)));
   }
 
-  private static Stream<Index> ofConstraints(Catalog catalog) {
+  static Stream<Index> ofConstraints(Catalog catalog) {
     return Stream.concat(
         catalog.declaredUniques().stream().map(IndexProcedures::asIndex),
         catalog.keys().stream().map(IndexProcedures::asIndex));
@@ -94,7 +95,8 @@ final class IndexProcedures {
         index.onEdges() ? "RELATIONSHIP" : "NODE",
         List.of((index.onEdges() ? catalog.types() : catalog.labels()).name(index.labelOrType())),
         index.properties().stream().map(catalog.properties()::name).toList(),
-        constraint);
+        constraint,
+        Map.of("indexConfig", Map.of()));
   }
 
   /**

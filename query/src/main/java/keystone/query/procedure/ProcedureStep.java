@@ -4,6 +4,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import keystone.cypher.ast.Procedure;
 import keystone.model.column.Column;
 import keystone.model.column.ValueColumn;
@@ -21,6 +24,7 @@ public final class ProcedureStep extends StreamingStep {
   private final Definition.Body body;
   private final List<Evaluator> arguments;
   private final int[] slots;
+  private Set<String> read = Set.of();
 
   /** Takes a slot for each of the procedure's columns. */
   public ProcedureStep(Procedure procedure, List<Evaluator> arguments, int[] slots) {
@@ -34,7 +38,11 @@ public final class ProcedureStep extends StreamingStep {
   public void require(Demand demand) {
     demand.mayDropRows();
     demand.requireEachRow();
-    Arrays.stream(slots).forEach(demand::define);
+    read =
+        IntStream.range(0, slots.length)
+            .filter(i -> demand.define(slots[i]))
+            .mapToObj(procedure.columns()::get)
+            .collect(Collectors.toSet());
     arguments.forEach(argument -> argument.require(demand));
   }
 
@@ -47,7 +55,7 @@ public final class ProcedureStep extends StreamingStep {
         values.add(column.value(row));
       }
       Iterator<? extends List<?>> results =
-          body.rows(Call.checked(procedure, execution, values)).iterator();
+          body.rows(Call.checked(procedure, execution, values, read)).iterator();
       while (results.hasNext()) {
         List<List<?>> some = new ArrayList<>();
         while (some.size() < Batch.ROWS && results.hasNext()) {

@@ -19,6 +19,7 @@ public final class Procedures {
             CheckpointProcedures.ALL,
             ExpiryProcedures.ALL,
             IndexProcedures.ALL,
+            MetaProcedures.ALL,
             SchemaProcedures.ALL,
             SystemProcedures.ALL,
             TransactionProcedures.ALL,

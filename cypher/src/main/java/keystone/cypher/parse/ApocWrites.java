@@ -1,0 +1,142 @@
+package keystone.cypher.parse;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+import keystone.cypher.ast.Assignment;
+import keystone.cypher.ast.Clause;
+import keystone.cypher.ast.Expression;
+import keystone.cypher.ast.LabelExpression;
+import keystone.cypher.ast.PathPattern;
+import keystone.cypher.ast.Projection;
+import keystone.cypher.ast.Query;
+import keystone.cypher.function.ScalarFunction;
+import org.jspecify.annotations.Nullable;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.CallClauseContext;
+
+/**
+ * Converts the calls by which programs such as LangChain give dynamic labels and types. Each
+ * becomes a subquery with the clause that says the same.
+ */
+final class ApocWrites {
+  private static final Expression NOTHING = new Expression.MapLiteral(Map.of());
+
+  private final Conversion conversion;
+  private final CallClauseContext call;
+  private final Expression.Variable element;
+
+  ApocWrites(Conversion conversion, CallClauseContext call) {
+    this.conversion = conversion;
+    this.call = call;
+    this.element = new Expression.Variable(conversion.hiddenName(call));
+  }
+
+  /** Null if the name is not one of theirs. */
+  @Nullable Clause convert(String name) {
+    return switch (name.toLowerCase(Locale.ROOT)) {
+      case "apoc.merge.node" -> subquery("node", mergeNode(arguments(2, 4)));
+      case "apoc.merge.relationship" -> subquery("rel", mergeRelationship(arguments(5, 6)));
+      case "apoc.create.addlabels" -> subquery("node", addLabels(arguments(2, 2)));
+      default -> null;
+    };
+  }
+
+  private List<Clause> mergeNode(List<Expression> given) {
+    PathPattern.Node node =
+        new PathPattern.Node(
+            element.name(),
+            new LabelExpression.Dynamic(given.get(0), false),
+            identity(given.get(1)));
+    return List.of(merge(List.of(node), List.of(), given.get(2), given.get(3)));
+  }
+
+  private List<Clause> mergeRelationship(List<Expression> given) {
+    List<Projection.Item> ends =
+        Stream.of(0, 4)
+            .map(at ->
+                new Projection.Item(given.get(at), conversion.hiddenName(List.of(call, at)), true))
+            .toList();
+    PathPattern.Link edge =
+        new PathPattern.Relationship(
+            element.name(),
+            new LabelExpression.Dynamic(given.get(1), false),
+            identity(given.get(2)),
+            PathPattern.Arrow.RIGHT,
+            null);
+    return List.of(
+        new Clause.With(Projection.of(false, ends), null),
+        merge(
+            ends.stream().map(end -> new PathPattern.Node(end.name(), null, null)).toList(),
+            List.of(edge),
+            given.get(3),
+            given.get(5)));
+  }
+
+  private List<Clause> addLabels(List<Expression> given) {
+    return List.of(
+        new Clause.Unwind(given.get(0), element.name()),
+        new Clause.Update(List.of(new Assignment.SetDynamicLabels(element, given.get(1), true))));
+  }
+
+  private Clause merge(
+      List<PathPattern.Node> nodes,
+      List<PathPattern.Link> links,
+      Expression onCreate,
+      Expression onMatch) {
+    return new Clause.Merge(
+        new PathPattern(null, PathPattern.Selector.ALL, nodes, links),
+        adding(onCreate),
+        adding(onMatch));
+  }
+
+  private List<Assignment> adding(Expression properties) {
+    Expression orNothing =
+        new Expression.FunctionCall(ScalarFunction.COALESCE, List.of(properties, NOTHING));
+    return properties.equals(NOTHING)
+        ? List.of()
+        : List.of(new Assignment.SetProperties(element, orNothing, false));
+  }
+
+  private Expression identity(Expression properties) {
+    if (properties instanceof Expression.MapLiteral) {
+      return properties;
+    }
+    throw conversion.unsupported(
+        call, "Merging on properties that are not written out, as in {id: row.id},");
+  }
+
+  /** Those that are left out are empty maps. */
+  private List<Expression> arguments(int least, int most) {
+    if (call.procedureArgument().size() < least || call.procedureArgument().size() > most) {
+      throw conversion.invalid(
+          call, "Wrong number of arguments for procedure " + call.procedureName().getText());
+    }
+    return Stream.concat(
+            call.procedureArgument().stream()
+                .map(given -> conversion.expression(given.expression())),
+            Stream.generate(() -> NOTHING))
+        .limit(most)
+        .toList();
+  }
+
+  private Clause subquery(String column, List<Clause> body) {
+    List<Clause.Yield> yields =
+        call.procedureResultItem().stream()
+            .map(item -> new CallConverter(conversion).yielded(item.variable()))
+            .toList();
+    if (yields.size() != 1 || !yields.getFirst().column().equals(column)) {
+      throw conversion.invalid(call, "This procedure must be followed by YIELD " + column);
+    }
+    String name = yields.getFirst().variable();
+    List<Clause> clauses = new ArrayList<>(body);
+    clauses.add(
+        new Clause.With(
+            Projection.of(false, List.of(new Projection.Item(element, name, true))),
+            conversion.clauses().where(call.whereClause())));
+    clauses.add(new Clause.Return(Projection.of(List.of(name))));
+    return new Clause.CallSubquery(
+        false, Clause.Importing.EVERYTHING, List.of(), new Query.Single(clauses), null);
+  }
+}

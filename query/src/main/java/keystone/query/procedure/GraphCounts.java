@@ -1,0 +1,183 @@
+package keystone.query.procedure;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import keystone.model.catalog.Catalog;
+import keystone.model.catalog.LabelMarks;
+import keystone.model.column.VertexColumn;
+import keystone.model.read.Comparison;
+import keystone.model.read.Filter;
+import keystone.model.read.Limit;
+import keystone.model.read.Projection;
+import keystone.model.read.ReadInput;
+import keystone.model.read.ReadSpec;
+import keystone.model.read.Rows;
+import keystone.query.execution.Execution;
+import keystone.query.graph.Footprint;
+import keystone.query.graph.Read;
+
+/** Exact counts by label and by type. None is kept, so storage nodes count each time. */
+final class GraphCounts {
+  private static final Projection ROWS = new Projection(true, false, new int[0], true, false);
+
+  /** Takes how many edges of a type one of some vertices has. */
+  interface Degrees {
+    void accept(int vertex, int type, long degree);
+  }
+
+  private final Execution execution;
+  private final Catalog catalog;
+
+  GraphCounts(Execution execution) {
+    this.execution = execution;
+    this.catalog = execution.catalog();
+  }
+
+  /** Reads until the consumer of a chunk returns false. */
+  void read(ReadSpec spec, ReadInput input, Predicate<Rows> each) {
+    try (Read read = execution.open(spec, input)) {
+      for (Rows rows = read.next(); rows != null && each.test(rows); rows = read.next()) {
+        execution.checkpoint();
+      }
+    }
+  }
+
+  static List<Filter> having(LabelMarks.Mark mark) {
+    return List.of(new Filter(mark.property(), Comparison.EQUAL, true));
+  }
+
+  static ReadSpec rowsOf(int label, List<Filter> filters, Limit limit) {
+    return new ReadSpec.Scan(label, filters, limit, ROWS);
+  }
+
+  long vertices(int label, List<Filter> filters) {
+    return count(new ReadSpec.Scan(label, filters, Limit.NONE, Projection.COUNT));
+  }
+
+  /** Labels that no vertex has are left out. */
+  Map<String, Long> byLabel() {
+    Map<String, Long> counts = new LinkedHashMap<>();
+    for (String label : catalog.labels().names()) {
+      counts.put(label, label.isEmpty() ? 0 : vertices(catalog.labels().token(label), List.of()));
+    }
+    for (LabelMarks.Mark mark : LabelMarks.all(catalog.labels(), catalog.properties())) {
+      long marked = vertices(mark.carrier(), having(mark));
+      counts.merge(
+          mark.label(),
+          catalog.labels().token(mark.label()) == mark.carrier() ? -marked : marked,
+          Long::sum);
+    }
+    counts.values().removeIf(count -> count == 0);
+    return counts;
+  }
+
+  /** Types that no edge has are left out. */
+  Map<String, Long> byType() {
+    Map<String, Long> counts = new LinkedHashMap<>();
+    for (String type : catalog.types().names()) {
+      counts.put(
+          type,
+          count(
+              new ReadSpec.EdgeScan(
+                  catalog.types().token(type), false, List.of(), Limit.NONE, Projection.COUNT)));
+    }
+    counts.values().removeIf(count -> count == 0);
+    return counts;
+  }
+
+  /** The edges of each type that start, or end, at each label, as in {@code (:A)-[:T]->()}. */
+  Map<String, Long> byPattern() {
+    Map<List<String>, long[]> outgoing = new HashMap<>();
+    Map<List<String>, long[]> incoming = new HashMap<>();
+    read(
+        rowsOf(ReadSpec.ANY_LABEL, List.of(), Limit.NONE),
+        ReadInput.NONE,
+        rows -> {
+          List<List<String>> labels = labelsOf(rows);
+          degrees(
+              rows.vertices(),
+              true,
+              (at, type, degree) ->
+                  outgoing.computeIfAbsent(labels.get(at), _ -> newSums())[type] += degree);
+          degrees(
+              rows.vertices(),
+              false,
+              (at, type, degree) ->
+                  incoming.computeIfAbsent(labels.get(at), _ -> newSums())[type] += degree);
+          return true;
+        });
+    Map<String, Long> counts = new TreeMap<>();
+    outgoing.forEach((labels, sums) -> add(counts, "(:%1$s)-[:%2$s]->()", labels, sums));
+    incoming.forEach((labels, sums) -> add(counts, "()-[:%2$s]->(:%1$s)", labels, sums));
+    return counts;
+  }
+
+  /** Leaves out the degrees that are zero. */
+  void degrees(VertexColumn vertices, boolean outgoing, Degrees each) {
+    for (int type = 0; vertices.size() > 0 && type < catalog.types().names().size(); type++) {
+      int[] types = {type};
+      read(
+          new ReadSpec.Expand(
+              outgoing,
+              !outgoing,
+              types,
+              ReadSpec.ANY_LABEL,
+              List.of(),
+              null,
+              null,
+              Limit.NONE,
+              Projection.COUNT),
+          ReadInput.of(vertices),
+          rows -> {
+            for (int group = 0; group < rows.groupCount(); group++) {
+              if (sizeOf(rows, group) > 0) {
+                each.accept(rows.input(group), types[0], sizeOf(rows, group));
+              }
+            }
+            return true;
+          });
+    }
+  }
+
+  private List<List<String>> labelsOf(Rows rows) {
+    return IntStream.range(0, rows.size())
+        .mapToObj(row ->
+            LabelMarks.labelsOf(rows.vertices().label(row), rows.wholeRows().get(row), catalog))
+        .toList();
+  }
+
+  private long[] newSums() {
+    execution.charge(Footprint.ofMap(catalog.types().names().size()));
+    return new long[catalog.types().names().size()];
+  }
+
+  private void add(Map<String, Long> counts, String pattern, List<String> labels, long[] byType) {
+    for (int type = 0; type < byType.length; type++) {
+      for (String label : byType[type] > 0 ? labels : List.<String>of()) {
+        counts.merge(pattern.formatted(label, catalog.types().name(type)), byType[type], Long::sum);
+      }
+    }
+  }
+
+  private long count(ReadSpec scan) {
+    long[] count = {0};
+    read(
+        scan,
+        ReadInput.NONE,
+        rows -> {
+          count[0] +=
+              IntStream.range(0, rows.groupCount()).mapToLong(group -> sizeOf(rows, group)).sum();
+          return true;
+        });
+    return count[0];
+  }
+
+  private static int sizeOf(Rows rows, int group) {
+    return rows.end(group) - rows.start(group);
+  }
+}
