@@ -9,6 +9,10 @@
   <artifactId>keystone-proxy</artifactId>
   <dependencies>
     <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http</artifactId>
+    </dependency>
+    <dependency>
       <groupId>keystone</groupId>
       <artifactId>keystone-query</artifactId>
       <version>${project.version}</version>

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import keystone.proxy.ProxyServer;
@@ -188,7 +189,8 @@ class SignInTest {
             ProxySettings.DEFAULT_SILENCE_SECONDS,
             RelayChoice.Mode.AUTO,
             new ProxySettings.Certificate(
-                files.resolve(Security.CERTIFICATE_FILE), files.resolve(Security.KEY_FILE)));
+                files.resolve(Security.CERTIFICATE_FILE), files.resolve(Security.KEY_FILE)),
+            Set.of());
     Config trusting =
         Config.builder()
             .withEncryption()

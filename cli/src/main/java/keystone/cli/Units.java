@@ -84,4 +84,17 @@ public final class Units {
     }
     return value.longValue();
   }
+
+  /** A web site, as a browser names it. */
+  public static final class Origin implements ITypeConverter<String> {
+    @Override
+    public String convert(String text) {
+      String origin = text.toLowerCase(Locale.ROOT).replaceFirst("/$", "");
+      if (!origin.matches("https?://([a-z0-9._-]+|\\[[0-9a-f:]+])(:[0-9]+)?")) {
+        throw new TypeConversionException(
+            "'" + text + "' is not an origin, such as https://tools.example.com");
+      }
+      return origin.replaceFirst(origin.startsWith("https") ? ":443$" : ":80$", "");
+    }
+  }
 }

@@ -24,6 +24,7 @@ import javax.net.ssl.SSLException;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.proxy.access.SignInQueue;
+import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.admission.TeamUsage;
 import keystone.proxy.bolt.ActiveLoops;
 import keystone.proxy.bolt.BoltConnection;
@@ -147,7 +148,11 @@ public final class ProxyServer implements Server, Monitored {
               handler.handshakeFuture().addListener(_ -> server.encrypted.add(channel));
               channel.pipeline().addLast(handler);
             }
-            BoltConnection.serve(channel, server.services, server.activeLoops.join(at));
+            BoltConnection.serve(
+                channel,
+                server.services,
+                server.activeLoops.join(at),
+                settings.originsAt(settings.listen()));
           });
     } catch (RuntimeException e) {
       server.close();
@@ -161,6 +166,10 @@ public final class ProxyServer implements Server, Monitored {
 
   public List<ProxyLoop> proxyLoops() {
     return List.copyOf(proxyLoops);
+  }
+
+  public MemoryBudget memory() {
+    return core.memory();
   }
 
   /** The busiest first. Any thread may call. */

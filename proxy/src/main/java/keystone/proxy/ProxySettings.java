@@ -2,6 +2,8 @@ package keystone.proxy;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import keystone.proxy.access.Origins;
 import keystone.proxy.read.RelayChoice;
 import keystone.proxy.transaction.TransactionLimits;
 import keystone.wire.Address;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param directory the directory's members
  * @param silenceSeconds how long drivers are told to wait for a proxy that sends nothing
  * @param certificate what it shows to clients, or null for Bolt without TLS
+ * @param allowedOrigins the sites whose pages may connect
  */
 public record ProxySettings(
     Address listen,
@@ -24,7 +27,8 @@ public record ProxySettings(
     TransactionLimits limits,
     int silenceSeconds,
     RelayChoice.Mode relays,
-    @Nullable Certificate certificate) {
+    @Nullable Certificate certificate,
+    Set<String> allowedOrigins) {
   /**
    * Far above any pause for garbage collection, since a driver that gives up may lose a commit's
    * reply.
@@ -33,4 +37,9 @@ public record ProxySettings(
 
   /** PEM files: the certificate with its chain, and its PKCS #8 key. */
   public record Certificate(Path chain, Path key) {}
+
+  /** The pages that may use one of its ports. */
+  public Origins originsAt(Address port) {
+    return new Origins(certificate != null, List.of(port, advertised), allowedOrigins);
+  }
 }

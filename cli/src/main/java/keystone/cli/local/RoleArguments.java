@@ -35,6 +35,7 @@ record RoleArguments(Layout layout, Member member, Path dataFolder) {
       }
       case PROXY -> {
         add(words, "--page", member.secondAddress());
+        pass(words, Tuning.ALLOW_ORIGIN, "--allow-origin");
         add(words, "--name", member.name());
         add(words, "--directory", layout.directory());
         add(words, "--threads", threads(Tuning.PROXY_THREADS, 2));
@@ -74,7 +75,7 @@ record RoleArguments(Layout layout, Member member, Path dataFolder) {
 
   private void pass(List<String> words, String savedAs, String flag) {
     String value = layout.tuning().get(savedAs);
-    if (value != null) {
+    if (value != null && !value.isEmpty()) {
       add(words, flag, value);
     }
   }

@@ -22,6 +22,7 @@ final class Tuning {
   static final String BLOB_BANDWIDTH = "--blob-bandwidth";
   static final String BLOB_ERROR_RATE = "--blob-error-rate";
   static final String STORAGE_THREADS = "--storage-threads";
+  static final String ALLOW_ORIGIN = "--allow-origin";
   static final String PROXY_THREADS = "--proxy-threads";
 
   @Option(
@@ -87,6 +88,16 @@ final class Tuning {
   @Option(names = PROXY_THREADS, paramLabel = "N", description = "Event loops in each proxy.")
   private @Nullable Integer proxyThreads;
 
+  // As the proxy's flag of this name.
+  @Option(
+      names = ALLOW_ORIGIN,
+      paramLabel = "ORIGIN",
+      split = ",",
+      arity = "0..*",
+      converter = Units.Origin.class,
+      description = "Sites whose pages may connect to the proxies. Without a value, none.")
+  private @Nullable List<String> allowedOrigins;
+
   /** The flags that were given, with their values as the roles read them. */
   Map<String, String> given() {
     Map<String, String> values = new TreeMap<>();
@@ -96,6 +107,9 @@ final class Tuning {
     put(values, BLOB_ERROR_RATE, blobErrorRate, 0, 1);
     put(values, STORAGE_THREADS, storageThreads, 1, 256);
     put(values, PROXY_THREADS, proxyThreads, 1, 256);
+    if (allowedOrigins != null) {
+      values.put(ALLOW_ORIGIN, String.join(",", allowedOrigins));
+    }
     if (eraseWithin != null) {
       Duration within = eraseWithin;
       values.put(

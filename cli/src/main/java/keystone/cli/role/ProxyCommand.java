@@ -3,6 +3,7 @@ package keystone.cli.role;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import keystone.cli.BadFlags;
 import keystone.cli.Units;
@@ -117,8 +118,20 @@ public final class ProxyCommand implements Callable<Integer> {
       paramLabel = "HOST:PORT",
       converter = Units.HostAndPort.class,
       description =
-          "Where to serve the status page, under Bolt's sign-in and TLS (default: nowhere).")
+          "Where to serve the status page and the Query API, under Bolt's sign-in and TLS (default: nowhere).")
   private @Nullable Address page;
+
+  // Lets tools that run in a browser connect. Off because a page of that site can then do all that
+  // its visitor can. Turn it on for the site that serves such a tool. There is nothing to measure.
+  // See journal/web-access.md.
+  @Option(
+      names = "--allow-origin",
+      paramLabel = "ORIGIN",
+      split = ",",
+      converter = Units.Origin.class,
+      description =
+          "A site whose pages may use Bolt over WebSocket and the Query API, such as https://tools.example.com.")
+  private List<String> allowedOrigins = List.of();
 
   @Mixin private MonitorOptions monitor;
 
@@ -144,7 +157,8 @@ public final class ProxyCommand implements Callable<Integer> {
             relays,
             certificate == null || key == null
                 ? Security.boltCertificates().map(ProxyCommand::certificateIn).orElse(null)
-                : new ProxySettings.Certificate(certificate, key));
+                : new ProxySettings.Certificate(certificate, key),
+            Set.copyOf(allowedOrigins));
     Preloading.modulesOf(
         VertexId.class,
         Loop.class,

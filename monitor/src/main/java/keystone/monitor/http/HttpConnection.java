@@ -3,19 +3,21 @@ package keystone.monitor.http;
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.INTERNAL_SERVER_ERROR;
 import static io.netty.handler.codec.http.HttpResponseStatus.MISDIRECTED_REQUEST;
+import static java.util.Objects.requireNonNull;
 
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -24,6 +26,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +34,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Serves a {@link Site} on one connection, a request at a time. */
-public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
+public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
-  private static final int MAX_BODY_BYTES = 64 << 10;
   private static final int IDLE_SECONDS = 90;
 
   /** Nothing from elsewhere, no frame around it, and no way to turn a string into markup. */
@@ -42,9 +44,17 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
           + " base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
           + " require-trusted-types-for 'script'; trusted-types 'none'";
 
+  private static final Site MISDIRECTED =
+      _ ->
+          CompletableFuture.completedFuture(
+              Reply.text(MISDIRECTED_REQUEST, "Reach this port by its IP address or its own name"));
+
   private final Site site;
   private final Predicate<String> hosts;
   private Site.@Nullable Request unanswered;
+  private @Nullable IncomingBody body;
+  private boolean keepAlive;
+  private boolean working;
 
   private HttpConnection(Site site, Predicate<String> hosts) {
     this.site = site;
@@ -57,25 +67,23 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
         .pipeline()
         .addLast(
             new HttpServerCodec(),
-            new HttpObjectAggregator(MAX_BODY_BYTES),
-            new IdleStateHandler(0, 0, IDLE_SECONDS),
+            new HttpServerExpectContinueHandler(),
+            new IdleStateHandler(true, 0, 0, IDLE_SECONDS, TimeUnit.SECONDS),
             new HttpConnection(site, hosts));
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, FullHttpRequest message) {
-    if (unanswered != null) {
+  protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+    if (unanswered != null
+        && (message instanceof HttpRequest || message.decoderResult().isFailure())) {
       // Pipelined requests would pile up replies for a client that need not read them.
       context.close();
     } else if (message.decoderResult().isFailure()) {
       send(context, Reply.text(BAD_REQUEST, "That is not an HTTP request"), false);
-    } else if (!hosts.test(message.headers().get(HttpHeaderNames.HOST, ""))) {
-      send(
-          context,
-          Reply.text(MISDIRECTED_REQUEST, "Reach this port by its IP address or its own name"),
-          false);
-    } else {
-      answer(context, message);
+    } else if (message instanceof HttpRequest head) {
+      begin(context, head);
+    } else if (message instanceof HttpContent part && body != null) {
+      body.add(part);
     }
   }
 
@@ -83,12 +91,13 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   public void channelInactive(ChannelHandlerContext context) {
     if (unanswered != null) {
       unanswered.abandoned().complete(null);
+      requireNonNull(body).giveUp();
     }
   }
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof IdleStateEvent) {
+    if (event instanceof IdleStateEvent && !working) {
       context.close();
     }
   }
@@ -99,7 +108,8 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     context.close();
   }
 
-  private void answer(ChannelHandlerContext context, FullHttpRequest message) {
+  private void begin(ChannelHandlerContext context, HttpRequest message) {
+    Site asked = hosts.test(message.headers().get(HttpHeaderNames.HOST, "")) ? site : MISDIRECTED;
     Site.Request request =
         new Site.Request(
             context.channel().remoteAddress() instanceof InetSocketAddress far
@@ -109,14 +119,31 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
             message.method(),
             new QueryStringDecoder(message.uri()).rawPath(),
             message.headers(),
-            ByteBufUtil.getBytes(message.content()),
+            new byte[0],
+            new CompletableFuture<>(),
             new CompletableFuture<>());
-    boolean keepAlive = HttpUtil.isKeepAlive(message);
+    keepAlive = false;
     unanswered = request;
-    CompletableFuture.completedFuture(request)
-        .thenCompose(site::answer)
+    body =
+        new IncomingBody(
+            context,
+            () -> asked.allowanceFor(request),
+            whole -> {
+              keepAlive = HttpUtil.isKeepAlive(message);
+              working = true;
+              return asked.answer(request.with(whole));
+            });
+    body.expect(HttpUtil.getContentLength(message, 0L))
         .exceptionally(HttpConnection::internalError)
-        .thenAcceptAsync(reply -> send(context, reply, keepAlive), context.executor());
+        .thenAcceptAsync(
+            reply ->
+                send(context, reply, keepAlive).addListener(_ -> request.ended().complete(null)),
+            context.executor());
+  }
+
+  private void forget() {
+    unanswered = null;
+    body = null;
   }
 
   private static boolean isAnonymous(@Nullable SslHandler tls) {
@@ -132,11 +159,11 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     return Reply.text(INTERNAL_SERVER_ERROR, "Internal error; see the log");
   }
 
-  private void send(ChannelHandlerContext context, Reply reply, boolean keepAlive) {
+  private ChannelFuture send(ChannelHandlerContext context, Reply reply, boolean keepAlive) {
+    working = false;
     FullHttpResponse response =
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1, reply.status(), Unpooled.wrappedBuffer(reply.body()));
-    HttpUtil.setContentLength(response, reply.body().length);
+        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, reply.status(), reply.body());
+    HttpUtil.setContentLength(response, reply.body().readableBytes());
     HttpUtil.setKeepAlive(response, keepAlive);
     response
         .headers()
@@ -146,8 +173,9 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
         .set("x-content-type-options", "nosniff")
         .set("cross-origin-resource-policy", "same-origin")
         .set("cross-origin-opener-policy", "same-origin");
-    context
+    reply.headers().forEach(response.headers()::set);
+    return context
         .writeAndFlush(response)
-        .addListener(keepAlive ? _ -> unanswered = null : ChannelFutureListener.CLOSE);
+        .addListener(keepAlive ? _ -> forget() : ChannelFutureListener.CLOSE);
   }
 }

@@ -1,10 +1,35 @@
 package keystone.monitor.http;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import keystone.model.KeystoneException;
 
 /** An answer to an HTTP request. */
-public record Reply(HttpResponseStatus status, String contentType, byte[] body) {
+public record Reply(
+    HttpResponseStatus status, String contentType, ByteBuf body, Map<String, String> headers) {
+  public Reply(HttpResponseStatus status, String contentType, byte[] body) {
+    this(status, contentType, Unpooled.wrappedBuffer(body), Map.of());
+  }
+
+  public Reply withHeaders(Map<String, String> others) {
+    return new Reply(status, contentType, body, others);
+  }
+
+  public static HttpResponseStatus statusOf(KeystoneException failure) {
+    return switch (failure.code()) {
+      case UNAUTHORIZED, SIGN_IN_EXPIRED -> HttpResponseStatus.UNAUTHORIZED;
+      case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
+      case DATABASE_NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
+      default ->
+          failure.code().isTransient()
+              ? HttpResponseStatus.SERVICE_UNAVAILABLE
+              : HttpResponseStatus.BAD_REQUEST;
+    };
+  }
+
   public static Reply text(HttpResponseStatus status, String line) {
     return new Reply(
         status, "text/plain; charset=utf-8", (line + "\n").getBytes(StandardCharsets.UTF_8));

@@ -1,7 +1,11 @@
 package keystone.monitor.http;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** What an HTTP port serves. It is called on the port's loop. */
@@ -11,6 +15,7 @@ public interface Site {
    *
    * @param anonymous whether it came over TLS from a client that showed no certificate
    * @param abandoned completes if the client goes away before it is answered
+   * @param ended completes once the reply has been sent, or could not be
    */
   record Request(
       String clientHost,
@@ -19,7 +24,33 @@ public interface Site {
       String path,
       HttpHeaders headers,
       byte[] body,
-      CompletableFuture<?> abandoned) {}
+      CompletableFuture<?> abandoned,
+      CompletableFuture<?> ended) {
+    /** In lower case, and without its parameters. Empty if there is none. */
+    public String contentType() {
+      return headers
+          .get(HttpHeaderNames.CONTENT_TYPE, "")
+          .split(";", 2)[0]
+          .strip()
+          .toLowerCase(Locale.ROOT);
+    }
+
+    Request with(byte[] whole) {
+      return new Request(clientHost, anonymous, method, path, headers, whole, abandoned, ended);
+    }
+  }
+
+  /** Says whether a body may grow to a size: with nothing, or else with the refusal. */
+  interface Allowance {
+    Optional<Reply> refusalOf(long bytes);
+  }
+
+  /** Asked, with a request that lacks its body, if that is larger than anyone may send. */
+  default CompletableFuture<Allowance> allowanceFor(Request head) {
+    return CompletableFuture.completedFuture(_ ->
+        Optional.of(
+            Reply.text(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, "The request is too large")));
+  }
 
   CompletableFuture<Reply> answer(Request request);
 }

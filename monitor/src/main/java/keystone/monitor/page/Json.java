@@ -24,16 +24,8 @@ final class Json {
   }
 
   static Reply failure(KeystoneException failure) {
-    HttpResponseStatus status =
-        switch (failure.code()) {
-          case UNAUTHORIZED, SIGN_IN_EXPIRED -> HttpResponseStatus.UNAUTHORIZED;
-          case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
-          default ->
-              failure.code().isTransient()
-                  ? HttpResponseStatus.SERVICE_UNAVAILABLE
-                  : HttpResponseStatus.BAD_REQUEST;
-        };
-    return reply(status, new Failure(failure.code().status(), failure.getMessage()));
+    return reply(
+        Reply.statusOf(failure), new Failure(failure.code().status(), failure.getMessage()));
   }
 
   /** A field of the object that a request holds. */

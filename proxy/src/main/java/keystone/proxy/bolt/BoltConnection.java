@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import keystone.model.RedactedFailure;
+import keystone.proxy.access.Origins;
 import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.transaction.Database;
 import keystone.runtime.Fiber;
@@ -67,10 +68,18 @@ public final class BoltConnection extends ChannelInboundHandlerAdapter {
   }
 
   /** Speaks Bolt on a new channel, whose event loop must be that of the member's own service. */
-  public static void serve(Channel channel, List<Service> services, ActiveLoops.Member member) {
+  public static void serve(
+      Channel channel, List<Service> services, ActiveLoops.Member member, Origins origins) {
+    BooleanSupplier isSignedIn =
+        () -> channel.pipeline().last() instanceof BoltConnection bolt && bolt.session.isSignedIn();
+    MemoryBudget budget = services.getFirst().budget;
     channel
         .pipeline()
-        .addLast(new Handshake(minor -> new BoltConnection(channel, services, member, minor)));
+        .addLast(
+            new Handshake(
+                version -> new BoltConnection(channel, services, member, version),
+                () ->
+                    new WebSocketUpgrade(origins, new WebSocketBytes(budget.open(), isSignedIn))));
   }
 
   @Override

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Reads the settings that BEGIN, RUN and ROUTE carry. Bookmarks are ignored, since every
  * transaction already sees every write that was acknowledged before it began.
  */
-final class Extras {
+public final class Extras {
   /** The database's name. It is the one that drivers and tools assume. */
   static final String DATABASE = "neo4j";
 
@@ -21,7 +21,7 @@ final class Extras {
   private Extras() {}
 
   /** The name under which the client asks for the one database. */
-  static String database(Map<String, @Nullable Object> extra) {
+  public static String database(Map<String, @Nullable Object> extra) {
     if (extra.get("imp_user") != null) {
       throw KeystoneException.unsupported("Impersonation");
     }

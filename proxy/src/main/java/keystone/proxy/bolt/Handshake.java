@@ -1,17 +1,18 @@
 package keystone.proxy.bolt;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpServerCodec;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Agrees on a version of Bolt, then gives its place to the connection's handler. */
@@ -20,18 +21,16 @@ final class Handshake extends ByteToMessageDecoder {
   private static final int PROPOSALS = 4;
   private static final int TIMEOUT_SECONDS = 30;
   private static final int HTTP_GET = 0x47455420;
-  private static final String HTTP_REPLY =
-      """
-      HTTP/1.1 400 Bad Request\r
-      Connection: close\r
-      \r
-      This is Keystone's Bolt port. Use a Neo4j driver or `keystone shell`.
-      """;
 
   private final Function<BoltVersion, ChannelHandler> handlers;
+  private final @Nullable Supplier<WebSocketUpgrade> upgrade;
   private @Nullable Future<?> timeout;
 
-  Handshake(Function<BoltVersion, ChannelHandler> handlers) {
+  /** Takes what answers an HTTP request, or null once inside a WebSocket. */
+  Handshake(
+      Function<BoltVersion, ChannelHandler> handlers,
+      @Nullable Supplier<WebSocketUpgrade> upgrade) {
+    this.upgrade = upgrade;
     this.handlers = handlers;
   }
 
@@ -53,8 +52,19 @@ final class Handshake extends ByteToMessageDecoder {
       return;
     }
     int magic = in.getInt(in.readerIndex());
+    if (magic == HTTP_GET && upgrade != null) {
+      context
+          .pipeline()
+          .addLast(
+              new HttpServerCodec(),
+              new HttpObjectAggregator(0),
+              upgrade.get(),
+              new Handshake(handlers, null))
+          .remove(this);
+      return;
+    }
     if (magic != MAGIC) {
-      refuse(context, in, Unpooled.copiedBuffer(magic == HTTP_GET ? HTTP_REPLY : "", US_ASCII));
+      refuse(context, in, Unpooled.EMPTY_BUFFER);
       return;
     }
     if (in.readableBytes() < (1 + PROPOSALS) * Integer.BYTES) {

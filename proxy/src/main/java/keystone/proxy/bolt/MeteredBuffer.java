@@ -9,20 +9,20 @@ import keystone.proxy.admission.MemoryBudget;
  * A buffer that charges an account before it grows large, so that a write into it fails with the
  * account's error.
  */
-final class MeteredBuffer extends UnpooledHeapByteBuf {
+public final class MeteredBuffer extends UnpooledHeapByteBuf {
 
   private final MemoryBudget.Account memory;
   private int freeBytes;
   private long chargedBytes;
 
   /** Growing to a capacity of up to {@code freeBytes} never fails. */
-  MeteredBuffer(MemoryBudget.Account memory, int firstBytes, int freeBytes) {
+  public MeteredBuffer(MemoryBudget.Account memory, int firstBytes, int freeBytes) {
     super(UnpooledByteBufAllocator.DEFAULT, Math.min(firstBytes, freeBytes), Integer.MAX_VALUE);
     this.memory = memory;
     this.freeBytes = freeBytes;
   }
 
-  void setFreeBytes(int bytes) {
+  public void setFreeBytes(int bytes) {
     freeBytes = bytes;
   }
 

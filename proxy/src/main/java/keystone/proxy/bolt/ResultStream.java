@@ -197,11 +197,11 @@ final class ResultStream implements RowSink {
                 + (warnings.reports(summary) ? 1 : 0)
                 + (summary.plan() == null ? 0 : 1)
                 + (summary.profile() == null ? 0 : 1));
-    out.writeKey(TYPE).writeString(type());
+    out.writeKey(TYPE).writeString(statement.reportedKind().code());
     out.writeKey(T_LAST).writeInteger((loop.nowNanos() - startNanos) / 1_000_000);
     out.writeKey(DB).writeString(database);
     if (autoCommit) {
-      out.writeKey(BOOKMARK).writeString(TransactionBlock.bookmark(transaction.version()));
+      out.writeKey(BOOKMARK).writeString(Transaction.bookmark(transaction.version()));
     }
     if (!counters.isEmpty()) {
       out.writeKey(STATS).writeMapHeader(counters.size() + 1);
@@ -219,14 +219,5 @@ final class ResultStream implements RowSink {
       out.writeEntry("profile", summary.profile());
     }
     client.endSuccess();
-  }
-
-  private String type() {
-    return switch (statement.reportedKind()) {
-      case READ -> "r";
-      case WRITE -> "w";
-      case READ_WRITE -> "rw";
-      case SCHEMA, ADMINISTRATIVE -> "s";
-    };
   }
 }

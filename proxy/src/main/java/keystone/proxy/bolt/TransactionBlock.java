@@ -48,10 +48,6 @@ final class TransactionBlock {
     }
   }
 
-  static String bookmark(long version) {
-    return "keystone:" + version;
-  }
-
   void run(Request.Run run) {
     if (openResults.size() == MAX_OPEN_RESULTS) {
       throw new KeystoneException(
@@ -95,7 +91,7 @@ final class TransactionBlock {
       requireNonNull(active).commit();
       version = active.version();
     }
-    return bookmark(version);
+    return Transaction.bookmark(version);
   }
 
   /** As {@link Transaction#explain}. */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param asStatuses from Bolt 5.6 they are GQL statuses, and before that notifications
  */
-record Warnings(boolean asStatuses, boolean severityWanted, List<?> disabledCategories) {
+public record Warnings(boolean asStatuses, boolean severityWanted, List<?> disabledCategories) {
   private static final String SEVERITY = "WARNING";
   private static final String UNRECOGNIZED = "UNRECOGNIZED";
   private static final String GENERIC = "GENERIC";
@@ -23,6 +23,12 @@ record Warnings(boolean asStatuses, boolean severityWanted, List<?> disabledCate
 
   static Warnings of(BoltVersion version) {
     return new Warnings(version.hasStatuses(), true, List.of());
+  }
+
+  /** A summary's warnings in the form that came before GQL's statuses. */
+  public static List<Map<String, Object>> notifications(Summary summary) {
+    Warnings all = new Warnings(false, true, List.of());
+    return all.wanted(summary).stream().map(all::describe).toList();
   }
 
   /** These, with the settings of a HELLO, a BEGIN or a RUN. */

@@ -17,6 +17,11 @@ import org.jspecify.annotations.Nullable;
  * the code is {@link ErrorCode#OUTCOME_UNKNOWN}, or the message says what stays.
  */
 public interface Transaction extends AutoCloseable {
+  /** What a client is given for a {@link #version}. */
+  static String bookmark(long version) {
+    return "keystone:" + version;
+  }
+
   PreparedStatement prepare(String text);
 
   /** Runs a statement to its end. Its rows and counters count as seen by the client. */

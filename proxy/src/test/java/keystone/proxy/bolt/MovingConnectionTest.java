@@ -58,7 +58,7 @@ class MovingConnectionTest {
             Address.loopback(0),
             loops.subList(1, 2),
             (channel, _) -> {
-              BoltConnection.serve(channel, services, active.join(1));
+              BoltConnection.serve(channel, services, active.join(1), RawClient.ORIGINS);
               accepted.complete(channel);
             });
     int port = ((InetSocketAddress) server.localAddress()).getPort();

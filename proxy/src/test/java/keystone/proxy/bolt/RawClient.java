@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import keystone.proxy.access.Origins;
 import keystone.proxy.admission.MemoryBudget;
 import keystone.proxy.packstream.PackStreamReader;
 import keystone.proxy.packstream.PackStreamWriter;
@@ -29,6 +31,7 @@ final class RawClient {
   static final int LOGON = 0x6A;
   static final int LOGOFF = 0x6B;
 
+  static final Origins ORIGINS = new Origins(false, List.of(), Set.of("https://tools.test"));
   static final int SILENCE_SECONDS = 4;
 
   final Simulation simulation = new Simulation(1);
@@ -70,7 +73,8 @@ final class RawClient {
         List.of(
             new BoltConnection.Service(
                 loop, channel.eventLoop(), database, budget, SILENCE_SECONDS)),
-        new ActiveLoops(List.of(() -> new ActiveLoops.Load(0, 0, 0, 0)), loop.nowNanos()).join(0));
+        new ActiveLoops(List.of(() -> new ActiveLoops.Load(0, 0, 0, 0)), loop.nowNanos()).join(0),
+        ORIGINS);
   }
 
   static RawClient signedIn() {

@@ -1,4 +1,4 @@
-package keystone.monitor.page;
+package keystone.monitor.http;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -9,6 +9,8 @@ import java.util.function.Function;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.proxy.access.Identity;
+import keystone.proxy.access.Origins;
+import keystone.proxy.transaction.Database;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,25 +20,24 @@ import org.jspecify.annotations.Nullable;
  * own script sends it with each request, so another site has nothing to borrow. A cluster without
  * users asks for none, and there the checks of origin are the whole defence.
  *
- * @param scheme that of the page's own origin
  * @param exposed whether visitors must sign in even before there is a user
  */
-record Visitors(String scheme, boolean exposed) {
+public record Visitors(Origins origins, boolean exposed) {
   private static final String BASIC = "Basic ";
 
-  /**
-   * Browsers name the origin of every POST. Nor will they send JSON to another origin without its
-   * leave, which is never given.
-   */
-  void requireOwnPage(HttpHeaders headers) {
-    String origin = headers.get(HttpHeaderNames.ORIGIN);
-    if (origin != null
-        && !origin.equalsIgnoreCase(scheme + "://" + headers.get(HttpHeaderNames.HOST))) {
-      throw new KeystoneException(ErrorCode.FORBIDDEN, "Only the status page itself may ask");
+  private void requireAdmittedOrigin(HttpHeaders headers) {
+    if (!origins.admit(headers)) {
+      throw new KeystoneException(
+          ErrorCode.FORBIDDEN, "A page may ask only if the proxy's --allow-origin names its site");
     }
-    if (!headers.get(HttpHeaderNames.CONTENT_TYPE, "").split(";", 2)[0].equals(Json.TYPE)) {
-      throw new KeystoneException(ErrorCode.FORBIDDEN, "A request must be " + Json.TYPE);
-    }
+  }
+
+  /** Blocks a fiber of the database's loop. */
+  public Identity signIn(Site.Request request, Database database) {
+    requireAdmittedOrigin(request.headers());
+    return signIn(
+        request.headers(),
+        given -> database.signIn(given, request.clientHost(), request.abandoned()::isDone));
   }
 
   /** Signs in through what checks Bolt's credentials. */

@@ -1,0 +1,171 @@
+package keystone.monitor.api;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import keystone.model.ErrorCode;
+import keystone.model.KeystoneException;
+import keystone.monitor.http.Reply;
+import keystone.monitor.http.Site;
+import keystone.monitor.http.Visitors;
+import keystone.proxy.access.Identity;
+import keystone.proxy.admission.MemoryBudget;
+import keystone.proxy.bolt.Extras;
+import keystone.proxy.core.ProxyLoop;
+import keystone.proxy.transaction.Transaction;
+import keystone.runtime.Fiber;
+import org.jspecify.annotations.Nullable;
+
+/** Routes the requests of Neo4j's Query API. Each runs on a fiber of one of the proxy's loops. */
+public final class QueryApi implements Site {
+  private static final int MAX_REQUEST_BYTES = 32 << 20;
+  private static final Pattern PATH =
+      Pattern.compile("/db/(?<db>[^/]+)/query/v2(?<tx>/tx(/(?<id>[^/]+)(?<commit>/commit)?)?)?/?");
+
+  private final Supplier<ProxyLoop> proxyLoops;
+  private final MemoryBudget budget;
+  private final Visitors visitors;
+  private final Map<String, OpenTransaction> open = new ConcurrentHashMap<>();
+
+  public QueryApi(Supplier<ProxyLoop> proxyLoops, MemoryBudget budget, Visitors visitors) {
+    this.proxyLoops = proxyLoops;
+    this.budget = budget;
+    this.visitors = visitors;
+  }
+
+  public static boolean serves(Request request) {
+    return request.path().startsWith("/db/");
+  }
+
+  @Override
+  public CompletableFuture<Allowance> allowanceFor(Request head) {
+    ProxyLoop proxyLoop = proxyLoops.get();
+    return Fiber.submit(
+        proxyLoop.loop(),
+        () -> {
+          try {
+            return allowance(head, budget.open(proxyLoop.teamOf(visitors.signIn(head, proxyLoop))));
+          } catch (KeystoneException e) {
+            return _ -> Optional.of(forOrigin(head, Exchange.failure(e)));
+          }
+        });
+  }
+
+  private Allowance allowance(Request head, MemoryBudget.Account memory) {
+    head.ended().thenRun(() -> memory.shrinkTo(0));
+    return bytes -> {
+      if (bytes > MAX_REQUEST_BYTES) {
+        String why =
+            "A request may take at most "
+                + (MAX_REQUEST_BYTES >> 20)
+                + " MiB; send smaller batches";
+        return Optional.of(
+            forOrigin(head, Exchange.refusal(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, why)));
+      }
+      try {
+        memory.charge(2 * bytes - memory.usedBytes());
+        return Optional.empty();
+      } catch (KeystoneException e) {
+        return Optional.of(forOrigin(head, Exchange.failure(e)));
+      }
+    };
+  }
+
+  @Override
+  public CompletableFuture<Reply> answer(Request request) {
+    Matcher path = PATH.matcher(request.path());
+    Reply early =
+        path.matches()
+            ? byHeaders(request, path)
+            : Exchange.refusal(HttpResponseStatus.NOT_FOUND, "Post to /db/neo4j/query/v2");
+    if (early != null) {
+      return CompletableFuture.completedFuture(forOrigin(request, early));
+    }
+    OpenTransaction named = path.group("id") == null ? null : open.get(path.group("id"));
+    ProxyLoop proxyLoop = named == null ? proxyLoops.get() : named.proxyLoop();
+    return Fiber.submit(
+        proxyLoop.loop(), () -> forOrigin(request, serve(request, path, proxyLoop)));
+  }
+
+  /** The reply to a request that is not to be run. */
+  private static @Nullable Reply byHeaders(Request request, Matcher path) {
+    HttpMethod method = request.method();
+    if (method.equals(HttpMethod.OPTIONS)) {
+      return Reply.text(HttpResponseStatus.OK, "Use POST");
+    }
+    if (!method.equals(HttpMethod.POST)
+        && !(method.equals(HttpMethod.DELETE)
+            && path.group("id") != null
+            && path.group("commit") == null)) {
+      return Exchange.refusal(HttpResponseStatus.METHOD_NOT_ALLOWED, "Use POST");
+    }
+    // A browser sends these types to another origin only with its leave.
+    if (request.body().length > 0 && !MediaTypes.isKnown(request.contentType())) {
+      return Exchange.refusal(
+          HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE, "A request must be " + MediaTypes.CHOICES);
+    }
+    return MediaTypes.accepted(request).isEmpty()
+        ? Exchange.refusal(
+            HttpResponseStatus.NOT_ACCEPTABLE, "A reply can be " + MediaTypes.CHOICES)
+        : null;
+  }
+
+  private Reply serve(Request request, Matcher path, ProxyLoop proxyLoop) {
+    try {
+      Identity identity = visitors.signIn(request, proxyLoop);
+      Extras.database(Collections.singletonMap("db", path.group("db")));
+      MemoryBudget.Account memory = budget.open(proxyLoop.teamOf(identity));
+      request.ended().thenRunAsync(() -> memory.shrinkTo(0), proxyLoop.loop());
+      Exchange exchange = new Exchange(request, proxyLoop.loop(), memory);
+      if (path.group("tx") == null) {
+        try (Transaction alone = proxyLoop.begin(exchange.options(), identity)) {
+          return exchange.runAndCommit(alone);
+        }
+      }
+      String id = path.group("id");
+      OpenTransaction transaction =
+          id != null
+              ? open.get(id)
+              : new OpenTransaction(
+                  open,
+                  proxyLoop,
+                  identity,
+                  exchange.options(),
+                  budget.open(proxyLoop.teamOf(identity)));
+      if (transaction == null || !transaction.belongsTo(identity)) {
+        return Exchange.refusal(
+            HttpResponseStatus.NOT_FOUND,
+            "There is no such transaction. It may have failed or timed out, or be on another proxy");
+      }
+      return request.method().equals(HttpMethod.DELETE)
+          ? transaction.rollBack(exchange)
+          : transaction.serve(exchange, path.group("commit") != null);
+    } catch (KeystoneException e) {
+      proxyLoop.countError(e.code());
+      if (e.code() == ErrorCode.OVERLOADED) {
+        Fiber.sleep(proxyLoop.restAfterRefusalNanos());
+      }
+      return Exchange.failure(e);
+    }
+  }
+
+  /** Gives a site that the operator has named leave to send requests, and to read their replies. */
+  private Reply forOrigin(Request request, Reply reply) {
+    String origin = request.headers().get(HttpHeaderNames.ORIGIN, "");
+    return visitors.origins().allowed().contains(origin)
+        ? reply.withHeaders(
+            Map.of(
+                "access-control-allow-origin", origin,
+                "access-control-allow-methods", "POST, DELETE",
+                "access-control-allow-headers", "authorization, content-type"))
+        : reply;
+  }
+}
