@@ -117,6 +117,33 @@ final class QueryApiTest {
   }
 
   @Test
+  void namesFromRowsAndSurveysKeepToAUsersLabels() throws IOException {
+    run("CREATE (:Open), (:Secret {code: 1})", ROOT);
+    run(
+        "CALL keystone.setUser('bo', {password: '"
+            + PASSWORD
+            + "', role: 'write', labels: ['Open']})",
+        ROOT);
+    String limited = Http.basic("bo", PASSWORD);
+    assertThat(first(run("UNWIND ['Open'] AS l MATCH (n:$(l)) RETURN count(n)", limited))).isOne();
+    for (String refused :
+        List.of(
+            "MATCH (n:$(l)) RETURN n",
+            "CREATE (:$(l))",
+            "MERGE (:$(l))",
+            "MATCH (n:Open) SET n:$(l)",
+            "CALL apoc.meta.data() YIELD property RETURN property",
+            "CALL apoc.meta.stats() YIELD labels RETURN labels")) {
+      assertThat(run("UNWIND ['Secret'] AS l " + refused, limited).status())
+          .as(refused)
+          .isEqualTo(403);
+    }
+    assertThat(
+            run("CALL apoc.merge.node(['Open'], {id: 1}) YIELD node RETURN node", READER).status())
+        .isEqualTo(403);
+  }
+
+  @Test
   void onlyANamedSiteIsGivenLeave() throws Exception {
     try (HttpClient client = HttpClient.newHttpClient()) {
       for (String origin : List.of("https://tools.test", "https://other.test")) {
@@ -172,6 +199,10 @@ final class QueryApiTest {
             .json()
             .at("/transaction/id")
             .asText();
+  }
+
+  private static Http.Response run(String statement, String user) {
+    return post("", "{`statement`: `" + statement + "`}", user);
   }
 
   private static int first(Http.Response reply) throws IOException {
