@@ -34,7 +34,7 @@ read once for its columns and once for its rows, at one version. Timestamps have
 ## APOC
 
 The functions were written first and then compared with APOC 5.26.19 on about 300 calls, most of them on nulls and empty values. 29 differed.
-Nine were changed to APOC's answer. Most of the rest are calls on which APOC throws a `NullPointerException` or the like, or prefixes "null" to
+Eleven were changed to APOC's answer. Most of the rest are calls on which APOC throws a `NullPointerException` or the like, or prefixes "null" to
 a phonetic code. The digests also differ, in refusing nested lists.
 
 `apoc.meta.stats` was meant to be sampled. But Spark's connector cuts its pages by these counts when the procedure exists, so an estimate that
