@@ -115,6 +115,7 @@ final class EarlierReleaseFolderTest {
     use(new SimCluster(1, 3, 2));
     SimCluster other = new SimCluster(2, 3, 2, NO_FLUSHES);
     new Ledger(other).write(600);
+    abortTransactions(600);
     outrun(other);
     startWithALogOf(other);
 
