@@ -67,7 +67,7 @@ public final class Planner {
   /** The partitions that are where they ought to be, and that this plan has not touched. */
   private final BitSet resting = new BitSet();
 
-  /** How many changes it may start, other than for partitions whose writes have stopped. */
+  /** How many changes it may start, other than for partitions whose writes are held up. */
   private final int allowance;
 
   private int moving;
@@ -182,14 +182,15 @@ public final class Planner {
     }
   }
 
-  /**
-   * With one live copy, writes have stopped, and with one that is not benched they are slow. With
-   * all, the absent node was only a move's destination.
-   */
+  /** With all of its copies live, the absent node was only a move's destination. */
   private boolean cannotWait(Placement placement) {
-    int live = image.liveCopies(placement);
-    return live - placement.inSync().stream().filter(image::isBenched).count() < 2
-        || live >= placement.targets().size();
+    return holdsWritesUp(placement) || image.liveCopies(placement) >= placement.targets().size();
+  }
+
+  /** With one live copy, writes have stopped, and with one that is not benched they are slow. */
+  private boolean holdsWritesUp(Placement placement) {
+    long benched = placement.inSync().stream().filter(image::isBenched).count();
+    return image.liveCopies(placement) - benched < 2;
   }
 
   /** A node that still has a live copy, as the source of a failed move does, needs no join. */
@@ -339,7 +340,7 @@ public final class Planner {
 
   /** Replaces one target, or adds one, if the pace allows and the newcomer has room. */
   private boolean relocate(Placement placement, int from, NodeLoads.@Nullable Tally to) {
-    boolean allowed = plan.size() < allowance || image.liveCopies(placement) < 2;
+    boolean allowed = plan.size() < allowance || holdsWritesUp(placement);
     if (to == null || !allowed || !(to.hasRoom() || holds(to.node, placement))) {
       return false;
     }

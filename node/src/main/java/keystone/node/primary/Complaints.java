@@ -1,5 +1,7 @@
 package keystone.node.primary;
 
+import java.util.HashMap;
+import java.util.Map;
 import keystone.node.replica.NodeParts;
 import keystone.runtime.Loop;
 import keystone.wire.directory.NodeInfo;
@@ -20,14 +22,15 @@ final class Complaints {
   private final HealthMonitor monitor;
   private final PeerHealth disk;
   private final CoreShortage shortage = new CoreShortage();
-  private long hurriedAtNanos;
+  
+  /** By the node complained of. */
+  private final Map<Integer, Long> hurriedAtNanos = new HashMap<>();
 
   Complaints(Primaries node, NodeParts parts) {
     this.node = node;
     this.loop = parts.loop();
     this.monitor = new HealthMonitor(loop, Thresholds.WRITE_MARGIN_NANOS, this::review);
-    this.hurriedAtNanos = loop.nowNanos() - Thresholds.WRITE_MARGIN_NANOS;
-    this.disk = monitor.add("");
+this.disk = monitor.add("");
     parts.wal().reportTo(disk);
   }
 
@@ -67,13 +70,12 @@ final class Complaints {
     if (node.agent().incarnation() == 0) {
       return;
     }
-    boolean mayHurry = loop.nowNanos() - hurriedAtNanos >= Thresholds.WRITE_MARGIN_NANOS;
     if (isToBlame(disk)) {
-      complain(node.agent().node(), disk, Slowness.DISK, mayHurry);
+      complain(node.agent().node(), disk, Slowness.DISK);
     }
     for (int id = 0; id < node.peers().all().size(); id++) {
       if (isToBlame(node.peers().ofNode(id).health())) {
-        complain(id, node.peers().ofNode(id).health(), Slowness.LATE, mayHurry);
+        complain(id, node.peers().ofNode(id).health(), Slowness.LATE);
         node.peers().ofNode(id).probeNow();
         node.requestRound();
       }
@@ -91,14 +93,13 @@ final class Complaints {
    * The leader times a lapse by its complaints. So until it is known to be a long one, they leave
    * at once or not at all.
    */
-  private void complain(int id, PeerHealth health, Slowness slowness, boolean mayHurry) {
+  private void complain(int id, PeerHealth health, Slowness slowness) {
     NodeInfo about = node.image().node(id);
     long nowNanos = loop.nowNanos();
-    if (about.isBenched()
-        && health.unhealthyNanos(nowNanos) >= Thresholds.BENCHING.mostPatienceNanos()) {
+    Long lastNanos = hurriedAtNanos.get(id);
+if (about.isBenched() && health.unhealthyNanos(nowNanos) >= Thresholds.BENCHING.mostPatienceNanos()) {
       node.agent().complain(about, slowness);
-    } else if (mayHurry) {
-      hurriedAtNanos = nowNanos;
+    } else if (lastNanos == null || nowNanos - lastNanos >= Thresholds.WRITE_MARGIN_NANOS) { hurriedAtNanos.put(id, nowNanos);
       node.agent().complain(about, slowness);
       node.agent().beatSoon();
     }

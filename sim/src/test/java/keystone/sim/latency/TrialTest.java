@@ -50,6 +50,25 @@ final class TrialTest {
     assertThat(result.mostBenched()).isLessThanOrEqualTo(PLAN.nodes() / 8);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"TWO_STUTTER", "TWO_PAUSE"})
+  void twoOfEightAreGoneRoundWithinTwoSeconds(Trouble trouble) {
+    Trial.Result result = Trial.of(new Trial.Plan(2, 8, 512, 500, 4), trouble);
+
+    assertThat(result.troubled().failures() + result.after().failures()).isZero();
+    assertThat(result.troubled().p99MillisFrom(2)).isLessThan(50);
+    assertThat(result.after().worstSecondMillis()).isLessThan(50);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LEADER_LATE", "LEADER_PAUSE", "LEADER_RESTART"})
+  void noWriteFailsWhileALeaderIsReplacedAndReturns(Trouble trouble) {
+    Trial.Result result = Trial.of(new Trial.Plan(1, 4, 16, 300, 4), trouble);
+
+    assertThat(result.troubled().failures() + result.after().failures()).isZero();
+    assertThat(result.after().worstSecondMillis()).isLessThan(50);
+  }
+
   @Test
   void withNoFaultNobodyIsBenched() {
     assertThat(Trial.of(PLAN, Trouble.NONE).mostBenched()).isZero();
