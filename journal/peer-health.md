@@ -57,7 +57,7 @@ deleted without a measurement of its own; the restart row of [the slow-machine r
 
 ## The heuristics that remain
 
-These are all that deal with slow, absent and returning machines, other than the directory's leader. Queues and admission are in [flow-control.md](flow-control.md).
+[Patience](noisy-machines.md) has since replaced number 9. These were all that dealt with slow, absent and returning machines, other than the directory's leader. Queues and admission are in [flow-control.md](flow-control.md).
 
 | | Heuristic | Why it stays |
 |---|---|---|

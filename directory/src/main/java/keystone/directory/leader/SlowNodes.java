@@ -55,6 +55,7 @@ final class SlowNodes {
     boolean seconded;
     boolean doubted;
     long doubtedAtNanos;
+    long askedAtNanos;
 
     /** What the entry on its way, or else the image, says. */
     Slowness slowness;
@@ -160,11 +161,14 @@ final class SlowNodes {
     if (judge(node, conduct, known.seconded) != Verdict.DOUBT || own) {
       return;
     }
-    if (!known.doubted) {
+    // One that stalls by turns may be running when it is asked.
+    if (!known.doubted || now - known.askedAtNanos >= Thresholds.TOGETHER_NANOS) {
+      known.doubtedAtNanos = known.doubted ? known.doubtedAtNanos : now;
       known.doubted = true;
-      known.doubtedAtNanos = now;
+      known.askedAtNanos = now;
       askOthers.accept(node);
-    } else if (now - known.doubtedAtNanos >= SECONDING_NANOS) {
+    }
+    if (now - known.doubtedAtNanos >= SECONDING_NANOS) {
       blameLink(witness, node, conduct);
     }
   }

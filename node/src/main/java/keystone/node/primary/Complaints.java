@@ -22,7 +22,7 @@ final class Complaints {
   private final HealthMonitor monitor;
   private final PeerHealth disk;
   private final CoreShortage shortage = new CoreShortage();
-  
+
   /** By the node complained of. */
   private final Map<Integer, Long> hurriedAtNanos = new HashMap<>();
 
@@ -30,7 +30,7 @@ final class Complaints {
     this.node = node;
     this.loop = parts.loop();
     this.monitor = new HealthMonitor(loop, Thresholds.WRITE_MARGIN_NANOS, this::review);
-this.disk = monitor.add("");
+    this.disk = monitor.add("");
     parts.wal().reportTo(disk);
   }
 
@@ -97,9 +97,11 @@ this.disk = monitor.add("");
     NodeInfo about = node.image().node(id);
     long nowNanos = loop.nowNanos();
     Long lastNanos = hurriedAtNanos.get(id);
-if (about.isBenched() && health.unhealthyNanos(nowNanos) >= Thresholds.BENCHING.mostPatienceNanos()) {
+    if (about.isBenched()
+        && health.unhealthyNanos(nowNanos) >= Thresholds.BENCHING.mostPatienceNanos()) {
       node.agent().complain(about, slowness);
-    } else if (lastNanos == null || nowNanos - lastNanos >= Thresholds.WRITE_MARGIN_NANOS) { hurriedAtNanos.put(id, nowNanos);
+    } else if (lastNanos == null || nowNanos - lastNanos >= Thresholds.WRITE_MARGIN_NANOS) {
+      hurriedAtNanos.put(id, nowNanos);
       node.agent().complain(about, slowness);
       node.agent().beatSoon();
     }

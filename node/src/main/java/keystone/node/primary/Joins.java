@@ -7,8 +7,8 @@ import keystone.wire.directory.Placement;
 
 /**
  * Starts a join wherever a target node lacks a live copy, within bounds on how many run at once and
- * on the log bytes that they move. Partitions whose writes wait, for a copy or for a benched member, go first. While clients
- * write, the others are spread over a few seconds.
+ * on the log bytes that they move. Partitions whose writes wait, for a copy or for a benched
+ * member, go first. While clients write, the others are spread over a few seconds.
  */
 final class Joins {
   private static final int MAX_JOINS = 2048;
@@ -49,7 +49,7 @@ final class Joins {
   void consider(Primary primary) {
     if (joiner(primary) >= 0) {
       boolean slowed = primary.placement().inSync().stream().anyMatch(node.image()::isBenched);
-(slowed || isBlocked(primary) ? blocked : others).add(primary);
+      (slowed || isBlocked(primary) ? blocked : others).add(primary);
       node.requestRound();
     }
   }

@@ -63,9 +63,11 @@ final class TrialTest {
   @ParameterizedTest
   @EnumSource(names = {"LEADER_LATE", "LEADER_PAUSE", "LEADER_RESTART"})
   void noWriteFailsWhileALeaderIsReplacedAndReturns(Trouble trouble) {
-    Trial.Result result = Trial.of(new Trial.Plan(1, 4, 16, 300, 4), trouble);
+    Trial.Result result = Trial.of(new Trial.Plan(1, 4, 16, 300, 8), trouble);
 
     assertThat(result.troubled().failures() + result.after().failures()).isZero();
+    // A leader is spared for the first ten seconds of its process.
+    assertThat(result.troubled().p99MillisFrom(6)).isLessThan(50);
     assertThat(result.after().worstSecondMillis()).isLessThan(50);
   }
 

@@ -78,9 +78,9 @@ public final class Judge {
     }
     boolean zoneIsFailing = zone.benched > 1 && zone.benched >= zone.nodes / FEW;
     boolean proven = node.seconded || lasting || zoneIsFailing;
-    boolean plain = node.seconded && node.conduct.lapseNanos + node.conduct.habitNanos >= 2 * TOGETHER_NANOS;
-boolean room =
-        hasRoom(all.benched, all.nodes, zone.benched == all.benched || plain);
+    boolean plain =
+        node.seconded && node.conduct.lapseNanos + node.conduct.habitNanos >= 2 * TOGETHER_NANOS;
+    boolean room = hasRoom(all.benched, all.nodes, zone.benched == all.benched || plain);
     return proven && room && (lasting || !node.coldSuccessor) ? Verdict.BENCH : Verdict.DOUBT;
   }
 
