@@ -45,3 +45,28 @@ restores a copy of the bucket from each checkpoint, and compares every row with 
 **That second check at first checked nothing.** All seeds passed, and two of nine broken variants were not caught. The check ran on a bare
 fiber, and what a fiber throws after waiting for a future goes into that future's callback, which drops it. The coordinator's own fibers
 had the same fault, where an unexpected error would have stopped the archive without a word. Both now go through `Fiber.submit`.
+
+With that mended, 99 of the first 100 seeds passed. The other was lost data in a merge that takes several jobs, which ran one of them
+without its newest input. History had no part in it but to change the seed's timing.
+
+## Measurements
+
+One run of `churn` at `--size 0.2 --memory-percent 70`, with 1,000 traversals and 750 writes a second, 4 nodes and 64 partitions, on a
+32-core machine that was heavily overloaded with other work:
+
+| What | Result |
+|---|---|
+| CPU samples of all servers with a frame of the history's code, over 40 s | 20 of 13,250, or 0.15%. That leaves out its requests' cost in the S3 client and the blob service |
+| Objects in the archive afterwards | 150 headers and 417 files of changes, so about 270 spills. With a barrier for each epoch, that is about a tenth of the cluster's 49 uploads a second |
+| A restore in place after deleting every folder but the bucket's, with an import of 3.6 million edges and 5.7 MiB of changes to replay | 18 s, of which 10 are the wait for the old cluster's leases, and about 3 the replay and the attach. The count of edges was the same |
+
+Spills outnumber epochs because such small partitions flush every few seconds. A replay of many minutes, and the archive of a cluster of
+over 30 nodes, have not been run.
+
+## Not built
+
+- Rebuilding one lost partition. The archive stops while a partition is down, so the other partitions' later writes are only in their logs
+  and spills, and a restore leaves them out.
+- A restore into a multiple of the partitions, and a replay or a copy by several machines. Partitions are independent in `Replay`, and each
+  file names the range of them that it holds, so the work can be divided as an import's is.
+- Reads of a checkpoint have the same priority as any other.

@@ -1,46 +1,54 @@
 package keystone.node;
 
-import org.junit.jupiter.api.BeforeEach;
-import keystone.blob.BlobInfo;
-import keystone.store.page.BlobSink;
-import keystone.store.manifest.BucketLayout;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.ByteBuffer;
-import keystone.model.catalog.Catalog;
-import keystone.model.change.Change;
-import keystone.wire.history.Checkpoint;
-import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
-import keystone.node.upkeep.ErasurePoll;
-import keystone.runtime.Fiber;
-import keystone.directory.client.HistoryClient;
-import keystone.wire.history.HistoryCommand;
-import keystone.directory.client.HistoryErasure;
-import keystone.store.history.HistoryLayout;
-import keystone.wire.history.HistoryReply;
-import keystone.node.replica.HistorySettings;
 import java.util.List;
 import java.util.Map;
-import keystone.node.replica.NodeSettings;
-import java.util.function.Predicate;
-import keystone.blob.Priority;
-import keystone.model.PropertyMap;
-import keystone.store.segment.SegmentWriter;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import keystone.blob.BlobInfo;
+import keystone.blob.Priority;
 import keystone.blob.Urgency;
+import keystone.directory.client.HistoryClient;
+import keystone.directory.client.HistoryErasure;
+import keystone.model.PropertyMap;
 import keystone.model.VertexId;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-/** What history keeps in the bucket stays for as long as a restore may need it, and then goes (A8, K8, K9). */
+import keystone.model.catalog.Catalog;
+import keystone.model.change.Change;
+import keystone.node.replica.HistorySettings;
+import keystone.node.replica.NodeSettings;
+import keystone.node.upkeep.ErasurePoll;
+import keystone.runtime.Fiber;
+import keystone.store.history.HistoryLayout;
+import keystone.store.manifest.BucketLayout;
+import keystone.store.page.BlobSink;
+import keystone.store.segment.SegmentWriter;
+import keystone.wire.history.Checkpoint;
+import keystone.wire.history.HistoryCommand;
+import keystone.wire.history.HistoryReply;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * What history keeps in the bucket stays for as long as a restore may need it, and then goes (A8,
+ * K8, K9).
+ */
 final class KeptHistoryTest {
   private static final String SECRET = "Erased Person";
   private static final VertexId PERSON = VertexId.of(7, SECRET);
   private static final BucketLayout EARLIER = new BucketLayout(0xabc, 0);
 
-  private final SimCluster cluster = new SimCluster(1, 3, 1, NodeSettings.tiny().with(HistorySettings.within(Duration.ofDays(7), null)));
+  private final SimCluster cluster =
+      new SimCluster(
+          1, 3, 1, NodeSettings.tiny().with(HistorySettings.within(Duration.ofDays(7), null)));
   private final TestClient client = cluster.newClient();
-  private final HistoryClient directory = new HistoryClient(client.process, client.process, SimCluster.DIRECTORY, () -> 0);
+  private final HistoryClient directory =
+      new HistoryClient(client.process, client.process, SimCluster.DIRECTORY, () -> 0);
 
   @BeforeEach
   void awaitTheFirstCheckpoint() {
@@ -50,7 +58,10 @@ final class KeptHistoryTest {
   @Test
   void anImportOutlivesTheMergeThatReplacesItUntilTheHistoryIsErased() {
     long session = client.await(client.version()).session();
-    String name = attach(new BucketLayout(cluster.image().clusterId(), 0).importPrefix(session, 0) + "0.seg", PERSON);
+    String name =
+        attach(
+            new BucketLayout(cluster.image().clusterId(), 0).importPrefix(session, 0) + "0.seg",
+            PERSON);
     write(new Change.DeleteVertex(PERSON));
     rewrite();
     assertThat(cluster.objects()).contains(name);
@@ -59,7 +70,9 @@ final class KeptHistoryTest {
     erase();
 
     assertThat(objectsWithSecret()).isEmpty();
-    assertThat(cluster.objects()).filteredOn(each -> each.startsWith("history/checkpoints/")).hasSize(1);
+    assertThat(cluster.objects())
+        .filteredOn(each -> each.startsWith("history/checkpoints/"))
+        .hasSize(1);
   }
 
   @Test
@@ -79,10 +92,16 @@ final class KeptHistoryTest {
   @Test
   void anEarlierClustersObjectsGoOnlyOnceItIsReleasedAndOnlyIfTheyAreUnused() {
     String used = attach(EARLIER.jobPrefix(0, 1, 1, 7) + "0.seg", VertexId.of(7, 1));
-    List<String> unused = List.of(EARLIER.jobPrefix(0, 99, 1, 7) + "0.seg", EARLIER.uploadPrefix(3, 0, 7) + "0.seg",
-        new HistoryLayout(EARLIER.clusterId(), 0).description(9, 0, 7), new HistoryLayout(EARLIER.clusterId(), 0).changes(9, 999_999, 7));
+    List<String> unused =
+        List.of(
+            EARLIER.jobPrefix(0, 99, 1, 7) + "0.seg",
+            EARLIER.uploadPrefix(3, 0, 7) + "0.seg",
+            new HistoryLayout(EARLIER.clusterId(), 0).description(9, 0, 7),
+            new HistoryLayout(EARLIER.clusterId(), 0).changes(9, 999_999, 7));
     String strangers = new BucketLayout(0xdef, 0).jobPrefix(0, 1, 1, 7) + "0.seg";
-    Stream.concat(unused.stream(), Stream.of(strangers)).forEach(name -> cluster.blobs.put(name, ByteBuffer.allocate(1), Priority.BACKGROUND).join());
+    Stream.concat(unused.stream(), Stream.of(strangers))
+        .forEach(
+            name -> cluster.blobs.put(name, ByteBuffer.allocate(1), Priority.BACKGROUND).join());
     apply(new HistoryCommand.Inherit(List.of(EARLIER.clusterId())));
     cluster.machines.forEach(SimCluster.Machine::restart);
     cluster.settle();
@@ -100,9 +119,12 @@ final class KeptHistoryTest {
     apply(new HistoryCommand.Inherit(List.of(EARLIER.clusterId())));
     write(new Change.DeleteVertex(PERSON));
     rewrite();
-    onFiber(() -> new HistoryErasure(directory, _ -> {}).renew(cluster.directoryVersion()).orElseThrow());
+    onFiber(() ->
+        new HistoryErasure(directory, _ -> {}).renew(cluster.directoryVersion()).orElseThrow());
     cluster.runFor(10_000);
-    assertThat(cluster.primaryOf(0).node.replicas().get(0).heldCopy().latestManifest().objectNames()).doesNotContain(name);
+    assertThat(
+            cluster.primaryOf(0).node.replicas().get(0).heldCopy().latestManifest().objectNames())
+        .doesNotContain(name);
     assertThat(cluster.objects()).contains(name);
 
     erase();
@@ -111,7 +133,10 @@ final class KeptHistoryTest {
   }
 
   private String attach(String name, VertexId vertex) {
-    SegmentWriter writer = new SegmentWriter(new BlobSink(cluster.blobs, name, Priority.BACKGROUND, CompletableFuture::join), Catalog.EMPTY);
+    SegmentWriter writer =
+        new SegmentWriter(
+            new BlobSink(cluster.blobs, name, Priority.BACKGROUND, CompletableFuture::join),
+            Catalog.EMPTY);
     writer.vertex(vertex.label(), vertex.key(), vertex.text());
     writer.row();
     write(writer.finish().attachment(vertex));
@@ -144,7 +169,8 @@ final class KeptHistoryTest {
   }
 
   private ErasurePoll newPoll() {
-    ErasurePoll poll = new ErasurePoll(client.process, cluster::image, cluster.directoryVersion(), Set.of());
+    ErasurePoll poll =
+        new ErasurePoll(client.process, cluster::image, cluster.directoryVersion(), Set.of());
     apply(new HistoryCommand.Pass());
     return poll;
   }
@@ -158,15 +184,26 @@ final class KeptHistoryTest {
   }
 
   private void onFiber(Runnable work) {
-    client.await(Fiber.submit(client.process, () -> {
-      work.run();
-      return true;
-    }));
+    client.await(
+        Fiber.submit(
+            client.process,
+            () -> {
+              work.run();
+              return true;
+            }));
   }
 
   private List<String> objectsWithSecret() {
     return cluster.blobs.list("").join().stream()
-        .filter(object -> new String(cluster.blobs.get(object.name(), 0, (int) object.sizeBytes(), Urgency.BACKGROUND).join(), ISO_8859_1).contains(SECRET))
-        .map(BlobInfo::name).toList();
+        .filter(object ->
+            new String(
+                    cluster
+                        .blobs
+                        .get(object.name(), 0, (int) object.sizeBytes(), Urgency.BACKGROUND)
+                        .join(),
+                    ISO_8859_1)
+                .contains(SECRET))
+        .map(BlobInfo::name)
+        .toList();
   }
 }
