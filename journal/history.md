@@ -25,6 +25,11 @@ arithmetic, not measurements.
 A restore logs the inheritance only after its segments are attached. In the other order, a restore that failed would leave an empty cluster
 that, a day later, swept away the only copy of the graph.
 
+That was not enough. An independent test killed a restore between the catalog and the attach. The failed cluster archived its empty graph,
+the next restore chose that as the latest, reported success, and inherited the real one. A cluster's history is true of that cluster, but
+need not be of the graph that an operator means. So each restore now marks its beginning and its end in the bucket. Passing over an unfinished
+cluster in silence would be as wrong, if it has been in use since, so the command asks.
+
 ## Erasure
 
 A checkpoint that is taken just before a purge keeps what the purge removes, for the checkpoint's whole life. Purges are therefore scheduled

@@ -120,7 +120,8 @@ final class KeptHistoryTest {
     write(new Change.DeleteVertex(PERSON));
     rewrite();
     onFiber(() ->
-        new HistoryErasure(directory, _ -> {}).renew(cluster.directoryVersion()).orElseThrow());
+        assertThat(new HistoryErasure(directory, _ -> {}).renew(cluster.directoryVersion()))
+            .isPresent());
     cluster.runFor(10_000);
     assertThat(
             cluster.primaryOf(0).node.replicas().get(0).heldCopy().latestManifest().objectNames())

@@ -1,5 +1,6 @@
 package keystone.bulk.backup;
 
+import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -8,9 +9,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import keystone.blob.BlobStore;
+import keystone.blob.Priority;
 import keystone.bulk.BulkException;
 import keystone.bulk.cluster.ClusterSession;
 import keystone.bulk.cluster.CommandLease;
@@ -19,6 +22,7 @@ import keystone.model.VertexId;
 import keystone.model.catalog.Catalog;
 import keystone.model.change.Change;
 import keystone.proxy.system.Administration;
+import keystone.store.history.HistoryLayout;
 import keystone.store.manifest.BucketLayout;
 import keystone.store.manifest.Manifest;
 import keystone.store.manifest.SegmentRef;
@@ -65,6 +69,16 @@ final class Adoption {
     uploading =
         session.call(cluster -> cluster.closeNames(new int[] {Catalog.UNLABELLED}, NO_TYPES));
     layout = session.bucketLayout();
+    mark(HistoryLayout::restoreBegun);
+  }
+
+  /**
+   * The cluster's own history shows it with a schema and no graph, which no later restore must take
+   * for its source (A9).
+   */
+  private void mark(Function<HistoryLayout, String> name) {
+    HistoryLayout history = new HistoryLayout(layout.clusterId(), layout.ownerEpoch());
+    Copies.await(blobs.put(name.apply(history), ByteBuffer.allocate(1), Priority.DURABILITY));
   }
 
   /**
@@ -127,14 +141,16 @@ final class Adoption {
         session, blobs, attachments.values().stream().flatMap(List::stream).toList());
     Catalog.Fence everything =
         session.call(cluster -> cluster.adoptCatalog(catalog, firstId(nextId, vouched)));
+    long version;
     try {
-      session.run(cluster -> cluster.commit(List.of(everything), attachments));
+      version = session.call(cluster -> cluster.commit(List.of(everything), attachments));
     } catch (KeystoneException e) {
       throw new BulkException(
           "the cluster took the schema, but perhaps not the graph (%s). Discard that cluster, and restore into a new one."
               .formatted(e.getMessage()),
           e);
     }
+    mark(history -> history.restoreEnded(version));
     session.run(cluster -> cluster.reopen(everything));
   }
 

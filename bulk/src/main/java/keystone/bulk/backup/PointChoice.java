@@ -3,6 +3,7 @@ package keystone.bulk.backup;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import keystone.bulk.BulkException;
 import keystone.store.history.RestorePoint;
@@ -31,6 +32,8 @@ public record PointChoice(Instant time, @Nullable String checkpoint, @Nullable L
                 (checkpoint == null ? history.at(each, time) : history.named(each, checkpoint))
                     .stream())
             .filter(point -> point.catalog().hasNames())
+            .filter(point ->
+                point.version() >= history.restoredAt(point.layout().clusterId()).orElse(0))
             .sorted(Comparator.comparingLong(RestorePoint::timeMillis))
             .toList();
     if (found.isEmpty()) {
@@ -45,6 +48,12 @@ public record PointChoice(Instant time, @Nullable String checkpoint, @Nullable L
                   + describe(history, clusters));
     }
     List<Long> owners = found.stream().map(point -> point.layout().clusterId()).toList();
+    // Only an operator knows whether such a cluster was given up, or has been in use since.
+    if (cluster == null && isUnfinished(history, owners.getLast())) {
+      throw new BulkException(
+          "the latest history is of a cluster whose own restore did not finish, so it may lack the graph. Choose one with --source-cluster:"
+              + describe(history, clusters));
+    }
     if (!history.family(owners.getLast()).containsAll(owners)) {
       throw new BulkException(
           "the bucket holds the history of several clusters. Choose one with --source-cluster:"
@@ -53,11 +62,16 @@ public record PointChoice(Instant time, @Nullable String checkpoint, @Nullable L
     return found.getLast();
   }
 
+  private static boolean isUnfinished(StoredHistory history, long cluster) {
+    return history.restoredAt(cluster).equals(OptionalLong.of(0));
+  }
+
   private static String describe(StoredHistory history, List<Long> clusters) {
     return clusters.stream()
         .map(history::span)
         .map(span ->
-            "%n  cluster %016x, from %s to %s".formatted(span.clusterId(), span.from(), span.to()))
+            "%n  cluster %016x, from %s to %s".formatted(span.clusterId(), span.from(), span.to())
+                + (isUnfinished(history, span.clusterId()) ? " (unfinished)" : ""))
         .collect(Collectors.joining());
   }
 }

@@ -19,6 +19,7 @@ import keystone.store.manifest.BucketLayout;
  * history/epochs/CLUSTER/FIELDS       an {@link Epoch}
  * H/CLUSTER/changes/FIELDS            a {@link ChangeFile}, under a random hex digit
  * history/heirs/CLUSTER/SOURCE        one byte: the cluster was restored in place from that one
+ * history/restores/CLUSTER/VERSION    one byte: a restore into it ended there, or with 0 began
  *
  * FIELDS = OWNER_EPOCH-THROUGH-AFTER-MILLISECONDS-NONCE
  * </pre>
@@ -84,6 +85,18 @@ public record HistoryLayout(long clusterId, int ownerEpoch) {
 
   public static String heir(long heir, long source) {
     return HEIRS + "%016x/%016x".formatted(heir, source);
+  }
+
+  public String restoreBegun() {
+    return restoreEnded(0);
+  }
+
+  public String restoreEnded(long version) {
+    return restoreFolder() + version;
+  }
+
+  String restoreFolder() {
+    return "history/restores/" + folder();
   }
 
   private String changeFolder(int digit) {

@@ -9,6 +9,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -73,6 +74,15 @@ public final class StoredHistory {
       pairs.stream().filter(pair -> !Collections.disjoint(pair, family)).forEach(family::addAll);
     }
     return family;
+  }
+
+  /**
+   * The version at which a restore into a cluster ended, or 0 if one only began. Empty if none did.
+   */
+  public OptionalLong restoredAt(long cluster) {
+    return Fiber.await(blobs.list(new HistoryLayout(cluster, 0).restoreFolder())).stream()
+        .mapToLong(mark -> BucketLayout.leadingNumber(mark.name()))
+        .max();
   }
 
   /** The latest checkpoint of that name. */
