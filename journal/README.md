@@ -40,6 +40,7 @@ product as it is now.
 | [silent-endpoint](silent-endpoint.md) | Going round one blob endpoint that stops answering |
 | [read-routing](read-routing.md) | Choosing a replica, and hedging reads |
 | [graceful-shutdown](graceful-shutdown.md) | Stopping a process without an error |
+| [noisy-machines](noisy-machines.md) | How long to wait out a stall, slow proxies, and two designs of hedging that were not taken |
 
 ## The directory
 
@@ -72,6 +73,8 @@ product as it is now.
 | [blob-client](blob-client.md) | A small S3 client beside the AWS SDK |
 | [bucket-claim](bucket-claim.md) | Proving that a bucket belongs to the cluster |
 | [bucket-lease](bucket-lease.md) | One lease on the bucket, and what its checks cost |
+| [merges-in-steps](merges-in-steps.md) | Merges that take many jobs: a cursor in the manifest, runs of segments, and supernodes |
+| [deep-partitions](deep-partitions.md) | Index builds and moves beside large partitions |
 
 ## Cypher
 
@@ -86,6 +89,9 @@ product as it is now.
 | [labels](labels.md) | Several labels on a vertex |
 | [vertex-ids](vertex-ids.md) | Vertex ids that JavaScript holds exactly |
 | [batches-and-tools](batches-and-tools.md) | `CALL { } IN TRANSACTIONS`, and what Neo4j's tools need |
+| [dynamic-labels](dynamic-labels.md) | Labels from a row, by planning the clause for each combination of names |
+| [connectors](connectors.md) | Spark's pages, the Parquet export, and APOC |
+| [rings](rings.md) | Pruning quantified patterns with `all`, `allReduce` and `ACYCLIC` |
 
 ## Load and CPU
 
@@ -103,6 +109,11 @@ product as it is now.
 | [latency-spikes](latency-spikes.md) | Where spikes of latency came from |
 | [start-up](start-up.md) | Restarting eight JVMs on two cores |
 | [tls](tls.md) | The cost of TLS |
+| [request-path](request-path.md) | Where the proxy's CPU goes, and why it did not fall to a third |
+| [node-loops](node-loops.md) | What a storage node's loops cost, and a design for many cores |
+| [packet-gaps](packet-gaps.md) | Why pacing did not engage on real machines, gaps between packets, and relayed writes |
+| [concurrency-limit](concurrency-limit.md) | A limit on running statements that follows the least wait |
+| [writes-without-room](writes-without-room.md) | Refusing a write when flushes are stalled, and why they do not spill to disk |
 
 ## Operations
 
@@ -113,6 +124,9 @@ product as it is now.
 | [backup](backup.md) | Backing up objects instead of rows |
 | [monitoring](monitoring.md) | Metrics, logs and the status page |
 | [format-levels](format-levels.md) | Upgrades without stopping, how two levels are tested, and a zone's maintenance |
+| [history](history.md) | Checkpoints and the archive |
+| [web-access](web-access.md) | WebSocket and the Query API, and other sites' pages |
+| [packaging](packaging.md) | A chart that is tested without Kubernetes, and the bucket's addresses |
 
 ## Testing and measuring
 
@@ -132,6 +146,8 @@ product as it is now.
 | [reference-cluster](reference-cluster.md) | The main job and its faults on twelve storage machines, beside release 0.1.0 |
 | [large-graph](large-graph.md) | What broke at two billion vertices |
 | [capacity](capacity.md) | The estimate for 1,000 nodes, from release 0.1.0's costs |
+| [wide-tail](wide-tail.md) | Experiments on 96 machines: the tail is made at the proxies |
+| [wide-after-fixes](wide-after-fixes.md) | 38,400 a second served on 96 machines, but not within 50 ms |
 
 ## Designs that lost
 

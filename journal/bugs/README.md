@@ -208,3 +208,4 @@ All finders were models. What is still open is in the [known issues](../../docs/
 - [Four faults were left by the fixes of transactions, retentions and import](second-look-at-the-fixes.md)
 - [A throttled bucket made the nodes ask faster](throttled-bucket-stayed-throttled.md)
 - [The upgrade served a cluster that had lost its newest log files](upgrade-misses-lost-log-files.md)
+- [A merge went on without one of its inputs](merge-lost-a-claimed-input.md), which was never released
