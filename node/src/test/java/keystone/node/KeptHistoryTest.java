@@ -2,6 +2,7 @@ package keystone.node;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -128,6 +129,19 @@ final class KeptHistoryTest {
         .doesNotContain(name);
     assertThat(cluster.objects()).contains(name);
 
+    erase();
+
+    assertThat(objectsWithSecret()).isEmpty();
+  }
+
+  @Test
+  void anErasureIsRefusedUntilARestoreInPlaceHasFinished() {
+    apply(new HistoryCommand.Inherit(List.of()));
+    attach(EARLIER.jobPrefix(0, 1, 1, 7) + "0.seg", PERSON);
+    write(new Change.DeleteVertex(PERSON));
+    assertThatThrownBy(this::erase).hasMessageContaining("did not finish");
+
+    apply(new HistoryCommand.Inherit(List.of(EARLIER.clusterId())));
     erase();
 
     assertThat(objectsWithSecret()).isEmpty();

@@ -129,6 +129,12 @@ final class Adoption {
 
   /** Takes each partition's segments, oldest first. */
   void publish(Catalog catalog, long nextId, List<List<SegmentRef>> segments) {
+    publish(catalog, nextId, segments, () -> {});
+  }
+
+  /** The same, with a step between the catalog and the segments. */
+  void publish(
+      Catalog catalog, long nextId, List<List<SegmentRef>> segments, Runnable beforeAttach) {
     SortedMap<Integer, List<Change>> attachments = new TreeMap<>();
     for (int partition = 0; partition < segments.size(); partition++) {
       for (SegmentRef ref : segments.get(partition)) {
@@ -143,6 +149,7 @@ final class Adoption {
         session.call(cluster -> cluster.adoptCatalog(catalog, firstId(nextId, vouched)));
     long version;
     try {
+      beforeAttach.run();
       version = session.call(cluster -> cluster.commit(List.of(everything), attachments));
     } catch (KeystoneException e) {
       throw new BulkException(

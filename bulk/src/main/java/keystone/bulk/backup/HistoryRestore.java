@@ -127,19 +127,27 @@ public final class HistoryRestore implements AutoCloseable {
     List<List<SegmentRef>> segments = replay(point, source, adoption);
     Copies.await(
         source.put(HistoryLayout.heir(own, origin), ByteBuffer.allocate(1), Priority.DURABILITY));
-    adoption.publish(point.catalog().withoutCommonValues(), point.nextId(), segments);
+    adoption.publish(
+        point.catalog().withoutCommonValues(),
+        point.nextId(),
+        segments,
+        () -> inherit(session, List.of()));
     // Only now, or a cluster whose restore had failed would in time delete the graph.
-    session.run(cluster ->
-        HistoryClient.repeat(
-            () -> session.history().apply(new HistoryCommand.Inherit(family)),
-            _ -> true,
-            cluster::catalog));
+    inherit(session, family);
     return point;
   }
 
   @Override
   public void close() {
     loops.forEach(NettyLoop::close);
+  }
+
+  private static void inherit(ClusterSession session, List<Long> clusters) {
+    session.run(cluster ->
+        HistoryClient.repeat(
+            () -> session.history().apply(new HistoryCommand.Inherit(clusters)),
+            _ -> true,
+            cluster::catalog));
   }
 
   private RestorePoint find(long target) {

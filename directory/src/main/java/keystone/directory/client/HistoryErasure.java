@@ -10,6 +10,7 @@ import keystone.model.KeystoneException;
 import keystone.wire.history.Checkpoint;
 import keystone.wire.history.HistoryCommand;
 import keystone.wire.history.HistoryReply;
+import keystone.wire.history.HistoryState;
 
 /**
  * Takes what was deleted by a version out of the history, which costs all history from before then
@@ -29,10 +30,16 @@ public final class HistoryErasure {
     this.waiting = waiting;
   }
 
-  /** Comes before the version is chosen. It throws if there is a named checkpoint. */
+  /** Comes before the version is chosen. It throws if some history would be out of reach. */
   public void begin() {
+    HistoryState state = look("the directory has not answered", _ -> true).state();
+    if (state.inheritance().isUnfinished()) {
+      throw new KeystoneException(
+          ErrorCode.ARGUMENT,
+          "this cluster's restore in place did not finish, so it cannot erase the earlier cluster's objects. Restore in place again, into a new cluster");
+    }
     List<String> named =
-        look("the directory has not answered", _ -> true).state().listed().stream()
+        state.listed().stream()
             .filter(each -> !each.isScheduled())
             .map(each -> "'" + each.name() + "'")
             .toList();

@@ -36,6 +36,14 @@ public record HistoryState(
   public record Inheritance(
       List<Long> clusters, long version, long sinceSeconds, boolean released) {
     public static final Inheritance NONE = new Inheritance(List.of(), 0, 0, true);
+
+    /**
+     * A restore in place first logs one of no cluster, and the real one once it has attached the
+     * graph.
+     */
+    public boolean isUnfinished() {
+      return version > 0 && clusters.isEmpty();
+    }
   }
 
   /** The archive is written for as long as there is a scheduled checkpoint. */
