@@ -50,10 +50,11 @@ public record Fences(
     long sinceNanos = loop.nowNanos();
     for (Catalog seen = planned; ; lifeline.sleep(POLL_NANOS)) {
       Catalog latest = directory.latestCatalog();
+      long waitedNanos = loop.nowNanos() - sinceNanos;
       if (latest.version() != seen.version() && obstacleIn(latest, latest) == null) {
-        throw new StaleSnapshot(ErrorCode.UNAVAILABLE, obstacle);
+        throw new StaleSnapshot(ErrorCode.UNAVAILABLE, obstacle, waitedNanos);
       }
-      if (loop.nowNanos() - sinceNanos > Lifeline.PATIENCE_NANOS) {
+      if (waitedNanos > Lifeline.PATIENCE_NANOS) {
         throw new KeystoneException(
             ErrorCode.UNAVAILABLE, obstacle + ". Nothing was applied; retry");
       }

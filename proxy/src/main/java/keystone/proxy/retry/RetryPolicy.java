@@ -24,6 +24,7 @@ public final class RetryPolicy {
 
   private final Loop loop;
   private long firstFailureNanos;
+  private long excusedNanos;
   private long backoffNanos;
   private int longLosses;
   private int declines;
@@ -67,7 +68,11 @@ public final class RetryPolicy {
             declines++;
             yield afterBackoff();
           }
-          case StaleSnapshot _ -> afterBackoff();
+          case StaleSnapshot stale -> {
+            // A wait before the first failure was never counted.
+            excuse(Math.min(stale.waitedNanos(), loop.nowNanos() - firstFailureNanos));
+            yield afterBackoff();
+          }
         };
     backoffNanos = Math.clamp(backoffNanos * 3 / 2, FIRST_PAUSE_NANOS, LONGEST_PAUSE_NANOS);
     return retry;
@@ -123,12 +128,18 @@ public final class RetryPolicy {
     return backoffNanos == 0 ? 0 : loop.random().nextLong(Math.min(backoffNanos, mostNanos));
   }
 
+  /** Waits for others' locks have a patience of their own, so that replays may follow them. */
+  private void excuse(long waitedNanos) {
+    excusedNanos = Math.min(excusedNanos + waitedNanos, Lifeline.PATIENCE_NANOS);
+  }
+
   private boolean isOutOfPatience() {
-    return loop.nowNanos() - firstFailureNanos > Lifeline.PATIENCE_NANOS;
+    return loop.nowNanos() - firstFailureNanos - excusedNanos > Lifeline.PATIENCE_NANOS;
   }
 
   private void restart() {
     firstFailureNanos = loop.nowNanos();
+    excusedNanos = 0;
     backoffNanos = 0;
   }
 }
