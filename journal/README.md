@@ -167,6 +167,9 @@ To run one, check out its commit and `git apply` the patch. Its entry has the fl
 | [rest-between-turns.patch](rest-between-turns.patch) | `0de5c14` | A pause between a loop's turns | [active-loops](active-loops.md) |
 | [one-connection-in-step.patch](one-connection-in-step.patch) | See its entry | A common beat for a proxy's loops | [one-connection](one-connection.md) |
 | [pacing-switches.patch](pacing-switches.patch) | `d29b6d82` | Pacing with a forced period, and a switch for each of its parts | [pacing](pacing.md) |
+| [wide-tail.patch](wide-tail.patch) | `80b78e60` | Switches that turn while a cluster serves, and a timer for each stage | [wide-tail](wide-tail.md) |
+| [packet-gaps-switches.patch](packet-gaps-switches.patch), [group-commit.patch](group-commit.patch) | See its entry | Switches for the gaps, and commits that wait for each other | [packet-gaps](packet-gaps.md) |
+| [flush-at-once.patch](flush-at-once.patch) | See its entry | Sending each Bolt reply at once | [request-path](request-path.md) |
 
 Others run from today's code, as commands of `keystone bench`: `tier-designs`, `merge-policies`, `list-encoding`, `off-heap`, `waiting`
 and `blob-client --sdk`.

@@ -209,3 +209,4 @@ All finders were models. What is still open is in the [known issues](../../docs/
 - [A throttled bucket made the nodes ask faster](throttled-bucket-stayed-throttled.md)
 - [The upgrade served a cluster that had lost its newest log files](upgrade-misses-lost-log-files.md)
 - [A merge went on without one of its inputs](merge-lost-a-claimed-input.md), which was never released
+- [A write gave up just as the lock that it had waited for was released](found-write-gives-up-as-its-wait-ends.md)
