@@ -1,6 +1,7 @@
 package keystone.query.procedure;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import keystone.cypher.ast.Procedure;
@@ -28,7 +29,8 @@ record Call(Execution execution, List<@Nullable Object> arguments, Set<String> r
       if (argument == null
           ? !parameter.nullable()
           : !parameter.type().includes(ValueType.of(argument))) {
-        throw Columns.mismatch(parameter.type() + " for " + parameter.name(), argument);
+        String expected = parameter.type().toString().toLowerCase(Locale.ROOT);
+        throw Columns.mismatch(expected + " for " + parameter.name(), argument);
       }
     }
     return new Call(execution, arguments, read);

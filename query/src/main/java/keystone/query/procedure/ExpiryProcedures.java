@@ -39,7 +39,7 @@ final class ExpiryProcedures {
               call -> call.management().changeExpiry(retention(call))),
           Definition.action(
               Access.SCHEMA,
-              "keystone.expireBefore(type: STRING, property: STRING, time: NUMBER|INSTANT)",
+              "keystone.expireBefore(type: STRING, property: STRING, time: ANY)",
               "Expires a type's edges from before a time.",
               call -> call.management().changeExpiry(cutoff(call))),
           Definition.of(

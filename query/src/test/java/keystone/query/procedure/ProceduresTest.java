@@ -46,9 +46,9 @@ final class ProceduresTest {
   @CsvSource(
       delimiter = ';',
       value = {
-        "db.awaitIndex(1); expected String for indexName but was Integer",
-        "db.awaitIndexes(null); expected Integer for timeOutSeconds but was Null",
-        "keystone.setUser('ana', []); expected Map for settings but was List"
+        "db.awaitIndex(1); expected string for indexName but was Integer",
+        "db.awaitIndexes(null); expected integer for timeOutSeconds but was Null",
+        "keystone.setUser('ana', []); expected map for settings but was List"
       })
   void anArgumentOfTheWrongTypeIsRefusedByName(String call, String message) {
     assertThatThrownBy(() -> database.run("CALL " + call)).hasMessageContaining(message);
