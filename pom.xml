@@ -39,6 +39,7 @@
     <build.folder>target</build.folder>
     <!-- Test classes run side by side, with about five cores each. -->
     <forkCount>0.2C</forkCount>
+    <testHeap>2g</testHeap>
   </properties>
 
   <dependencyManagement>
@@ -214,7 +215,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>@${maven.multiModuleProjectDirectory}/jvm/common.options -Xmx2g -Dkeystone.fork=${surefire.forkNumber}</argLine>
+          <argLine>@${maven.multiModuleProjectDirectory}/jvm/common.options -Xmx${testHeap} -Dkeystone.fork=${surefire.forkNumber}</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <keystone.home>${maven.multiModuleProjectDirectory}</keystone.home>

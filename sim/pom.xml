@@ -7,6 +7,11 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>keystone-sim</artifactId>
+  <properties>
+    <!-- SimulationTest runs several seeds at once. -->
+    <testHeap>6g</testHeap>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>keystone</groupId>
