@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import keystone.model.io.ByteReader;
@@ -55,7 +56,8 @@ final class Relays {
     final NodeInfo node;
     final PeerHealth health;
     private final Network.Link peer;
-    private final Map<Receiver, Network.Link> ways = new HashMap<>();
+    // Closed in a fixed order, so that a seed replays.
+    private final Map<Receiver, Network.Link> ways = new LinkedHashMap<>();
     private long probes;
     private boolean probedThisTurn;
 
