@@ -146,6 +146,7 @@ product as it is now.
 | [reference-cluster](reference-cluster.md) | The main job and its faults on twelve storage machines, beside release 0.1.0 |
 | [large-graph](large-graph.md) | What broke at two billion vertices |
 | [capacity](capacity.md) | The estimate for 1,000 nodes, from release 0.1.0's costs |
+| [main-job-on-8-cores](main-job-on-8-cores.md) | Less CPU for each traversal, but stalls keep the peak from rising |
 | [check-of-history](check-of-history.md) | An independent check of history and of merges in steps |
 | [wide-tail](wide-tail.md) | Experiments on 96 machines: the tail is made at the proxies |
 | [wide-after-fixes](wide-after-fixes.md) | 38,400 a second served on 96 machines, but not within 50 ms |
