@@ -11,6 +11,7 @@ import keystone.cypher.ast.SchemaCommand;
 import keystone.cypher.parse.Limits;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
+import keystone.model.catalog.IndexType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -136,7 +137,9 @@ class CompileTest {
                 .statement())
         .isEqualTo(new SchemaCommand.CreateConstraint("k", true, "A", List.of("id"), true));
     assertThat(WithProcedures.compile("CREATE INDEX FOR ()-[t:T]-() ON (t.a, t.b)").statement())
-        .isEqualTo(new SchemaCommand.CreateIndex(null, false, true, "T", List.of("a", "b")));
+        .isEqualTo(
+            new SchemaCommand.CreateIndex(
+                null, false, IndexType.RANGE, true, List.of("T"), List.of("a", "b")));
     assertThat(WithProcedures.compile("DROP INDEX `my index` IF EXISTS").statement())
         .isEqualTo(new SchemaCommand.DropIndex("my index", true));
     Query show =

@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Index;
+import keystone.model.catalog.IndexKind;
+import keystone.model.catalog.IndexType;
 import keystone.model.catalog.Retention;
 import keystone.model.catalog.TimeProperty;
 import keystone.model.catalog.Unique;
@@ -19,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * unique,NAME,LABEL,PROPERTY...
  * node-index,NAME,LABEL,PROPERTY...
  * edge-index,NAME,TYPE,PROPERTY...
+ * node-search,NAME,KIND,ANALYZER,the number of labels,LABEL...,PROPERTY...
+ * edge-search,NAME,KIND,ANALYZER,the number of types,TYPE...,PROPERTY...
  * time,TYPE,PROPERTY,RECENT_WINDOW[,RETENTION_SECONDS,UNIT,DROP_LATE_EDGES,ALLOW_OTHER_TIMES]
  * </pre>
  */
@@ -26,7 +30,26 @@ record ExportedSchema(List<Key> keys, List<Rule> rules, List<Time> times) {
   record Key(String name, String label, String property, boolean saysKey) {}
 
   /** A unique constraint or an index. */
-  record Rule(Kind kind, String name, String labelOrType, List<String> properties) {}
+  record Rule(
+      Kind kind, String name, IndexType type, List<String> labelsOrTypes, List<String> properties) {
+    static Rule read(Kind kind, List<String> row) {
+      if (!kind.hasType()) {
+        return new Rule(
+            kind, row.get(1), IndexType.RANGE, row.subList(2, 3), row.subList(3, row.size()));
+      }
+      int end = 5 + Integer.parseInt(row.get(4));
+      IndexType type = new IndexType(IndexKind.valueOf(row.get(2)), row.get(3));
+      return new Rule(kind, row.get(1), type, row.subList(5, end), row.subList(end, row.size()));
+    }
+
+    List<String> cells() {
+      List<?> start =
+          kind.hasType()
+              ? List.of(kind.word, name, type.kind(), type.analyzer(), labelsOrTypes.size())
+              : List.of(kind.word, name);
+      return row(row(start, labelsOrTypes), properties);
+    }
+  }
 
   /** A time property. Its retention, if it has one, is stopped. */
   record Time(String type, String property, long recentWindow, @Nullable Retention retention) {}
@@ -34,12 +57,22 @@ record ExportedSchema(List<Key> keys, List<Rule> rules, List<Time> times) {
   enum Kind {
     UNIQUE("unique"),
     VERTEX_INDEX("node-index"),
-    EDGE_INDEX("edge-index");
+    EDGE_INDEX("edge-index"),
+    VERTEX_SEARCH("node-search"),
+    EDGE_SEARCH("edge-search");
 
     private final String word;
 
     Kind(String word) {
       this.word = word;
+    }
+
+    boolean isOnEdges() {
+      return word.startsWith("edge-");
+    }
+
+    boolean hasType() {
+      return this == VERTEX_SEARCH || this == EDGE_SEARCH;
     }
   }
 
@@ -67,15 +100,19 @@ record ExportedSchema(List<Key> keys, List<Rule> rules, List<Time> times) {
     return new Rule(
         Kind.UNIQUE,
         unique.name(),
-        catalog.labels().name(unique.label()),
+        IndexType.RANGE,
+        List.of(catalog.labels().name(unique.label())),
         unique.properties().stream().map(catalog.properties()::name).toList());
   }
 
   static Rule ruleOf(Index index, Catalog catalog) {
+    Kind range = index.onEdges() ? Kind.EDGE_INDEX : Kind.VERTEX_INDEX;
+    Kind search = index.onEdges() ? Kind.EDGE_SEARCH : Kind.VERTEX_SEARCH;
     return new Rule(
-        index.onEdges() ? Kind.EDGE_INDEX : Kind.VERTEX_INDEX,
+        index.isRange() ? range : search,
         index.name(),
-        (index.onEdges() ? catalog.types() : catalog.labels()).name(index.labelOrType()),
+        index.type(),
+        catalog.subjectsOf(index),
         index.properties().stream().map(catalog.properties()::name).toList());
   }
 
@@ -98,7 +135,7 @@ record ExportedSchema(List<Key> keys, List<Rule> rules, List<Time> times) {
         default ->
             Stream.of(Kind.values())
                 .filter(kind -> kind.word.equals(row.getFirst()))
-                .map(kind -> new Rule(kind, row.get(1), row.get(2), row.subList(3, row.size())))
+                .map(kind -> Rule.read(kind, row))
                 .forEach(schema.rules::add);
       }
     }
@@ -109,8 +146,7 @@ record ExportedSchema(List<Key> keys, List<Rule> rules, List<Time> times) {
     List<List<String>> rows = new ArrayList<>();
     keys.forEach(key ->
         rows.add(row(List.of("key", key.name, key.label, key.property, key.saysKey), List.of())));
-    rules.forEach(rule ->
-        rows.add(row(List.of(rule.kind.word, rule.name, rule.labelOrType), rule.properties)));
+    rules.forEach(rule -> rows.add(rule.cells()));
     times.forEach(time ->
         rows.add(
             row(

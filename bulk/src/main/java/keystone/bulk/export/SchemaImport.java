@@ -63,8 +63,8 @@ final class SchemaImport {
   }
 
   private void create(Rule exported) {
-    boolean onEdges = exported.kind() == Kind.EDGE_INDEX;
-    List<String> subject = List.of(exported.labelOrType());
+    boolean onEdges = exported.kind().isOnEdges();
+    List<String> subject = exported.labelsOrTypes();
     List<String> names = exported.properties().stream().map(renaming).toList();
     Catalog catalog =
         target.defineNames(onEdges ? List.of() : subject, onEdges ? subject : List.of(), names);
@@ -75,7 +75,8 @@ final class SchemaImport {
                 catalog.declaredIndexes().stream()
                     .map(each -> ExportedSchema.ruleOf(each, catalog)))
             .filter(rule ->
-                rule.equals(new Rule(exported.kind(), rule.name(), exported.labelOrType(), names)))
+                rule.equals(
+                    new Rule(exported.kind(), rule.name(), exported.type(), subject, names)))
             .findAny();
     String name =
         equal
@@ -87,12 +88,13 @@ final class SchemaImport {
     if (equal.isPresent()) {
       return;
     }
-    int token = (onEdges ? catalog.types() : catalog.labels()).token(exported.labelOrType());
+    List<Integer> tokens =
+        subject.stream().map((onEdges ? catalog.types() : catalog.labels())::token).toList();
     List<Integer> properties = names.stream().map(catalog.properties()::token).toList();
     if (exported.kind() == Kind.UNIQUE) {
-      createUnique(new SessionCommand.DeclareUnique(name, token, properties));
+      createUnique(new SessionCommand.DeclareUnique(name, tokens.getFirst(), properties));
     } else {
-      change(new SessionCommand.CreateIndex(name, onEdges, token, properties));
+      change(new SessionCommand.CreateIndex(name, exported.type(), onEdges, tokens, properties));
       undoing.push(new SessionCommand.DropIndex(name));
       indexes++;
     }

@@ -1,6 +1,7 @@
 package keystone.cypher.ast;
 
 import java.util.List;
+import keystone.model.catalog.IndexType;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that changes the catalog. */
@@ -22,12 +23,13 @@ public sealed interface SchemaCommand extends Statement {
   /** {@code DROP CONSTRAINT name}. */
   record DropConstraint(String name, boolean ifExists) implements SchemaCommand {}
 
-  /** {@code CREATE [RANGE] INDEX}, on a label's vertices or a type's edges. */
+  /** {@code CREATE INDEX} of any kind, on the vertices of labels or the edges of types. */
   record CreateIndex(
       @Nullable String name,
       boolean ifNotExists,
+      IndexType type,
       boolean onEdges,
-      String labelOrType,
+      List<String> labelsOrTypes,
       List<String> properties)
       implements SchemaCommand {}
 

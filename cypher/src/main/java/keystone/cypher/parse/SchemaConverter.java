@@ -1,16 +1,25 @@
 package keystone.cypher.parse;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import keystone.cypher.ast.Expression;
 import keystone.cypher.ast.SchemaCommand;
 import keystone.model.ErrorCode;
+import keystone.model.catalog.IndexKind;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.jspecify.annotations.Nullable;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.CommandContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.CommandNameExpressionContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.CommandNodePatternContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.CommandOptionsContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.CommandRelPatternContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ConstraintIsUniqueContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ConstraintKeyContext;
@@ -18,12 +27,18 @@ import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.ConstraintTypeContext
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.CreateCommandContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.CreateConstraintContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.CreateIndexContext;
-import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.CreateIndex_Context;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.DropCommandContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.DropConstraintContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.DropIndexContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.EnclosedPropertyListContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.LabelTypeContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.MapContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.MultiLabelNodePatternContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.MultiRelTypeRelPatternContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.PropertyContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.PropertyListContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.RelTypeContext;
+import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.SymbolicNameStringContext;
 import org.neo4j.cypher.internal.parser.v25.Cypher25Parser.VariableContext;
 
 /** Converts the commands that create and drop constraints and indexes. */
@@ -80,28 +95,94 @@ final class SchemaConverter {
   }
 
   private SchemaCommand createIndex(CreateIndexContext context) {
-    if (context.RANGE() == null && context.getChildCount() > 2) {
+    IndexKind kind =
+        context.getChildCount() > 2 ? IndexKind.named(context.start.getText()) : IndexKind.RANGE;
+    if (kind == null) {
       throw conversion.unsupported(
           context, "A " + context.start.getText().toUpperCase(Locale.ROOT) + " index");
     }
-    CreateIndex_Context index = context.createIndex_();
-    conversion.refuse(index.commandOptions());
-    CommandNodePatternContext node = index.commandNodePattern();
-    CommandRelPatternContext edge = index.commandRelPattern();
+    // The grammar has one rule for an index on several labels, and another for the rest.
+    ParserRuleContext index = context.getRuleContext(ParserRuleContext.class, 0);
+    ParserRuleContext node =
+        either(index, CommandNodePatternContext.class, MultiLabelNodePatternContext.class);
+    ParserRuleContext pattern =
+        node != null
+            ? node
+            : requireNonNull(
+                either(index, CommandRelPatternContext.class, MultiRelTypeRelPatternContext.class));
+    ParserRuleContext list =
+        requireNonNull(either(index, PropertyListContext.class, EnclosedPropertyListContext.class));
+    List<String> properties = properties(pattern.getRuleContext(VariableContext.class, 0), list);
+    if (properties.size() > 1 && !kind.takesSeveralProperties()) {
+      throw conversion.invalid(list, "A " + kind + " index takes only one property");
+    }
     return new SchemaCommand.CreateIndex(
-        optionalName(index.commandNameExpression()),
-        index.IF() != null,
+        optionalName(index.getRuleContext(CommandNameExpressionContext.class, 0)),
+        index.getToken(Cypher25Parser.IF, 0) != null,
+        kind.configured(settings(index.getRuleContext(CommandOptionsContext.class, 0))),
         node == null,
-        tokenName(
-            node != null
-                ? node.labelType().symbolicNameString()
-                : edge.relType().symbolicNameString()),
-        properties(node != null ? node.variable() : edge.variable(), index.propertyList()));
+        labelsOrTypes(pattern),
+        properties);
   }
 
-  private List<String> properties(VariableContext declared, PropertyListContext list) {
+  private static @Nullable ParserRuleContext either(
+      ParserRuleContext parent,
+      Class<? extends ParserRuleContext> one,
+      Class<? extends ParserRuleContext> other) {
+    ParserRuleContext child = parent.getRuleContext(one, 0);
+    return child != null ? child : parent.getRuleContext(other, 0);
+  }
+
+  private List<String> labelsOrTypes(ParserRuleContext pattern) {
+    List<String> names =
+        Objects.requireNonNullElse(
+                either(pattern, LabelTypeContext.class, RelTypeContext.class), pattern)
+            .getRuleContexts(SymbolicNameStringContext.class)
+            .stream()
+            .map(this::tokenName)
+            .toList();
+    if (Set.copyOf(names).size() < names.size()) {
+      throw conversion.invalid(pattern, "A label or a type is listed more than once");
+    }
+    return names;
+  }
+
+  /** The {@code indexConfig} of OPTIONS. Scripts made for Neo4j 5 also name a provider. */
+  private Map<String, Object> settings(@Nullable CommandOptionsContext context) {
+    Map<String, Object> settings = new LinkedHashMap<>();
+    if (context == null) {
+      return settings;
+    }
+    MapContext map = context.mapOrParameter().map();
+    if (map == null) {
+      throw conversion.unsupported(context, "A parameter as OPTIONS");
+    }
+    for (int i = 0; i < map.propertyKeyName().size(); i++) {
+      String option = conversion.name(map.propertyKeyName(i));
+      if (option.equalsIgnoreCase("indexConfig")
+          && conversion.expression(map.expression(i))
+              instanceof Expression.MapLiteral(var entries)) {
+        entries.forEach((name, value) -> settings.put(name, literal(value, context)));
+      } else if (!option.equalsIgnoreCase("indexProvider")) {
+        throw conversion.invalid(
+            map.propertyKeyName(i), "OPTIONS takes only `indexConfig`, which is a map");
+      }
+    }
+    return settings;
+  }
+
+  private Object literal(Expression value, ParseTree where) {
+    return switch (value) {
+      case Expression.Literal(Object constant) when constant != null -> constant;
+      case Expression.ListLiteral(var items) ->
+          items.stream().map(item -> literal(item, where)).toList();
+      default -> throw conversion.invalid(where, "The value of a setting must be written out");
+    };
+  }
+
+  private List<String> properties(VariableContext declared, ParserRuleContext list) {
     ParserRuleContext holder =
-        list.enclosedPropertyList() == null ? list : list.enclosedPropertyList();
+        Objects.requireNonNullElse(list.getRuleContext(EnclosedPropertyListContext.class, 0), list);
     for (VariableContext used : holder.getRuleContexts(VariableContext.class)) {
       if (!conversion.name(used).equals(conversion.name(declared))) {
         throw conversion.invalid(used, "Variable `" + conversion.name(used) + "` not defined");

@@ -50,13 +50,12 @@ final class ShowConverter {
     }
     ParseTree command = context.composableShowCommandClauses().getChild(1);
     return switch (command) {
-      case ShowIndexCommandContext indexes
-          when indexes.showIndexType() == null
-              || indexes.showIndexType().ALL() != null
-              || indexes.showIndexType().RANGE() != null ->
+      case ShowIndexCommandContext indexes ->
           show(
               conversion.procedure(context, "keystone.indexes"),
-              List.of(),
+              indexes.showIndexType() == null || indexes.showIndexType().ALL() != null
+                  ? List.of()
+                  : List.of(new Literal(indexes.showIndexType().getText())),
               indexes.showIndexesEnd().showCommandYieldWhere(),
               last);
       case ShowConstraintAllContext constraints ->
@@ -97,8 +96,8 @@ final class ShowConverter {
               List.of(),
               databases.showCommandYieldWhere(),
               last);
-      case ShowIndexCommandContext _, ShowConstraintCommandContext _ ->
-          throw conversion.unsupported(command, "SHOW for one kind of index or constraint");
+      case ShowConstraintCommandContext _ ->
+          throw conversion.unsupported(command, "SHOW for one kind of constraint");
       default -> throw conversion.unsupported(command);
     };
   }

@@ -3,6 +3,7 @@ package keystone.directory.state;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import keystone.model.ErrorCode;
@@ -210,11 +211,14 @@ final class CatalogEditor {
     requireFreeName(uniques.publish(id).name());
   }
 
-  void createIndex(int id, SessionCommand.CreateIndex index) {
+  /** Its parts take the ids from this one on. */
+  void createIndex(int firstId, SessionCommand.CreateIndex index) {
     for (Index other : indexes) {
       if (other.onEdges() == index.onEdges()
-          && other.labelOrType() == index.labelOrType()
-          && other.properties().equals(index.properties())) {
+          && other.type().kind() == index.type().kind()
+          && other.properties().equals(index.properties())
+          && Set.copyOf(other.declaredOn(indexes, properties))
+              .equals(Set.copyOf(index.labelsOrTypes()))) {
         throw new KeystoneException(
             ErrorCode.SCHEMA_RULE_EXISTS,
             GqlStatus.EQUIVALENT_INDEX,
@@ -222,12 +226,16 @@ final class CatalogEditor {
       }
     }
     requireFreeName(index.name());
-    if (indexes.size() >= MAX_INDEXES) {
+    if (indexes.size() + index.labelsOrTypes().size() > MAX_INDEXES) {
       throw new KeystoneException(
           ErrorCode.LIMIT_EXCEEDED, "A database may have at most " + MAX_INDEXES + " indexes");
     }
-    indexes.add(
-        new Index(id, index.name(), index.onEdges(), index.labelOrType(), index.properties(), 0));
+    int id = firstId;
+    for (int subject : index.labelsOrTypes()) {
+      indexes.add(
+          Index.unbuilt(
+              id++, index.name(), index.type(), index.onEdges(), subject, index.properties()));
+    }
   }
 
   /**
@@ -241,14 +249,18 @@ final class CatalogEditor {
         if (whole.onEdges()
             || whole.labelOrType() != label
             || label == mark.carrier()
-            || LabelMarks.isMark(properties.name(whole.properties().getFirst()))) {
+            || whole.isOfCarrier(properties)) {
           continue;
         }
         List<Integer> led =
             Stream.concat(Stream.of(mark.property()), whole.properties().stream()).toList();
         if (indexes.size() < MAX_INDEXES
-            && indexes.stream().noneMatch(other -> other.properties().equals(led))) {
-          indexes.add(new Index(newIds.getAsInt(), whole.name(), false, mark.carrier(), led, 0));
+            && indexes.stream()
+                .noneMatch(
+                    other -> other.properties().equals(led) && other.name().equals(whole.name()))) {
+          indexes.add(
+              Index.unbuilt(
+                  newIds.getAsInt(), whole.name(), whole.type(), false, mark.carrier(), led));
         }
       }
     }

@@ -425,7 +425,8 @@ public final class DirectoryState {
         }
         case SessionCommand.CreateIndex index -> {
           edit(editor -> editor.createIndex(lastIndexId + 1, index));
-          value = ++lastIndexId;
+          lastIndexId += index.labelsOrTypes().size();
+          value = lastIndexId;
           extendIndexes();
         }
         case SessionCommand.DeclareUnique unique -> {

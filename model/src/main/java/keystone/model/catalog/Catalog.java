@@ -170,6 +170,13 @@ public record Catalog(
     return List.copyOf(byName.values());
   }
 
+  /** The names of the labels or types that an index was declared on. */
+  public List<String> subjectsOf(Index index) {
+    return index.declaredOn(indexes, properties).stream()
+        .map((index.onEdges() ? types : labels)::name)
+        .toList();
+  }
+
   /** The unique constraints that users see: those that are ready, or being built. */
   public List<Unique> declaredUniques() {
     return enforcedUniques().stream().filter(unique -> !unique.isTentative()).toList();

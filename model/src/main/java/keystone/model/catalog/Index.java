@@ -1,6 +1,7 @@
 package keystone.model.catalog;
 
 import java.util.List;
+import java.util.stream.Stream;
 import keystone.model.io.ByteReader;
 import keystone.model.io.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -15,14 +16,15 @@ import org.jspecify.annotations.Nullable;
 public record Index(
     int id,
     String name,
+    IndexType type,
     boolean onEdges,
     int labelOrType,
     List<Integer> properties,
     int populationPercent,
     @Nullable CommonValue common) {
-  private static final int FORMAT = 3;
+  private static final int FORMAT = 4;
 
-  /** An index with no common value. */
+  /** A range index with no common value. */
   public Index(
       int id,
       String name,
@@ -30,19 +32,46 @@ public record Index(
       int labelOrType,
       List<Integer> properties,
       int populationPercent) {
-    this(id, name, onEdges, labelOrType, properties, populationPercent, null);
+    this(id, name, IndexType.RANGE, onEdges, labelOrType, properties, populationPercent, null);
+  }
+
+  /** One that is yet to be built. */
+  public static Index unbuilt(
+      int id,
+      String name,
+      IndexType type,
+      boolean onEdges,
+      int labelOrType,
+      List<Integer> properties) {
+    return new Index(id, name, type, onEdges, labelOrType, properties, 0, null);
+  }
+
+  public boolean isRange() {
+    return type.kind() == IndexKind.RANGE;
+  }
+
+  /** Whether it is the part of an index for a carrier of its label, and so leads with a mark. */
+  public boolean isOfCarrier(Tokens propertyNames) {
+    return LabelMarks.isMark(propertyNames.name(properties.getFirst()));
+  }
+
+  /** The labels or types that it was declared on, each of which has a part among these. */
+  public List<Integer> declaredOn(List<Index> parts, Tokens propertyNames) {
+    Stream<Index> declared =
+        parts.stream().filter(part -> part.name.equals(name) && !part.isOfCarrier(propertyNames));
+    return Stream.concat(Stream.of(this), declared).map(Index::labelOrType).distinct().toList();
   }
 
   public Index withProgress(int percent) {
-    return new Index(id, name, onEdges, labelOrType, properties, percent, common);
+    return new Index(id, name, type, onEdges, labelOrType, properties, percent, common);
   }
 
   public Index withCommon(@Nullable CommonValue value) {
-    return new Index(id, name, onEdges, labelOrType, properties, populationPercent, value);
+    return new Index(id, name, type, onEdges, labelOrType, properties, populationPercent, value);
   }
 
   public boolean canHaveCommonValue() {
-    return !onEdges && properties.size() == 1;
+    return isRange() && !onEdges && properties.size() == 1;
   }
 
   /** Only a hint for planning: a replica still checks each segment for the index's file. */
@@ -52,7 +81,8 @@ public record Index(
 
   /**
    * Format 1 starts with the id, which is never 0. Later ones start with a 0 and their number.
-   * Since format 3 the name is a position in the catalog's list, so that parts share it.
+   * Since format 3 the name is a position in the catalog's list, so that parts share it. Format 4
+   * adds the type.
    */
   static Index read(ByteReader in, Tokens names) {
     int first = in.readVarInt();
@@ -60,6 +90,7 @@ public record Index(
     return new Index(
         first == 0 ? in.readVarInt() : first,
         format < 3 ? in.readString() : names.name(in.readVarInt()),
+        format < 4 ? IndexType.RANGE : IndexType.read(in),
         in.readBoolean(),
         in.readVarInt(),
         List.copyOf(in.readList(ByteReader::readVarInt)),
@@ -72,6 +103,7 @@ public record Index(
     out.writeByte(FORMAT);
     out.writeVarInt(id);
     out.writeVarInt(names.token(name));
+    type.write(out);
     out.writeBoolean(onEdges);
     out.writeVarInt(labelOrType);
     out.writeList(properties, (property, to) -> to.writeVarInt(property));

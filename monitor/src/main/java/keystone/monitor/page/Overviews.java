@@ -77,10 +77,8 @@ record Overviews(ProxyServer proxy, Surveyor surveyor) {
         index.properties().stream()
             .map(catalog.properties()::name)
             .collect(Collectors.joining(", "));
-    String pattern =
-        index.onEdges()
-            ? "[:" + catalog.types().name(index.labelOrType()) + "]"
-            : "(:" + catalog.labels().name(index.labelOrType()) + ")";
+    String names = String.join("|", catalog.subjectsOf(index));
+    String pattern = index.onEdges() ? "[:" + names + "]" : "(:" + names + ")";
     return new IndexRow(index.name(), pattern + " " + properties, index.populationPercent());
   }
 }

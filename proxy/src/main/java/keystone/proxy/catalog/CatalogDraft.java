@@ -131,7 +131,8 @@ public final class CatalogDraft {
       return;
     }
     CatalogLimits.check(change, catalog);
-    catalog = CatalogPreview.after(catalog, change, ++lastId, version);
+    catalog = CatalogPreview.after(catalog, change, lastId + 1, version);
+    lastId += change instanceof SessionCommand.CreateIndex index ? index.labelsOrTypes().size() : 1;
     if (change instanceof SessionCommand.DropUnique drop) {
       awaitedBuilds.remove(drop.id());
       if (base.unique(drop.id()) == null) {

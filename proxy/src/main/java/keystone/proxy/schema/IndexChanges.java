@@ -5,6 +5,7 @@ import keystone.cypher.ast.SchemaCommand;
 import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.IndexKind;
 import keystone.proxy.catalog.CatalogDraft;
 import keystone.proxy.catalog.CatalogEdit;
 import keystone.proxy.system.Administration;
@@ -18,21 +19,25 @@ record IndexChanges(Administration administration, CatalogDraft draft) {
 
   /** Returns false if IF NOT EXISTS left nothing to do. */
   boolean create(SchemaCommand.CreateIndex create) {
-    List<String> subject = List.of(create.labelOrType());
+    List<String> subject = create.labelsOrTypes();
     Catalog catalog =
         draft.learnNames(
             administration.createTokens(
                 create.onEdges() ? List.of() : subject,
                 create.onEdges() ? subject : List.of(),
                 create.properties()));
-    int token = (create.onEdges() ? catalog.types() : catalog.labels()).token(create.labelOrType());
+    List<Integer> tokens =
+        subject.stream()
+            .map((create.onEdges() ? catalog.types() : catalog.labels())::token)
+            .toList();
     List<Integer> properties =
         create.properties().stream().map(catalog.properties()::token).toList();
     String name = create.name() != null ? create.name() : generatedName(create);
     try {
       draft.add(
           new CatalogEdit(
-              new SessionCommand.CreateIndex(name, create.onEdges(), token, properties),
+              new SessionCommand.CreateIndex(
+                  name, create.type(), create.onEdges(), tokens, properties),
               "ran " + create));
       return true;
     } catch (KeystoneException e) {
@@ -65,9 +70,16 @@ record IndexChanges(Administration administration, CatalogDraft draft) {
 
   /** Different for each definition, so that IF NOT EXISTS never mistakes one for another. */
   private static String generatedName(SchemaCommand.CreateIndex create) {
-    String definition = create.onEdges() + create.labelOrType() + create.properties();
+    IndexKind kind = create.type().kind();
+    String definition =
+        (kind == IndexKind.RANGE ? "" : kind.name())
+            + create.onEdges()
+            + String.join("\0", create.labelsOrTypes())
+            + create.properties();
     return "index_%s_%s_%08x"
         .formatted(
-            create.labelOrType(), String.join("_", create.properties()), definition.hashCode());
+            String.join("_", create.labelsOrTypes()),
+            String.join("_", create.properties()),
+            definition.hashCode());
   }
 }

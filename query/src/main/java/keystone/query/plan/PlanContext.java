@@ -247,11 +247,14 @@ final class PlanContext {
     return key != null && key.property() == catalog.properties().token(property);
   }
 
-  /** The names of some indexes of a label or a type, by the property that each leads with. */
+  /** The names of some range indexes of a label or a type, by the property that each leads with. */
   Map<String, String> indexes(boolean onEdges, int labelOrType, Predicate<Index> which) {
     Map<String, String> byLead = new HashMap<>();
     for (Index index : catalog.indexes()) {
-      if (which.test(index) && index.onEdges() == onEdges && index.labelOrType() == labelOrType) {
+      if (index.isRange()
+          && which.test(index)
+          && index.onEdges() == onEdges
+          && index.labelOrType() == labelOrType) {
         byLead.putIfAbsent(catalog.properties().name(index.properties().getFirst()), index.name());
       }
     }

@@ -15,6 +15,7 @@ import keystone.model.ErrorCode;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.Index;
+import keystone.model.catalog.IndexKind;
 import keystone.model.catalog.Unique;
 import keystone.query.execution.Execution;
 import org.jspecify.annotations.Nullable;
@@ -27,12 +28,12 @@ final class IndexProcedures {
       List.of(
           Definition.of(
               Access.READ,
-              "keystone.indexes() (id: INTEGER, name: STRING, state: STRING,"
+              "keystone.indexes(kind?: STRING) (id: INTEGER, name: STRING, state: STRING,"
                   + " populationPercent: FLOAT, type: STRING, entityType: STRING,"
                   + " labelsOrTypes: LIST<STRING>, properties: LIST<STRING>,"
                   + " owningConstraint: STRING OR NULL, options: MAP)",
               "What SHOW INDEXES calls.",
-              call -> list(call.catalog())),
+              call -> list(call.catalog(), (String) call.argument(0))),
           Definition.action(
               Access.READ,
               "db.awaitIndexes(timeOutSeconds?: INTEGER)",
@@ -48,10 +49,13 @@ final class IndexProcedures {
   private IndexProcedures() {}
 
   /** As in Neo4j, each constraint owns an index of its own name. */
-  private static Stream<List<?>> list(Catalog catalog) {
+  private static Stream<List<?>> list(Catalog catalog, @Nullable String kind) {
+    Predicate<Index> wanted = index -> kind == null || index.type().kind() == IndexKind.named(kind);
     return Stream.<List<?>>concat(
-        catalog.declaredIndexes().stream().map(index -> describe(index, null, catalog)),
-        ofConstraints(catalog).map(index -> describe(index, index.name(), catalog)));
+        catalog.declaredIndexes().stream()
+            .filter(wanted)
+            .map(index -> describe(index, null, catalog)),
+        ofConstraints(catalog).filter(wanted).map(index -> describe(index, index.name(), catalog)));
   }
 
   static Stream<Index> ofConstraints(Catalog catalog) {
@@ -91,12 +95,12 @@ final class IndexProcedures {
         index.name(),
         index.ready() ? "ONLINE" : "POPULATING",
         (double) index.populationPercent(),
-        "RANGE",
+        index.type().kind().name(),
         index.onEdges() ? "RELATIONSHIP" : "NODE",
-        List.of((index.onEdges() ? catalog.types() : catalog.labels()).name(index.labelOrType())),
+        catalog.subjectsOf(index),
         index.properties().stream().map(catalog.properties()::name).toList(),
         constraint,
-        Map.of("indexConfig", Map.of()));
+        Map.of("indexConfig", index.type().settings()));
   }
 
   /**

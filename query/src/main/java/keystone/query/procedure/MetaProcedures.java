@@ -187,7 +187,9 @@ final class MetaProcedures {
 
   private boolean isIndexed(boolean ofEdges, String owner, String property) {
     return covers(
-        Stream.concat(catalog.declaredIndexes().stream(), IndexProcedures.ofConstraints(catalog)),
+        Stream.concat(
+            catalog.indexes().stream().filter(part -> !part.isOfCarrier(catalog.properties())),
+            IndexProcedures.ofConstraints(catalog)),
         ofEdges,
         owner,
         property);

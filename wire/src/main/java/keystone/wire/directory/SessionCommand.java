@@ -7,6 +7,7 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CatalogLock;
 import keystone.model.catalog.CommonValue;
 import keystone.model.catalog.Expiry;
+import keystone.model.catalog.IndexType;
 import keystone.model.catalog.NameLimits;
 import keystone.model.catalog.Retention;
 import keystone.model.catalog.Team;
@@ -207,24 +208,37 @@ public sealed interface SessionCommand {
 
   /**
    * Adds an index, which the storage nodes then build. It fails if the name is taken, or if an
-   * index on the same properties exists. The result's value is its id.
+   * index of its kind on the same properties exists. It gets a part for each label or type, and the
+   * result's value is the id of the last.
    */
-  record CreateIndex(String name, boolean onEdges, int labelOrType, List<Integer> properties)
+  record CreateIndex(
+      String name,
+      IndexType type,
+      boolean onEdges,
+      List<Integer> labelsOrTypes,
+      List<Integer> properties)
       implements SessionCommand {
-    static CreateIndex read(ByteReader in) {
+    /** A range index. */
+    public CreateIndex(String name, boolean onEdges, int labelOrType, List<Integer> properties) {
+      this(name, IndexType.RANGE, onEdges, List.of(labelOrType), properties);
+    }
+
+    static CreateIndex read(ByteReader in, boolean hasType) {
       return new CreateIndex(
           in.readString(),
+          hasType ? IndexType.read(in) : IndexType.RANGE,
           in.readBoolean(),
-          in.readVarInt(),
+          hasType ? List.copyOf(in.readList(ByteReader::readVarInt)) : List.of(in.readVarInt()),
           List.copyOf(in.readList(ByteReader::readVarInt)));
     }
 
     @Override
     public void write(ByteWriter out) {
-      out.writeByte(7);
+      out.writeByte(77);
       out.writeString(name);
+      type.write(out);
       out.writeBoolean(onEdges);
-      out.writeVarInt(labelOrType);
+      out.writeList(labelsOrTypes, (token, to) -> to.writeVarInt(token));
       out.writeList(properties, (property, to) -> to.writeVarInt(property));
     }
   }
@@ -488,7 +502,7 @@ public sealed interface SessionCommand {
               new Catalog.Key(in.readString(), in.readVarInt(), in.readVarInt(), kind == 85));
       case 5 -> new DropKey(in.readVarLong(), in.readVarInt());
       case 6 -> new SetTimeProperty(in.readVarInt(), in.readVarInt(), in.readVarLong());
-      case 7 -> CreateIndex.read(in);
+      case 7, 77 -> CreateIndex.read(in, kind == 77);
       case 70, 74 ->
           new DeclareUnique(
               in.readString(),
