@@ -27,6 +27,8 @@ public enum ErrorCode {
   NOT_AUTO_COMMIT("Neo.DatabaseError.Transaction.TransactionStartFailed"),
   PARTLY_APPLIED("Neo.DatabaseError.Statement.ExecutionFailed"),
   ALREADY_APPLIED("Neo.ClientError.Transaction.AlreadyApplied"),
+  FEED_OFF("Neo.DatabaseError.ChangeDataCapture.Disabled"),
+  INVALID_CURSOR("Neo.ClientError.ChangeDataCapture.InvalidIdentifier"),
   UNAUTHORIZED("Neo.ClientError.Security.Unauthorized"),
   SIGN_IN_EXPIRED("Neo.ClientError.Security.AuthorizationExpired"),
   FORBIDDEN("Neo.ClientError.Security.Forbidden"),
@@ -62,7 +64,8 @@ public enum ErrorCode {
           DATABASE_NOT_FOUND ->
           GqlStatus.INVALID_SYNTAX;
       case TYPE -> GqlStatus.INVALID_TYPE;
-      case ARGUMENT, CONSTRAINT_VIOLATED, SCHEMA_RULE_EXISTS -> GqlStatus.INVALID_DATA;
+      case ARGUMENT, INVALID_CURSOR, CONSTRAINT_VIOLATED, SCHEMA_RULE_EXISTS ->
+          GqlStatus.INVALID_DATA;
       case ARITHMETIC -> GqlStatus.OUT_OF_RANGE;
       case ENTITY_NOT_FOUND -> GqlStatus.ENTITY_REMOVED;
       case ACCESS_MODE -> GqlStatus.CANNOT_WRITE;
@@ -79,6 +82,7 @@ public enum ErrorCode {
       case OUTCOME_UNKNOWN -> GqlStatus.COMPLETION_UNKNOWN;
       case INTERNAL -> GqlStatus.INTERNAL_ERROR;
       case UNSUPPORTED,
+          FEED_OFF,
           LIMIT_EXCEEDED,
           PROCEDURE_TIMED_OUT,
           PARTLY_APPLIED,

@@ -11,6 +11,7 @@ import keystone.model.GqlStatus;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CommonValue;
+import keystone.model.catalog.Feed;
 import keystone.model.catalog.FenceHistory;
 import keystone.model.catalog.Index;
 import keystone.model.catalog.LabelMarks;
@@ -44,6 +45,7 @@ final class CatalogEditor {
   private final List<User> users;
   private final List<Team> teams;
   private long idSecret;
+  private Feed feed;
   private boolean addedRule;
 
   CatalogEditor(Catalog old, long version) {
@@ -61,6 +63,7 @@ final class CatalogEditor {
     users = new ArrayList<>(old.users());
     teams = new ArrayList<>(old.teams());
     idSecret = old.idSecret();
+    feed = old.feed();
   }
 
   /**
@@ -74,6 +77,7 @@ final class CatalogEditor {
             || locks.outdatesWriters()
             || !TimeProperties.stricterTypes(old, times.result()).isEmpty()
             || !keys.equals(old.keys())
+            || !feed.equals(old.feed())
             || !fences.equals(old.fences());
     Catalog edited = stamped(old.version(), old.fenceVersion(), old.fenceHistory());
     if (edited.equals(old)) {
@@ -100,7 +104,8 @@ final class CatalogEditor {
         List.copyOf(teams),
         idSecret,
         locks.result(),
-        history);
+        history,
+        feed);
   }
 
   void makeTokens(SessionCommand.MakeTokens names) {
@@ -185,6 +190,10 @@ final class CatalogEditor {
 
   void removeKey(int label) {
     keys.removeIf(key -> key.label() == label);
+  }
+
+  void setFeed(Feed.Mode mode) {
+    feed = feed.in(mode, version);
   }
 
   TimeProperties times() {
@@ -286,6 +295,9 @@ final class CatalogEditor {
     times.adopt(backup);
     indexes.addAll(backup.indexes());
     uniques.adopt(backup);
+    if (!feed.isOn()) {
+      setFeed(backup.feed().mode());
+    }
     // Only a catalog of an earlier release lacks the secret, and its log must replay as it did.
     if (backup.idSecret() == 0 && idSecret != 0) {
       locks.inherit();

@@ -22,6 +22,7 @@ public final class CatalogPreview {
       }
       case SessionCommand.DropUnique drop -> editor.uniques().drop(drop);
       case SessionCommand.CreateIndex index -> editor.createIndex(newId, index);
+      case SessionCommand.SetFeed set -> editor.setFeed(set.mode());
       case SessionCommand.DropIndex drop -> editor.dropIndex(drop.name());
       case SessionCommand.SetTimeProperty time -> editor.times().set(time);
       case SessionCommand.SetRetention set -> editor.times().setRetention(set);

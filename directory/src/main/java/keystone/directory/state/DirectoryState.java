@@ -409,6 +409,7 @@ public final class DirectoryState {
         case SessionCommand.SetTimeProperty time -> edit(editor -> editor.times().set(time));
         case SessionCommand.SetRetention set -> edit(editor -> editor.times().setRetention(set));
         case SessionCommand.Expire set -> edit(editor -> editor.times().expire(set.expiry()));
+        case SessionCommand.SetFeed set -> edit(editor -> editor.setFeed(set.mode()));
         case SessionCommand.SetCommonValue set -> setCommonValue(set);
         case SessionCommand.ListOutliers(Outliers listed) -> outliers.add(version, listed);
         case SessionCommand.AccountChange one ->

@@ -25,9 +25,11 @@ final class FenceScope {
     this.next = next;
   }
 
-  /** The history that follows one edit. */
+  /** The history that follows one edit. A change of the feed concerns every write (D1). */
   static FenceHistory after(Catalog old, Catalog next) {
-    return old.fenceHistory().with(new FenceScope(old, next).rise());
+    return old.feed().equals(next.feed())
+        ? old.fenceHistory().with(new FenceScope(old, next).rise())
+        : FenceHistory.NONE;
   }
 
   private FenceHistory.Rise rise() {

@@ -38,7 +38,8 @@ public record Catalog(
     List<Team> teams,
     long idSecret,
     List<CatalogLock> locks,
-    FenceHistory fenceHistory) {
+    FenceHistory fenceHistory,
+    Feed feed) {
   /** The token of a name that nothing has. */
   public static final int UNKNOWN = -1;
 
@@ -87,7 +88,8 @@ public record Catalog(
         List.of(),
         0,
         List.of(),
-        FenceHistory.NONE);
+        FenceHistory.NONE,
+        Feed.OFF);
   }
 
   /**
@@ -135,7 +137,8 @@ public record Catalog(
         teams,
         idSecret,
         locks,
-        fenceHistory);
+        fenceHistory,
+        feed);
   }
 
   /** Whether any label, type or property has been named. */
@@ -311,7 +314,8 @@ public record Catalog(
         other.teams,
         idSecret,
         locks,
-        fenceHistory);
+        fenceHistory,
+        feed);
   }
 
   /** This one with another's users and teams. */
@@ -331,7 +335,8 @@ public record Catalog(
         other.teams,
         idSecret,
         locks,
-        fenceHistory);
+        fenceHistory,
+        feed);
   }
 
   /** This one with no index's {@link CommonValue}. Proxies declare again those that still hold. */
@@ -351,7 +356,8 @@ public record Catalog(
         teams,
         idSecret,
         locks,
-        fenceHistory);
+        fenceHistory,
+        feed);
   }
 
   public static Catalog read(ByteReader in) {

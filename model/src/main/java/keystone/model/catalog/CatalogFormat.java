@@ -11,7 +11,7 @@ import keystone.model.io.FormatException;
  * the version.
  */
 final class CatalogFormat {
-  private static final int FORMAT = 3;
+  private static final int FORMAT = 4;
 
   private CatalogFormat() {}
 
@@ -44,7 +44,8 @@ final class CatalogFormat {
         in.readList(Team::read),
         format < 3 ? 0 : in.readLong(),
         format < 3 ? List.of() : in.readList(CatalogLock::read),
-        format < 3 ? FenceHistory.NONE : FenceHistory.read(in));
+        format < 3 ? FenceHistory.NONE : FenceHistory.read(in),
+        format < 4 ? Feed.OFF : Feed.read(in));
   }
 
   static void write(Catalog catalog, ByteWriter out) {
@@ -79,5 +80,6 @@ final class CatalogFormat {
     out.writeLong(catalog.idSecret());
     out.writeList(catalog.locks(), CatalogLock::write);
     catalog.fenceHistory().write(out);
+    catalog.feed().write(out);
   }
 }

@@ -87,4 +87,13 @@ public sealed interface Change {
    * @param segment the store's encoded reference to the uploaded object
    */
   record AttachSegment(VertexId vertex, byte[] segment) implements Change {}
+
+  /**
+   * Asks for the transaction's events in this partition (D1). It comes first there, takes no hold
+   * and stores nothing.
+   *
+   * @param vertex any vertex of the partition
+   * @param origin what the proxy says of the transaction, which storage nodes only pass on
+   */
+  record Capture(VertexId vertex, byte[] origin) implements Change {}
 }

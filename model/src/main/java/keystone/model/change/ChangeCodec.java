@@ -24,6 +24,7 @@ public final class ChangeCodec {
   private static final int HOLD_PAIR = 6;
   private static final int HOLD_NAME = 7;
   private static final int ATTACH_SEGMENT = 8;
+  private static final int CAPTURE = 9;
 
   /** Decoded changes take ten times their bytes, so more than this are left encoded. */
   private static final int MAX_DECODED_BYTES = 1 << 20;
@@ -50,6 +51,15 @@ public final class ChangeCodec {
       changes.add(read(in));
     }
     return changes;
+  }
+
+  /** Whether encoded changes begin with a {@link Change.Capture}. It decodes none of them. */
+  public static boolean startWithCapture(ByteReader in) {
+    if (in.readCount() == 0) {
+      return false;
+    }
+    VertexId _ = VertexId.read(in);
+    return in.readByte() == CAPTURE;
   }
 
   public static void write(ByteWriter out, Change change) {
@@ -84,6 +94,10 @@ public final class ChangeCodec {
         out.writeByte(ATTACH_SEGMENT);
         out.writeBytes(attach.segment());
       }
+      case Change.Capture capture -> {
+        out.writeByte(CAPTURE);
+        out.writeBytes(capture.origin());
+      }
     }
   }
 
@@ -99,6 +113,7 @@ public final class ChangeCodec {
       case HOLD_PAIR -> new Change.HoldPair(vertex, in.readVarInt(), VertexId.read(in));
       case HOLD_NAME -> new Change.HoldName(vertex);
       case ATTACH_SEGMENT -> new Change.AttachSegment(vertex, in.readBytes());
+      case CAPTURE -> new Change.Capture(vertex, in.readBytes());
       default -> throw new FormatException("unknown kind of change: " + kind);
     };
   }

@@ -33,6 +33,7 @@ public final class SettingGuard {
     return switch (change) {
       case SessionCommand.SetTimeProperty _,
           SessionCommand.SetRetention _,
+          SessionCommand.SetFeed _,
           SessionCommand.Expire _ ->
           new SessionCommand.Setting(seenVersion, change);
       default -> change;

@@ -180,6 +180,7 @@ public final class Contention {
 
   private static boolean isExclusive(Change change) {
     return !(change instanceof Change.AddEdge
+        || change instanceof Change.Capture
         || (change instanceof Change.PatchVertex patch && patch.shared()));
   }
 

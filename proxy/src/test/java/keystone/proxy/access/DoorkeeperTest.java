@@ -65,7 +65,8 @@ class DoorkeeperTest {
         List.of(),
         0,
         List.of(),
-        empty.fenceHistory());
+        empty.fenceHistory(),
+        empty.feed());
   }
 
   private static Identity signIn(boolean exposed) {

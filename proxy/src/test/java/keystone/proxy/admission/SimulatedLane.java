@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import keystone.model.KeystoneException;
 import keystone.model.catalog.Catalog;
+import keystone.model.catalog.Feed;
 import keystone.model.catalog.FenceHistory;
 import keystone.model.catalog.Team;
 import keystone.model.catalog.Tokens;
@@ -82,7 +83,8 @@ final class SimulatedLane {
                 sorted,
                 0,
                 List.of(),
-                FenceHistory.NONE),
+                FenceHistory.NONE,
+                Feed.OFF),
             proxies);
   }
 

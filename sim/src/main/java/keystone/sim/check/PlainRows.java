@@ -37,7 +37,7 @@ final class PlainRows {
       case Change.ReplaceEdge replace ->
           rows.put(key, new Row(replace.far(), replace.properties()));
       case Change.DeleteVertex _, Change.DeleteEdge _ -> rows.remove(key);
-      case Change.HoldPair _, Change.HoldName _ -> {}
+      case Change.HoldPair _, Change.HoldName _, Change.Capture _ -> {}
       case Change.AttachSegment _ ->
           throw new IllegalArgumentException("the workload makes no import");
     }

@@ -57,7 +57,7 @@ public final class Conflicts {
           case Change.HoldPair pair ->
               isDeleted(table, snapshot) || isHeld(table, snapshot, Holds.ofPair(pair));
           case Change.HoldName name -> isHeld(table, snapshot, Holds.ofName(name));
-          case Change.AttachSegment _ -> false;
+          case Change.AttachSegment _, Change.Capture _ -> false;
         };
     return conflicts
         ? "another transaction changed " + subject(change) + " at the same time"

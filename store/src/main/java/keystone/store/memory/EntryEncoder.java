@@ -56,7 +56,7 @@ public final class EntryEncoder {
       }
       case Change.HoldPair pair -> startHold(id, Holds.ofPair(pair));
       case Change.HoldName name -> startHold(id, Holds.ofName(name));
-      case Change.AttachSegment _ -> {
+      case Change.AttachSegment _, Change.Capture _ -> {
         return;
       }
     }

@@ -32,7 +32,7 @@ public final class ExpectedConflicts {
       case Change.DeleteVertex _ -> writesRow || theirs instanceof Change.EdgeChange;
       case Change.HoldPair _ -> deletes || mine.equals(theirs);
       case Change.HoldName _ -> mine.equals(theirs);
-      case Change.AttachSegment _ -> false;
+      case Change.AttachSegment _, Change.Capture _ -> false;
     };
   }
 }

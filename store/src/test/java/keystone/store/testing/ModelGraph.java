@@ -52,7 +52,7 @@ public final class ModelGraph {
                   edge.edgeId(),
                   edge.properties()));
       case Change.DeleteEdge delete -> halves.remove(new HalfId(delete));
-      case Change.HoldPair _, Change.HoldName _, Change.AttachSegment _ -> {}
+      case Change.HoldPair _, Change.HoldName _, Change.AttachSegment _, Change.Capture _ -> {}
     }
   }
 }

@@ -7,6 +7,7 @@ import keystone.model.catalog.Catalog;
 import keystone.model.catalog.CatalogLock;
 import keystone.model.catalog.CommonValue;
 import keystone.model.catalog.Expiry;
+import keystone.model.catalog.Feed;
 import keystone.model.catalog.IndexType;
 import keystone.model.catalog.NameLimits;
 import keystone.model.catalog.Retention;
@@ -339,6 +340,15 @@ public sealed interface SessionCommand {
     }
   }
 
+  /** Turns the change feed on or off, or changes its mode. */
+  record SetFeed(Feed.Mode mode) implements SessionCommand {
+    @Override
+    public void write(ByteWriter out) {
+      out.writeByte(125);
+      out.writeEnum(mode);
+    }
+  }
+
   /** A change of one user or team. */
   sealed interface AccountChange extends SessionCommand {}
 
@@ -519,6 +529,7 @@ public sealed interface SessionCommand {
           new ReplaceUser(
               in.readString(), in.readOptional(User::read), in.readOptional(User::read));
       case 80 -> ChangeCatalog.read(in);
+      case 125 -> new SetFeed(in.readEnum(Feed.Mode.values()));
       case 20 -> new Withdraw();
       case 24, 29 -> new CloseVertices(in.readLong(), CatalogLock.readDigests(in), kind == 29);
       case 25 -> new OpenVertices(in.readLong(), CatalogLock.readDigests(in));
